@@ -1,0 +1,91 @@
+use super::{Edit, Permissions, Rank};
+use crate::ids::{IdentityTag, InviteId, MemberKey, PublicKey, RoleId, Scope};
+use crate::{codec_enum, codec_struct};
+
+/// A name, topic or reason under a text key. Opaque to the fold, so an unreadable text never changes a verdict.
+pub type SealedText = Box<[u8]>;
+
+/// A rotation's commitment to its secret, and the way to its wraps. Opaque to the fold.
+pub type KeyHeader = Box<[u8]>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Admission {
+    pub member: MemberKey,
+    /// Absent in private channels.
+    pub identity: Option<IdentityTag>,
+}
+
+codec_struct!(Admission { member, identity });
+
+/// What a control event does. Lists of accounts and of edits are sorted and hold no repeats.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Names its signer as the owner and opens the first epoch. `salt` is a hash of the control key, and requests
+    /// are sealed to `door`.
+    Genesis {
+        salt: [u8; 16],
+        door: PublicKey,
+        keys: KeyHeader,
+    },
+    /// Starts a term. `door` is the door's secret, sealed to the holder.
+    Grant {
+        to: MemberKey,
+        rank: Rank,
+        permissions: Permissions,
+        role: Option<RoleId>,
+        door: Box<[u8]>,
+    },
+    Demote {
+        target: MemberKey,
+    },
+    /// `names` holds one name for each of `members`.
+    Admit {
+        scope: Scope,
+        invite: Option<InviteId>,
+        members: Vec<Admission>,
+        names: Option<SealedText>,
+    },
+    /// `left` says that the targets asked to leave.
+    Kick {
+        scope: Scope,
+        targets: Vec<MemberKey>,
+        left: bool,
+        reason: Option<SealedText>,
+    },
+    /// `purge` hides what the targets posted.
+    Ban {
+        targets: Vec<MemberKey>,
+        purge: bool,
+        reason: Option<SealedText>,
+    },
+    Unban {
+        targets: Vec<MemberKey>,
+    },
+    Rotate {
+        scope: Scope,
+        keys: KeyHeader,
+    },
+    /// Asks a senior to end the signer's terms. By itself it changes nothing.
+    Resign,
+    Edit {
+        edits: Vec<Edit>,
+    },
+    /// Only joins its parents. `packed` says that its whole past has been published in packs.
+    Merge {
+        packed: bool,
+    },
+}
+
+codec_enum!(Action {
+    0 => Genesis { salt, door, keys },
+    1 => Grant { to, rank, permissions, role, door },
+    2 => Demote { target },
+    3 => Admit { scope, invite, members, names },
+    4 => Kick { scope, targets, left, reason },
+    5 => Ban { targets, purge, reason },
+    6 => Unban { targets },
+    7 => Rotate { scope, keys },
+    8 => Resign,
+    9 => Edit { edits },
+    10 => Merge { packed },
+});

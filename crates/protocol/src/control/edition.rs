@@ -1,0 +1,143 @@
+use super::{Permissions, SealedText};
+use crate::ids::{ChannelId, InviteId, MemberKey, MessageId, RoleId};
+use crate::{codec_enum, codec_struct};
+
+/// One thing that editions set. Concurrent edits of different fields never clobber each other.
+///
+/// Each variant says which kind of [`Value`] it takes. A value of another kind reads as unset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Field {
+    /// Text.
+    Name,
+    /// Text.
+    Description,
+    /// Plain: the relays' URLs, one a line. Only the owner may set it.
+    Relays,
+    /// Number: how many relays a sender must be caught up with. Unset or 0 is a majority.
+    SendQuorum,
+    /// Flag: newcomers are not handed the keys of earlier epochs.
+    WithholdHistory,
+    /// Number: the Unix time since which only staff may post and nobody joins unapproved, or 0.
+    Lockdown,
+    /// Text: the owner's name. Other members' names come with their admission.
+    OwnerName,
+    /// Text. A channel exists once it has a name.
+    ChannelName(ChannelId),
+    /// Text.
+    ChannelTopic(ChannelId),
+    /// Text.
+    ChannelCategory(ChannelId),
+    /// Number.
+    ChannelPosition(ChannelId),
+    /// Flag.
+    ChannelDeleted(ChannelId),
+    /// Number: the Unix time since which only staff may post, or 0.
+    ChannelAnnouncementOnly(ChannelId),
+    /// Number: the least seconds between one member's posts.
+    ChannelSlowMode(ChannelId),
+    /// Text. A role exists once it has a name.
+    RoleName(RoleId),
+    /// Number.
+    RoleRank(RoleId),
+    /// Number: [`Permissions`] bits.
+    RolePermissions(RoleId),
+    /// Number: `0xRRGGBB`.
+    RoleColour(RoleId),
+    /// Flag.
+    RoleDeleted(RoleId),
+    /// Number: Unix time, or 0 for never. An invite exists once this is set.
+    InviteExpiry(InviteId),
+    /// Number, or 0 for no limit.
+    InviteMaxUses(InviteId),
+    /// Flag.
+    InviteNeedsApproval(InviteId),
+    /// Flag.
+    InviteWithholdsHistory(InviteId),
+    /// Flag.
+    InviteRevoked(InviteId),
+    /// Number: the Unix time until which the member may not post.
+    Timeout(MemberKey),
+    /// Flag: staff have removed this message of this author.
+    MessageRemoved(MemberKey, MessageId),
+    /// Number: the Unix time at which staff turned this account's request to join down.
+    Declined(MemberKey),
+}
+
+codec_enum!(Field {
+    0 => Name,
+    1 => Description,
+    2 => Relays,
+    3 => SendQuorum,
+    4 => WithholdHistory,
+    5 => Lockdown,
+    6 => OwnerName,
+    16 => ChannelName(channel),
+    17 => ChannelTopic(channel),
+    18 => ChannelCategory(channel),
+    19 => ChannelPosition(channel),
+    20 => ChannelDeleted(channel),
+    21 => ChannelAnnouncementOnly(channel),
+    22 => ChannelSlowMode(channel),
+    32 => RoleName(role),
+    33 => RoleRank(role),
+    34 => RolePermissions(role),
+    35 => RoleColour(role),
+    36 => RoleDeleted(role),
+    48 => InviteExpiry(invite),
+    49 => InviteMaxUses(invite),
+    50 => InviteNeedsApproval(invite),
+    51 => InviteWithholdsHistory(invite),
+    52 => InviteRevoked(invite),
+    64 => Timeout(member),
+    65 => MessageRemoved(author, message),
+    66 => Declined(member),
+});
+
+impl Field {
+    /// What a term needs to set this field, or `None` if only the owner may.
+    pub fn permission(&self) -> Option<Permissions> {
+        use Field::*;
+        Some(match self {
+            Relays | OwnerName => return None,
+            Name | Description | SendQuorum | WithholdHistory => Permissions::SETTINGS,
+            Lockdown | ChannelSlowMode(_) | Timeout(_) | MessageRemoved(..) => {
+                Permissions::MODERATE
+            }
+            ChannelName(_)
+            | ChannelTopic(_)
+            | ChannelCategory(_)
+            | ChannelPosition(_)
+            | ChannelDeleted(_)
+            | ChannelAnnouncementOnly(_) => Permissions::CHANNELS,
+            RoleName(_) | RoleRank(_) | RolePermissions(_) | RoleColour(_) | RoleDeleted(_) => {
+                Permissions::ROLES
+            }
+            InviteExpiry(_)
+            | InviteMaxUses(_)
+            | InviteNeedsApproval(_)
+            | InviteWithholdsHistory(_)
+            | InviteRevoked(_) => Permissions::INVITES,
+            Declined(_) => Permissions::ADMIT,
+        })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Value {
+    Flag(bool),
+    Number(u64),
+    /// Readable by members only.
+    Text(SealedText),
+    /// Readable by anyone who can read control events.
+    Plain(String),
+}
+
+codec_enum!(Value { 0 => Flag(flag), 1 => Number(number), 2 => Text(text), 3 => Plain(text) });
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Edit {
+    pub field: Field,
+    pub value: Value,
+}
+
+codec_struct!(Edit { field, value });

@@ -1,0 +1,11 @@
+//! Control events: what staff sign to change who is in, who holds which rank, and which key is current.
+
+mod action;
+mod edition;
+mod event;
+mod rank;
+
+pub use action::{Action, Admission, KeyHeader, SealedText};
+pub use edition::{Edit, Field, Value};
+pub use event::{ControlError, ControlEvent, Draft, Unverified};
+pub use rank::{Permissions, Rank};

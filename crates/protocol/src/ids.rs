@@ -1,0 +1,139 @@
+//! The names of things. All are written as lowercase hex.
+
+use rand::CryptoRng;
+
+/// Text that is not the hex form of the expected name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("expected {0} hex digits")]
+pub struct ParseIdError(pub usize);
+
+/// Defines a fixed-size public name with a codec and a hex form.
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident, $size:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $size]);
+
+        impl $crate::codec::Codec for $name {
+            fn encode(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice(&self.0);
+            }
+
+            fn decode(input: &mut $crate::codec::Reader<'_>) -> Result<Self, $crate::codec::DecodeError> {
+                input.read().map(Self)
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{}({self:.8})", stringify!($name))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = $crate::ids::ParseIdError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $size];
+                hex::decode_to_slice(text, &mut bytes).map_err(|_| $crate::ids::ParseIdError(2 * $size))?;
+                Ok(Self(bytes))
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.collect_str(self)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                <std::borrow::Cow<'de, str>>::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+            }
+        }
+    };
+}
+#[allow(unused_imports)]
+pub(crate) use id;
+
+id!(
+    /// The hash of a control event, without its signature. An epoch is named by the id of its rotation.
+    EventId,
+    32
+);
+id!(
+    /// The id of the community's genesis event.
+    CommunityId,
+    32
+);
+id!(
+    /// An x-only secp256k1 key. It may not be on the curve: whatever uses it checks.
+    PublicKey,
+    32
+);
+id!(
+    /// A channel. Its first bit says whether it is private, so that no edition can change who may read it.
+    ChannelId,
+    16
+);
+id!(
+    /// A role: a name for a rank and permissions.
+    RoleId,
+    16
+);
+id!(
+    /// The hash of the public key whose secret an invite link carries.
+    InviteId,
+    16
+);
+id!(
+    /// The hash of a message's author, channel and content.
+    MessageId,
+    16
+);
+id!(
+    /// A hash of a Nostr identity that only staff can compute, by which they recognise a banned one.
+    IdentityTag,
+    16
+);
+
+/// An account's key in one community. It cannot be linked to the Nostr identity from which it derives.
+pub type MemberKey = PublicKey;
+
+impl CommunityId {
+    pub fn genesis(self) -> EventId {
+        EventId(self.0)
+    }
+}
+
+impl ChannelId {
+    pub fn random(private: bool, rng: &mut impl CryptoRng) -> Self {
+        let mut bytes = crate::crypto::random::<16>(rng);
+        bytes[0] = bytes[0] & 0x7f | u8::from(private) << 7;
+        Self(bytes)
+    }
+
+    pub fn is_private(self) -> bool {
+        self.0[0] & 0x80 != 0
+    }
+
+    /// Whose roster and epochs decide who reads this channel.
+    pub fn scope(self) -> Scope {
+        if self.is_private() { Scope::Channel(self) } else { Scope::Community }
+    }
+}
+
+/// Something with a roster and epochs of its own: the community, or one private channel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Scope {
+    Community,
+    Channel(ChannelId),
+}
+
+crate::codec_enum!(Scope { 0 => Community, 1 => Channel(channel) });

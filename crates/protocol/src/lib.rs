@@ -1,0 +1,9 @@
+//! Folkmoot's protocol: control events, the authority fold, keys and envelopes.
+//!
+//! Nothing here does I/O. Time and randomness are parameters. `docs/protocol.md` is the specification.
+
+pub mod codec;
+pub mod control;
+pub mod crypto;
+pub mod ids;
+pub mod limits;

@@ -1,0 +1,1 @@
+//! A Nostr relay built for fan-out. Knows nothing of communities.

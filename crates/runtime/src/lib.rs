@@ -1,0 +1,1 @@
+//! Drives the Folkmoot client with tokio and SQLite. The API that bots use.
