@@ -26,7 +26,9 @@ macro_rules! id {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.pad(&hex::encode(self.0))
+                let mut text = [0; 2 * $size];
+                hex::encode_to_slice(self.0, &mut text).map_err(|_| std::fmt::Error)?;
+                f.pad(std::str::from_utf8(&text).map_err(|_| std::fmt::Error)?)
             }
         }
 
@@ -59,7 +61,6 @@ macro_rules! id {
         }
     };
 }
-#[allow(unused_imports)]
 pub(crate) use id;
 
 id!(

@@ -6,4 +6,8 @@ pub mod codec;
 pub mod control;
 pub mod crypto;
 pub mod ids;
+pub mod invite;
 pub mod limits;
+pub mod message;
+pub mod request;
+pub mod wire;

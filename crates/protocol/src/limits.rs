@@ -17,3 +17,21 @@ pub const MAX_BATCH: usize = 400;
 
 /// Fields in one edition.
 pub const MAX_EDITS: usize = 400;
+
+/// The text of one message. Far more than people type, and small enough to fan out to thousands.
+pub const MAX_MESSAGE_BYTES: usize = 32_000;
+
+/// A member's name. A full batch of admissions must fit one control event with its names.
+pub const MAX_NAME_BYTES: usize = 48;
+
+/// A reaction. The longest emoji sequences take 35 bytes.
+pub const MAX_REACTION_BYTES: usize = 48;
+
+/// Members that one message notifies. Each is a tag, and relays limit tags.
+pub const MAX_MENTIONS: usize = 16;
+
+/// Relays of one community. Clients connect to all of them.
+pub const MAX_RELAYS: usize = 16;
+
+/// Epochs that one request may ask for.
+pub const MAX_EPOCHS_ASKED: usize = 256;

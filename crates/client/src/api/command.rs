@@ -1,0 +1,153 @@
+//! What a member can ask of the client.
+
+use folkmoot_protocol::control::{Field, Permissions, Rank};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
+use folkmoot_protocol::invite::{Invite, LinkError};
+use folkmoot_protocol::message::Body;
+
+#[derive(Debug, Clone)]
+pub enum Command {
+    /// Asks to join, and goes on asking after a restart. [`super::Status`] says how it stands.
+    Join(Box<Invite>),
+    Leave,
+    /// Receives a channel's messages from now on, and also those since `since_ms` if that is given.
+    Follow {
+        channel: ChannelId,
+        since_ms: Option<u64>,
+    },
+    Unfollow(ChannelId),
+    /// Reports activity in these channels without following them: once each, for anything after its Unix millisecond.
+    /// Replaces the last such list.
+    WatchUnread(Vec<(ChannelId, u64)>),
+    /// Says that a send is likely soon, so that the client checks with the relays beforehand.
+    Typing,
+    /// Gives [`Accepted::Message`].
+    Send {
+        channel: ChannelId,
+        body: Body,
+    },
+    /// Takes a message out of the outbox. If it was ever sent, some may have read it.
+    Cancel(MessageId),
+    /// Fetches at least the newest `count` messages from the Unix second `until` and before, if there are so many.
+    /// Gives [`Accepted::Task`].
+    History {
+        channel: ChannelId,
+        until: Option<u64>,
+        count: usize,
+    },
+    /// Gives [`Accepted::Task`]. Staff work is done in the order asked, and survives a restart.
+    Staff(StaffCommand),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum StaffCommand {
+    /// Also ends the holder's other terms if they give anything that this one does not.
+    Grant {
+        to: MemberKey,
+        rank: Rank,
+        permissions: Permissions,
+        role: Option<RoleId>,
+    },
+    Demote(MemberKey),
+    /// In a private channel, removes from that channel only.
+    Kick {
+        scope: Scope,
+        targets: Vec<MemberKey>,
+        reason: String,
+    },
+    Ban {
+        targets: Vec<MemberKey>,
+        purge: bool,
+        reason: String,
+    },
+    Unban(Vec<MemberKey>),
+    /// Rotates at once, and moves to new addresses.
+    Rotate(Scope),
+    Resign,
+    /// Sets names, topics, roles, timeouts and so on. To create a channel or a role, name a new id.
+    Edit(Vec<(Field, Setting)>),
+    /// Adds members to a private channel. The first such admission should include the signer.
+    AddToChannel {
+        channel: ChannelId,
+        members: Vec<MemberKey>,
+    },
+    /// Ends in [`super::Outcome::Invite`].
+    Invite(InviteTerms),
+    /// Admits applicants from the approval queue.
+    Approve(Vec<MemberKey>),
+    Decline(Vec<MemberKey>),
+}
+
+/// A field's value before it is sealed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Setting {
+    Flag(bool),
+    Number(u64),
+    Text(String),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct InviteTerms {
+    pub valid_for_s: Option<u64>,
+    pub max_uses: Option<u64>,
+    pub needs_approval: bool,
+    pub withholds_history: bool,
+}
+
+/// Anyone may join, for a week.
+impl Default for InviteTerms {
+    fn default() -> Self {
+        Self {
+            valid_for_s: Some(7 * 24 * 3600),
+            max_uses: None,
+            needs_approval: false,
+            withholds_history: false,
+        }
+    }
+}
+
+/// Names work that ends in [`super::Event::Finished`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Task(pub u64);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Accepted {
+    Done,
+    Message(MessageId),
+    Task(Task),
+}
+
+/// Why the client will not do something, in words fit for the member.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("you are not a member of this community")]
+    NotMember,
+    #[error("you are banned from this community")]
+    Banned,
+    #[error("there is no such channel")]
+    NoSuchChannel,
+    #[error("you are not in this private channel")]
+    NotInChannel,
+    #[error("only staff may post in this channel")]
+    AnnouncementOnly,
+    #[error("the community is locked down, so only staff may post")]
+    LockedDown,
+    #[error("you are timed out")]
+    TimedOut { until: u64 },
+    #[error("your role does not allow this")]
+    NotPermitted,
+    #[error("{0:.8} does not rank below you")]
+    Outranked(MemberKey),
+    #[error("the owner cannot leave")]
+    OwnerStays,
+    #[error("{0:.8} is not waiting for approval")]
+    NoSuchApplicant(MemberKey),
+    #[error("too many messages are waiting to be sent")]
+    OutboxFull,
+    #[error("the message was cancelled")]
+    Cancelled,
+    #[error("{0}")]
+    Invalid(String),
+    #[error(transparent)]
+    Link(#[from] LinkError),
+}

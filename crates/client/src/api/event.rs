@@ -1,0 +1,115 @@
+//! What the client tells the member.
+
+use std::sync::Arc;
+
+use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
+use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::message::Message;
+
+use super::{Refusal, Task};
+
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// A verified message, the member's own included. It may come again, say when it was sealed twice or is no longer
+    /// hidden: whatever stores messages keeps one of each id, and shows it the first time that it is not hidden.
+    Message(Arrival),
+    /// One of the member's own messages has moved on.
+    Outbox {
+        id: MessageId,
+        channel: ChannelId,
+        progress: Progress,
+    },
+    /// This event is now part of the fold, whether or not it counts.
+    Control(Arc<ControlEvent>),
+    /// The client holds the key of the current epoch, which is now this one.
+    Adopted {
+        scope: Scope,
+        epoch: EventId,
+    },
+    /// Something in [`super::Status`] other than the relays' health has changed, or the approval queue has.
+    Status,
+    /// Follows [`super::Command::Follow`] once a quorum of relays is sending the channel and its backlog is in.
+    Following(ChannelId),
+    Unread(ChannelId),
+    Finished {
+        task: Task,
+        result: Result<Outcome, Refusal>,
+    },
+}
+
+#[derive(Debug, Clone)]
+pub struct Arrival {
+    pub message: Arc<Message>,
+    /// Its place in the timeline: when it was sent, but never in the future.
+    pub at_ms: u64,
+    /// False if it was fetched as history.
+    pub live: bool,
+    pub hidden: Option<Hidden>,
+}
+
+/// Why every client keeps a message off the screen.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Hidden {
+    #[error("its author was removed from the community")]
+    AuthorRemoved,
+    #[error("its author was banned, and their messages hidden")]
+    Purged,
+    #[error("staff removed it")]
+    RemovedByStaff,
+    #[error("its author was timed out")]
+    TimedOut,
+    #[error("only staff could post at the time")]
+    StaffOnly,
+    #[error("it broke slow mode")]
+    TooFast,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Progress {
+    Queued(Hold),
+    /// Sealed under this epoch of the community, and on its way.
+    Sending {
+        epoch: EventId,
+    },
+    /// Comes again as more relays acknowledge.
+    Saved {
+        acks: usize,
+        relays: usize,
+    },
+    /// It will never be sent.
+    Refused(Refusal),
+}
+
+/// Why the client is not sealing messages at the moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Hold {
+    #[error("offline: {reached} of the {needed} relays needed are in reach")]
+    Offline { reached: usize, needed: usize },
+    #[error("catching up with the relays")]
+    CatchingUp,
+    #[error("waiting to be admitted")]
+    NotAdmitted,
+    #[error("waiting for the community's current key")]
+    NoKey,
+    #[error("waiting for staff to change the key after a removal")]
+    AwaitingRotation,
+    #[error("waiting for slow mode")]
+    SlowMode,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Outcome {
+    /// A majority of the relays hold these control events.
+    Saved(Vec<EventId>),
+    Invite(Box<Invite>),
+    /// The messages came before this, as [`Event::Message`].
+    History {
+        /// The `until` for the next page, or `None` at the start of the channel.
+        next: Option<u64>,
+        /// Envelopes under keys that this member does not have.
+        locked: usize,
+        /// Relays that did not answer in full. Messages that only they hold are missing.
+        unanswered: usize,
+    },
+}

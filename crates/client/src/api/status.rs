@@ -1,0 +1,90 @@
+//! How the client stands.
+
+use folkmoot_protocol::ids::{EventId, InviteId, MemberKey};
+
+use super::Hold;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Status {
+    pub membership: Membership,
+    /// A quorum of relays has been read, and nothing they showed is still being fetched.
+    pub caught_up: bool,
+    /// What a message to a public channel would wait for. `None` when the member can send and read.
+    pub hold: Option<Hold>,
+    pub epoch: Option<EventId>,
+    /// Removed accounts that are silenced but can still read, until the next rotation.
+    pub awaiting_lockout: usize,
+    /// Staff whose events are holding sends up.
+    pub held_up_by: Vec<MemberKey>,
+    /// Messages and staff work not yet saved.
+    pub unsaved: usize,
+    /// Something is still on its way to a connected relay, or this steward has work in hand.
+    pub busy: bool,
+    pub relays: Vec<RelayStatus>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Membership {
+    /// The control log has not been read yet.
+    Unknown,
+    /// Never a member, and not asking.
+    Outside,
+    Joining(Joining),
+    Member,
+    Leaving,
+    Left,
+    Kicked,
+    Banned,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Joining {
+    #[error("waiting for a moderator's app to come online")]
+    AwaitingSteward,
+    #[error("waiting for a moderator to approve")]
+    AwaitingApproval,
+    #[error("a moderator declined the request")]
+    Declined,
+    #[error("this community does not know the invite")]
+    InviteUnknown,
+    #[error("the invite has expired")]
+    InviteExpired,
+    #[error("the invite has been used up")]
+    InviteUsedUp,
+    #[error("the invite was revoked")]
+    InviteRevoked,
+}
+
+impl Joining {
+    /// Whether waiting can still help.
+    pub fn is_waiting(self) -> bool {
+        matches!(self, Self::AwaitingSteward | Self::AwaitingApproval)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RelayStatus {
+    pub url: String,
+    pub connected: bool,
+    /// It has shown the current epoch and its newest control events, so it counts toward the quorum.
+    pub caught_up: bool,
+    /// It sends whole events, where the others send only ids.
+    pub primary: bool,
+    pub round_trip_ms: Option<u64>,
+    /// Events that it should have sent, which came from another relay instead.
+    pub withheld: u64,
+    /// Events that it altered.
+    pub damaged: u64,
+    /// Its last reason for refusing something.
+    pub refusal: Option<String>,
+}
+
+/// Someone in the approval queue.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Applicant {
+    pub member: MemberKey,
+    pub name: String,
+    pub invite: InviteId,
+    pub asked_at: u64,
+    pub was_kicked: bool,
+}

@@ -1,0 +1,158 @@
+//! How to find a community, and the right to ask to join it. Neither holds an epoch key.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64_simd::URL_SAFE_NO_PAD;
+
+use crate::codec::{Codec, DecodeError, Reader};
+use crate::codec_struct;
+use crate::crypto::{self, Secret, SecretKey};
+use crate::ids::{CommunityId, InviteId, MemberKey, PublicKey};
+use crate::limits::MAX_RELAYS;
+use crate::wire::ControlKey;
+
+const ADDRESS_PREFIX: &str = "folkmoot:community/";
+const INVITE_PREFIX: &str = "folkmoot:invite/";
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum LinkError {
+    #[error("this is not the right kind of link: it should start with {0}")]
+    WrongPrefix(&'static str),
+    #[error("the link is damaged or cut short; copy all of it again")]
+    Damaged,
+    #[error("a community needs 1 to {MAX_RELAYS} relays")]
+    RelayCount,
+    #[error("{0:?} is not a relay's address: it should start with wss:// or ws://")]
+    BadRelay(String),
+    #[error("the relay {0} is listed twice")]
+    RepeatedRelay(String),
+}
+
+/// Checks a list of relays. One relay listed twice would count twice in every quorum.
+pub fn check_relays(relays: &[String]) -> Result<(), LinkError> {
+    if !(1..=MAX_RELAYS).contains(&relays.len()) {
+        return Err(LinkError::RelayCount);
+    }
+    let mut seen = Vec::new();
+    for url in relays {
+        let rest =
+            url.strip_prefix("wss://").or_else(|| url.strip_prefix("ws://")).unwrap_or_default();
+        let rest = rest.trim_end_matches('/').to_ascii_lowercase();
+        if rest.is_empty() || rest.len() > 200 || !rest.bytes().all(|byte| byte.is_ascii_graphic())
+        {
+            return Err(LinkError::BadRelay(url.clone()));
+        }
+        if seen.contains(&rest) {
+            return Err(LinkError::RepeatedRelay(url.clone()));
+        }
+        seen.push(rest);
+    }
+    Ok(())
+}
+
+/// With this and an identity key, a member can get back everything else.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Address {
+    pub community: CommunityId,
+    pub control: ControlKey,
+    pub owner: MemberKey,
+    /// Senior staff, whose envelopes a newcomer asks for if the control address is flooded.
+    pub staff: Vec<MemberKey>,
+    pub relays: Vec<String>,
+}
+
+codec_struct!(Address { community, control, owner, staff, relays });
+
+impl Codec for ControlKey {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        input.read().map(Self)
+    }
+}
+
+impl Address {
+    /// The member key that `identity` has here.
+    pub fn member_key(&self, identity: &SecretKey) -> SecretKey {
+        let as_owner = identity.owner_key(&self.control.salt());
+        if as_owner.public() == self.owner { as_owner } else { identity.member_key(self.community) }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Invite {
+    pub address: Address,
+    pub secret: [u8; 16],
+    /// The community's name, as whoever made the link gave it.
+    pub name: String,
+}
+
+codec_struct!(Invite { address, secret, name });
+
+impl Invite {
+    pub fn key(&self) -> SecretKey {
+        SecretKey::from_seed(&Secret(crypto::hash("folkmoot/1/invite-key", &[&self.secret])))
+    }
+
+    pub fn id(&self) -> InviteId {
+        InviteId::of(self.key().public())
+    }
+}
+
+impl InviteId {
+    pub fn of(key: PublicKey) -> Self {
+        Self(crypto::hash("folkmoot/1/invite-id", &[&key.0]))
+    }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    crypto::hash("folkmoot/1/link", &[bytes])
+}
+
+fn write_link(f: &mut fmt::Formatter<'_>, prefix: &str, mut bytes: Vec<u8>) -> fmt::Result {
+    checksum(&bytes).encode(&mut bytes);
+    write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode_to_string(bytes))
+}
+
+fn read_link<T: Codec>(link: &str, prefix: &'static str) -> Result<T, LinkError> {
+    let text = link.trim().strip_prefix(prefix).ok_or(LinkError::WrongPrefix(prefix))?;
+    let bytes = URL_SAFE_NO_PAD.decode_to_vec(text).map_err(|_| LinkError::Damaged)?;
+    let (bytes, _) = bytes
+        .split_last_chunk()
+        .filter(|(bytes, sum)| checksum(bytes) == **sum)
+        .ok_or(LinkError::Damaged)?;
+    T::from_bytes(bytes).map_err(|_| LinkError::Damaged)
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_link(f, ADDRESS_PREFIX, self.to_bytes())
+    }
+}
+
+impl fmt::Display for Invite {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_link(f, INVITE_PREFIX, self.to_bytes())
+    }
+}
+
+impl FromStr for Address {
+    type Err = LinkError;
+
+    fn from_str(link: &str) -> Result<Self, LinkError> {
+        read_link::<Self>(link, ADDRESS_PREFIX)
+            .and_then(|address| check_relays(&address.relays).map(|()| address))
+    }
+}
+
+impl FromStr for Invite {
+    type Err = LinkError;
+
+    fn from_str(link: &str) -> Result<Self, LinkError> {
+        read_link::<Self>(link, INVITE_PREFIX)
+            .and_then(|invite| check_relays(&invite.address.relays).map(|()| invite))
+    }
+}

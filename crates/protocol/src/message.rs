@@ -1,0 +1,189 @@
+//! Chat messages: signed by their author inside the ciphertext, so that any envelope can carry them.
+
+use rand::CryptoRng;
+
+use crate::codec::{Codec, DecodeError, Reader};
+use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
+use crate::ids::{ChannelId, CommunityId, EventId, MemberKey, MessageId};
+use crate::limits::{MAX_MENTIONS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_REACTION_BYTES};
+use crate::wire::{ControlKey, EnvelopeError, pad, unpad};
+use crate::{codec_enum, codec_struct};
+
+/// An edit or a deletion has effect only on a message by the same author in the same channel.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Body {
+    Post { text: String, reply_to: Option<MessageId>, mentions: Vec<MemberKey> },
+    React { to: MessageId, emoji: String, on: bool },
+    Edit { of: MessageId, text: String },
+    Delete { of: MessageId },
+}
+
+codec_enum!(Body {
+    0 => Post { text, reply_to, mentions },
+    1 => React { to, emoji, on },
+    2 => Edit { of, text },
+    3 => Delete { of },
+});
+
+impl Body {
+    pub fn text(text: impl Into<String>) -> Self {
+        Self::Post { text: text.into(), reply_to: None, mentions: Vec::new() }
+    }
+
+    pub fn mentions(&self) -> &[MemberKey] {
+        match self {
+            Self::Post { mentions, .. } => mentions,
+            _ => &[],
+        }
+    }
+}
+
+/// What a member wrote. It keeps its id however often it is sealed, and no other content can have that id.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Content {
+    pub author: MemberKey,
+    /// The name that the author goes by.
+    pub name: String,
+    pub channel: ChannelId,
+    /// When the author pressed send, in Unix milliseconds. Of two edits or reactions, the later wins.
+    pub written_ms: u64,
+    pub nonce: [u8; 8],
+    pub body: Body,
+}
+
+codec_struct!(Content { author, name, channel, written_ms, nonce, body });
+
+impl Content {
+    pub fn id(&self) -> MessageId {
+        MessageId(crypto::hash("folkmoot/1/message-id", &[&self.to_bytes()]))
+    }
+
+    pub fn check(&self) -> Result<(), DecodeError> {
+        let (what, size, most) = match &self.body {
+            Body::Post { text, .. } | Body::Edit { text, .. } => {
+                ("the message", text.len(), MAX_MESSAGE_BYTES)
+            }
+            Body::React { emoji, .. } => ("the reaction", emoji.len(), MAX_REACTION_BYTES),
+            Body::Delete { .. } => ("", 0, 0),
+        };
+        let sizes = [
+            (what, size, most),
+            ("the name", self.name.len(), MAX_NAME_BYTES),
+            ("the number of mentions", self.body.mentions().len(), MAX_MENTIONS),
+        ];
+        sizes
+            .iter()
+            .find(|(_, size, most)| size > most)
+            .map_or(Ok(()), |(what, ..)| Err(DecodeError::TooLarge(what)))
+    }
+}
+
+/// The start of an epoch's id, by which an envelope names its key.
+pub type EpochRef = [u8; 12];
+
+pub fn epoch_ref(epoch: EventId) -> EpochRef {
+    std::array::from_fn(|i| epoch.0[i])
+}
+
+/// The epochs whose secrets make a chat key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct KeyRef {
+    pub community: EpochRef,
+    /// Set in a private channel.
+    pub channel: Option<EpochRef>,
+}
+
+impl KeyRef {
+    const BYTES: usize = 24;
+
+    /// Reads which key an envelope's content is under. Relays cannot: it is masked by the control key.
+    pub fn of(content: &[u8], control: &ControlKey) -> Result<Self, EnvelopeError> {
+        let (masked, sealed) = content.split_first_chunk().ok_or(DecodeError::Truncated)?;
+        let bytes = mask(*masked, sealed, control);
+        let mut input = Reader::new(&bytes);
+        let (community, channel): (EpochRef, EpochRef) = input.read()?;
+        Ok(Self { community, channel: (channel != EpochRef::default()).then_some(channel) })
+    }
+
+    fn bytes(&self) -> [u8; Self::BYTES] {
+        let channel = self.channel.unwrap_or_default();
+        std::array::from_fn(|i| {
+            if i < channel.len() { self.community[i] } else { channel[i - channel.len()] }
+        })
+    }
+}
+
+fn mask(bytes: [u8; KeyRef::BYTES], sealed: &[u8], control: &ControlKey) -> [u8; KeyRef::BYTES] {
+    let nonce = &sealed[..sealed.len().min(KeyRef::BYTES)];
+    let mask: [u8; KeyRef::BYTES] = control.0.tag("folkmoot/1/key-mask", &[nonce]);
+    std::array::from_fn(|i| bytes[i] ^ mask[i])
+}
+
+/// One sealing of a content.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sealing {
+    pub content: Content,
+    /// When it left the outbox, in Unix milliseconds. Timelines are in this order.
+    pub sent_ms: u64,
+    /// The sender's newest control event. A reader who lacks it has been kept in the dark.
+    pub head: EventId,
+}
+
+codec_struct!(Sealing { content, sent_ms, head });
+
+impl Sealing {
+    fn digest(&self, community: CommunityId, key: KeyRef) -> [u8; 32] {
+        crypto::hash("folkmoot/1/message", &[&community.0, &key.bytes(), &self.to_bytes()])
+    }
+
+    /// Signs and encrypts, giving an envelope's content.
+    pub fn seal(
+        &self,
+        author: &SecretKey,
+        community: CommunityId,
+        control: &ControlKey,
+        (key, secret): (KeyRef, &Secret),
+        rng: &mut impl CryptoRng,
+    ) -> Vec<u8> {
+        let mut plaintext = self.to_bytes();
+        author.sign(&self.digest(community, key)).encode(&mut plaintext);
+        let sealed = secret.seal(&pad(plaintext), &[], rng);
+        [&mask(key.bytes(), &sealed, control)[..], &sealed].concat()
+    }
+}
+
+/// A decrypted message whose signature has not been checked.
+#[derive(Debug)]
+pub struct Decrypted {
+    sealing: Sealing,
+    key: KeyRef,
+    signature: Signature,
+}
+
+impl Decrypted {
+    pub fn open(content: &[u8], (key, secret): (KeyRef, &Secret)) -> Result<Self, EnvelopeError> {
+        let plaintext =
+            secret.open(content.get(KeyRef::BYTES..).ok_or(DecodeError::Truncated)?, &[])?;
+        let (sealing, signature): (Sealing, Signature) = Codec::from_bytes(unpad(&plaintext)?)?;
+        sealing.content.check()?;
+        Ok(Self { sealing, key, signature })
+    }
+
+    pub fn verify(self, community: CommunityId) -> Result<Message, CryptoError> {
+        let Self { sealing, key, signature } = self;
+        sealing.content.author.verify(&sealing.digest(community, key), &signature)?;
+        let Sealing { content, sent_ms, head } = sealing;
+        Ok(Message { id: content.id(), content, sent_ms, head, key })
+    }
+}
+
+/// A message that its author really wrote, for this community and channel and under this key.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Message {
+    pub id: MessageId,
+    pub content: Content,
+    pub sent_ms: u64,
+    pub head: EventId,
+    pub key: KeyRef,
+}

@@ -1,0 +1,153 @@
+//! Members never sign control events. They ask, and stewards answer.
+
+use rand::CryptoRng;
+
+use crate::codec::{Codec, DecodeError};
+use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
+use crate::ids::{CommunityId, EventId, IdentityTag, MemberKey, PublicKey};
+use crate::limits::{MAX_EPOCHS_ASKED, MAX_NAME_BYTES, MAX_PARENTS};
+use crate::wire::EnvelopeError;
+use crate::{codec_enum, codec_struct};
+
+const REQUEST_LABEL: &str = "folkmoot/1/request-seal";
+const DOOR_LABEL: &str = "folkmoot/1/door-seal";
+
+/// A key's word that it stands behind a member key.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Endorsement {
+    pub key: PublicKey,
+    signature: Signature,
+}
+
+codec_struct!(Endorsement { key, signature });
+
+impl Endorsement {
+    pub fn new(by: &SecretKey, community: CommunityId, member: MemberKey) -> Self {
+        Self { key: by.public(), signature: by.sign(&Self::digest(community, member)) }
+    }
+
+    fn digest(community: CommunityId, member: MemberKey) -> [u8; 32] {
+        crypto::hash("folkmoot/1/endorsement", &[&community.0, &member.0])
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Ask {
+    Join {
+        invite: Box<Endorsement>,
+        identity: Box<Endorsement>,
+        name: String,
+    },
+    Leave,
+    /// `rubbish` says that the asker's wraps in these epochs did not open, so its cohorts must not be reused.
+    Keys {
+        epochs: Vec<EventId>,
+        rubbish: bool,
+    },
+    /// The asker holds these events, and they leave it unable to send.
+    Stuck {
+        heads: Vec<EventId>,
+    },
+}
+
+codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { heads } });
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Request {
+    pub member: MemberKey,
+    /// How many counting removals of itself the asker knows. A request from before a removal is never answered after
+    /// it, so replaying one neither brings an account back nor throws it out again.
+    pub round: u32,
+    pub at: u64,
+    pub ask: Ask,
+}
+
+codec_struct!(Request { member, round, at, ask });
+
+impl Request {
+    fn digest(&self, community: CommunityId) -> [u8; 32] {
+        crypto::hash("folkmoot/1/request", &[&community.0, &self.to_bytes()])
+    }
+
+    /// Signs the request and seals it so that only staff can read it.
+    pub fn seal(
+        &self,
+        member: &SecretKey,
+        community: CommunityId,
+        door: PublicKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Box<[u8]>, CryptoError> {
+        let mut plaintext = self.to_bytes();
+        member.sign(&self.digest(community)).encode(&mut plaintext);
+        door.seal_to(REQUEST_LABEL, community, &plaintext, rng).map(Into::into)
+    }
+
+    fn check(&self) -> Result<(), DecodeError> {
+        match &self.ask {
+            Ask::Join { name, .. } if name.len() > MAX_NAME_BYTES => {
+                Err(DecodeError::TooLarge("the name"))
+            }
+            Ask::Keys { epochs, .. } if epochs.len() > MAX_EPOCHS_ASKED => {
+                Err(DecodeError::TooLarge("the request"))
+            }
+            Ask::Stuck { heads } if heads.len() > MAX_PARENTS => {
+                Err(DecodeError::TooLarge("the request"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The secret with which staff read requests. Every grant hands it on.
+#[derive(Debug, Clone)]
+pub struct Door(SecretKey);
+
+impl Door {
+    /// The owner can always derive it again.
+    pub fn of_owner(owner: &SecretKey) -> Self {
+        Self(SecretKey::from_seed(&owner.secret().derive("folkmoot/1/door", &[])))
+    }
+
+    /// Opens the `door` of a grant, and checks it against the genesis.
+    pub fn from_grant(
+        holder: &SecretKey,
+        community: CommunityId,
+        sealed: &[u8],
+        door: PublicKey,
+    ) -> Option<Self> {
+        let key =
+            SecretKey::from_bytes(&holder.open_sealed(DOOR_LABEL, community, sealed).ok()?).ok()?;
+        (key.public() == door).then_some(Self(key))
+    }
+
+    pub fn public(&self) -> PublicKey {
+        self.0.public()
+    }
+
+    pub fn for_grant(
+        &self,
+        holder: MemberKey,
+        community: CommunityId,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Box<[u8]>, CryptoError> {
+        holder.seal_to(DOOR_LABEL, community, &self.0.to_bytes(), rng).map(Into::into)
+    }
+
+    pub fn identity_tag(&self, identity: PublicKey) -> IdentityTag {
+        IdentityTag(Secret::tag(&self.0.secret(), "folkmoot/1/identity", &[&identity.0]))
+    }
+
+    /// Opens a request and checks every signature in it.
+    pub fn open(&self, community: CommunityId, sealed: &[u8]) -> Result<Request, EnvelopeError> {
+        let plaintext = self.0.open_sealed(REQUEST_LABEL, community, sealed)?;
+        let (request, signature): (Request, Signature) = Codec::from_bytes(&plaintext)?;
+        request.check()?;
+        request.member.verify(&request.digest(community), &signature)?;
+        if let Ask::Join { invite, identity, .. } = &request.ask {
+            let endorsed = Endorsement::digest(community, request.member);
+            invite.key.verify(&endorsed, &invite.signature)?;
+            identity.key.verify(&endorsed, &identity.signature)?;
+        }
+        Ok(request)
+    }
+}

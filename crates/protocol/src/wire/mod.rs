@@ -1,0 +1,13 @@
+//! What crosses a relay: Nostr events with opaque tags and padded ciphertext, and the frames that carry them.
+
+mod envelope;
+mod frame;
+mod parcel;
+mod tag;
+
+pub use envelope::{
+    EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, NostrId, Received, ShortId, pad, unpad,
+};
+pub use frame::{Filter, FromRelay, close_frame, req_frame};
+pub use parcel::{ControlKey, OFFSET_BUCKET_BYTES, Parcel, Place};
+pub use tag::Tag;

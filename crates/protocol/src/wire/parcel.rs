@@ -1,0 +1,104 @@
+//! Everything but chat travels under the control key, which never rotates, relays lack and invites carry.
+
+use rand::CryptoRng;
+
+use super::{EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, Tag, pad, unpad};
+use crate::codec::Codec;
+use crate::codec_enum;
+use crate::control::Unverified;
+use crate::crypto::{Secret, SecretKey};
+use crate::ids::{EventId, MemberKey};
+
+/// How much of the log shares an address. A returner downloads again up to this much that it already holds.
+pub const OFFSET_BUCKET_BYTES: u64 = 16 * 1024;
+
+/// Where a parcel is found.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Place<'a> {
+    /// Every control event, as it happens.
+    Control,
+    /// One control event.
+    Event(EventId),
+    /// The control events whose offsets fall in a bucket.
+    Loose(u64),
+    /// The packs whose greatest offsets fall in a bucket.
+    Packs(u64),
+    /// One piece of key material, by its name.
+    Piece(&'a [u8]),
+    /// The key material that concerns the members on a route.
+    Route(&'a [u8]),
+    /// Keys delivered to one member.
+    Inbox(MemberKey),
+    /// Requests to the stewards, and their word to each other.
+    Desk,
+}
+
+/// What an envelope under the control key holds.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Parcel {
+    Control(Box<Unverified>),
+    Pack(Box<[u8]>),
+    Piece(Box<[u8]>),
+    Delivery(Box<[u8]>),
+    /// A [`crate::request::Request`], sealed to the door.
+    Request(Box<[u8]>),
+    /// The steward who signed the envelope is online. `rotating` asks the others not to start a rival rotation.
+    Presence {
+        rotating: bool,
+    },
+}
+
+codec_enum!(Parcel {
+    0 => Control(event),
+    1 => Pack(pack),
+    2 => Piece(piece),
+    3 => Delivery(keys),
+    4 => Request(sealed),
+    5 => Presence { rotating },
+});
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ControlKey(pub Secret);
+
+impl ControlKey {
+    /// Goes into the genesis, so that the community's id vouches for the key.
+    pub fn salt(&self) -> [u8; 16] {
+        self.0.tag("folkmoot/1/salt", &[])
+    }
+
+    pub fn address(&self, place: Place<'_>) -> Tag {
+        let (kind, name): (u8, &[u8]) = match &place {
+            Place::Control => (0, &[]),
+            Place::Event(id) => (1, &id.0),
+            Place::Loose(bucket) => (2, &bucket.to_le_bytes()),
+            Place::Packs(bucket) => (3, &bucket.to_le_bytes()),
+            Place::Piece(name) => (4, name),
+            Place::Route(route) => (5, route),
+            Place::Inbox(member) => (6, &member.0),
+            Place::Desk => (7, &[]),
+        };
+        Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
+    }
+
+    pub fn seal(
+        &self,
+        parcel: &Parcel,
+        places: &[Place<'_>],
+        publisher: &SecretKey,
+        created_at: u64,
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        let kind = if matches!(parcel, Parcel::Presence { .. }) { EPHEMERAL_KIND } else { KIND };
+        let addresses: Vec<Tag> = places.iter().map(|&place| self.address(place)).collect();
+        let content = self.parcel_key().seal(&pad(parcel.to_bytes()), &[], rng);
+        Envelope::new(publisher, kind, created_at, &addresses, &content)
+    }
+
+    pub fn open(&self, content: &[u8]) -> Result<Parcel, EnvelopeError> {
+        Ok(Parcel::from_bytes(unpad(&self.parcel_key().open(content, &[])?)?)?)
+    }
+
+    fn parcel_key(&self) -> Secret {
+        self.0.derive("folkmoot/1/parcel", &[])
+    }
+}
