@@ -1,1 +1,4 @@
-//! Drives the Folkmoot client with tokio and SQLite. The API that bots use.
+//! Drives the Folkmoot client with tokio and SQLite.
+
+pub mod driver;
+mod limits;

@@ -1,0 +1,37 @@
+//! Storage for members that need not outlive their process.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use folkmoot_client::{Arrival, Write};
+use folkmoot_protocol::ids::MessageId;
+
+use super::Storage;
+
+/// Keeps records and the ids of shown messages. The control log is left to the client, which holds it anyway.
+#[derive(Debug, Clone, Default)]
+pub struct Memory {
+    records: BTreeMap<Vec<u8>, Vec<u8>>,
+    shown: HashSet<MessageId>,
+}
+
+impl Memory {
+    /// What a restarted client needs beside the control log.
+    pub fn records(&self) -> Vec<(Vec<u8>, Vec<u8>)> {
+        self.records.clone().into_iter().collect()
+    }
+}
+
+impl Storage for Memory {
+    fn write(&mut self, write: Write) {
+        match write {
+            Write::Control(_) => None,
+            Write::Put { key, value } => self.records.insert(key, value),
+            Write::Delete { key } => self.records.remove(&key),
+        };
+    }
+
+    fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
+        (arrival.hidden.is_none() && self.shown.insert(arrival.message.id)).then_some(arrival)
+    }
+}

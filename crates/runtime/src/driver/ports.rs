@@ -1,0 +1,70 @@
+//! What a driver needs from the world.
+
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use folkmoot_client::{Arrival, Now, RelayInfo, Write};
+use futures_util::future::BoxFuture;
+use tokio::time::Instant;
+
+/// A text frame. It dereferences to `str`, and clones cheaply.
+pub type Frame = tungstenite::Utf8Bytes;
+
+/// An open connection to a relay. Any error ends it, and dropping it closes it.
+///
+/// Each transport is polled with a waker of its own, and only after that waker was woken or a frame was sent.
+pub trait Transport: Send + Unpin + 'static {
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Frame>>;
+
+    /// Queues a frame without waiting.
+    fn send(&mut self, frame: Arc<str>) -> io::Result<()>;
+
+    /// Called after a batch of sends, and then at each wake until it is ready.
+    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
+}
+
+/// Opens connections. It need not time out: the client drops attempts that take too long.
+pub trait Connector: Send + Unpin + 'static {
+    type Transport: Transport;
+
+    fn connect(&self, url: &str) -> BoxFuture<'static, io::Result<(Self::Transport, RelayInfo)>>;
+}
+
+/// Tells the time. Its `elapsed` must advance at the pace of tokio's timers.
+pub trait Clock: Send + Unpin + 'static {
+    fn now(&self) -> Now;
+}
+
+/// The machine's own clocks.
+#[derive(Debug, Clone, Copy)]
+pub struct SystemClock(Instant);
+
+impl Default for SystemClock {
+    fn default() -> Self {
+        Self(Instant::now())
+    }
+}
+
+impl Clock for SystemClock {
+    fn now(&self) -> Now {
+        Now { elapsed: self.0.elapsed(), unix_ms: unix_ms(SystemTime::now()) }
+    }
+}
+
+pub(crate) fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}
+
+/// Keeps what must outlive a restart. Called on the driver's task, so it must not block.
+pub trait Storage: Send + Unpin + 'static {
+    fn write(&mut self, write: Write);
+
+    /// Keeps a message, and gives it back if it is to be shown now: once, the first time that it is not hidden.
+    /// Storage that has to ask a disk gives back nothing, and announces new messages itself.
+    fn keep(&mut self, arrival: Arrival) -> Option<Arrival>;
+
+    /// Ends a batch of writes, which must become durable together.
+    fn commit(&mut self) {}
+}

@@ -1,0 +1,158 @@
+//! A WebSocket whose buffers go back to a few kilobytes once a large frame has passed.
+
+use std::fmt;
+use std::io::{self, ErrorKind, Read, Write};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tungstenite::Message;
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
+
+use super::{Frame, Transport};
+use crate::limits::{MAX_FRAME_BYTES, MAX_UNSENT_BYTES, SOCKET_BUFFER_BYTES, WRITE_BATCH_BYTES};
+
+/// TCP, with or without TLS.
+pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// The [`Transport`] that [`super::WebSockets`] opens.
+pub struct WebSocket {
+    stream: Box<dyn Stream>,
+    protocol: WebSocketContext,
+    /// Bytes read that no whole message accounts for yet. Odd framing only ever makes this too large.
+    unparsed: usize,
+    /// Bytes queued since the last complete flush.
+    unflushed: usize,
+    /// A buffer has outgrown its resting size.
+    grown: bool,
+}
+
+fn config() -> Option<WebSocketConfig> {
+    let config = WebSocketConfig::default()
+        .read_buffer_size(SOCKET_BUFFER_BYTES)
+        .write_buffer_size(WRITE_BATCH_BYTES)
+        .max_write_buffer_size(MAX_UNSENT_BYTES)
+        .max_frame_size(Some(MAX_FRAME_BYTES))
+        .max_message_size(Some(MAX_FRAME_BYTES));
+    Some(config)
+}
+
+impl WebSocket {
+    /// Takes over after the handshake, which may have read `early` bytes too many.
+    pub(super) fn new(stream: Box<dyn Stream>, early: &[u8]) -> Self {
+        let protocol =
+            WebSocketContext::from_partially_read(early.to_vec(), Role::Client, config());
+        Self { stream, protocol, unparsed: early.len(), unflushed: 0, grown: false }
+    }
+
+    fn step<T>(
+        &mut self,
+        cx: &mut Context<'_>,
+        step: impl FnOnce(&mut WebSocketContext, &mut Polled<'_, '_>) -> tungstenite::Result<T>,
+    ) -> Poll<io::Result<T>> {
+        let mut stream = Polled { stream: &mut *self.stream, cx, read: &mut self.unparsed };
+        match step(&mut self.protocol, &mut stream) {
+            Ok(value) => Poll::Ready(Ok(value)),
+            Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => {
+                Poll::Pending
+            }
+            Err(error) => Poll::Ready(Err(io::Error::other(error))),
+        }
+    }
+
+    /// The library never gives buffers back, but between messages it holds nothing else and can be replaced.
+    fn shrink(&mut self) {
+        if self.grown && self.unparsed == 0 && self.unflushed == 0 {
+            self.protocol = WebSocketContext::new(Role::Client, config());
+            self.grown = false;
+        }
+    }
+}
+
+impl Transport for WebSocket {
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Frame>> {
+        loop {
+            let Poll::Ready(message) = self.step(cx, |protocol, stream| protocol.read(stream))?
+            else {
+                // Pongs are queued while reading.
+                if self.unflushed > 0 {
+                    ready!(self.poll_flush(cx))?;
+                }
+                self.shrink();
+                return Poll::Pending;
+            };
+            let size = message.len();
+            self.unparsed =
+                self.unparsed.saturating_sub(FrameHeader::default().len(size as u64) + size);
+            self.grown |= size > SOCKET_BUFFER_BYTES;
+            match message {
+                Message::Text(frame) => return Poll::Ready(Ok(frame)),
+                Message::Close(_) => return Poll::Ready(Err(ErrorKind::ConnectionAborted.into())),
+                Message::Ping(_) => self.unflushed += 1,
+                _ => {}
+            }
+        }
+    }
+
+    fn send(&mut self, frame: Arc<str>) -> io::Result<()> {
+        self.unflushed += frame.len().max(1);
+        self.grown |= self.unflushed > SOCKET_BUFFER_BYTES;
+        let text = Frame::try_from(Bytes::from_owner(Arc::<[u8]>::from(frame)));
+        let message = Message::Text(text.map_err(io::Error::other)?);
+        // A frame that the socket cannot take yet stays queued, and the flush that follows brings the real waker.
+        let cx = &mut Context::from_waker(Waker::noop());
+        let _queued = self.step(cx, |protocol, stream| protocol.write(stream, message))?;
+        Ok(())
+    }
+
+    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.step(cx, |protocol, stream| protocol.flush(stream)))?;
+        self.unflushed = 0;
+        self.shrink();
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl fmt::Debug for WebSocket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("WebSocket").field("unflushed", &self.unflushed).finish_non_exhaustive()
+    }
+}
+
+/// Shows an asynchronous stream as the non-blocking one that the library expects.
+struct Polled<'a, 'cx> {
+    stream: &'a mut dyn Stream,
+    cx: &'a mut Context<'cx>,
+    read: &'a mut usize,
+}
+
+fn would_block<T>(poll: Poll<io::Result<T>>) -> io::Result<T> {
+    match poll {
+        Poll::Ready(result) => result,
+        Poll::Pending => Err(ErrorKind::WouldBlock.into()),
+    }
+}
+
+impl Read for Polled<'_, '_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut buffer = ReadBuf::new(buffer);
+        would_block(Pin::new(&mut *self.stream).poll_read(self.cx, &mut buffer))?;
+        *self.read += buffer.filled().len();
+        Ok(buffer.filled().len())
+    }
+}
+
+impl Write for Polled<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        would_block(Pin::new(&mut *self.stream).poll_write(self.cx, bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        would_block(Pin::new(&mut *self.stream).poll_flush(self.cx))
+    }
+}
