@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O. Time and randomness are parameters. `docs/protocol.md` is the specification.
 
+pub mod authority;
 pub mod codec;
 pub mod control;
 pub mod crypto;
@@ -9,5 +10,6 @@ pub mod ids;
 pub mod invite;
 pub mod limits;
 pub mod message;
+pub mod pack;
 pub mod request;
 pub mod wire;

@@ -35,3 +35,13 @@ pub const MAX_RELAYS: usize = 16;
 
 /// Epochs that one request may ask for.
 pub const MAX_EPOCHS_ASKED: usize = 256;
+
+/// Memory for control events that wait for a parent: enough for a 40,000-member history that arrives backwards.
+pub const MAX_PARKED_BYTES: usize = 16 << 20;
+
+/// Memory for one signer's void events that no staff cite: enough for a ban wave that raced its signer's demotion.
+/// All who never held a term count as one signer.
+pub const MAX_VOID_BYTES_PER_SIGNER: usize = 4 << 20;
+
+/// The same for all signers together, since a hostile admin can make any number of former staff.
+pub const MAX_VOID_BYTES: usize = 16 << 20;

@@ -1,0 +1,263 @@
+//! Rules 7 and 8: which epoch is current, who it was made for, and whether it is fit to send under.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, OnceLock};
+
+use imbl::OrdMap;
+
+use super::event_set::{EventSet, Slot};
+use super::graph::Graph;
+use super::roster::{Removal, Roster};
+use super::terms::{Changes, Terms, View};
+use super::{Authority, Verdict};
+use crate::control::{Action, ControlEvent, Permissions, Rank};
+use crate::ids::{ChannelId, EventId, MemberKey, Scope};
+
+/// Why nothing may be sent until the next rotation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Unsendable {
+    #[error("there is no key yet")]
+    NoEpoch,
+    #[error("the key is older than the end of {holder:.8}'s term")]
+    TermEnded { holder: MemberKey, grant: EventId },
+    #[error("another rotation shut out {target:.8}, and this one had not seen why")]
+    RemovalMissed { target: MemberKey, removal: EventId },
+    #[error("the key was given to {target:.8}, whose removal turned out to count")]
+    RemovedHoldsKey { target: MemberKey, removal: EventId },
+}
+
+/// A placed rotation, or the genesis.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rotation<'a> {
+    pub event: &'a Arc<ControlEvent>,
+    pub height: u32,
+    pub verdict: Verdict,
+}
+
+/// The greatest is the best claim to be the current epoch.
+type Precedence = (u32, Rank, Reverse<EventId>);
+
+/// The community or a private channel: what has a roster and epochs of its own.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Realm {
+    pub roster: Roster,
+    /// The pasts of all counting rotations.
+    pub covered: EventSet,
+    pub epoch: Option<EventId>,
+    /// Worked out when first asked for, since a client that is catching up passes through many epochs.
+    pub sendable: OnceLock<Result<(), Unsendable>>,
+    rotations: OrdMap<Precedence, Slot>,
+    heights: OrdMap<Slot, u32>,
+    counting: OrdMap<Precedence, Slot>,
+}
+
+/// The scope of which `event` opens an epoch.
+pub(super) fn rotated_scope(event: &ControlEvent) -> Option<Scope> {
+    match event.action() {
+        Action::Genesis { .. } => Some(Scope::Community),
+        Action::Rotate { scope, .. } => Some(*scope),
+        _ => None,
+    }
+}
+
+impl Realm {
+    fn precedence(&self, graph: &Graph, slot: Slot) -> Precedence {
+        (self.heights[&slot], graph[slot].rank(), Reverse(graph.id(slot)))
+    }
+
+    /// Notes a rotation, void or not.
+    pub fn place_rotation(&mut self, graph: &Graph, slot: Slot) {
+        let highest = self.rotations.iter().rev().find(|(_, other)| graph.in_past(**other, slot));
+        let height = highest.map_or(u32::from(slot > 0), |((height, ..), _)| height + 1);
+        self.heights.insert(slot, height);
+        self.rotations.insert(self.precedence(graph, slot), slot);
+    }
+
+    /// Takes in the rotations whose verdict changed.
+    pub fn update_rotations(&mut self, view: View<'_>, flipped: &[Slot]) {
+        let graph = view.graph;
+        let mut lost = false;
+        for &slot in flipped {
+            if view.is_authorised(slot) {
+                self.counting.insert(self.precedence(graph, slot), slot);
+                self.covered = self.covered.or(&graph[slot].past);
+            } else {
+                lost |= self.counting.remove(&self.precedence(graph, slot)).is_some();
+            }
+        }
+        if lost {
+            self.covered = graph.newest(self.counting.values().rev().copied()).1;
+        }
+        self.epoch = self.counting.get_max().map(|((.., Reverse(id)), _)| *id);
+        self.sendable.take();
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub(super) struct Realms(OrdMap<Scope, Arc<Realm>>);
+
+impl Realms {
+    pub fn get(&self, scope: Scope) -> Option<&Realm> {
+        self.0.get(&scope).map(Arc::as_ref)
+    }
+
+    pub fn edit(&mut self, scope: Scope) -> &mut Realm {
+        Arc::make_mut(self.0.entry(scope).or_default())
+    }
+
+    /// Leaves out the channels that only void events speak of.
+    pub fn existing(&self) -> impl Iterator<Item = (Scope, &Realm)> {
+        let all = self.0.iter().map(|(scope, realm)| (*scope, realm.as_ref()));
+        all.filter(|(_, realm)| realm.epoch.is_some() || realm.roster.members.len() > 0)
+    }
+
+    pub fn forget_sendable(&mut self) {
+        for scope in self.0.clone().keys() {
+            self.edit(*scope).sendable.take();
+        }
+    }
+}
+
+/// The roster in the fold of one rotation's own past: those whom its key is for.
+#[derive(Debug)]
+pub struct Audience<'a> {
+    graph: &'a Graph,
+    scope: Scope,
+    past: &'a EventSet,
+    terms: Terms,
+    /// How verdicts in that fold differ from the present ones.
+    changes: Changes,
+}
+
+impl Audience<'_> {
+    fn view(&self) -> View<'_> {
+        View { graph: self.graph, terms: &self.terms, within: Some(self.past) }
+    }
+
+    pub fn contains(&self, key: MemberKey) -> bool {
+        self.view().account(self.scope, key).member
+    }
+
+    /// If so, this epoch's key must never be delivered to `key`, even once it is a member again.
+    pub fn left_out_by_removal(&self, key: MemberKey) -> bool {
+        let account = self.view().account(self.scope, key);
+        !account.member && !account.removals.is_empty()
+    }
+
+    /// The accounts named by events that the rotator judged otherwise than we do. Nobody else can be both in the
+    /// audience and under a standing removal in the rotation's past.
+    fn disputed(&self) -> impl Iterator<Item = MemberKey> {
+        let named = self.changes.flipped.iter().flat_map(|slot| self.graph[slot].accounts().1);
+        named.chain(self.changes.terms.iter().map(|&grant| self.graph.term(grant).0))
+    }
+}
+
+impl Authority {
+    /// The current epoch. The community's first is its genesis; a private channel has none before it rotates.
+    pub fn epoch(&self, scope: Scope) -> Option<EventId> {
+        self.realms.get(scope)?.epoch
+    }
+
+    pub fn sendable(&self, scope: Scope) -> Result<(), Unsendable> {
+        let realm = self.realms.get(scope).ok_or(Unsendable::NoEpoch)?;
+        *realm.sendable.get_or_init(|| self.check_sendable(scope, realm))
+    }
+
+    /// Rule 8. Of several reasons it gives the least, so that all clients give the same.
+    fn check_sendable(&self, scope: Scope, realm: &Realm) -> Result<(), Unsendable> {
+        let (graph, roster) = (&self.graph, &realm.roster);
+        let epoch = realm.epoch.ok_or(Unsendable::NoEpoch)?;
+        let audience = self.audience(epoch).ok_or(Unsendable::NoEpoch)?;
+        let past = audience.past;
+
+        let unseen_endings = self.terms.ended.iter().filter_map(|grant| {
+            let (holder, power) = graph.term(grant);
+            // No other term can have had a hand in a private channel's roster or keys.
+            let matters =
+                scope == Scope::Community || power.permissions.contains(Permissions::CHANNELS);
+            let seen = self.terms.endings(grant)?.iter().any(|ending| past.contains(ending.slot));
+            (matters && !seen).then(|| Unsendable::TermEnded { holder, grant: graph.id(grant) })
+        });
+        unseen_endings.min().map_or(Ok(()), Err)?;
+
+        let missed = realm.covered.minus(past).and(&roster.standing).iter().filter_map(|slot| {
+            let target = roster.targets(slot).next()?;
+            Some(Unsendable::RemovalMissed { target, removal: graph.id(slot) })
+        });
+        missed.min().map_or(Ok(()), Err)?;
+
+        let holding = audience.disputed().filter_map(|target| {
+            let standing = self.view().account(scope, target).standing.into_iter();
+            let removal =
+                standing.filter(|&slot| past.contains(slot)).map(|slot| graph.id(slot)).min()?;
+            audience.contains(target).then_some(Unsendable::RemovedHoldsKey { target, removal })
+        });
+        holding.min().map_or(Ok(()), Err)
+    }
+
+    /// All placed rotations of a scope, void ones too, the lowest first. The community's begin with its genesis.
+    pub fn rotations(&self, scope: Scope) -> impl DoubleEndedIterator<Item = Rotation<'_>> {
+        let slots = self.realms.get(scope).into_iter().flat_map(|realm| realm.rotations.iter());
+        slots.map(|(&(height, ..), &slot)| Rotation {
+            event: &self.graph[slot].event,
+            height,
+            verdict: self.verdict_at(slot),
+        })
+    }
+
+    /// The height of a placed rotation, among those of its own scope.
+    pub fn height(&self, rotation: EventId) -> Option<u32> {
+        let slot = self.graph.slot(rotation)?;
+        self.realms.get(rotated_scope(&self.graph[slot].event)?)?.heights.get(&slot).copied()
+    }
+
+    /// The standing removals that the current epoch is not after, oldest first.
+    pub fn pending_removals(&self, scope: Scope) -> Vec<Removal<'_>> {
+        let Some(Realm { roster, epoch, .. }) = self.realms.get(scope) else { return Vec::new() };
+        let epoch = epoch.and_then(|epoch| self.graph.node(epoch));
+        let pending =
+            epoch.map_or(roster.standing.clone(), |epoch| roster.standing.minus(&epoch.past));
+        let removals = self.sorted(pending.iter()).flat_map(|slot| {
+            let event = &self.graph[slot].event;
+            roster.targets(slot).map(move |target| Removal { event, target, stands: true })
+        });
+        removals.collect()
+    }
+
+    /// The audience of a placed rotation or of the genesis. Keep it to ask about many accounts.
+    pub fn audience(&self, rotation: EventId) -> Option<Audience<'_>> {
+        let node = self.graph.node(rotation)?;
+        let scope = rotated_scope(&node.event)?;
+        let (terms, changes) = self.terms.as_of(&self.graph, &node.past);
+        Some(Audience { graph: &self.graph, scope, past: &node.past, terms, changes })
+    }
+
+    pub fn in_audience(&self, rotation: EventId, key: MemberKey) -> bool {
+        self.audience(rotation).is_some_and(|audience| audience.contains(key))
+    }
+
+    /// See [`Audience::left_out_by_removal`].
+    pub fn left_out_by_removal(&self, rotation: EventId, key: MemberKey) -> bool {
+        self.audience(rotation).is_some_and(|audience| audience.left_out_by_removal(key))
+    }
+
+    /// Whether `epoch` is after every standing removal that `earlier` is after. False unless both are placed.
+    pub fn covers(&self, epoch: EventId, earlier: EventId) -> bool {
+        let (Some(epoch), Some(earlier)) = (self.graph.node(epoch), self.graph.node(earlier))
+        else {
+            return false;
+        };
+        let realm = rotated_scope(&epoch.event).and_then(|scope| self.realms.get(scope));
+        realm.is_some_and(|realm| {
+            earlier.past.minus(&epoch.past).and(&realm.roster.standing).is_empty()
+        })
+    }
+
+    /// The private channels that have a member or an epoch, in the order of their ids.
+    pub fn private_channels(&self) -> impl Iterator<Item = ChannelId> {
+        self.realms.existing().filter_map(|(scope, _)| match scope {
+            Scope::Community => None,
+            Scope::Channel(channel) => Some(channel),
+        })
+    }
+}

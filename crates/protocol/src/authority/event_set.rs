@@ -1,0 +1,259 @@
+//! A set of placed events: a bitmap held as a tree whose blocks are shared between sets.
+//!
+//! Every event keeps its whole past as such a set. A past is nearly always "everything but the last few", so it
+//! costs one path of the tree, however many branches the graph has.
+
+use std::sync::Arc;
+
+/// An event's position in the order of placing. Parents come before their children. Never shown to callers.
+pub(super) type Slot = u32;
+
+const FAN: usize = 8;
+
+fn span(depth: u32) -> u64 {
+    512 << (3 * depth)
+}
+
+/// `Bits` and `Split` are never wholly empty or wholly full.
+#[derive(Debug, Clone, Default)]
+enum Block {
+    #[default]
+    Empty,
+    Full,
+    Bits(Arc<[u64; FAN]>),
+    Split(Arc<[Block; FAN]>),
+}
+
+impl Block {
+    fn same(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Empty, Self::Empty) | (Self::Full, Self::Full) => true,
+            (Self::Bits(a), Self::Bits(b)) => Arc::ptr_eq(a, b),
+            (Self::Split(a), Self::Split(b)) => Arc::ptr_eq(a, b),
+            _ => false,
+        }
+    }
+
+    /// The word that fills the block, if one does.
+    fn uniform(&self) -> Option<u64> {
+        match self {
+            Self::Empty => Some(0),
+            Self::Full => Some(!0),
+            Self::Bits(words) => [0, !0].into_iter().find(|&word| **words == [word; FAN]),
+            Self::Split(parts) => [0, !0]
+                .into_iter()
+                .find(|&word| parts.iter().all(|part| part.same(&Self::filled(word)))),
+        }
+    }
+
+    fn filled(word: u64) -> Self {
+        if word == 0 { Self::Empty } else { Self::Full }
+    }
+
+    fn simplified(self) -> Self {
+        self.uniform().map_or(self, Self::filled)
+    }
+
+    fn words(&self) -> [u64; FAN] {
+        match self {
+            Self::Bits(words) => **words,
+            Self::Full => [!0; FAN],
+            _ => [0; FAN],
+        }
+    }
+
+    fn part(&self, index: usize) -> &Self {
+        match self {
+            Self::Split(parts) => &parts[index],
+            uniform => uniform,
+        }
+    }
+
+    fn set(&mut self, depth: u32, slot: u64, present: bool) {
+        if let Self::Empty | Self::Full = self {
+            *self = match depth {
+                0 => Self::Bits(Arc::new(self.words())),
+                _ => Self::Split(Arc::new(std::array::from_fn(|_| self.clone()))),
+            };
+        }
+        if let Self::Bits(words) = self {
+            let word = &mut Arc::make_mut(words)[slot as usize / 64];
+            *word = *word & !(1 << (slot % 64)) | u64::from(present) << (slot % 64);
+        } else if let Self::Split(parts) = self {
+            let span = span(depth - 1);
+            Arc::make_mut(parts)[(slot / span) as usize].set(depth - 1, slot % span, present);
+        }
+        *self = std::mem::take(self).simplified();
+    }
+
+    /// Applies a bitwise `op` that maps two zeroes to zero. Reuses a block of either side wherever it can.
+    fn combine(&self, other: &Self, depth: u32, op: impl Fn(u64, u64) -> u64 + Copy) -> Self {
+        // What `op` makes of the zeroes and the ones of the side that varies.
+        let shortcut = match (self, other) {
+            _ if self.same(other) => Some((self, 0, op(!0, !0))),
+            (Self::Empty, _) => Some((other, 0, op(0, !0))),
+            (_, Self::Empty) => Some((self, 0, op(!0, 0))),
+            (Self::Full, _) => Some((other, op(!0, 0), op(!0, !0))),
+            (_, Self::Full) => Some((self, op(0, !0), op(!0, !0))),
+            _ => None,
+        };
+        match shortcut {
+            Some((_, zeroes, ones)) if zeroes == ones => return Self::filled(ones),
+            Some((side, 0, _)) => return side.clone(),
+            _ => {}
+        }
+        let sides = [self, other].into_iter();
+        if depth == 0 {
+            let (a, b) = (self.words(), other.words());
+            let words = std::array::from_fn(|i| op(a[i], b[i]));
+            let reused = sides.clone().find(|side| side.words() == words);
+            return reused.cloned().unwrap_or_else(|| Self::Bits(Arc::new(words)).simplified());
+        }
+        let parts: [Self; FAN] =
+            std::array::from_fn(|i| self.part(i).combine(other.part(i), depth - 1, op));
+        let reused = sides.clone().find(|side| (0..FAN).all(|i| side.part(i).same(&parts[i])));
+        reused.cloned().unwrap_or_else(|| Self::Split(Arc::new(parts)).simplified())
+    }
+
+    fn last_below(&self, depth: u32, end: u64) -> Option<u64> {
+        let last = end.min(span(depth)).checked_sub(1)?;
+        match self {
+            Self::Empty => None,
+            Self::Full => Some(last),
+            Self::Bits(words) => (0..=last / 64).rev().find_map(|i| {
+                let mask = !0 >> (63 - (last - i * 64).min(63));
+                Some(i * 64 + u64::from((words[i as usize] & mask).checked_ilog2()?))
+            }),
+            Self::Split(parts) => {
+                let span = span(depth - 1);
+                (0..=last / span).rev().find_map(|i| {
+                    Some(i * span + parts[i as usize].last_below(depth - 1, end - i * span)?)
+                })
+            }
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub(super) struct EventSet {
+    root: Block,
+    depth: u32,
+}
+
+impl EventSet {
+    pub fn is_empty(&self) -> bool {
+        matches!(self.root, Block::Empty)
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        let (slot, mut block, mut depth) = (slot as usize, &self.root, self.depth);
+        if slot as u64 >= span(depth) {
+            return false;
+        }
+        loop {
+            match block {
+                Block::Empty => return false,
+                Block::Full => return true,
+                Block::Bits(words) => return words[slot / 64 % FAN] >> (slot % 64) & 1 == 1,
+                Block::Split(parts) => {
+                    depth -= 1;
+                    block = &parts[(slot >> span(depth).ilog2()) % FAN];
+                }
+            }
+        }
+    }
+
+    pub fn set(&mut self, slot: Slot, present: bool) {
+        if self.contains(slot) != present {
+            while u64::from(slot) >= span(self.depth) {
+                *self = Self { root: self.root_at(self.depth + 1), depth: self.depth + 1 };
+            }
+            self.root.set(self.depth, slot.into(), present);
+        }
+    }
+
+    pub fn insert(&mut self, slot: Slot) {
+        self.set(slot, true);
+    }
+
+    fn root_at(&self, depth: u32) -> Block {
+        (self.depth..depth).fold(self.root.clone(), |mut root, _| match root {
+            Block::Empty => root,
+            _ => Block::Split(Arc::new(std::array::from_fn(|_| std::mem::take(&mut root)))),
+        })
+    }
+
+    fn combine(&self, other: &Self, op: impl Fn(u64, u64) -> u64 + Copy) -> Self {
+        let depth = self.depth.max(other.depth);
+        Self { root: self.root_at(depth).combine(&other.root_at(depth), depth, op), depth }
+    }
+
+    pub fn or(&self, other: &Self) -> Self {
+        self.combine(other, |a, b| a | b)
+    }
+
+    pub fn and(&self, other: &Self) -> Self {
+        self.combine(other, |a, b| a & b)
+    }
+
+    pub fn minus(&self, other: &Self) -> Self {
+        self.combine(other, |a, b| a & !b)
+    }
+
+    pub fn xor(&self, other: &Self) -> Self {
+        self.combine(other, |a, b| a ^ b)
+    }
+
+    /// The last placed first, so children before their parents.
+    pub fn iter(&self) -> impl Iterator<Item = Slot> + use<> {
+        let Self { root, depth } = self.clone();
+        let first = root.last_below(depth, u64::MAX);
+        std::iter::successors(first, move |&end| root.last_below(depth, end))
+            .map(|slot| slot as Slot)
+    }
+}
+
+impl PartialEq for EventSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.xor(other).is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Runs of slots switched on or off, long enough to fill whole blocks.
+    fn sets() -> impl Strategy<Value = (EventSet, BTreeSet<Slot>)> {
+        let start = prop_oneof![Just(0), 0..5_000u32, 0..40_000u32, Just(Slot::MAX - 5_000)];
+        prop::collection::vec((start, prop_oneof![1..4u32, 1..5_000u32], any::<bool>()), 0..6)
+            .prop_map(|runs| {
+                let (mut set, mut model) = (EventSet::default(), BTreeSet::new());
+                for (start, length, present) in runs {
+                    for slot in start..start + length {
+                        set.set(slot, present);
+                        let _ = if present { model.insert(slot) } else { model.remove(&slot) };
+                    }
+                }
+                (set, model)
+            })
+    }
+
+    proptest! {
+        #[test]
+        fn behaves_as_a_set((a, x) in sets(), (b, y) in sets()) {
+            let results =
+                [(a.or(&b), &x | &y), (a.and(&b), &x & &y), (a.minus(&b), &x - &y), (a.xor(&b), &x ^ &y)];
+            for (set, model) in results {
+                prop_assert!(set.iter().eq(model.iter().rev().copied()));
+                prop_assert_eq!(set.is_empty(), model.is_empty());
+                prop_assert!(x.union(&y).all(|slot| set.contains(*slot) == model.contains(slot)));
+            }
+            prop_assert_eq!(a == b, x == y);
+        }
+    }
+}

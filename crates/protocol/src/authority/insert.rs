@@ -1,0 +1,215 @@
+//! Taking an event in: park or place it, settle the terms that it disturbs, and bring the rest up to date.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::Authority;
+use super::editions::edits;
+use super::epochs::{Realm, rotated_scope};
+use super::event_set::Slot;
+use super::graph::Node;
+use super::quota::{Parked, Sponsor};
+use super::terms::{Changes, Terms, View};
+use crate::control::{Action, ControlEvent, Rank};
+use crate::ids::{EventId, MemberKey, Scope};
+
+/// What an insertion did. A duplicate does nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Inserted {
+    /// The event and any that were waiting for it, parents first. Empty if the event now waits itself.
+    pub placed: Vec<Arc<ControlEvent>>,
+    /// An event placed earlier became void or authorised, or gained or lost a shielded target.
+    pub revised: bool,
+    /// Waiting events that are no longer held, to bound memory. They may be inserted again.
+    pub dropped: Vec<EventId>,
+}
+
+/// Why an event was turned away. Nothing has changed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum InsertError {
+    #[error("the control event belongs to another community")]
+    ForeignCommunity,
+    #[error("the control event is void, no staff cite it, and too many like it are held already")]
+    TooManyVoid,
+}
+
+impl Authority {
+    /// Takes in an event, in any order and any number of times.
+    pub fn insert(&mut self, event: Arc<ControlEvent>) -> Result<Inserted, InsertError> {
+        if event.community() != self.community {
+            return Err(InsertError::ForeignCommunity);
+        }
+        let mut inserted = Inserted::default();
+        if self.holds(event.id()) {
+            return Ok(inserted);
+        }
+        let sponsor = self.sponsor(&event);
+        let Some(node) = self.graph.link(&event) else {
+            self.park(event, sponsor);
+            inserted.dropped.extend(std::iter::from_fn(|| self.parking.evict()));
+            return Ok(inserted);
+        };
+
+        let (first, terms_before) = (self.graph.nodes.len() as Slot, self.terms.clone());
+        let mut changes = Changes::default();
+        let mut ready = self.place(node, sponsor, &mut changes)?;
+        while let Some(Parked { event, sponsor, .. }) = ready.pop() {
+            let node =
+                self.graph.link(&event).expect("an event is released once its parents are placed");
+            match self.place(node, sponsor, &mut changes) {
+                Ok(released) => ready.extend(released),
+                Err(_) => inserted.dropped.push(event.id()),
+            }
+        }
+        self.apply(&changes, &terms_before);
+        let placed = first..self.graph.nodes.len() as Slot;
+        inserted.placed = placed.map(|slot| self.graph[slot].event.clone()).collect();
+        inserted.revised = self.revised(first, &changes, &terms_before);
+        Ok(inserted)
+    }
+
+    pub(super) fn is_sitting(&self, sponsor: Sponsor) -> bool {
+        sponsor.is_some_and(|key| self.rank(key) > Rank::MEMBER)
+    }
+
+    /// Whoever cites an event answers for it, so sitting staff can always have their past placed.
+    fn sponsor(&self, event: &ControlEvent) -> Sponsor {
+        let signer = event.signer();
+        let citing = self.parking.children(event.id()).map(|child| child.sponsor);
+        let sitting = std::iter::once(Some(signer)).chain(citing).find(|&by| self.is_sitting(by));
+        let has_served =
+            || self.graph.grants(signer).iter().any(|&g| self.terms.endings(g).is_some());
+        sitting.unwrap_or_else(|| has_served().then_some(signer))
+    }
+
+    fn park(&mut self, event: Arc<ControlEvent>, sponsor: Sponsor) {
+        let mut cited =
+            if self.is_sitting(sponsor) { event.parents().to_vec() } else { Vec::new() };
+        self.parking.park(&self.graph, event, sponsor);
+        while let Some(id) = cited.pop() {
+            let parked = self.parking.events.get(&id.0);
+            if parked.is_some_and(|parked| !self.is_sitting(parked.sponsor))
+                && let Some(Parked { event, .. }) = self.parking.take(id)
+            {
+                cited.extend(event.parents());
+                self.parking.park(&self.graph, event, sponsor);
+            }
+        }
+    }
+
+    /// Returns the events that were waiting only for this one.
+    fn place(
+        &mut self,
+        node: Node,
+        sponsor: Sponsor,
+        changes: &mut Changes,
+    ) -> Result<Vec<Parked>, InsertError> {
+        let event = node.event.clone();
+        let authorised = self.view().would_authorise(&node);
+        let vouched_for = || {
+            let mut children = self.parking.children(event.id());
+            children.any(|child| {
+                self.is_sitting(child.sponsor) || self.is_sitting(Some(child.event.signer()))
+            })
+        };
+        if !authorised && !self.uncited.has_room(sponsor, &event) && !vouched_for() {
+            return Err(InsertError::TooManyVoid);
+        }
+        let slot = self.graph.place(node);
+        self.editions.place(&self.graph, slot);
+        if let Some(scope) = rotated_scope(&event) {
+            self.realms.edit(scope).place_rotation(&self.graph, slot);
+        }
+        if !authorised {
+            self.uncited.insert(slot, sponsor, &event);
+        } else {
+            changes.flipped.insert(slot);
+            if self.graph.staffing.contains(slot) {
+                self.terms.settle(&self.graph, None, [slot], changes);
+            }
+        }
+        Ok(self.parking.release(&self.graph, event.id()))
+    }
+
+    /// Brings everything that follows from the verdicts up to date.
+    fn apply(&mut self, changes: &Changes, terms_before: &Terms) {
+        let graph = &self.graph;
+        let view = View { graph, terms: &self.terms, within: None };
+        let mut accounts: Vec<(Scope, MemberKey)> = Vec::new();
+        let mut fields = BTreeSet::new();
+        let mut rotations: BTreeMap<Scope, Vec<Slot>> = BTreeMap::new();
+        for slot in changes.flipped.iter() {
+            let (node, authorised) = (&graph[slot], view.is_authorised(slot));
+            let (scope, keys) = node.accounts();
+            accounts.extend(keys.map(|key| (scope, key)));
+            fields.extend(edits(node).iter().map(|edit| edit.field));
+            if let Some(scope) = rotated_scope(&node.event) {
+                rotations.entry(scope).or_default().push(slot);
+            }
+            match node.event.action() {
+                Action::Genesis { .. } => accounts.push((Scope::Community, node.event.signer())),
+                Action::Admit { .. } => self.entries.update(graph, slot, authorised),
+                Action::Resign => self.staff.resignations.set(slot, authorised),
+                _ => {}
+            }
+        }
+        for &grant in &changes.terms {
+            self.staff.update(view, grant);
+            accounts.push((Scope::Community, graph.term(grant).0));
+        }
+        if changes
+            .terms
+            .iter()
+            .any(|&g| self.terms.ended.contains(g) || terms_before.ended.contains(g))
+        {
+            self.realms.forget_sendable();
+        }
+        for (scope, flipped) in rotations {
+            self.realms.edit(scope).update_rotations(view, &flipped);
+        }
+        fields.into_iter().for_each(|field| self.editions.update(view, field));
+        self.heads.update(view, &changes.flipped);
+        self.uncited.release(graph, &self.heads.reached);
+        self.update_accounts(accounts);
+        self.fingerprint.take();
+    }
+
+    fn update_accounts(&mut self, mut accounts: Vec<(Scope, MemberKey)>) {
+        let graph = &self.graph;
+        let view = View { graph, terms: &self.terms, within: None };
+        let in_community = accounts.iter().filter(|(scope, _)| *scope == Scope::Community);
+        let in_channels = in_community.flat_map(|&(_, key)| {
+            graph.channels_mentioning(key).map(move |channel| (Scope::Channel(channel), key))
+        });
+        accounts.extend(in_channels.collect::<Vec<_>>());
+        accounts.sort_unstable();
+        accounts.dedup();
+        for (scope, key) in accounts {
+            let account = view.account(scope, key);
+            if scope == Scope::Community {
+                self.banned.set(key.0, !account.unlifted_bans.is_empty());
+            }
+            let Realm { roster, covered, sendable, .. } = self.realms.edit(scope);
+            if roster.update(graph, scope, key, &account).iter().any(|&slot| covered.contains(slot))
+            {
+                sendable.take();
+            }
+        }
+    }
+
+    /// Whether a verdict of an event placed before `first` has changed.
+    fn revised(&self, first: Slot, changes: &Changes, terms_before: &Terms) -> bool {
+        let (graph, now) = (&self.graph, self.view());
+        let before = View { terms: terms_before, ..now };
+        let reshielded = |holder: MemberKey| {
+            let scopes =
+                graph.channels_mentioning(holder).map(Scope::Channel).chain([Scope::Community]);
+            let mut naming = scopes.flat_map(|scope| graph.mentions(scope, holder));
+            naming.any(|&slot| {
+                slot < first && before.counts(slot, holder) != now.counts(slot, holder)
+            })
+        };
+        let holders: BTreeSet<_> = changes.terms.iter().map(|&grant| graph.term(grant).0).collect();
+        changes.flipped.iter().any(|slot| slot < first) || holders.into_iter().any(reshielded)
+    }
+}

@@ -1,0 +1,208 @@
+//! The authority fold: from a set of control events to one roster, set of ranks, banlist and epoch.
+//!
+//! `docs/protocol.md` gives the rules by number. An event passes through these stages:
+//!
+//! | Stage | What it decides |
+//! | --- | --- |
+//! | `quota` | whether there is room for an event that waits, or is void |
+//! | `graph` | the event's past, and rule 1 |
+//! | `terms` | rules 2 to 4, which a later event can revise |
+//! | `roster`, `staff` | rules 5 and 6, for the accounts concerned |
+//! | `epochs` | rules 7 and 8 |
+//! | `editions`, `heads` | the settings, and what to cite and pack next |
+
+mod editions;
+mod epochs;
+mod event_set;
+mod graph;
+mod heads;
+mod insert;
+mod quota;
+mod roster;
+mod staff;
+mod terms;
+mod trie;
+mod verdict;
+
+use std::sync::{Arc, OnceLock};
+
+pub use epochs::{Audience, Rotation, Unsendable};
+pub use insert::{InsertError, Inserted};
+pub use roster::Removal;
+pub use staff::Term;
+pub use verdict::{Forbidden, Shield, Verdict, Void};
+
+use self::event_set::Slot;
+use self::terms::View;
+use crate::codec::Codec;
+use crate::control::ControlEvent;
+use crate::crypto;
+use crate::ids::{CommunityId, EventId, MemberKey, Scope};
+
+/// The control events that a client holds, and all that follows from them.
+///
+/// Every answer but the order of [`events`](Self::events) depends only on which events are held. A clone shares
+/// its memory with the original, so a snapshot costs next to nothing.
+#[derive(Clone)]
+pub struct Authority {
+    community: CommunityId,
+    parking: quota::Parking,
+    uncited: quota::Uncited,
+    graph: graph::Graph,
+    terms: terms::Terms,
+    staff: staff::Staff,
+    realms: epochs::Realms,
+    banned: trie::Trie,
+    entries: roster::Entries,
+    editions: editions::Editions,
+    heads: heads::Heads,
+    fingerprint: OnceLock<[u8; 32]>,
+}
+
+impl std::fmt::Debug for Authority {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Authority")
+            .field("community", &self.community)
+            .field("placed", &self.graph.nodes.len())
+            .field("waiting", &self.parking.events.len())
+            .field("epoch", &self.epoch(Scope::Community))
+            .finish_non_exhaustive()
+    }
+}
+
+impl Authority {
+    pub fn new(community: CommunityId) -> Self {
+        Self {
+            community,
+            parking: Default::default(),
+            uncited: Default::default(),
+            graph: Default::default(),
+            terms: Default::default(),
+            staff: Default::default(),
+            realms: Default::default(),
+            banned: Default::default(),
+            entries: Default::default(),
+            editions: Default::default(),
+            heads: Default::default(),
+            fingerprint: OnceLock::new(),
+        }
+    }
+
+    pub fn community(&self) -> CommunityId {
+        self.community
+    }
+
+    pub fn genesis(&self) -> Option<&Arc<ControlEvent>> {
+        self.graph.nodes.front().map(|node| &node.event)
+    }
+
+    pub fn owner(&self) -> Option<MemberKey> {
+        self.graph.owner
+    }
+
+    /// Whether the event is placed or waiting.
+    pub fn holds(&self, id: EventId) -> bool {
+        self.event(id).is_some()
+    }
+
+    /// Whether the event and all its past are held.
+    pub fn is_placed(&self, id: EventId) -> bool {
+        self.graph.slot(id).is_some()
+    }
+
+    /// A placed or waiting event.
+    pub fn event(&self, id: EventId) -> Option<&Arc<ControlEvent>> {
+        let placed = self.graph.node(id).map(|node| &node.event);
+        placed.or_else(|| self.parking.events.get(&id.0).map(|parked| &parked.event))
+    }
+
+    /// The placed events, void ones too, in the order of placing: parents first, and new ones only at the end.
+    pub fn events(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &Arc<ControlEvent>> + ExactSizeIterator {
+        self.graph.nodes.iter().map(|node| &node.event)
+    }
+
+    /// The events that wait for part of their past, in the order of their ids.
+    pub fn waiting(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.parking.events.iter().map(|(_, parked)| &parked.event)
+    }
+
+    /// The parents of waiting events that are not held, in order.
+    pub fn waiting_for(&self) -> impl Iterator<Item = EventId> {
+        self.parking.missing.iter().map(|(id, ())| EventId(*id))
+    }
+
+    /// Nothing for an event that is not placed.
+    pub fn verdict(&self, id: EventId) -> Option<Verdict> {
+        self.graph.slot(id).map(|slot| self.verdict_at(slot))
+    }
+
+    /// What keeps a placed demotion or removal from reaching one of its targets, if anything.
+    pub fn shield(&self, id: EventId, target: MemberKey) -> Option<Shield> {
+        self.view().shield(self.graph.slot(id)?, target)
+    }
+
+    /// The rank that a placed event acts with, if it is authorised.
+    pub fn event_rank(&self, id: EventId) -> Option<crate::control::Rank> {
+        let slot = self.graph.slot(id).filter(|&slot| self.view().is_authorised(slot))?;
+        Some(self.graph[slot].rank())
+    }
+
+    /// False unless both are placed. No event is in its own past.
+    pub fn in_past(&self, ancestor: EventId, of: EventId) -> bool {
+        let slots = self.graph.slot(ancestor).zip(self.graph.slot(of));
+        slots.is_some_and(|(ancestor, of)| self.graph.in_past(ancestor, of))
+    }
+
+    /// A placed event's size, plus the greatest offset of its parents.
+    pub fn offset(&self, id: EventId) -> Option<u64> {
+        self.graph.node(id).map(|node| node.offset)
+    }
+
+    /// A hash of the rosters, sitting terms, bans, epochs, their sendability, and the editions.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        *self.fingerprint.get_or_init(|| {
+            let mut realms = Vec::new();
+            for (scope, realm) in self.realms.existing() {
+                (scope, realm.roster.members.digest()).encode(&mut realms);
+                (realm.epoch, self.sendable(scope).is_ok()).encode(&mut realms);
+            }
+            let sets = [&self.staff.grants, &self.banned, &self.editions.facts];
+            let [terms, banned, editions] = sets.map(trie::Trie::digest);
+            crypto::hash(
+                "folkmoot/1/state",
+                &[&self.community.0, &terms, &banned, &editions, &realms],
+            )
+        })
+    }
+
+    /// A hash of exactly which events are placed and which wait.
+    pub fn held(&self) -> [u8; 32] {
+        let (placed, waiting) = (self.graph.slots.digest(), self.parking.events.digest());
+        crypto::hash("folkmoot/1/held", &[&self.community.0, &placed, &waiting])
+    }
+
+    fn view(&self) -> View<'_> {
+        View { graph: &self.graph, terms: &self.terms, within: None }
+    }
+
+    fn verdict_at(&self, slot: Slot) -> Verdict {
+        let view = self.view();
+        if let Some(void) = view.void(slot) {
+            return Verdict::Void(void);
+        }
+        let mut shields = self.graph[slot].accounts().1.map(|target| view.shield(slot, target));
+        match shields.next().flatten() {
+            Some(first) if shields.all(|shield| shield.is_some()) => Verdict::Shielded(first),
+            _ => Verdict::Counts,
+        }
+    }
+
+    /// Puts slots in an order that does not depend on when their events arrived.
+    fn sorted(&self, slots: impl IntoIterator<Item = Slot>) -> std::vec::IntoIter<Slot> {
+        let mut slots: Vec<_> = slots.into_iter().collect();
+        slots.sort_by_cached_key(|&slot| self.graph.order(slot));
+        slots.into_iter()
+    }
+}

@@ -1,0 +1,232 @@
+//! Rules 5 and 6: who is in, who is banned, and which removals stand.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+
+use super::Authority;
+use super::event_set::{EventSet, Slot};
+use super::graph::{Graph, Slots, extended};
+use super::terms::View;
+use super::trie::Trie;
+use crate::control::{Action, ControlEvent, Rank};
+use crate::ids::{IdentityTag, InviteId, MemberKey, PublicKey, Scope};
+
+/// A counting kick or ban of one account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Removal<'a> {
+    pub event: &'a Arc<ControlEvent>,
+    pub target: MemberKey,
+    pub stands: bool,
+}
+
+/// What the counting events say of one account in one scope. Lists put children before parents.
+#[derive(Debug, Default)]
+pub(super) struct Account {
+    pub member: bool,
+    pub admissions: Vec<Slot>,
+    pub removals: Vec<Slot>,
+    pub standing: Vec<Slot>,
+    pub unlifted_bans: Vec<Slot>,
+}
+
+impl View<'_> {
+    pub fn account(&self, scope: Scope, key: MemberKey) -> Account {
+        let graph = self.graph;
+        let mut account = Account::default();
+        // For each rank that has lifted bans of this account, what it had seen.
+        let mut lifted: Vec<(Rank, EventSet)> = Vec::new();
+        for &slot in graph.mentions(scope, key).iter().rev().filter(|&&slot| self.counts(slot, key))
+        {
+            let (node, action) = (&graph[slot], graph[slot].event.action());
+            let is_lifted =
+                || lifted.iter().any(|(by, seen)| *by >= node.rank() && seen.contains(slot));
+            match action {
+                Action::Admit { .. } | Action::Grant { .. } => account.admissions.push(slot),
+                Action::Kick { .. } | Action::Ban { .. } => account.removals.push(slot),
+                _ => {}
+            }
+            match action {
+                Action::Ban { .. } if !is_lifted() => account.unlifted_bans.push(slot),
+                Action::Unban { .. } | Action::Grant { .. } if !is_lifted() => {
+                    match lifted.iter_mut().find(|(by, _)| *by == node.rank()) {
+                        Some((_, seen)) => *seen = seen.or(&node.past),
+                        None => lifted.push((node.rank(), node.past.clone())),
+                    }
+                }
+                _ => {}
+            }
+        }
+        let mut eligible = account.unlifted_bans.is_empty();
+        if scope != Scope::Community {
+            if account.admissions.is_empty() {
+                return Account::default();
+            }
+            let outer = self.account(Scope::Community, key);
+            account.removals.extend(outer.removals);
+            (eligible, account.unlifted_bans) = (outer.member, outer.unlifted_bans);
+        }
+        let (newest, answered) = graph.newest(account.admissions.iter().copied());
+        let after_all =
+            |&admission: &Slot| account.removals.iter().all(|&r| graph.in_past(r, admission));
+        account.member = eligible && newest.iter().any(after_all)
+            || scope == Scope::Community && graph.owner == Some(key);
+        let unanswered = account.removals.iter().filter(|&&removal| !answered.contains(removal));
+        account.standing = unanswered.chain(&account.unlifted_bans).copied().collect();
+        account.standing.sort_unstable();
+        account.standing.dedup();
+        account
+    }
+}
+
+/// One scope's members and standing removals.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Roster {
+    pub members: Trie,
+    /// The removals that stand against at least one target.
+    pub standing: EventSet,
+    against: OrdSet<(Slot, MemberKey)>,
+}
+
+impl Roster {
+    pub fn targets(&self, removal: Slot) -> impl Iterator<Item = MemberKey> {
+        let all = (removal, PublicKey([0; 32]))..=(removal, PublicKey([0xff; 32]));
+        self.against.range(all).map(|(_, target)| *target)
+    }
+
+    /// Returns the removals that began or ceased to stand.
+    pub fn update(
+        &mut self,
+        graph: &Graph,
+        scope: Scope,
+        key: MemberKey,
+        account: &Account,
+    ) -> Vec<Slot> {
+        self.members.set(key.0, account.member);
+        let outer =
+            if scope == Scope::Community { &[] } else { graph.mentions(Scope::Community, key) };
+        let mut changed = Vec::new();
+        for &slot in graph.mentions(scope, key).iter().chain(outer) {
+            let stands = account.standing.binary_search(&slot).is_ok();
+            if stands == (self.standing.contains(slot) && self.against.contains(&(slot, key))) {
+                continue;
+            }
+            let _ = if stands {
+                self.against.insert((slot, key))
+            } else {
+                self.against.remove(&(slot, key))
+            };
+            let stands_at_all = stands || self.targets(slot).next().is_some();
+            self.standing.set(slot, stands_at_all);
+            changed.push(slot);
+        }
+        changed
+    }
+}
+
+/// What admissions to the community say beside who is in.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Entries {
+    /// Every admission that was ever authorised.
+    by_identity: Trie<Slots, 16>,
+    invite_uses: OrdMap<InviteId, u64>,
+    counted: EventSet,
+}
+
+impl Entries {
+    pub fn update(&mut self, graph: &Graph, slot: Slot, authorised: bool) {
+        let Action::Admit { scope: Scope::Community, invite, members, .. } =
+            graph[slot].event.action()
+        else {
+            return;
+        };
+        let only = Slots::from([slot]);
+        for identity in members.iter().filter_map(|new| new.identity) {
+            let earlier = self.by_identity.get(&identity.0);
+            if !earlier.is_some_and(|earlier| earlier.contains(&slot)) {
+                self.by_identity.insert(identity.0, extended(earlier, &only));
+            }
+        }
+        let Some(invite) = *invite else { return };
+        // Two stewards may answer the same request, which is still one use.
+        let is_another_use = |&other: &Slot| {
+            other != slot
+                && self.counted.contains(other)
+                && matches!(graph[other].event.action(), Action::Admit { invite: Some(by), .. } if *by == invite)
+        };
+        let sole = members
+            .iter()
+            .filter(|new| !graph.mentions(Scope::Community, new.member).iter().any(is_another_use));
+        let sole = sole.count() as u64;
+        let uses = self.invite_uses.entry(invite).or_default();
+        *uses = if authorised { *uses + sole } else { *uses - sole };
+        self.counted.set(slot, authorised);
+    }
+}
+
+impl Authority {
+    pub fn is_member(&self, scope: Scope, key: MemberKey) -> bool {
+        self.realms.get(scope).is_some_and(|realm| realm.roster.members.contains(&key.0))
+    }
+
+    /// In the order of their keys.
+    pub fn members(&self, scope: Scope) -> impl Iterator<Item = MemberKey> {
+        let members =
+            self.realms.get(scope).into_iter().flat_map(|realm| realm.roster.members.iter());
+        members.map(|(key, ())| PublicKey(*key))
+    }
+
+    pub fn member_count(&self, scope: Scope) -> usize {
+        self.realms.get(scope).map_or(0, |realm| realm.roster.members.len())
+    }
+
+    pub fn is_banned(&self, key: MemberKey) -> bool {
+        self.banned.contains(&key.0)
+    }
+
+    /// In the order of their keys.
+    pub fn banned(&self) -> impl Iterator<Item = MemberKey> {
+        self.banned.iter().map(|(key, ())| PublicKey(*key))
+    }
+
+    pub fn banned_count(&self) -> usize {
+        self.banned.len()
+    }
+
+    /// The counting removals of an account, oldest first. A private channel has none of an account that it never
+    /// admitted, and otherwise the community's as well as its own.
+    pub fn removals(&self, scope: Scope, key: MemberKey) -> Vec<Removal<'_>> {
+        let account = self.view().account(scope, key);
+        let removal = |slot| Removal {
+            event: &self.graph[slot].event,
+            target: key,
+            stands: account.standing.binary_search(&slot).is_ok(),
+        };
+        self.sorted(account.removals.iter().copied()).map(removal).collect()
+    }
+
+    /// The counting admissions and grants of an account, oldest first.
+    pub fn admissions(&self, scope: Scope, key: MemberKey) -> Vec<&Arc<ControlEvent>> {
+        let admissions = self.view().account(scope, key).admissions;
+        self.sorted(admissions).map(|slot| &self.graph[slot].event).collect()
+    }
+
+    /// The accounts that counting admissions tie to an identity, in the order of their keys.
+    pub fn accounts_of(&self, identity: IdentityTag) -> Vec<MemberKey> {
+        let mut accounts = BTreeSet::new();
+        let slots = self.entries.by_identity.get(&identity.0).map_or(&[][..], |slots| slots);
+        for &slot in slots.iter().filter(|&&slot| self.view().is_authorised(slot)) {
+            if let Action::Admit { members, .. } = self.graph[slot].event.action() {
+                let tied = members.iter().filter(|new| new.identity == Some(identity));
+                accounts.extend(tied.map(|new| new.member));
+            }
+        }
+        accounts.into_iter().collect()
+    }
+
+    /// How many different accounts counting admissions have let in on this invite.
+    pub fn invite_uses(&self, invite: InviteId) -> u64 {
+        self.entries.invite_uses.get(&invite).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,112 @@
+//! Who holds which rank now, and what they may sign.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use super::Authority;
+use super::event_set::{EventSet, Slot};
+use super::terms::View;
+use super::trie::Trie;
+use super::verdict::{Forbidden, Power};
+use crate::control::{Action, Permissions, Rank};
+use crate::ids::{EventId, MemberKey, PublicKey, RoleId};
+
+/// A term with no ending.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Term {
+    pub grant: EventId,
+    pub rank: Rank,
+    pub permissions: Permissions,
+    pub role: Option<RoleId>,
+}
+
+#[derive(Debug, Clone, Default)]
+pub(super) struct Staff {
+    /// The ids of the grants of sitting terms.
+    pub grants: Trie,
+    /// The authorised resignations, answered or not.
+    pub resignations: EventSet,
+    ranks: Trie<Rank>,
+}
+
+impl Staff {
+    pub fn update(&mut self, view: View<'_>, grant: Slot) {
+        let View { graph, terms, .. } = view;
+        self.grants.set(graph.id(grant).0, terms.is_sitting(grant));
+        let (holder, _) = graph.term(grant);
+        let sitting = graph.grants(holder).iter().filter(|&&grant| terms.is_sitting(grant));
+        match sitting.map(|&grant| graph.term(grant).1.rank).max() {
+            Some(rank) => self.ranks.insert(holder.0, rank),
+            None => drop(self.ranks.remove(&holder.0)),
+        }
+    }
+}
+
+impl Authority {
+    /// [`Rank::MEMBER`] for anyone who is neither the owner nor in a term.
+    pub fn rank(&self, key: MemberKey) -> Rank {
+        if self.owner() == Some(key) {
+            return Rank::OWNER;
+        }
+        self.staff.ranks.get(&key.0).copied().unwrap_or(Rank::MEMBER)
+    }
+
+    /// An account's sitting terms, the highest first. The owner needs none.
+    pub fn terms(&self, key: MemberKey) -> Vec<Term> {
+        let sitting = self.graph.grants(key).iter().filter(|&&grant| self.terms.is_sitting(grant));
+        let term = |&slot: &Slot| match *self.graph[slot].event.action() {
+            Action::Grant { rank, permissions, role, .. } => {
+                Some(Term { grant: self.graph.id(slot), rank, permissions, role })
+            }
+            _ => None,
+        };
+        let mut terms: Vec<_> = sitting.filter_map(term).collect();
+        terms.sort_by_key(|term| (Reverse(term.rank), term.grant));
+        terms
+    }
+
+    /// The owner and then everyone in a term: seniors first, equals in the order of their keys.
+    pub fn staff(&self) -> Vec<(MemberKey, Rank)> {
+        let holders = self.staff.ranks.iter().map(|(key, rank)| (PublicKey(*key), *rank));
+        let mut staff: Vec<_> =
+            self.owner().map(|owner| (owner, Rank::OWNER)).into_iter().chain(holders).collect();
+        staff.sort_by_key(|(_, rank)| Reverse(*rank));
+        staff
+    }
+
+    /// Differs whenever the owner or the sitting terms do. Compare it for equality only.
+    pub fn staff_version(&self) -> [u8; 32] {
+        let mut version = self.staff.grants.digest();
+        version[0] ^= u8::from(self.owner().is_some());
+        version
+    }
+
+    /// What `key` should put in [`Draft::under`](crate::control::Draft::under) to take `action`: its highest term
+    /// that permits it, or nothing for the owner. Whether the targets are shielded is another matter.
+    pub fn term_for(&self, key: MemberKey, action: &Action) -> Result<Option<EventId>, Forbidden> {
+        let owner = self.owner().ok_or(Forbidden::NoTerm)?;
+        if key == owner {
+            return Power::OWNER.permits(action, owner).map(|()| None);
+        }
+        let mut refusal = None;
+        for Term { grant, rank, permissions, .. } in self.terms(key) {
+            match (Power { rank, permissions }).permits(action, owner) {
+                Ok(()) => return Ok(Some(grant)),
+                Err(forbidden) => refusal = refusal.or(Some(forbidden)),
+            }
+        }
+        Err(refusal.unwrap_or(Forbidden::NoTerm))
+    }
+
+    /// Those who resigned from a term that is still sitting, in the order of their keys.
+    pub fn pending_resignations(&self) -> Vec<MemberKey> {
+        let graph = &self.graph;
+        let pending = self.staff.resignations.iter().filter_map(|slot| {
+            let signer = graph[slot].event.signer();
+            let resigned =
+                |&grant: &Slot| self.terms.is_sitting(grant) && graph.in_past(grant, slot);
+            graph.grants(signer).iter().any(resigned).then_some(signer)
+        });
+        pending.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+}

@@ -1,0 +1,215 @@
+//! A sorted map from ids that is cheap to clone and knows a Merkle hash of its keys.
+//!
+//! Its shape depends on its keys alone, so equal sets hash equally however they came about. Keys that were ground
+//! to share a prefix only lengthen their own path, to at most one step a hex digit.
+
+use std::sync::{Arc, OnceLock};
+
+use crate::crypto;
+
+const LEAF_KEYS: usize = 24;
+
+type Entry<V, const N: usize> = ([u8; N], V);
+
+#[derive(Debug, Clone)]
+pub(super) struct Trie<V = (), const N: usize = 32>(Node<V, N>);
+
+#[derive(Debug, Clone)]
+enum Node<V, const N: usize> {
+    Empty,
+    Leaf(Arc<Hashed<Vec<Entry<V, N>>>>),
+    /// Holds more than `LEAF_KEYS` keys, and says how many.
+    Branch(u32, Arc<Hashed<[Node<V, N>; 16]>>),
+}
+
+#[derive(Debug, Clone)]
+struct Hashed<T> {
+    content: T,
+    digest: OnceLock<[u8; 32]>,
+}
+
+impl<T: Clone> Hashed<T> {
+    fn new(content: T) -> Arc<Self> {
+        Arc::new(Self { content, digest: OnceLock::new() })
+    }
+
+    fn edit(this: &mut Arc<Self>) -> &mut T {
+        let this = Arc::make_mut(this);
+        this.digest.take();
+        &mut this.content
+    }
+}
+
+fn digit(key: &[u8], depth: usize) -> usize {
+    usize::from(key[depth / 2] >> (4 - depth % 2 * 4) & 15)
+}
+
+impl<V: Clone, const N: usize> Node<V, N> {
+    fn len(&self) -> usize {
+        match self {
+            Self::Empty => 0,
+            Self::Leaf(leaf) => leaf.content.len(),
+            Self::Branch(len, _) => *len as usize,
+        }
+    }
+
+    fn build(sorted: &[Entry<V, N>], depth: usize) -> Self {
+        match sorted.len() {
+            0 => Self::Empty,
+            1..=LEAF_KEYS => Self::Leaf(Hashed::new(sorted.to_vec())),
+            len => {
+                let start = |at| sorted.partition_point(|(key, _)| digit(key, depth) < at);
+                let child = |at| Self::build(&sorted[start(at)..start(at + 1)], depth + 1);
+                Self::Branch(len as u32, Hashed::new(std::array::from_fn(child)))
+            }
+        }
+    }
+
+    fn put(&mut self, key: [u8; N], value: Option<V>, depth: usize) {
+        match self {
+            Self::Empty => *self = Self::build(value.map(|value| (key, value)).as_slice(), depth),
+            Self::Leaf(leaf) => {
+                let entries = Hashed::edit(leaf);
+                match (entries.binary_search_by(|entry| entry.0.cmp(&key)), value) {
+                    (Ok(at), Some(value)) => entries[at].1 = value,
+                    (Ok(at), None) => drop(entries.remove(at)),
+                    (Err(at), Some(value)) => {
+                        // Doubling would waste a third of the roster's memory.
+                        entries.reserve_exact(1);
+                        entries.insert(at, (key, value));
+                    }
+                    (Err(_), None) => {}
+                }
+                if !(1..=LEAF_KEYS).contains(&entries.len()) {
+                    *self = Self::build(entries, depth);
+                }
+            }
+            Self::Branch(len, children) => {
+                let child = &mut Hashed::edit(children)[digit(&key, depth)];
+                *len -= child.len() as u32;
+                child.put(key, value, depth + 1);
+                *len += child.len() as u32;
+                if self.len() <= LEAF_KEYS {
+                    *self = Self::build(&self.entries().cloned().collect::<Vec<_>>(), depth);
+                }
+            }
+        }
+    }
+
+    fn entries(&self) -> impl Iterator<Item = &Entry<V, N>> {
+        let mut stack = vec![self];
+        let leaves = std::iter::from_fn(move || {
+            loop {
+                match stack.pop()? {
+                    Self::Empty => {}
+                    Self::Leaf(leaf) => return Some(&leaf.content),
+                    Self::Branch(_, children) => stack.extend(children.content.iter().rev()),
+                }
+            }
+        });
+        leaves.flatten()
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        match self {
+            Self::Empty => [0; 32],
+            Self::Leaf(leaf) => *leaf.digest.get_or_init(|| {
+                let keys: Vec<_> = leaf.content.iter().map(|entry| entry.0).collect();
+                crypto::hash("folkmoot/1/set/leaf", &[keys.as_flattened()])
+            }),
+            Self::Branch(_, branch) => *branch.digest.get_or_init(|| {
+                let digests = branch.content.each_ref().map(Self::digest);
+                crypto::hash("folkmoot/1/set/branch", &[digests.as_flattened()])
+            }),
+        }
+    }
+}
+
+impl<V, const N: usize> Default for Trie<V, N> {
+    fn default() -> Self {
+        Self(Node::Empty)
+    }
+}
+
+impl<V: Clone, const N: usize> Trie<V, N> {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get(&self, key: &[u8; N]) -> Option<&V> {
+        let (mut node, mut depth) = (&self.0, 0);
+        loop {
+            match node {
+                Node::Empty => return None,
+                Node::Leaf(leaf) => {
+                    return leaf.content.iter().find(|entry| entry.0 == *key).map(|entry| &entry.1);
+                }
+                Node::Branch(_, children) => node = &children.content[digit(key, depth)],
+            }
+            depth += 1;
+        }
+    }
+
+    pub fn contains(&self, key: &[u8; N]) -> bool {
+        self.get(key).is_some()
+    }
+
+    pub fn insert(&mut self, key: [u8; N], value: V) {
+        self.0.put(key, Some(value), 0);
+    }
+
+    pub fn remove(&mut self, key: &[u8; N]) -> Option<V> {
+        let value = self.get(key)?.clone();
+        self.0.put(*key, None, 0);
+        Some(value)
+    }
+
+    /// In the order of the keys.
+    pub fn iter(&self) -> impl Iterator<Item = &Entry<V, N>> {
+        self.0.entries()
+    }
+
+    /// Covers the keys, not the values. Hashes only what changed since it was last asked.
+    pub fn digest(&self) -> [u8; 32] {
+        self.0.digest()
+    }
+}
+
+impl Trie {
+    pub fn set(&mut self, key: [u8; 32], present: bool) {
+        if self.contains(&key) != present {
+            self.0.put(key, present.then_some(()), 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn equal_sets_hash_equally_and_others_do_not(
+            changes in prop::collection::vec((0..2u8, 0..60u8, prop::bool::weighted(0.6)), 0..600),
+        ) {
+            let (mut trie, mut model) = (Trie::default(), BTreeSet::new());
+            for (first, last, present) in changes {
+                let mut key = [7; 32];
+                (key[0], key[31]) = (first, last);
+                let before = trie.digest();
+                trie.set(key, present);
+                let changed = if present { model.insert(key) } else { model.remove(&key) };
+                prop_assert_eq!(trie.digest() != before, changed);
+            }
+            let mut afresh = Trie::default();
+            model.iter().for_each(|key| afresh.set(*key, true));
+            prop_assert_eq!(trie.digest(), afresh.digest());
+            prop_assert_eq!(trie.len(), model.len());
+            prop_assert!(trie.iter().map(|entry| &entry.0).eq(&model));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What the fold says of an event, and the part of rule 1 that needs no history.
+
+use crate::control::{Action, Permissions, Rank};
+use crate::ids::{EventId, MemberKey, Scope};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// In a batch, against at least one target: [`Authority::shield`](super::Authority::shield) says which.
+    Counts,
+    /// Authorised, but every target is out of its reach. Gives the first target's shield.
+    Shielded(Shield),
+    Void(Void),
+}
+
+impl Verdict {
+    pub fn counts(self) -> bool {
+        self == Self::Counts
+    }
+
+    pub fn is_authorised(self) -> bool {
+        !matches!(self, Self::Void(_))
+    }
+}
+
+impl std::fmt::Display for Verdict {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Counts => f.write_str("counts"),
+            Self::Shielded(shield) => write!(f, "shielded: {shield}"),
+            Self::Void(void) => write!(f, "void: {void}"),
+        }
+    }
+}
+
+/// Why a demotion or removal does not reach its target.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Shield {
+    #[error("the target is the owner")]
+    Owner,
+    #[error("grant {0:.8} gives the target an equal or higher rank")]
+    Term(EventId),
+}
+
+/// Why an event is not authorised.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Void {
+    #[error(transparent)]
+    Forbidden(#[from] Forbidden),
+    #[error("it acts under something that is not a grant in its past")]
+    GrantNotInPast,
+    #[error("it acts under someone else's grant")]
+    GrantOfAnother,
+    #[error("it acts under a grant that does not count")]
+    GrantIsVoid,
+    #[error("its signer's term was ended by {0:.8}, which had not seen it")]
+    TermEnded(EventId),
+}
+
+/// Why an account may not take an action.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Forbidden {
+    #[error("only staff may do that")]
+    NoTerm,
+    #[error("only the owner may do that")]
+    OwnerOnly,
+    #[error("that takes permission to {}", names(*.0))]
+    Lacks(Permissions),
+    #[error("a grant must give a lower rank than its signer's")]
+    RankTooHigh,
+    #[error("the owner cannot be given a rank")]
+    GrantToOwner,
+}
+
+fn names(permissions: Permissions) -> String {
+    permissions.iter_names().map(|(name, _)| name.to_lowercase()).collect::<Vec<_>>().join(", ")
+}
+
+/// The rank and permissions that an event acts with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Power {
+    pub rank: Rank,
+    pub permissions: Permissions,
+}
+
+impl Power {
+    pub const OWNER: Self = Self { rank: Rank::OWNER, permissions: Permissions::all() };
+
+    pub fn permits(self, action: &Action, owner: MemberKey) -> Result<(), Forbidden> {
+        let needed = match action {
+            Action::Genesis { .. } => return Err(Forbidden::OwnerOnly),
+            Action::Grant { to, .. } if *to == owner => return Err(Forbidden::GrantToOwner),
+            Action::Grant { rank, .. } if *rank >= self.rank => return Err(Forbidden::RankTooHigh),
+            Action::Grant { permissions, .. } => Permissions::GRANT | *permissions,
+            Action::Demote { .. } => Permissions::DEMOTE,
+            Action::Admit { scope: Scope::Community, .. } => Permissions::ADMIT,
+            Action::Kick { scope: Scope::Community, .. } => Permissions::KICK,
+            Action::Admit { .. } | Action::Kick { .. } => Permissions::CHANNELS,
+            Action::Ban { .. } => Permissions::BAN,
+            Action::Unban { .. } if self.permissions.contains(Permissions::GRANT) => return Ok(()),
+            Action::Unban { .. } => Permissions::UNBAN,
+            Action::Rotate { scope: Scope::Community, .. } => Permissions::ROTATE,
+            // Whoever makes a channel's key can read the channel, so must be one who could admit themselves.
+            Action::Rotate { .. } => Permissions::ROTATE | Permissions::CHANNELS,
+            Action::Edit { .. } if self == Self::OWNER => return Ok(()),
+            Action::Edit { edits } => edits
+                .iter()
+                .map(|edit| edit.field.permission().ok_or(Forbidden::OwnerOnly))
+                .collect::<Result<_, _>>()?,
+            Action::Resign | Action::Merge { .. } => return Ok(()),
+        };
+        let lacking = needed - self.permissions;
+        if lacking.is_empty() { Ok(()) } else { Err(Forbidden::Lacks(lacking)) }
+    }
+}
