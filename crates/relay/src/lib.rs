@@ -1,1 +1,45 @@
-//! A Nostr relay built for fan-out. Knows nothing of communities.
+//! A Nostr relay built for fan-out. It knows nothing of communities; docs/relay.md describes it.
+//!
+//! An event's path, one stage a module: the `listener` hands its connection to a `shard`, which
+//! reads it; `intake` verifies it and posts it to every shard's `mailbox` for delivery; the
+//! `writer` commits it to the `store` and only then has it acknowledged. A `reader` answers each
+//! `query` from the store, a slice at a time.
+//!
+//! ```
+//! use folkmoot_relay::{Config, Relay};
+//!
+//! let data = tempfile::tempdir()?;
+//! let relay = Relay::start(Config::new(data.path()))?;
+//! assert!(relay.url().starts_with("ws://127.0.0.1:"));
+//! relay.stop();
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod config;
+mod error;
+mod event;
+mod filter;
+mod http;
+mod intake;
+mod limits;
+mod listener;
+mod mailbox;
+mod metrics;
+mod query;
+mod rate;
+mod reader;
+mod relay;
+mod reply;
+mod request;
+mod shard;
+mod socket;
+mod store;
+mod term;
+mod transfer;
+mod writer;
+
+pub use config::Config;
+pub use error::Error;
+pub use limits::Limits;
+pub use relay::Relay;
+pub use transfer::{Imported, export, import};

@@ -1,0 +1,190 @@
+//! `moot relay`: runs a relay, or moves events in and out of its data directory.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use folkmoot_relay::{Config, Imported, Limits, Relay};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    transfer: Option<Transfer>,
+    /// Where to listen. Port 0 picks a free one. The URL is printed once the relay is serving
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7447")]
+    listen: SocketAddr,
+    /// Where to keep events
+    #[arg(long, value_name = "DIR", required = true)]
+    data: Option<PathBuf>,
+    /// Threads that serve connections [default: one for each core, up to 4]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// How long live events may be gathered into one write to a busy connection
+    #[arg(long, value_name = "MS", default_value_t = Config::BATCH_DELAY_MS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=1000))]
+    batch_delay_ms: u64,
+    /// Take the client's address from this header. Only behind a proxy that sets it
+    #[arg(long, value_name = "NAME")]
+    client_address_header: Option<String>,
+    /// The relay's public name
+    #[arg(long, default_value = Config::NAME)]
+    name: String,
+    /// The relay's public description
+    #[arg(long)]
+    description: Option<String>,
+    /// How to reach the operator, such as a mailto: address
+    #[arg(long)]
+    contact: Option<String>,
+    #[command(flatten)]
+    limits: LimitArgs,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Transfer {
+    /// Verify and store the events on standard input, one a line, in a stopped relay
+    Import {
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+    },
+    /// Print a stopped relay's events, one a line, oldest first
+    Export {
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Limits")]
+struct LimitArgs {
+    /// The largest event
+    #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.max_event_bytes)]
+    max_event_bytes: usize,
+    /// Stored events returned for one filter
+    #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.max_results_per_query)]
+    max_results_per_query: usize,
+    /// Subscriptions open on one connection
+    #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.max_subscriptions)]
+    max_subscriptions: usize,
+    /// Events a second from one connection (0: no limit)
+    #[arg(long, value_name = "N")]
+    #[arg(default_value_t = Limits::DEFAULT.events_per_connection_s.unwrap_or_default())]
+    events_per_connection_s: f64,
+    /// Events that one connection may send at once
+    #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.burst_events)]
+    burst_events: u32,
+    /// Connections from one address (0: no limit)
+    #[arg(long, value_name = "N")]
+    #[arg(default_value_t = Limits::DEFAULT.connections_per_client.unwrap_or_default())]
+    connections_per_client: usize,
+    /// Close a connection when nothing has passed either way for this long (0: never)
+    #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
+    idle_close_s: Duration,
+    /// Megabits a second sent to all clients together (0: no limit)
+    #[arg(long, value_name = "MBIT", default_value_t = 0.0)]
+    egress_mbit: f64,
+    /// Drop a reader that is this far behind the live events
+    #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.max_backlog_bytes)]
+    max_backlog_bytes: usize,
+    /// Refuse events that are dated further ahead
+    #[arg(long, value_name = "SECONDS", default_value_t = Limits::DEFAULT.max_future.as_secs())]
+    max_future_s: u64,
+    /// Delete and refuse events that are dated further back (0: keep everything)
+    #[arg(long, value_name = "DAYS", default_value = "0", value_parser = days)]
+    retention_days: Duration,
+    /// Refuse events beyond this much stored JSON (0: no quota)
+    #[arg(long, value_name = "BYTES", default_value_t = 0)]
+    max_storage_bytes: u64,
+    /// Refuse events while the disk has less than this free
+    #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.min_free_bytes)]
+    min_free_bytes: u64,
+}
+
+fn seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+fn days(text: &str) -> anyhow::Result<Duration> {
+    seconds(text)?.checked_mul(24 * 60 * 60).context("that is too long")
+}
+
+fn unless_zero<T: Default + PartialOrd>(limit: T) -> Option<T> {
+    (limit > T::default()).then_some(limit)
+}
+
+impl From<LimitArgs> for Limits {
+    fn from(args: LimitArgs) -> Self {
+        Self {
+            max_event_bytes: args.max_event_bytes,
+            max_results_per_query: args.max_results_per_query,
+            max_subscriptions: args.max_subscriptions,
+            events_per_connection_s: unless_zero(args.events_per_connection_s),
+            burst_events: args.burst_events,
+            idle_close: unless_zero(args.idle_close_s),
+            egress_mbit: unless_zero(args.egress_mbit),
+            connections_per_client: unless_zero(args.connections_per_client),
+            max_backlog_bytes: args.max_backlog_bytes,
+            max_future: Duration::from_secs(args.max_future_s),
+            retention: unless_zero(args.retention_days),
+            max_storage_bytes: unless_zero(args.max_storage_bytes),
+            min_free_bytes: args.min_free_bytes,
+        }
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    match args.transfer {
+        Some(Transfer::Import { data }) => {
+            let Imported { stored, skipped, invalid } =
+                folkmoot_relay::import(&data, io::stdin().lock())?;
+            println!("{stored} stored, {skipped} skipped, {invalid} invalid");
+            ensure!(invalid == 0, "some lines were not valid events; the others were imported");
+            Ok(())
+        }
+        Some(Transfer::Export { data }) => {
+            let count = folkmoot_relay::export(&data, io::stdout().lock())?;
+            eprintln!("{count} exported");
+            Ok(())
+        }
+        None => serve(args).await,
+    }
+}
+
+async fn serve(args: Args) -> anyhow::Result<()> {
+    let most = NonZeroUsize::new(4).expect("4 is not 0");
+    let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let relay = Relay::start(Config {
+        listen: args.listen,
+        data: args.data.context("--data is required")?,
+        threads: args.threads.unwrap_or(cores.min(most)),
+        batch_delay: Duration::from_millis(args.batch_delay_ms),
+        client_address_header: args.client_address_header,
+        name: args.name,
+        description: args.description,
+        contact: args.contact,
+        limits: args.limits.into(),
+    })?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
+    let _too_large = signal(SignalKind::from_raw(SIGXFSZ))?;
+    println!("{}", relay.url());
+
+    let mut checks = tokio::time::interval(Duration::from_secs(1));
+    loop {
+        tokio::select! {
+            _ = interrupt.recv() => break,
+            _ = terminate.recv() => break,
+            _ = checks.tick() => ensure!(relay.is_healthy(), "one of the relay's threads has died"),
+        }
+    }
+    tracing::info!("stopping");
+    relay.stop();
+    Ok(())
+}
+
+const SIGXFSZ: i32 = 25;

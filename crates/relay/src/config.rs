@@ -1,0 +1,47 @@
+//! What an operator chooses.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::limits::Limits;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub listen: SocketAddr,
+    /// The directory of the database. It is made if need be.
+    pub data: PathBuf,
+    /// How many threads serve connections. As many again answer queries.
+    pub threads: NonZeroUsize,
+    /// A connection that was written to less than this long ago has its live events gathered into
+    /// one write, at most this much later.
+    pub batch_delay: Duration,
+    /// The header in which a trusted reverse proxy gives the client's address.
+    pub client_address_header: Option<String>,
+    /// Shown in the NIP-11 document, as are `description` and `contact`.
+    pub name: String,
+    pub description: Option<String>,
+    pub contact: Option<String>,
+    pub limits: Limits,
+}
+
+impl Config {
+    pub const BATCH_DELAY_MS: u64 = 10;
+    pub const NAME: &str = "Folkmoot relay";
+
+    /// A relay with one thread and the default limits, on a free loopback port.
+    pub fn new(data: impl Into<PathBuf>) -> Self {
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            data: data.into(),
+            threads: NonZeroUsize::MIN,
+            batch_delay: Duration::from_millis(Self::BATCH_DELAY_MS),
+            client_address_header: None,
+            name: Self::NAME.into(),
+            description: None,
+            contact: None,
+            limits: Limits::DEFAULT,
+        }
+    }
+}

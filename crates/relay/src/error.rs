@@ -1,0 +1,88 @@
+//! What can go wrong for the operator, and what a client is told when it is refused.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("another relay, import or export is using {0}")]
+    InUse(PathBuf),
+    #[error("{0} holds no relay database")]
+    NoDatabase(PathBuf),
+    #[error("the database failed: {0}")]
+    Storage(#[from] fjall::Error),
+    #[error("the database is closed after a failure")]
+    Closed,
+    #[error("the database holds a damaged record")]
+    Damaged,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Displays as the reason that goes on the wire, with its NIP-01 prefix.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("invalid: {0}")]
+    Malformed(String),
+    #[error("invalid: the id is not the hash of the event")]
+    WrongId,
+    #[error("invalid: the signature is wrong")]
+    WrongSignature,
+    #[error("invalid: the event is larger than {0} bytes")]
+    TooLarge(usize),
+    #[error("invalid: more than {1} {0}")]
+    TooMany(&'static str, usize),
+    #[error("invalid: the event is dated too far in the future")]
+    FromTheFuture,
+    #[error("invalid: the event is older than this relay keeps")]
+    TooOld,
+    #[error("unsupported: the filter field {0:?}")]
+    UnknownField(String),
+    #[error("blocked: its author has deleted this event")]
+    Deleted,
+    #[error("blocked: more than {1} {0} on one connection")]
+    TooManyOpen(&'static str, usize),
+    #[error("blocked: more than {0} events match; narrow the dates")]
+    SyncTooLarge(usize),
+    #[error("closed: no such reconciliation is waiting for a message")]
+    NoSuchSync,
+    #[error("rate-limited: too many events; slow down")]
+    TooFast,
+    #[error("rate-limited: the relay is overloaded; try again shortly")]
+    Overloaded,
+    #[error("error: the relay's disk is full")]
+    DiskFull,
+    #[error("error: the relay's storage quota is full")]
+    QuotaFull,
+    #[error("error: the relay's storage failed; try again later")]
+    StorageFailed,
+}
+
+impl Refusal {
+    pub fn malformed(why: impl ToString) -> Self {
+        // A parser's complaint quotes its input, which may be huge.
+        Self::Malformed(why.to_string().chars().take(200).collect())
+    }
+}
+
+impl From<serde_json::Error> for Refusal {
+    fn from(error: serde_json::Error) -> Self {
+        Self::malformed(error)
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        let cause = match &error {
+            Error::Io(cause) | Error::Storage(fjall::Error::Io(cause)) => Some(cause.kind()),
+            _ => None,
+        };
+        match cause {
+            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Self::DiskFull,
+            _ => Self::StorageFailed,
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Nostr events: parsed, put into canonical JSON once, and verified.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+use std::ops::Deref;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use secp256k1::{Message, SECP256K1, XOnlyPublicKey, schnorr};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::error::Refusal;
+use crate::limits::MAX_EVENT_TAGS;
+use crate::term::{Field, Term};
+
+pub type Id = [u8; 32];
+pub type ShortId = [u8; 12];
+pub type Author = [u8; 32];
+
+pub fn short(id: &Id) -> &ShortId {
+    id.first_chunk().expect("an id is longer than a short id")
+}
+
+pub fn unix_now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+}
+
+/// Accepts lower case only, as NIP-01 does, so that each value has one spelling.
+pub fn from_hex<const N: usize>(text: &str) -> Result<[u8; N], Refusal> {
+    let mut bytes = [0; N];
+    let valid = text.len() == 2 * N
+        && !text.bytes().fold(false, |found, byte| found | byte.is_ascii_uppercase())
+        && hex_simd::decode(text.as_bytes(), hex_simd::Out::from_slice(&mut bytes)).is_ok();
+    let complaint = || Refusal::malformed(format_args!("expected {} lower-case hex digits", 2 * N));
+    valid.then_some(bytes).ok_or_else(complaint)
+}
+
+pub fn to_hex(bytes: &[u8]) -> String {
+    hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower)
+}
+
+/// An event's place in every listing: newest first, then lowest id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    age: Reverse<u64>,
+    pub id: Id,
+}
+
+impl Position {
+    pub const BYTES: usize = 40;
+
+    pub fn new(created_at: u64, id: Id) -> Self {
+        Self { age: Reverse(created_at), id }
+    }
+
+    pub fn first_of(second: u64) -> Self {
+        Self::new(second, [0; 32])
+    }
+
+    pub fn last_of(second: u64) -> Self {
+        Self::new(second, [0xff; 32])
+    }
+
+    pub fn created_at(&self) -> u64 {
+        self.age.0
+    }
+
+    /// Sorts as the position does.
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..8].copy_from_slice(&(!self.created_at()).to_be_bytes());
+        bytes[8..].copy_from_slice(&self.id);
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (age, id) = bytes.split_first_chunk()?;
+        Some(Self::new(!u64::from_be_bytes(*age), id.try_into().ok()?))
+    }
+}
+
+/// A JSON string, borrowed unless it has escapes.
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(transparent)]
+pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
+
+/// An event as it is written, in the canonical order of its fields.
+#[derive(Debug, Deserialize, Serialize)]
+struct Fields<'a> {
+    #[serde(borrow)]
+    id: Text<'a>,
+    pubkey: Text<'a>,
+    created_at: u64,
+    kind: u16,
+    tags: Vec<Vec<Text<'a>>>,
+    content: Text<'a>,
+    sig: Text<'a>,
+}
+
+/// The slot that a replaceable event fills: a hash of its kind, author and `d` tag.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Slot(pub [u8; 32]);
+
+impl Slot {
+    fn new(kind: u16, author: &Author, name: &str) -> Self {
+        let hash = Sha256::new().chain_update(kind.to_be_bytes()).chain_update(author);
+        Self(hash.chain_update(name).finalize().into())
+    }
+}
+
+/// What a NIP-09 request asks to be deleted.
+#[derive(Debug, Clone, Copy)]
+pub enum Target {
+    Event(Id),
+    Slot(Slot),
+}
+
+/// What an event's kind asks of a relay.
+#[derive(Debug)]
+pub enum Class {
+    Regular,
+    Ephemeral,
+    Replaceable(Slot),
+    Deletion(Vec<Target>),
+}
+
+#[derive(Debug)]
+pub struct Event {
+    pub position: Position,
+    pub author: Author,
+    pub class: Class,
+    /// Sorted and distinct.
+    pub terms: Vec<Term>,
+    /// What is stored, and sent to every subscriber.
+    pub json: Vec<u8>,
+}
+
+/// An event whose id and signature are right. Nothing else can be stored or delivered.
+#[derive(Debug)]
+pub struct Verified(Event);
+
+impl Deref for Verified {
+    type Target = Event;
+
+    fn deref(&self) -> &Event {
+        &self.0
+    }
+}
+
+impl Verified {
+    pub fn parse(json: &str, max_bytes: usize) -> Result<Self, Refusal> {
+        let fields: Fields<'_> = serde_json::from_str(json)?;
+        if fields.tags.len() > MAX_EVENT_TAGS {
+            return Err(Refusal::TooMany("tags", MAX_EVENT_TAGS));
+        }
+        let mut canonical = Vec::with_capacity(json.len());
+        serde_json::to_writer(&mut canonical, &fields)?;
+        if canonical.len() > max_bytes {
+            return Err(Refusal::TooLarge(max_bytes));
+        }
+        let event = fields.event(canonical)?;
+
+        let Fields { pubkey, created_at, kind, tags, content, sig, .. } = fields;
+        let mut signed = Vec::with_capacity(json.len());
+        serde_json::to_writer(&mut signed, &(0, pubkey, created_at, kind, tags, content))?;
+        if Sha256::digest(signed)[..] != event.position.id {
+            return Err(Refusal::WrongId);
+        }
+        let signature = schnorr::Signature::from_slice(&from_hex::<64>(&sig.0)?);
+        let digest = Message::from_digest(event.position.id);
+        XOnlyPublicKey::from_slice(&event.author)
+            .and_then(|author| SECP256K1.verify_schnorr(&signature?, &digest, &author))
+            .map_err(|_| Refusal::WrongSignature)?;
+        Ok(Self(event))
+    }
+}
+
+impl Event {
+    /// Reads an event back from the store, which only ever took verified ones.
+    pub fn from_stored(json: &[u8]) -> Option<Self> {
+        serde_json::from_slice::<Fields<'_>>(json).ok()?.event(json.to_vec()).ok()
+    }
+
+    pub fn is_ephemeral(&self) -> bool {
+        matches!(self.class, Class::Ephemeral)
+    }
+}
+
+/// The id that an event claims, by which even a malformed one can be refused.
+pub fn claimed_id(json: &str) -> Option<Id> {
+    #[derive(Deserialize)]
+    struct Claim<'a> {
+        id: &'a str,
+    }
+    from_hex(serde_json::from_str::<Claim<'_>>(json).ok()?.id).ok()
+}
+
+impl Fields<'_> {
+    fn event(&self, json: Vec<u8>) -> Result<Event, Refusal> {
+        let id = from_hex(&self.id.0)?;
+        let author = from_hex(&self.pubkey.0)?;
+        let mut terms = Vec::with_capacity(3 + self.tags.len());
+        terms.extend([
+            Term::short_id(short(&id)),
+            Term::new(Field::AUTHOR, &author),
+            Term::kind(self.kind),
+        ]);
+        let indexed = self.tags().filter_map(|(name, value)| Some((Field::of_tag(name)?, value)));
+        terms.extend(indexed.map(|(field, value)| Term::new(field, value.as_bytes())));
+        terms.sort_unstable();
+        terms.dedup();
+        let position = Position::new(self.created_at, id);
+        Ok(Event { position, author, class: self.class(&author), terms, json })
+    }
+
+    fn tags(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.tags.iter().filter_map(|tag| Some((&*tag.first()?.0, &*tag.get(1)?.0)))
+    }
+
+    fn class(&self, author: &Author) -> Class {
+        match self.kind {
+            5 => Class::Deletion(self.tags().filter_map(|tag| target(tag, author)).collect()),
+            0 | 3 | 10_000..20_000 => Class::Replaceable(Slot::new(self.kind, author, "")),
+            20_000..30_000 => Class::Ephemeral,
+            30_000..40_000 => {
+                let name = self.tags().find(|(name, _)| *name == "d").map_or("", |tag| tag.1);
+                Class::Replaceable(Slot::new(self.kind, author, name))
+            }
+            _ => Class::Regular,
+        }
+    }
+}
+
+fn target((name, value): (&str, &str), author: &Author) -> Option<Target> {
+    match name {
+        "e" => from_hex(value).ok().map(Target::Event),
+        "a" => {
+            let mut parts = value.splitn(3, ':');
+            let kind = parts.next()?.parse().ok()?;
+            let own = from_hex(parts.next()?).ok()? == *author;
+            own.then(|| Target::Slot(Slot::new(kind, author, parts.next().unwrap_or(""))))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,157 @@
+//! NIP-01 filters, with the `have` and `short_ids` fields.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde_json::value::RawValue;
+
+use crate::error::Refusal;
+use crate::event::{Id, Position, Text, from_hex, short};
+use crate::limits::{Limits, MAX_HAVE_MS};
+use crate::term::{Field, Term};
+
+/// Met by an event that has any of these terms, which are sorted and of one field.
+#[derive(Debug)]
+struct Condition {
+    terms: Box<[Term]>,
+    /// A guess at how few events meet it; the lowest is looked up, and the rest are checked.
+    breadth: (Breadth, usize),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Breadth {
+    Id,
+    Tag,
+    Author,
+    /// Values of a few characters cannot tell many events apart.
+    ShortTag,
+    Kind,
+}
+
+impl Condition {
+    fn new(breadth: Breadth, terms: impl IntoIterator<Item = Term>) -> Self {
+        let mut terms: Vec<_> = terms.into_iter().collect();
+        terms.sort_unstable();
+        terms.dedup();
+        Self { breadth: (breadth, terms.len()), terms: terms.into() }
+    }
+
+    fn is_met(&self, terms: &[Term]) -> bool {
+        let field = self.terms.first().map(|term| term.field());
+        let mut relevant = terms.iter().filter(|term| Some(term.field()) == field);
+        relevant.any(|term| self.terms.binary_search(term).is_ok())
+    }
+}
+
+#[derive(Debug)]
+pub struct Filter {
+    /// The narrowest first.
+    conditions: Vec<Condition>,
+    /// Sorted. They are looked up by short id, and then compared in full.
+    ids: Option<Box<[Id]>>,
+    pub since: u64,
+    pub until: u64,
+    pub limit: Option<usize>,
+    pub have: Option<Duration>,
+}
+
+impl Filter {
+    pub fn parse(json: &str, limits: &Limits) -> Result<Self, Refusal> {
+        let mut filter = Self::everything();
+        for (name, value) in serde_json::from_str::<BTreeMap<String, Option<&RawValue>>>(json)? {
+            if let Some(value) = value {
+                filter.set(&name, value.get(), limits)?;
+            }
+        }
+        filter.conditions.sort_by_key(|condition| condition.breadth);
+        filter.conditions.shrink_to_fit();
+        Ok(filter)
+    }
+
+    pub fn everything() -> Self {
+        Self { conditions: vec![], ids: None, since: 0, until: u64::MAX, limit: None, have: None }
+    }
+
+    fn set(&mut self, name: &str, json: &str, limits: &Limits) -> Result<(), Refusal> {
+        match name {
+            "since" => self.since = serde_json::from_str(json)?,
+            "until" => self.until = serde_json::from_str(json)?,
+            "limit" => self.limit = Some(serde_json::from_str(json)?),
+            "have" => match serde_json::from_str(json)? {
+                ms @ 0..=MAX_HAVE_MS => self.have = Some(Duration::from_millis(ms)),
+                _ => return Err(Refusal::TooMany("ms in `have`", MAX_HAVE_MS as usize)),
+            },
+            "ids" => {
+                let mut ids = keys(json)?;
+                ids.sort_unstable();
+                self.require(Breadth::Id, ids.iter().map(|id| Term::short_id(short(id))));
+                self.ids = Some(ids.into());
+            }
+            "short_ids" => {
+                let text: Text<'_> = serde_json::from_str(json)?;
+                let bytes = base64_simd::STANDARD.decode_to_vec(&*text.0);
+                let Ok((ids, [])) = bytes.as_deref().map(<[u8]>::as_chunks) else {
+                    return Err(Refusal::malformed("short ids are 16 base64 characters each"));
+                };
+                if ids.len() > limits.max_results_per_query {
+                    return Err(Refusal::TooMany("short ids", limits.max_results_per_query));
+                }
+                self.require(Breadth::Id, ids.iter().map(Term::short_id));
+            }
+            "authors" => {
+                let terms = keys(json)?.into_iter().map(|key| Term::new(Field::AUTHOR, &key));
+                self.require(Breadth::Author, terms);
+            }
+            "kinds" => {
+                let kinds: Vec<u16> = serde_json::from_str(json)?;
+                self.require(Breadth::Kind, kinds.into_iter().map(Term::kind));
+            }
+            _ => {
+                // Ignoring a field would answer a different question from the one that was asked.
+                let field = name.strip_prefix('#').and_then(Field::of_tag);
+                let field =
+                    field.ok_or_else(|| Refusal::UnknownField(name.chars().take(32).collect()))?;
+                let values: Vec<Text<'_>> = serde_json::from_str(json)?;
+                let short = values.iter().any(|value| value.0.len() < 4);
+                let terms = values.iter().map(|value| Term::new(field, value.0.as_bytes()));
+                self.require(if short { Breadth::ShortTag } else { Breadth::Tag }, terms);
+            }
+        }
+        Ok(())
+    }
+
+    fn require(&mut self, breadth: Breadth, terms: impl IntoIterator<Item = Term>) {
+        self.conditions.push(Condition::new(breadth, terms));
+    }
+
+    /// Every match has one of these terms. `None` if the filter asks only about dates.
+    pub fn lookup(&self) -> Option<&[Term]> {
+        self.conditions.first().map(|condition| &*condition.terms)
+    }
+
+    /// Whether an event that was found by `lookup` needs its other terms to be checked.
+    pub fn needs_terms(&self) -> bool {
+        self.conditions.len() > 1
+    }
+
+    /// Whether an event that was found by `lookup` matches.
+    pub fn confirms(&self, position: &Position, terms: &[Term]) -> bool {
+        (self.since..=self.until).contains(&position.created_at())
+            && self.conditions.iter().skip(1).all(|condition| condition.is_met(terms))
+            && self.ids.as_ref().is_none_or(|ids| ids.binary_search(&position.id).is_ok())
+    }
+
+    pub fn matches(&self, position: &Position, terms: &[Term]) -> bool {
+        self.conditions.first().is_none_or(|condition| condition.is_met(terms))
+            && self.confirms(position, terms)
+    }
+
+    /// How many values it lists.
+    pub fn values(&self) -> usize {
+        self.conditions.iter().map(|condition| condition.terms.len()).sum()
+    }
+}
+
+fn keys(json: &str) -> Result<Vec<[u8; 32]>, Refusal> {
+    serde_json::from_str::<Vec<Text<'_>>>(json)?.iter().map(|key| from_hex(&key.0)).collect()
+}

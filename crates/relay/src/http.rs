@@ -1,0 +1,133 @@
+//! The first request on a connection: a WebSocket upgrade, the NIP-11 document or the metrics.
+
+use std::net::IpAddr;
+use std::time::SystemTime;
+
+use serde_json::json;
+use tungstenite::handshake::derive_accept_key;
+
+use crate::config::Config;
+use crate::limits::{MAX_EVENT_TAGS, MAX_FILTERS, MAX_HTTP_BYTES, MAX_SUBSCRIPTION_ID_CHARS};
+use crate::listener::Seat;
+use crate::relay::Shared;
+
+#[derive(Debug)]
+pub enum Answer {
+    /// The request is not all there yet.
+    Wait,
+    /// Send `response`. What follows the request's `length` bytes is WebSocket frames.
+    Upgrade { response: String, length: usize, seat: Seat },
+    /// Send this and close.
+    Final(String),
+}
+
+pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
+    let mut headers = [httparse::EMPTY_HEADER; 64];
+    let mut request = httparse::Request::new(&mut headers);
+    let length = match request.parse(received) {
+        Ok(httparse::Status::Complete(length)) => length,
+        Ok(httparse::Status::Partial) if received.len() < MAX_HTTP_BYTES => return Answer::Wait,
+        _ => return plain("400 Bad Request", "That was not an HTTP request.\n"),
+    };
+    let header = |name: &str| {
+        let found = request.headers.iter().rfind(|header| header.name.eq_ignore_ascii_case(name));
+        found.and_then(|header| str::from_utf8(header.value).ok())
+    };
+
+    if request.method == Some("GET")
+        && header("upgrade").is_some_and(|to| to.eq_ignore_ascii_case("websocket"))
+    {
+        let (Some(key), Some("13")) =
+            (header("sec-websocket-key"), header("sec-websocket-version"))
+        else {
+            return plain("400 Bad Request", "This relay speaks version 13 of WebSocket.\n");
+        };
+        // A proxy appends what it saw. Anything before that is the client's own claim.
+        let forwarded = shared.config.client_address_header.as_deref().and_then(header);
+        let client = forwarded.and_then(|list| list.rsplit(',').next()?.trim().parse().ok());
+        let limit = shared.config.limits.connections_per_client;
+        let Some(seat) = shared.clients.seat(client.unwrap_or(peer), limit) else {
+            return plain("429 Too Many Requests", "Too many connections from your address.\n");
+        };
+        let response = format!(
+            "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+             Sec-WebSocket-Accept: {}\r\nDate: {}\r\n\r\n",
+            derive_accept_key(key.as_bytes()),
+            httpdate::fmt_http_date(SystemTime::now()),
+        );
+        return Answer::Upgrade { response, length, seat };
+    }
+
+    match (request.method, request.path) {
+        (Some("OPTIONS"), _) => plain("200 OK", ""),
+        (Some("GET"), Some("/metrics")) => {
+            if let Ok(tables) = shared.store.tables() {
+                shared.metrics.stored_bytes.set(tables.stored_bytes() as usize);
+            }
+            shared.metrics.refusing_events.set(shared.storage_trouble.read().is_some().into());
+            respond("200 OK", "text/plain; version=0.0.4", &shared.metrics.render())
+        }
+        (Some("GET"), _) if header("accept").is_some_and(|types| types.contains(NOSTR_JSON)) => {
+            respond("200 OK", NOSTR_JSON, &information(&shared.config))
+        }
+        (Some("GET"), _) => {
+            plain("200 OK", "This is a Nostr relay. Connect with a Nostr client.\n")
+        }
+        _ => plain("405 Method Not Allowed", ""),
+    }
+}
+
+const NOSTR_JSON: &str = "application/nostr+json";
+
+fn plain(status: &str, body: &str) -> Answer {
+    respond(status, "text/plain; charset=utf-8", body)
+}
+
+/// Clients set their clocks by `Date`, so it is exposed to scripts and never cached.
+fn respond(status: &str, content_type: &str, body: &str) -> Answer {
+    Answer::Final(format!(
+        "HTTP/1.1 {status}\r\nDate: {}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
+         Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\n\
+         Access-Control-Allow-Headers: *\r\nAccess-Control-Allow-Methods: GET, OPTIONS\r\n\
+         Access-Control-Expose-Headers: Date\r\nConnection: close\r\n\r\n{body}",
+        httpdate::fmt_http_date(SystemTime::now()),
+        body.len(),
+    ))
+}
+
+/// The NIP-11 document.
+fn information(config: &Config) -> String {
+    let limits = &config.limits;
+    let mut document = json!({
+        "name": config.name,
+        "software": "folkmoot",
+        "version": env!("CARGO_PKG_VERSION"),
+        "supported_nips": [1, 9, 11, 77],
+        "supported_extensions": ["have"],
+        "limitation": {
+            "max_message_length": limits.max_message_bytes(),
+            "max_event_bytes": limits.max_event_bytes,
+            "max_event_tags": MAX_EVENT_TAGS,
+            "max_subscriptions": limits.max_subscriptions,
+            "max_filters": MAX_FILTERS,
+            "max_subid_length": MAX_SUBSCRIPTION_ID_CHARS,
+            "max_limit": limits.max_results_per_query,
+            "default_limit": limits.max_results_per_query,
+            "max_have_limit": limits.max_have_limit(),
+            "created_at_upper_limit": limits.max_future.as_secs(),
+            "auth_required": false,
+            "payment_required": false,
+            "restricted_writes": false,
+        },
+    });
+    for (name, text) in [("description", &config.description), ("contact", &config.contact)] {
+        if let Some(text) = text {
+            document[name] = json!(text);
+        }
+    }
+    if let Some(retention) = limits.retention {
+        document["retention"] = json!([{ "time": retention.as_secs() }]);
+        document["limitation"]["created_at_lower_limit"] = json!(retention.as_secs());
+    }
+    document.to_string()
+}

@@ -1,0 +1,97 @@
+//! Decides whether a published event is taken, and keeps it findable until it is on disk.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+use crate::error::Refusal;
+use crate::event::{Position, Verified, unix_now};
+use crate::filter::Filter;
+use crate::limits::MAX_QUEUED_BYTES;
+use crate::relay::Shared;
+use crate::store::{Outcome, Txn};
+
+#[derive(Debug)]
+pub enum Admission {
+    /// There is nothing to do but to say OK.
+    Known(Outcome),
+    /// To be delivered and acknowledged at once.
+    Ephemeral,
+    /// To be delivered at once, and acknowledged by the writer.
+    New,
+    /// Already on its way to the disk. The writer acknowledges it once it is there.
+    Repeated,
+}
+
+pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusal> {
+    let limits = &shared.config.limits;
+    let (created_at, now) = (event.position.created_at(), unix_now());
+    if created_at.saturating_sub(now) > limits.max_future.as_secs() {
+        return Err(Refusal::FromTheFuture);
+    }
+    if limits.retention.is_some_and(|kept| now.saturating_sub(created_at) > kept.as_secs()) {
+        return Err(Refusal::TooOld);
+    }
+    if shared.mailboxes.iter().any(|mailbox| mailbox.event_bytes() > MAX_QUEUED_BYTES) {
+        return Err(Refusal::Overloaded);
+    }
+    if event.is_ephemeral() {
+        return Ok(Admission::Ephemeral);
+    }
+
+    let tables = shared.store.tables()?;
+    match Txn::new(&tables).judge(event)?? {
+        Outcome::New => {}
+        known => return Ok(Admission::Known(known)),
+    }
+    if let Some(trouble) = &*shared.storage_trouble.read() {
+        return Err(trouble.clone());
+    }
+    let mut pending = shared.pending.0.write();
+    let wanted = pending.bytes + event.json.len();
+    let Entry::Vacant(place) = pending.events.entry(event.position) else {
+        return Ok(Admission::Repeated);
+    };
+    if wanted > MAX_QUEUED_BYTES {
+        return Err(Refusal::Overloaded);
+    }
+    if limits.max_storage_bytes.is_some_and(|quota| tables.stored_bytes() + wanted as u64 > quota) {
+        return Err(Refusal::QuotaFull);
+    }
+    place.insert(event.clone());
+    pending.bytes = wanted;
+    Ok(Admission::New)
+}
+
+/// Events that subscribers may already have heard of, but that the store does not show yet.
+#[derive(Debug, Default)]
+pub struct Pending(RwLock<PendingEvents>);
+
+#[derive(Debug, Default)]
+struct PendingEvents {
+    events: BTreeMap<Position, Arc<Verified>>,
+    bytes: usize,
+}
+
+impl Pending {
+    pub fn get(&self, position: &Position) -> Option<Arc<Verified>> {
+        self.0.read().events.get(position).cloned()
+    }
+
+    pub fn each_match(&self, filter: &Filter, mut found: impl FnMut(Position)) {
+        for (position, event) in &self.0.read().events {
+            if filter.matches(position, &event.terms) {
+                found(*position);
+            }
+        }
+    }
+
+    pub fn release<'a>(&self, positions: impl Iterator<Item = &'a Position>) {
+        let mut pending = self.0.write();
+        for position in positions {
+            pending.bytes -= pending.events.remove(position).map_or(0, |event| event.json.len());
+        }
+    }
+}

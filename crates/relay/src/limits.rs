@@ -1,0 +1,129 @@
+//! Every bound on what a client can make the relay hold or do, with its reason.
+
+use std::time::Duration;
+
+/// The limits that an operator may change. `None` switches one off.
+#[derive(Debug, Clone)]
+pub struct Limits {
+    /// Of an event's JSON without whitespace. Most relays stop at 64 KB, so clients expect it.
+    pub max_event_bytes: usize,
+    /// Stored events returned for one filter. Clients page beyond it.
+    pub max_results_per_query: usize,
+    /// Open on one connection.
+    pub max_subscriptions: usize,
+    /// The sustained rate, which with `burst_events` lets a client publish a few hundred events at
+    /// once while holding one connection to about 1% of a core.
+    pub events_per_connection_s: Option<f64>,
+    pub burst_events: u32,
+    /// Closes a connection on which nothing has passed, in either direction, for this long.
+    pub idle_close: Option<Duration>,
+    /// Shared by all connections.
+    pub egress_mbit: Option<f64>,
+    /// From one IPv4 address or IPv6 /64. The default allows for a campus behind one address.
+    pub connections_per_client: Option<usize>,
+    /// Live events waiting for a reader, beyond which it is dropped. Stored events never fill it,
+    /// because they are read only as fast as the client takes them.
+    pub max_backlog_bytes: usize,
+    /// How far ahead an event may be dated, or it would stay on top of every listing.
+    pub max_future: Duration,
+    /// Events dated further back are deleted, and refused.
+    pub retention: Option<Duration>,
+    /// Of stored event JSON. Indexes take up to as much again.
+    pub max_storage_bytes: Option<u64>,
+    /// Events are refused when the disk has less free, so that the engine keeps room to compact.
+    pub min_free_bytes: u64,
+}
+
+impl Limits {
+    pub const DEFAULT: Self = Self {
+        max_event_bytes: 65_536,
+        max_results_per_query: 500,
+        max_subscriptions: 32,
+        events_per_connection_s: Some(200.0),
+        burst_events: 1_000,
+        idle_close: None,
+        egress_mbit: None,
+        connections_per_client: Some(256),
+        max_backlog_bytes: 8 << 20,
+        max_future: Duration::from_secs(900),
+        retention: None,
+        max_storage_bytes: None,
+        min_free_bytes: 256 << 20,
+    };
+
+    /// The defaults without those on rates and connections, for load from a single address.
+    pub const UNTHROTTLED: Self =
+        Self { events_per_connection_s: None, connections_per_client: None, ..Self::DEFAULT };
+
+    /// Short ids returned for one filter. Each costs a fortieth of a small event.
+    pub(crate) fn max_have_limit(&self) -> usize {
+        self.max_results_per_query.saturating_mul(10).min(5_000)
+    }
+
+    /// Well above the event limit, so that an oversized event is refused by name and not by a
+    /// closed connection, and a request can name thousands of authors.
+    pub(crate) fn max_message_bytes(&self) -> usize {
+        self.max_event_bytes.saturating_mul(2).max(256 << 10)
+    }
+}
+
+/// Each filter of a request is a scan of its own.
+pub const MAX_FILTERS: usize = 64;
+
+/// NIP-01's bound.
+pub const MAX_SUBSCRIPTION_ID_CHARS: usize = 64;
+
+/// The values that all of a connection's filters may list, since each takes a place in an index.
+pub const MAX_VALUES_PER_CONNECTION: usize = 65_536;
+
+/// Each tag may become an index entry.
+pub const MAX_EVENT_TAGS: usize = 2_000;
+
+/// The longest that a subscriber may have short ids held back.
+pub const MAX_HAVE_MS: u64 = 10_000;
+
+/// Keeps a HAVE frame under 64 KB.
+pub const MAX_IDS_PER_HAVE: usize = 4_000;
+
+/// A reconciliation holds 40 bytes for each event. A client with more narrows its dates.
+pub const MAX_SYNC_EVENTS: usize = 250_000;
+
+/// Reconciliations open on one connection.
+pub const MAX_SYNCS: usize = 4;
+
+/// Of a reconciliation message before it is doubled by hex, to fit other relays' 128 KB.
+pub const SYNC_FRAME_BYTES: u64 = 60_000;
+
+/// A connection is not read while this much of what it published awaits the disk.
+pub const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
+
+/// Events are refused while this much waits for the disk, or for any one shard.
+pub const MAX_QUEUED_BYTES: usize = 128 << 20;
+
+/// Stored events are fetched in slices of this size, and only for a connection with less unsent.
+/// It is how far a catch-up can delay a live event on the same connection.
+pub const SLICE_BYTES: usize = 128 << 10;
+
+/// Index entries that a query may visit before others get a turn: a few milliseconds.
+pub const SLICE_ENTRIES: usize = 8_192;
+
+/// How many of a connection's queries take turns. Each holds its list of results.
+pub const MAX_RUNNING_QUERIES: usize = 4;
+
+/// Read from one connection before others get a turn: about 2 ms of signature checks.
+pub const READ_BYTES: usize = 32 << 10;
+
+/// Of an HTTP request's headers.
+pub const MAX_HTTP_BYTES: usize = 16 << 10;
+
+/// For a new connection to say what it wants, and for a closing one to take its last bytes.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A reader that takes nothing for this long is dropped, however little waits for it.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long a stopping relay waits for clients to take their acknowledgements.
+pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
+
+/// Descriptors that connections may not use, so that the database can always open its files.
+pub const RESERVED_FILES: u64 = 320;

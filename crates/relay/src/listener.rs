@@ -1,0 +1,139 @@
+//! Accepts connections, deals them out to the shards, and counts them by client.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token, Waker};
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+
+use crate::limits::RESERVED_FILES;
+use crate::mailbox::Letter;
+use crate::relay::Shared;
+
+const INCOMING: Token = Token(0);
+const STOP: Token = Token(1);
+/// How soon to try again when there is no descriptor for another connection.
+const RETRY: Duration = Duration::from_millis(100);
+
+pub struct Listener {
+    socket: TcpListener,
+    poll: Poll,
+}
+
+impl Listener {
+    /// Also returns what stops it.
+    pub fn bind(address: SocketAddr) -> io::Result<(Self, Waker)> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        // After a restart every client comes back at once.
+        socket.listen(i32::MAX)?;
+        let mut socket = TcpListener::from_std(socket.into());
+        let poll = Poll::new()?;
+        poll.registry().register(&mut socket, INCOMING, Interest::READABLE)?;
+        let stop = Waker::new(poll.registry(), STOP)?;
+        Ok((Self { socket, poll }, stop))
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    pub fn run(mut self, shared: &Shared) {
+        let capacity = connection_capacity();
+        let mut shards = shared.mailboxes.iter().cycle();
+        let mut events = Events::with_capacity(2);
+        let mut timeout = None;
+        loop {
+            if let Err(error) = self.poll.poll(&mut events, timeout) {
+                assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
+            }
+            if events.iter().any(|event| event.token() == STOP) {
+                return;
+            }
+            timeout = Some(RETRY);
+            while shared.metrics.connections.get() < capacity {
+                match self.socket.accept().and_then(|(stream, _)| tune(stream)) {
+                    Ok(stream) => {
+                        shared.metrics.connections.add(1);
+                        shards.next().expect("a cycle").post([Letter::Connection(stream)]);
+                    }
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                        timeout = None;
+                        break;
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        break;
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Raises the limit on open files as far as is allowed, and says how many can be connections.
+fn connection_capacity() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    usize::try_from(files - RESERVED_FILES.min(files / 2)).unwrap_or(usize::MAX)
+}
+
+fn tune(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(120)))?;
+    // Otherwise the kernel queues megabytes of a catch-up, and live events wait behind them.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(crate::limits::SLICE_BYTES as u32)?;
+    Ok(stream)
+}
+
+/// How many WebSockets each client has open.
+#[derive(Debug, Default, Clone)]
+pub struct Clients(Arc<Mutex<HashMap<IpAddr, usize>>>);
+
+/// Counts as one of a client's connections until it is dropped.
+#[derive(Debug)]
+pub struct Seat {
+    clients: Clients,
+    client: IpAddr,
+}
+
+impl Clients {
+    pub fn seat(&self, address: IpAddr, limit: Option<usize>) -> Option<Seat> {
+        let client = match address.to_canonical() {
+            // One subscriber is given a whole /64.
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
+        let mut counts = self.0.lock();
+        let count = counts.get(&client).copied().unwrap_or(0);
+        limit.is_none_or(|limit| count < limit).then(|| {
+            counts.insert(client, count + 1);
+            Seat { clients: self.clone(), client }
+        })
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut count) = self.clients.0.lock().entry(self.client) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Counters and gauges, served in Prometheus's text format.
+
+use std::fmt::Write;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+#[derive(Debug, Default)]
+pub struct Metric(AtomicUsize);
+
+impl Metric {
+    pub fn add(&self, amount: usize) {
+        self.0.fetch_add(amount, Ordering::Relaxed);
+    }
+
+    pub fn subtract(&self, amount: usize) {
+        self.0.fetch_sub(amount, Ordering::Relaxed);
+    }
+
+    pub fn set(&self, value: usize) {
+        self.0.store(value, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+macro_rules! metrics {
+    ($($kind:ident $name:ident $help:literal)*) => {
+        #[derive(Debug, Default)]
+        pub struct Metrics {
+            $(#[doc = $help] pub $name: Metric,)*
+        }
+
+        impl Metrics {
+            pub fn render(&self) -> String {
+                let mut text = String::new();
+                $(render(&mut text, stringify!($kind), stringify!($name), $help, &self.$name);)*
+                text
+            }
+        }
+    };
+}
+
+metrics! {
+    gauge connections "Open connections."
+    gauge subscriptions "Open subscriptions."
+    gauge stored_bytes "Event JSON in the store."
+    gauge refusing_events "1 while the disk is full or has failed."
+    counter accepted_events "New events acknowledged."
+    counter duplicate_events "Events acknowledged that were already held."
+    counter refused_events "Events refused."
+    counter expired_events "Events removed for their age."
+    counter delivered_events "Live events sent in full."
+    counter announced_ids "Live events sent as short ids."
+    counter queries "Subscriptions that asked for stored events."
+    counter stored_results "Stored events and short ids sent."
+    counter commits "Groups of events synced to disk."
+    counter commit_microseconds "Time spent committing."
+    counter storage_failures "Writes that failed."
+    counter slow_readers "Connections dropped for not reading."
+    counter received_bytes "Bytes read from clients."
+    counter sent_bytes "Bytes written to clients."
+    counter socket_writes "System calls that wrote to clients."
+}
+
+fn render(text: &mut String, kind: &str, name: &str, help: &str, metric: &Metric) {
+    let name = format!("moot_relay_{name}{}", if kind == "counter" { "_total" } else { "" });
+    writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {}", metric.get())
+        .expect("a String takes any write");
+}

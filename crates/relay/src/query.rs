@@ -1,0 +1,153 @@
+//! The stored part of an answer, produced a slice at a time so that no client holds up another.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use negentropy::{Negentropy, NegentropyStorageVector};
+
+use crate::error::{Error, Refusal};
+use crate::event::Position;
+use crate::filter::Filter;
+use crate::limits::{
+    Limits, MAX_IDS_PER_HAVE, MAX_SYNC_EVENTS, SLICE_BYTES, SLICE_ENTRIES, SYNC_FRAME_BYTES,
+};
+use crate::relay::Shared;
+use crate::reply::{Frames, Haves};
+use crate::request::Name;
+use crate::store::Scan;
+
+/// Finds the positions that any of some filters select.
+#[derive(Debug)]
+struct Search {
+    filters: Arc<[Filter]>,
+    /// The most results for one filter.
+    cap: usize,
+    finished_filters: usize,
+    scan: Option<Scan>,
+    found: BTreeSet<Position>,
+}
+
+impl Search {
+    fn new(filters: Arc<[Filter]>, cap: usize) -> Self {
+        Self { filters, cap, finished_filters: 0, scan: None, found: BTreeSet::new() }
+    }
+
+    /// Returns the positions once it has them all.
+    fn step(&mut self, shared: &Shared) -> Result<Option<Vec<Position>>, Error> {
+        let tables = shared.store.tables()?;
+        let mut budget = SLICE_ENTRIES;
+        while let Some(filter) = self.filters.get(self.finished_filters) {
+            let mut scan = self.scan.take().unwrap_or_else(|| {
+                let mut scan = Scan::new(filter.limit.unwrap_or(usize::MAX).min(self.cap));
+                // An event leaves `pending` only once it is stored, so in this order none is missed.
+                shared.pending.each_match(filter, |position| scan.include(position));
+                scan
+            });
+            if !scan.step(&tables, filter, &mut budget)? {
+                self.scan = Some(scan);
+                return Ok(None);
+            }
+            self.found.append(&mut scan.into_found());
+            self.finished_filters += 1;
+        }
+        Ok(Some(std::mem::take(&mut self.found).into_iter().collect()))
+    }
+}
+
+/// Answers a REQ up to its EOSE.
+#[derive(Debug)]
+pub struct Query {
+    name: Name,
+    ids_only: bool,
+    search: Search,
+    results: Option<Vec<Position>>,
+    sent: usize,
+}
+
+impl Query {
+    pub fn new(name: Name, filters: Arc<[Filter]>, limits: &Limits) -> Self {
+        let ids_only = filters.iter().any(|filter| filter.have.is_some());
+        let cap = if ids_only { limits.max_have_limit() } else { limits.max_results_per_query };
+        Self { name, ids_only, search: Search::new(filters, cap), results: None, sent: 0 }
+    }
+
+    /// Returns whether every result has been put into `frames`.
+    pub fn step(&mut self, shared: &Shared, frames: &mut Frames) -> Result<bool, Error> {
+        if self.results.is_none() {
+            self.results = self.search.step(shared)?;
+        }
+        let Some(results) = &self.results else { return Ok(false) };
+        let tables = shared.store.tables()?;
+        let sent_before = self.sent;
+        while self.sent < results.len() && frames.0.len() < SLICE_BYTES {
+            let rest = &results[self.sent..];
+            if self.ids_only {
+                let mut haves = Haves::default();
+                rest.iter().take(MAX_IDS_PER_HAVE).for_each(|position| haves.push(position));
+                self.sent += haves.count();
+                frames.have(&self.name, haves);
+                continue;
+            }
+            if let Some(event) = shared.pending.get(&rest[0]) {
+                frames.event(&self.name, &event.json);
+            } else if let Some(json) = tables.json(&rest[0])? {
+                frames.event(&self.name, &json);
+            }
+            self.sent += 1;
+        }
+        shared.metrics.stored_results.add(self.sent - sent_before);
+        Ok(self.sent == results.len())
+    }
+
+    pub fn has_sent(&self, position: &Position) -> bool {
+        self.results.as_ref().is_some_and(|results| results.binary_search(position).is_ok())
+    }
+}
+
+/// The relay's side of a NIP-77 reconciliation, over the events that matched when it opened.
+#[derive(Debug)]
+pub struct Reconciliation {
+    name: Name,
+    search: Search,
+    events: Option<NegentropyStorageVector>,
+    /// The client's message that is to be answered.
+    pub message: Vec<u8>,
+}
+
+impl Reconciliation {
+    pub fn new(name: Name, filter: Filter, message: Vec<u8>) -> Self {
+        Self {
+            name,
+            search: Search::new([filter].into(), MAX_SYNC_EVENTS + 1),
+            events: None,
+            message,
+        }
+    }
+
+    /// Returns whether the answer has been put into `frames`.
+    pub fn step(&mut self, shared: &Shared, frames: &mut Frames) -> Result<bool, Refusal> {
+        let events = match &self.events {
+            Some(events) => events,
+            None => match self.search.step(shared)? {
+                None => return Ok(false),
+                Some(found) if found.len() > MAX_SYNC_EVENTS => {
+                    return Err(Refusal::SyncTooLarge(MAX_SYNC_EVENTS));
+                }
+                Some(found) => self.events.insert(sync_set(found).map_err(Refusal::malformed)?),
+            },
+        };
+        let answer = Negentropy::borrowed(events, SYNC_FRAME_BYTES)
+            .and_then(|mut negentropy| negentropy.reconcile(&std::mem::take(&mut self.message)));
+        frames.sync_message(&self.name, &answer.map_err(Refusal::malformed)?);
+        Ok(true)
+    }
+}
+
+pub fn sync_set(positions: Vec<Position>) -> Result<NegentropyStorageVector, negentropy::Error> {
+    let mut set = NegentropyStorageVector::with_capacity(positions.len());
+    for position in positions {
+        set.insert(position.created_at(), negentropy::Id::from_byte_array(position.id))?;
+    }
+    set.seal()?;
+    Ok(set)
+}

@@ -1,0 +1,32 @@
+//! A token bucket, for each connection's events and for the relay's outgoing bytes.
+
+use std::time::Instant;
+
+#[derive(Debug)]
+pub struct Bucket {
+    per_second: f64,
+    capacity: f64,
+    tokens: f64,
+    filled_at: Instant,
+}
+
+impl Bucket {
+    pub fn full(per_second: f64, capacity: f64, now: Instant) -> Self {
+        let capacity = capacity.max(1.0);
+        Self { per_second, capacity, tokens: capacity, filled_at: now }
+    }
+
+    /// Takes as many of `wanted` as there are.
+    pub fn take(&mut self, wanted: usize, now: Instant) -> usize {
+        let elapsed = now.saturating_duration_since(self.filled_at).as_secs_f64();
+        self.tokens = self.capacity.min(self.tokens + elapsed * self.per_second);
+        self.filled_at = self.filled_at.max(now);
+        let taken = wanted.min(self.tokens as usize);
+        self.tokens -= taken as f64;
+        taken
+    }
+
+    pub fn give_back(&mut self, unused: usize) {
+        self.tokens += unused as f64;
+    }
+}

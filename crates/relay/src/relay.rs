@@ -1,0 +1,141 @@
+//! Starts and stops the relay's threads.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use mio::{Poll, Waker};
+use parking_lot::{Mutex, RwLock};
+
+use crate::config::Config;
+use crate::error::{Error, Refusal};
+use crate::intake::Pending;
+use crate::limits::SLICE_BYTES;
+use crate::listener::{Clients, Listener};
+use crate::mailbox::{Letter, Mailbox};
+use crate::metrics::Metrics;
+use crate::rate::Bucket;
+use crate::reader;
+use crate::shard::{self, Shard};
+use crate::store::Store;
+use crate::writer::Writer;
+
+/// What all of a relay's threads can see.
+pub struct Shared {
+    pub config: Config,
+    pub store: Store,
+    pub pending: Pending,
+    /// Why no event can be stored for now.
+    pub storage_trouble: RwLock<Option<Refusal>>,
+    /// One for each shard.
+    pub mailboxes: Vec<Mailbox>,
+    pub clients: Clients,
+    pub egress: Option<Mutex<Bucket>>,
+    pub metrics: Metrics,
+}
+
+/// A running relay. It has threads of its own, and needs no async runtime. Dropping it stops it.
+pub struct Relay {
+    address: SocketAddr,
+    shared: Arc<Shared>,
+    stop_listening: Waker,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Relay {
+    /// Returns once the relay is serving.
+    pub fn start(config: Config) -> Result<Self, Error> {
+        let store = Store::open(&config.data)?;
+        let (listener, stop_listening) = Listener::bind(config.listen)
+            .map_err(|source| Error::Listen { address: config.listen, source })?;
+
+        let (mut polls, mut mailboxes) = (vec![], vec![]);
+        for _ in 0..config.threads.get() {
+            let poll = Poll::new()?;
+            mailboxes.push(Mailbox::new(Waker::new(poll.registry(), shard::MAIL)?));
+            polls.push(poll);
+        }
+        let egress = config.limits.egress_mbit.map(|mbit| {
+            let per_second = mbit * 1e6 / 8.0;
+            let burst = (per_second / 20.0).max(SLICE_BYTES as f64);
+            Mutex::new(Bucket::full(per_second, burst, Instant::now()))
+        });
+        let shared = Arc::new(Shared {
+            config,
+            store,
+            pending: Pending::default(),
+            storage_trouble: RwLock::default(),
+            mailboxes,
+            clients: Clients::default(),
+            egress,
+            metrics: Metrics::default(),
+        });
+        let mut relay =
+            Self { address: listener.address()?, shared, stop_listening, threads: vec![] };
+
+        // The writer and the readers stop when the last shard has dropped its senders.
+        let (to_writer, submissions) = crossbeam_channel::unbounded();
+        let (to_readers, tasks) = crossbeam_channel::unbounded();
+        relay.spawn("writer", move |shared| Writer::new(shared).run(&submissions))?;
+        for (index, poll) in polls.into_iter().enumerate() {
+            let (tasks, to_writer, to_readers) =
+                (tasks.clone(), to_writer.clone(), to_readers.clone());
+            relay.spawn("reader", move |shared| reader::run(shared, &tasks))?;
+            relay.spawn("shard", move |shared| {
+                Shard::new(index, shared, poll, to_writer, to_readers).run();
+            })?;
+        }
+        relay.spawn("listener", move |shared| listener.run(shared))?;
+        Ok(relay)
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&Shared) + Send + 'static,
+    ) -> Result<(), Error> {
+        let shared = self.shared.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || run(&shared))?);
+        Ok(())
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn url(&self) -> String {
+        format!("ws://{}", self.address)
+    }
+
+    /// False once any thread has died of a bug. The process should then exit, and be restarted.
+    pub fn is_healthy(&self) -> bool {
+        !self.threads.iter().any(JoinHandle::is_finished)
+    }
+
+    /// Commits and acknowledges what has been read, closes every connection and frees the data
+    /// directory.
+    pub fn stop(self) {}
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop_listening.wake() {
+            tracing::error!(%error, "cannot stop the listener");
+        }
+        for mailbox in &self.shared.mailboxes {
+            mailbox.post([Letter::Stop]);
+        }
+        for thread in self.threads.drain(..) {
+            // A panic has already been reported by its own thread.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl fmt::Debug for Relay {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Relay").field("address", &self.address).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,101 @@
+//! What the relay sends, framed straight into a connection's buffer so that one write takes many.
+
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
+
+use crate::error::Refusal;
+use crate::event::{Id, Position, ShortId, short, to_hex};
+use crate::request::Name;
+use crate::store::Outcome;
+
+/// Bytes for the wire.
+#[derive(Debug, Default)]
+pub struct Frames(pub Vec<u8>);
+
+impl Frames {
+    fn text<const N: usize>(&mut self, parts: [&[u8]; N]) {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        let header = FrameHeader { opcode: OpCode::Data(Data::Text), ..FrameHeader::default() };
+        self.0.reserve(header.len(length as u64) + length);
+        header.format(length as u64, &mut self.0).expect("a Vec takes any write");
+        for part in parts {
+            self.0.extend_from_slice(part);
+        }
+    }
+
+    pub fn event(&mut self, name: &Name, json: &[u8]) {
+        self.text([br#"["EVENT","#, name.json(), b",", json, b"]"]);
+    }
+
+    pub fn have(&mut self, name: &Name, haves: Haves) {
+        let ids = base64_simd::STANDARD.encode_to_string(haves.ids.as_flattened());
+        let oldest = haves.oldest.to_string();
+        self.text([
+            br#"["HAVE","#,
+            name.json(),
+            b",\"",
+            ids.as_bytes(),
+            b"\",",
+            oldest.as_bytes(),
+            b"]",
+        ]);
+    }
+
+    pub fn end_of_stored(&mut self, name: &Name) {
+        self.text([br#"["EOSE","#, name.json(), b"]"]);
+    }
+
+    pub fn ok(&mut self, id: &Id, verdict: &Result<Outcome, Refusal>) {
+        let refused;
+        let rest = match verdict {
+            Ok(Outcome::New) => r#"true,"""#,
+            Ok(Outcome::Duplicate) => r#"true,"duplicate: already have this event""#,
+            Ok(Outcome::Superseded) => r#"true,"duplicate: already have a newer version""#,
+            Err(refusal) => {
+                refused = format!("false,{}", quoted(refusal));
+                &refused
+            }
+        };
+        self.text([br#"["OK",""#, to_hex(id).as_bytes(), b"\",", rest.as_bytes(), b"]"]);
+    }
+
+    pub fn closed(&mut self, name: &Name, why: &Refusal) {
+        self.text([br#"["CLOSED","#, name.json(), b",", quoted(why).as_bytes(), b"]"]);
+    }
+
+    pub fn notice(&mut self, why: &Refusal) {
+        self.text([br#"["NOTICE","#, quoted(why).as_bytes(), b"]"]);
+    }
+
+    pub fn sync_message(&mut self, name: &Name, message: &[u8]) {
+        self.text([br#"["NEG-MSG","#, name.json(), b",\"", to_hex(message).as_bytes(), b"\"]"]);
+    }
+
+    pub fn sync_error(&mut self, name: &Name, why: &Refusal) {
+        self.text([br#"["NEG-ERR","#, name.json(), b",", quoted(why).as_bytes(), b"]"]);
+    }
+}
+
+fn quoted(refusal: &Refusal) -> String {
+    serde_json::Value::from(refusal.to_string()).to_string()
+}
+
+/// The contents of one HAVE frame.
+#[derive(Debug, Default)]
+pub struct Haves {
+    ids: Vec<ShortId>,
+    oldest: u64,
+}
+
+impl Haves {
+    pub fn push(&mut self, position: &Position) {
+        if self.ids.is_empty() || position.created_at() < self.oldest {
+            self.oldest = position.created_at();
+        }
+        self.ids.push(*short(&position.id));
+    }
+
+    pub fn count(&self) -> usize {
+        self.ids.len()
+    }
+}

@@ -1,0 +1,121 @@
+//! What a shard knows of one connection, and how a connection ends.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use mio::net::TcpStream;
+use slotmap::SlotMap;
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use super::output::Output;
+use super::{ConnectionKey, Shard, SubscriptionKey, SyncKey};
+use crate::limits::Limits;
+use crate::listener::Seat;
+use crate::query::Reconciliation;
+use crate::rate::Bucket;
+use crate::reader::Task;
+use crate::request::Name;
+use crate::socket::{WebSocket, close_frame};
+
+#[derive(Debug)]
+pub enum Phase {
+    /// Holds as much of the first request as has come.
+    Http(Vec<u8>),
+    Open(WebSocket),
+    /// Sends what is left and waits for the client to hang up. Closing the socket with input
+    /// unread would reset it, and the client could lose its last replies.
+    Closing,
+}
+
+/// An open NIP-77 reconciliation.
+#[derive(Debug)]
+pub struct OpenSync {
+    pub name: Name,
+    /// `None` while a message is being answered.
+    pub waiting: Option<Box<Reconciliation>>,
+}
+
+#[derive(Debug)]
+pub struct Connection {
+    pub stream: TcpStream,
+    pub phase: Phase,
+    pub output: Output,
+    pub seat: Option<Seat>,
+    /// When it was accepted, last sent a frame, or began to close.
+    pub last_active: Instant,
+    /// The socket may hold input, so the connection is in `Shard::readable` unless it is `paused`.
+    pub has_input: bool,
+    pub paused: bool,
+    pub hung_up: bool,
+    pub event_allowance: Option<Bucket>,
+    /// Bytes of its events that are with the writer.
+    pub unacknowledged: usize,
+    pub subscriptions: Vec<SubscriptionKey>,
+    pub syncs: Option<Box<SlotMap<SyncKey, OpenSync>>>,
+    /// Waiting for their turn with a reader, which has at most one task of each connection.
+    pub tasks: VecDeque<Task>,
+    pub task_is_out: bool,
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream, limits: &Limits, now: Instant) -> Self {
+        let allowance = |rate| Bucket::full(rate, limits.burst_events.into(), now);
+        Self {
+            stream,
+            phase: Phase::Http(vec![]),
+            output: Output::new(now),
+            seat: None,
+            last_active: now,
+            has_input: false,
+            paused: false,
+            hung_up: false,
+            event_allowance: limits.events_per_connection_s.map(allowance),
+            unacknowledged: 0,
+            subscriptions: vec![],
+            syncs: None,
+            tasks: VecDeque::new(),
+            task_is_out: false,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open(_))
+    }
+}
+
+impl Shard<'_> {
+    pub(super) fn close(&mut self, key: ConnectionKey, code: CloseCode, reason: &'static str) {
+        close_frame(&mut self.connections[key].output.frames, code, reason);
+        self.begin_closing(key);
+    }
+
+    pub(super) fn begin_closing(&mut self, key: ConnectionKey) {
+        self.end_subscriptions(key);
+        self.resume_reading(key);
+        let connection = &mut self.connections[key];
+        connection.phase = Phase::Closing;
+        connection.last_active = self.now;
+        connection.tasks.clear();
+        connection.syncs = None;
+        self.flush_soon(key);
+    }
+
+    pub(super) fn resume_reading(&mut self, key: ConnectionKey) {
+        if std::mem::take(&mut self.connections[key].paused) {
+            self.readable.push_back(key);
+        }
+    }
+
+    pub(super) fn remove(&mut self, key: ConnectionKey) {
+        self.end_subscriptions(key);
+        self.connections.remove(key);
+        self.shared.metrics.connections.subtract(1);
+    }
+
+    fn end_subscriptions(&mut self, key: ConnectionKey) {
+        for subscription in std::mem::take(&mut self.connections[key].subscriptions) {
+            self.subscriptions.remove(subscription);
+            self.shared.metrics.subscriptions.subtract(1);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Fan-out: each live event goes to its subscribers in full, or into their next HAVE frame.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use slotmap::SlotMap;
+
+use super::connection::Connection;
+use super::output::{Schedule, Urgency};
+use super::subscriptions::{Subscription, Subscriptions};
+use super::{ConnectionKey, Shard, SubscriptionKey};
+use crate::event::Verified;
+use crate::limits::MAX_IDS_PER_HAVE;
+use crate::query::Query;
+
+/// Deadlines are brought forward onto a grid, so that thousands of them share a wake-up.
+const GRID: Duration = Duration::from_millis(8);
+
+/// The subscriptions that have short ids gathered, by when those are due.
+#[derive(Debug)]
+pub struct HaveTimers {
+    origin: Instant,
+    by_step: BTreeMap<u64, Vec<SubscriptionKey>>,
+}
+
+impl HaveTimers {
+    pub fn new(origin: Instant) -> Self {
+        Self { origin, by_step: BTreeMap::new() }
+    }
+
+    fn set(&mut self, key: SubscriptionKey, latest: Instant) {
+        // The poll's timeout is rounded up to a millisecond.
+        let millis = ((latest - self.origin).as_millis() as u64).saturating_sub(1);
+        self.by_step.entry(millis / GRID.as_millis() as u64).or_default().push(key);
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let (step, _) = self.by_step.first_key_value()?;
+        Some(self.origin + Duration::from_millis(step * GRID.as_millis() as u64))
+    }
+
+    fn pop_due(&mut self, now: Instant) -> Option<Vec<SubscriptionKey>> {
+        self.deadline().filter(|deadline| *deadline <= now)?;
+        self.by_step.pop_first().map(|(_, keys)| keys)
+    }
+}
+
+/// The parts of a shard that sending needs, borrowed apart from its subscriptions.
+struct Fanout<'a> {
+    connections: &'a mut SlotMap<ConnectionKey, Connection>,
+    schedule: &'a mut Schedule,
+    timers: &'a mut HaveTimers,
+    now: Instant,
+    events: usize,
+    ids: usize,
+}
+
+impl Fanout<'_> {
+    fn send(
+        &mut self,
+        key: SubscriptionKey,
+        subscription: &mut Subscription,
+        event: &Arc<Verified>,
+    ) {
+        if let (Some(wait), None, false) =
+            (subscription.have, &subscription.held, event.is_ephemeral())
+        {
+            self.ids += 1;
+            subscription.haves.push(&event.position);
+            match subscription.haves.count() {
+                1 => self.timers.set(key, self.now + wait),
+                MAX_IDS_PER_HAVE => self.announce(subscription),
+                _ => {}
+            }
+            return;
+        }
+        let output = &mut self.connections[subscription.connection].output;
+        if output.is_overflowing() {
+            return;
+        }
+        if let Some(held) = &mut subscription.held {
+            output.held += event.json.len();
+            held.push(event.clone());
+        } else {
+            self.events += 1;
+            output.frames.event(&subscription.name, &event.json);
+        }
+        self.schedule.request(subscription.connection, output, Urgency::Live, self.now);
+    }
+
+    fn announce(&mut self, subscription: &mut Subscription) {
+        if subscription.haves.count() > 0 {
+            let output = &mut self.connections[subscription.connection].output;
+            output.frames.have(&subscription.name, std::mem::take(&mut subscription.haves));
+            self.schedule.request(subscription.connection, output, Urgency::Reply, self.now);
+        }
+    }
+}
+
+impl Shard<'_> {
+    fn fan_out(&mut self, run: impl FnOnce(&mut Fanout<'_>, &mut Subscriptions)) {
+        let mut fanout = Fanout {
+            connections: &mut self.connections,
+            schedule: &mut self.schedule,
+            timers: &mut self.have_timers,
+            now: self.now,
+            events: 0,
+            ids: 0,
+        };
+        run(&mut fanout, &mut self.subscriptions);
+        self.shared.metrics.delivered_events.add(fanout.events);
+        self.shared.metrics.announced_ids.add(fanout.ids);
+    }
+
+    pub(super) fn deliver(&mut self, event: &Arc<Verified>) {
+        self.fan_out(|fanout, subscriptions| {
+            subscriptions
+                .each_match(event, |key, subscription| fanout.send(key, subscription, event));
+        });
+    }
+
+    /// Sends the live events that came while `query` ran, unless it found them too.
+    pub(super) fn release_held(&mut self, key: SubscriptionKey, query: &Query) {
+        self.fan_out(|fanout, subscriptions| {
+            let subscription = &mut subscriptions.all[key];
+            for event in subscription.held.take().into_iter().flatten() {
+                fanout.connections[subscription.connection].output.held -= event.json.len();
+                if !query.has_sent(&event.position) {
+                    fanout.send(key, subscription, &event);
+                }
+            }
+        });
+    }
+
+    pub(super) fn announce_due(&mut self) {
+        while let Some(keys) = self.have_timers.pop_due(self.now) {
+            self.fan_out(|fanout, subscriptions| {
+                for key in keys {
+                    subscriptions.all.get_mut(key).into_iter().for_each(|due| fanout.announce(due));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! A thread that owns some of the connections, and their subscriptions, and shares none of it.
+//!
+//! Each turn of its loop reads what has arrived, matches every new event against its own
+//! subscriptions, and only then writes: once for each connection, however many frames there are.
+
+mod connection;
+mod deliver;
+mod output;
+mod serve;
+mod subscriptions;
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Sender;
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
+use slotmap::{Key, KeyData, SlotMap, new_key_type};
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use self::connection::{Connection, Phase};
+use self::deliver::HaveTimers;
+use self::output::Schedule;
+use self::subscriptions::Subscriptions;
+use crate::event::Verified;
+use crate::http::{self, Answer};
+use crate::limits::{HANDSHAKE_TIMEOUT, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE};
+use crate::mailbox::{Letter, ReturnAddress};
+use crate::reader::Task;
+use crate::relay::Shared;
+use crate::socket::{Received, WebSocket};
+use crate::writer::Submission;
+
+new_key_type! {
+    pub struct ConnectionKey;
+    pub struct SubscriptionKey;
+    pub struct SyncKey;
+}
+
+/// No connection's key is zero.
+pub const MAIL: Token = Token(0);
+const SWEEP_EVERY: Duration = Duration::from_millis(500);
+/// A turn stops reading after this long, so that publishers cannot starve readers.
+const READING_TURN: Duration = Duration::from_millis(5);
+
+pub struct Shard<'a> {
+    index: usize,
+    shared: &'a Shared,
+    poll: Poll,
+    to_writer: Sender<Submission>,
+    to_readers: Sender<(ReturnAddress, Task)>,
+    connections: SlotMap<ConnectionKey, Connection>,
+    subscriptions: Subscriptions,
+    /// Connections that may have something to read, in the order of their turns.
+    readable: VecDeque<ConnectionKey>,
+    /// Published here, and not yet passed to the other shards.
+    published: Vec<Arc<Verified>>,
+    schedule: Schedule,
+    have_timers: HaveTimers,
+    now: Instant,
+    next_sweep: Instant,
+    stop_by: Option<Instant>,
+}
+
+impl<'a> Shard<'a> {
+    pub fn new(
+        index: usize,
+        shared: &'a Shared,
+        poll: Poll,
+        to_writer: Sender<Submission>,
+        to_readers: Sender<(ReturnAddress, Task)>,
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            index,
+            shared,
+            poll,
+            to_writer,
+            to_readers,
+            connections: SlotMap::with_key(),
+            subscriptions: Subscriptions::default(),
+            readable: VecDeque::new(),
+            published: vec![],
+            schedule: Schedule::new(&shared.config, now),
+            have_timers: HaveTimers::new(now),
+            now,
+            next_sweep: now,
+            stop_by: None,
+        }
+    }
+
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(1024);
+        let mut buffer = vec![0; READ_BYTES];
+        while self
+            .stop_by
+            .is_none_or(|deadline| self.now < deadline && !self.connections.is_empty())
+        {
+            let timeout = self.next_deadline().saturating_duration_since(Instant::now());
+            if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
+                assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
+            }
+            self.now = Instant::now();
+            events.iter().for_each(|event| self.on_readiness(event));
+            self.read_turn(&mut buffer);
+            self.open_mail();
+            self.announce_due();
+            if self.next_sweep <= self.now {
+                self.sweep();
+            }
+            self.write_turn();
+        }
+    }
+
+    fn next_deadline(&self) -> Instant {
+        let reading = (!self.readable.is_empty()).then_some(self.now);
+        let deadlines = [reading, self.schedule.deadline(self.now), self.have_timers.deadline()];
+        deadlines.into_iter().flatten().fold(self.next_sweep, Instant::min)
+    }
+
+    fn on_readiness(&mut self, event: &mio::event::Event) {
+        let key = KeyData::from_ffi(event.token().0 as u64).into();
+        let Some(connection) = self.connections.get_mut(key).filter(|_| event.token() != MAIL)
+        else {
+            return;
+        };
+        connection.hung_up |= event.is_read_closed() || event.is_error();
+        if event.is_writable() || connection.hung_up {
+            self.schedule.unblock(key, &mut connection.output);
+        }
+        if (event.is_readable() || connection.hung_up) && !connection.has_input {
+            connection.has_input = true;
+            self.readable.push_back(key);
+        }
+    }
+
+    fn read_turn(&mut self, buffer: &mut [u8]) {
+        let until = self.now + READING_TURN;
+        while self.now < until
+            && let Some(key) = self.readable.pop_front()
+        {
+            self.read(key, buffer);
+            self.now = Instant::now();
+        }
+        for (shard, mailbox) in self.shared.mailboxes.iter().enumerate() {
+            if shard != self.index && !self.published.is_empty() {
+                mailbox.post(self.published.iter().cloned().map(Letter::Event));
+            }
+        }
+        self.published.clear();
+    }
+
+    fn read(&mut self, key: ConnectionKey, buffer: &mut [u8]) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let closing = matches!(connection.phase, Phase::Closing);
+        if !closing
+            && (connection.unacknowledged > MAX_UNACKNOWLEDGED_BYTES || self.stop_by.is_some())
+        {
+            connection.paused = true;
+            return;
+        }
+        let length = match connection.stream.read(buffer) {
+            Ok(length @ 1..) => length,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                connection.has_input = false;
+                return;
+            }
+            Ok(0) | Err(_) => return self.remove(key),
+        };
+        // A short read has emptied the socket, which saves the call that would say so.
+        connection.has_input = length == buffer.len() || connection.hung_up;
+        if connection.has_input {
+            self.readable.push_back(key);
+        }
+        if let Phase::Open(_) = connection.phase {
+            connection.last_active = self.now;
+        }
+        self.shared.metrics.received_bytes.add(length);
+        self.receive(key, &buffer[..length]);
+        self.flush_soon(key);
+    }
+
+    fn receive(&mut self, key: ConnectionKey, mut input: &[u8]) {
+        let max_bytes = self.shared.config.limits.max_message_bytes();
+        loop {
+            let connection = &mut self.connections[key];
+            match &mut connection.phase {
+                Phase::Http(_) => return self.greet(key, input),
+                Phase::Open(socket) => {
+                    match socket.receive(&mut input, &mut connection.output.frames, max_bytes) {
+                        Received::Text(text) => self.serve(key, &text),
+                        Received::Nothing => return,
+                        Received::Closed => return self.begin_closing(key),
+                    }
+                }
+                Phase::Closing => return,
+            }
+        }
+    }
+
+    fn greet(&mut self, key: ConnectionKey, input: &[u8]) {
+        let connection = &mut self.connections[key];
+        let Phase::Http(received) = &mut connection.phase else { return };
+        received.extend_from_slice(input);
+        let Ok(peer) = connection.stream.peer_addr() else { return self.begin_closing(key) };
+        match http::answer(received, peer.ip(), self.shared) {
+            Answer::Wait => {}
+            Answer::Final(response) => {
+                connection.output.frames.0 = response.into();
+                self.begin_closing(key);
+            }
+            Answer::Upgrade { response, length, seat } => {
+                let early = received.split_off(length);
+                connection.output.frames.0 = response.into();
+                connection.phase = Phase::Open(WebSocket::default());
+                connection.seat = Some(seat);
+                self.receive(key, &early);
+            }
+        }
+    }
+
+    fn open_mail(&mut self) {
+        for letter in self.shared.mailboxes[self.index].take() {
+            match letter {
+                Letter::Connection(stream) => self.adopt(stream),
+                Letter::Event(event) => self.deliver(&event),
+                Letter::Receipt(key, receipt) => self.acknowledge(key, &receipt),
+                Letter::Slice(key, slice) => self.take_slice(key, slice),
+                Letter::Stop => {
+                    self.stop_by = Some(self.now + SHUTDOWN_GRACE);
+                    self.next_sweep = self.now;
+                }
+            }
+        }
+    }
+
+    fn adopt(&mut self, stream: TcpStream) {
+        let key =
+            self.connections.insert(Connection::new(stream, &self.shared.config.limits, self.now));
+        let token = Token(key.data().as_ffi() as usize);
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        if let Err(error) =
+            self.poll.registry().register(&mut self.connections[key].stream, token, interest)
+        {
+            tracing::warn!(%error, "cannot watch a connection");
+            self.remove(key);
+        }
+    }
+
+    /// Enforces the timeouts, and frees the buffers of connections that have gone quiet.
+    fn sweep(&mut self) {
+        let stopping = self.stop_by.is_some();
+        self.next_sweep = self.now + if stopping { SWEEP_EVERY / 50 } else { SWEEP_EVERY };
+        let idle_close = self.shared.config.limits.idle_close;
+        let (mut closed, mut dropped) = (vec![], vec![]);
+        for (key, connection) in &mut self.connections {
+            connection.output.trim(self.now);
+            let quiet = self.now - connection.last_active;
+            let idle = quiet.min(connection.output.since_write(self.now));
+            match connection.phase {
+                Phase::Open(_) if connection.output.is_stalled(self.now) => {
+                    self.shared.metrics.slow_readers.add(1);
+                    dropped.push(key);
+                }
+                Phase::Open(_) if stopping && connection.unacknowledged == 0 => {
+                    closed.push((key, CloseCode::Away, "the relay is stopping"));
+                }
+                Phase::Open(_) if idle_close.is_some_and(|limit| idle > limit) => {
+                    closed.push((key, CloseCode::Normal, "idle"));
+                }
+                Phase::Open(_) => {}
+                _ if quiet > HANDSHAKE_TIMEOUT => dropped.push(key),
+                _ if stopping && connection.output.unsent() == 0 && !connection.has_input => {
+                    dropped.push(key);
+                }
+                _ => {}
+            }
+        }
+        closed.into_iter().for_each(|(key, code, reason)| self.close(key, code, reason));
+        dropped.into_iter().for_each(|key| self.remove(key));
+    }
+}

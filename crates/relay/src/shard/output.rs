@@ -1,0 +1,235 @@
+//! When and how a connection's frames are written.
+//!
+//! A write costs as much as copying dozens of events, so a quiet connection is written to at once,
+//! and a busy one on a tick that all of the shard's busy connections share.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::net::Shutdown;
+use std::time::{Duration, Instant};
+
+use super::connection::Phase;
+use super::{ConnectionKey, Shard};
+use crate::config::Config;
+use crate::limits::STALL_TIMEOUT;
+use crate::reply::Frames;
+
+/// Under an egress limit, connections take turns of this many bytes.
+const THROTTLED_WRITE_BYTES: usize = 16 << 10;
+const THROTTLED_RETRY: Duration = Duration::from_millis(2);
+/// An empty buffer is kept for this long after a write.
+const KEEP_BUFFER: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    /// Somebody is waiting for it.
+    Reply,
+    /// It may wait for the tick, if the connection is busy.
+    Live,
+}
+
+/// What a connection's frames are waiting for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    Nothing,
+    Tick,
+    EndOfTurn,
+    Socket,
+    Egress,
+    /// Too much has piled up, and the connection is dropped at the end of the turn.
+    Overflow,
+}
+
+#[derive(Debug)]
+pub struct Output {
+    pub frames: Frames,
+    /// Bytes of live events that its subscriptions hold back until their EOSE.
+    pub held: usize,
+    written: usize,
+    wait: Wait,
+    last_write: Instant,
+}
+
+impl Output {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            frames: Frames::default(),
+            held: 0,
+            written: 0,
+            wait: Wait::Nothing,
+            last_write: now,
+        }
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.frames.0.len() - self.written
+    }
+
+    pub fn since_write(&self, now: Instant) -> Duration {
+        now - self.last_write
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.wait == Wait::Socket && self.since_write(now) > STALL_TIMEOUT
+    }
+
+    pub fn is_overflowing(&self) -> bool {
+        self.wait == Wait::Overflow
+    }
+
+    pub fn trim(&mut self, now: Instant) {
+        if self.frames.0.is_empty() && self.since_write(now) > KEEP_BUFFER {
+            self.frames = Frames::default();
+        }
+    }
+
+    fn advance(&mut self, length: usize, now: Instant) {
+        self.written += length;
+        self.last_write = now;
+        // Moving the rest only when it is the lesser part keeps the cost linear.
+        if self.written >= self.unsent() {
+            self.frames.0.drain(..std::mem::take(&mut self.written));
+        }
+    }
+}
+
+/// The connections that have something to write, by what they wait for.
+#[derive(Debug)]
+pub struct Schedule {
+    batch_delay: Duration,
+    max_backlog: usize,
+    next_tick: Instant,
+    on_tick: Vec<ConnectionKey>,
+    at_end_of_turn: Vec<ConnectionKey>,
+    throttled: VecDeque<ConnectionKey>,
+}
+
+impl Schedule {
+    pub fn new(config: &Config, now: Instant) -> Self {
+        let (batch_delay, max_backlog) = (config.batch_delay, config.limits.max_backlog_bytes);
+        let (on_tick, at_end_of_turn, throttled) = Default::default();
+        Self { batch_delay, max_backlog, next_tick: now, on_tick, at_end_of_turn, throttled }
+    }
+
+    pub fn request(
+        &mut self,
+        key: ConnectionKey,
+        output: &mut Output,
+        urgency: Urgency,
+        now: Instant,
+    ) {
+        match (output.wait, urgency) {
+            _ if output.unsent() + output.held > self.max_backlog => {
+                output.wait = Wait::Overflow;
+                self.at_end_of_turn.push(key);
+            }
+            _ if output.unsent() == 0 => {}
+            (Wait::Nothing, Urgency::Live) if output.since_write(now) < self.batch_delay => {
+                if self.on_tick.is_empty() {
+                    self.next_tick = output.last_write + self.batch_delay;
+                }
+                output.wait = Wait::Tick;
+                self.on_tick.push(key);
+            }
+            (Wait::Nothing, _) | (Wait::Tick, Urgency::Reply) => {
+                output.wait = Wait::EndOfTurn;
+                self.at_end_of_turn.push(key);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn unblock(&mut self, key: ConnectionKey, output: &mut Output) {
+        if output.wait == Wait::Socket {
+            output.wait = Wait::EndOfTurn;
+            self.at_end_of_turn.push(key);
+        }
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        let deadlines = [
+            (!self.at_end_of_turn.is_empty()).then_some(now),
+            (!self.on_tick.is_empty()).then_some(self.next_tick),
+            (!self.throttled.is_empty()).then_some(now + THROTTLED_RETRY),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}
+
+impl Shard<'_> {
+    pub(super) fn flush_soon(&mut self, key: ConnectionKey) {
+        self.schedule.request(key, &mut self.connections[key].output, Urgency::Reply, self.now);
+    }
+
+    pub(super) fn write_turn(&mut self) {
+        let mut due = std::mem::take(&mut self.schedule.at_end_of_turn);
+        if self.schedule.next_tick <= self.now {
+            due.append(&mut self.schedule.on_tick);
+        }
+        for key in due {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            match connection.output.wait {
+                Wait::Tick | Wait::EndOfTurn if self.shared.egress.is_some() => {
+                    connection.output.wait = Wait::Egress;
+                    self.schedule.throttled.push_back(key);
+                }
+                Wait::Tick | Wait::EndOfTurn => _ = self.write(key, usize::MAX),
+                // The client learns from the lost connection that it has to ask again.
+                Wait::Overflow => {
+                    self.shared.metrics.slow_readers.add(1);
+                    self.remove(key);
+                }
+                Wait::Nothing | Wait::Socket | Wait::Egress => {}
+            }
+        }
+
+        let Some(egress) = &self.shared.egress else { return };
+        while let Some(&key) = self.schedule.throttled.front() {
+            let unsent =
+                self.connections.get(key).map_or(0, |connection| connection.output.unsent());
+            let wanted = unsent.min(THROTTLED_WRITE_BYTES);
+            let allowed = egress.lock().take(wanted, self.now);
+            if allowed < wanted {
+                return egress.lock().give_back(allowed);
+            }
+            self.schedule.throttled.pop_front();
+            let written = self.write(key, allowed);
+            egress.lock().give_back(allowed - written);
+        }
+    }
+
+    /// Makes one system call, and returns how many bytes it took.
+    fn write(&mut self, key: ConnectionKey, most: usize) -> usize {
+        let Some(connection) = self.connections.get_mut(key) else { return 0 };
+        let output = &mut connection.output;
+        let offered = &output.frames.0[output.written..][..most.min(output.unsent())];
+        let (offered, written) = match connection.stream.write(offered) {
+            Ok(written) => (offered.len(), written),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => (offered.len(), 0),
+            Err(_) => {
+                self.remove(key);
+                return 0;
+            }
+        };
+        self.shared.metrics.socket_writes.add(1);
+        self.shared.metrics.sent_bytes.add(written);
+        if written > 0 {
+            output.advance(written, self.now);
+        }
+        output.wait = if written < offered {
+            Wait::Socket
+        } else if output.unsent() > 0 {
+            self.schedule.throttled.push_back(key);
+            Wait::Egress
+        } else {
+            Wait::Nothing
+        };
+        let finished = output.wait == Wait::Nothing && matches!(connection.phase, Phase::Closing);
+        if finished && connection.stream.shutdown(Shutdown::Write).is_err() {
+            self.remove(key);
+        } else {
+            self.dispatch(key);
+        }
+        written
+    }
+}

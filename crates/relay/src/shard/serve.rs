@@ -1,0 +1,261 @@
+//! Acts on each message from a client, and on what the writer and the readers send back.
+
+use std::sync::Arc;
+
+use super::connection::OpenSync;
+use super::subscriptions::Subscription;
+use super::{ConnectionKey, Shard};
+use crate::error::Refusal;
+use crate::event::{Id, Verified, claimed_id};
+use crate::filter::Filter;
+use crate::intake::{Admission, admit};
+use crate::limits::{
+    MAX_FILTERS, MAX_RUNNING_QUERIES, MAX_SYNCS, MAX_VALUES_PER_CONNECTION, SLICE_BYTES,
+};
+use crate::mailbox::ReturnAddress;
+use crate::query::{Query, Reconciliation};
+use crate::reader::{Slice, Task};
+use crate::reply::Frames;
+use crate::request::{Name, Request, sync_message};
+use crate::store::Outcome;
+use crate::writer::{Receipt, Submission};
+
+impl Shard<'_> {
+    pub(super) fn serve(&mut self, key: ConnectionKey, text: &str) {
+        match Request::parse(text) {
+            Err(why) => self.frames(key).notice(&why),
+            Ok(Request::Publish { event }) => {
+                if let Err(why) = self.publish(key, event) {
+                    match claimed_id(event) {
+                        Some(id) => self.say_ok(key, &id, &Err(why)),
+                        None => self.frames(key).notice(&why),
+                    }
+                }
+            }
+            Ok(Request::Subscribe { name, filters }) => {
+                self.unsubscribe(key, &name);
+                if let Err(why) = self.subscribe(key, &name, &filters) {
+                    self.frames(key).closed(&name, &why);
+                }
+            }
+            Ok(Request::Unsubscribe { name }) => self.unsubscribe(key, &name),
+            Ok(Request::OpenSync { name, filter, message }) => {
+                self.close_sync(key, &name);
+                if let Err(why) = self.open_sync(key, &name, filter, message) {
+                    self.frames(key).sync_error(&name, &why);
+                }
+            }
+            Ok(Request::ContinueSync { name, message }) => {
+                if let Err(why) = self.continue_sync(key, &name, message) {
+                    self.close_sync(key, &name);
+                    self.frames(key).sync_error(&name, &why);
+                }
+            }
+            Ok(Request::CloseSync { name }) => self.close_sync(key, &name),
+        }
+    }
+
+    fn frames(&mut self, key: ConnectionKey) -> &mut Frames {
+        &mut self.connections[key].output.frames
+    }
+
+    fn publish(&mut self, key: ConnectionKey, json: &str) -> Result<(), Refusal> {
+        let connection = &mut self.connections[key];
+        if connection.event_allowance.as_mut().is_some_and(|bucket| bucket.take(1, self.now) == 0) {
+            return Err(Refusal::TooFast);
+        }
+        let event = Arc::new(Verified::parse(json, self.shared.config.limits.max_event_bytes)?);
+        let admission = admit(self.shared, &event)?;
+        match admission {
+            Admission::Known(outcome) => self.say_ok(key, &event.position.id, &Ok(outcome)),
+            Admission::Ephemeral => self.say_ok(key, &event.position.id, &Ok(Outcome::New)),
+            Admission::New | Admission::Repeated => {
+                let from = ReturnAddress { shard: self.index, connection: key };
+                let submission = Submission { from, event: event.clone() };
+                self.to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
+                connection.unacknowledged += event.json.len();
+            }
+        }
+        if let Admission::New | Admission::Ephemeral = admission {
+            self.deliver(&event);
+            self.published.push(event);
+        }
+        Ok(())
+    }
+
+    pub(super) fn acknowledge(&mut self, key: ConnectionKey, receipt: &Receipt) {
+        let Some(connection) = self.connections.get_mut(key).filter(|c| c.is_open()) else {
+            return;
+        };
+        connection.unacknowledged -= receipt.bytes;
+        self.say_ok(key, &receipt.id, &receipt.verdict);
+        self.resume_reading(key);
+        self.flush_soon(key);
+    }
+
+    fn say_ok(&mut self, key: ConnectionKey, id: &Id, verdict: &Result<Outcome, Refusal>) {
+        let metrics = &self.shared.metrics;
+        match verdict {
+            Ok(Outcome::New) => metrics.accepted_events.add(1),
+            Ok(_) => metrics.duplicate_events.add(1),
+            Err(_) => metrics.refused_events.add(1),
+        }
+        self.frames(key).ok(id, verdict);
+    }
+
+    fn subscribe(
+        &mut self,
+        key: ConnectionKey,
+        name: &Name,
+        filters: &[&str],
+    ) -> Result<(), Refusal> {
+        let limits = &self.shared.config.limits;
+        let connection = &mut self.connections[key];
+        if connection.subscriptions.len() >= limits.max_subscriptions {
+            return Err(Refusal::TooManyOpen("subscriptions", limits.max_subscriptions));
+        }
+        match filters.len() {
+            0 => return Err(Refusal::malformed("a REQ needs a filter")),
+            1..=MAX_FILTERS => {}
+            _ => return Err(Refusal::TooMany("filters", MAX_FILTERS)),
+        }
+        let filters = filters.iter().map(|json| Filter::parse(json, limits));
+        let filters: Arc<[Filter]> = filters.collect::<Result<_, _>>()?;
+        let mut subscription = Subscription::new(key, name.clone(), filters.clone());
+        let open = connection.subscriptions.iter().map(|&other| &self.subscriptions.all[other]);
+        if open.chain([&subscription]).map(Subscription::values).sum::<usize>()
+            > MAX_VALUES_PER_CONNECTION
+        {
+            return Err(Refusal::TooManyOpen("filter values", MAX_VALUES_PER_CONNECTION));
+        }
+
+        let wants_stored = filters.iter().any(|filter| filter.limit != Some(0));
+        subscription.held = wants_stored.then(Vec::new);
+        let subscription = self.subscriptions.insert(subscription);
+        connection.subscriptions.push(subscription);
+        self.shared.metrics.subscriptions.add(1);
+        if wants_stored {
+            self.shared.metrics.queries.add(1);
+            let query = Box::new(Query::new(name.clone(), filters, limits));
+            connection.tasks.push_back(Task::Query(subscription, query));
+            self.dispatch(key);
+        } else {
+            connection.output.frames.end_of_stored(name);
+        }
+        Ok(())
+    }
+
+    fn unsubscribe(&mut self, key: ConnectionKey, name: &Name) {
+        let connection = &mut self.connections[key];
+        let open = &mut connection.subscriptions;
+        let Some(index) =
+            open.iter().position(|&other| self.subscriptions.all[other].name == *name)
+        else {
+            return;
+        };
+        let ended = open.swap_remove(index);
+        connection.tasks.retain(|task| !matches!(task, Task::Query(owner, _) if *owner == ended));
+        let held = self.subscriptions.remove(ended).and_then(|subscription| subscription.held);
+        connection.output.held -=
+            held.iter().flatten().map(|event| event.json.len()).sum::<usize>();
+        self.shared.metrics.subscriptions.subtract(1);
+    }
+
+    fn open_sync(
+        &mut self,
+        key: ConnectionKey,
+        name: &Name,
+        filter: &str,
+        message: &str,
+    ) -> Result<(), Refusal> {
+        let connection = &mut self.connections[key];
+        let syncs = connection.syncs.get_or_insert_default();
+        if syncs.len() >= MAX_SYNCS {
+            return Err(Refusal::TooManyOpen("reconciliations", MAX_SYNCS));
+        }
+        let filter = Filter::parse(filter, &self.shared.config.limits)?;
+        let reconciliation = Reconciliation::new(name.clone(), filter, sync_message(message)?);
+        let sync = syncs.insert(OpenSync { name: name.clone(), waiting: None });
+        connection.tasks.push_back(Task::Sync(sync, Box::new(reconciliation)));
+        self.dispatch(key);
+        Ok(())
+    }
+
+    fn continue_sync(
+        &mut self,
+        key: ConnectionKey,
+        name: &Name,
+        message: &str,
+    ) -> Result<(), Refusal> {
+        let connection = &mut self.connections[key];
+        let mut syncs = connection.syncs.iter_mut().flat_map(|syncs| syncs.iter_mut());
+        let (sync, open) = syncs.find(|(_, open)| open.name == *name).ok_or(Refusal::NoSuchSync)?;
+        let mut reconciliation = open.waiting.take().ok_or(Refusal::NoSuchSync)?;
+        reconciliation.message = sync_message(message)?;
+        connection.tasks.push_back(Task::Sync(sync, reconciliation));
+        self.dispatch(key);
+        Ok(())
+    }
+
+    fn close_sync(&mut self, key: ConnectionKey, name: &Name) {
+        let connection = &mut self.connections[key];
+        let Some(syncs) = &mut connection.syncs else { return };
+        syncs.retain(|_, open| open.name != *name);
+        connection
+            .tasks
+            .retain(|task| !matches!(task, Task::Sync(sync, _) if !syncs.contains_key(*sync)));
+    }
+
+    /// Sends the connection's next task to a reader, if the client has taken the last slice.
+    pub(super) fn dispatch(&mut self, key: ConnectionKey) {
+        let connection = &mut self.connections[key];
+        if !connection.task_is_out
+            && connection.output.unsent() < SLICE_BYTES
+            && let Some(task) = connection.tasks.pop_front()
+        {
+            let from = ReturnAddress { shard: self.index, connection: key };
+            connection.task_is_out = self.to_readers.send((from, task)).is_ok();
+        }
+    }
+
+    pub(super) fn take_slice(&mut self, key: ConnectionKey, slice: Slice) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        connection.task_is_out = false;
+        let Slice { task, mut frames, finished } = slice;
+        let name = match &task {
+            Task::Query(owner, _) => self.subscriptions.all.get(*owner).map(|open| &open.name),
+            Task::Sync(owner, _) => {
+                connection.syncs.as_ref().and_then(|syncs| syncs.get(*owner)).map(|open| &open.name)
+            }
+        };
+        // It was closed or replaced while the reader had it.
+        let Some(name) = name.cloned() else { return self.dispatch(key) };
+
+        connection.output.frames.0.append(&mut frames.0);
+        match (task, finished) {
+            (task, Ok(false)) => {
+                let place = connection.tasks.len().min(MAX_RUNNING_QUERIES - 1);
+                connection.tasks.insert(place, task);
+            }
+            (Task::Query(subscription, query), Ok(true)) => {
+                connection.output.frames.end_of_stored(&name);
+                self.release_held(subscription, &query);
+            }
+            (Task::Sync(sync, reconciliation), Ok(true)) => {
+                if let Some(syncs) = &mut connection.syncs {
+                    syncs[sync].waiting = Some(reconciliation);
+                }
+            }
+            (Task::Query(..), Err(why)) => {
+                self.unsubscribe(key, &name);
+                self.frames(key).closed(&name, &why);
+            }
+            (Task::Sync(..), Err(why)) => {
+                self.close_sync(key, &name);
+                self.frames(key).sync_error(&name, &why);
+            }
+        }
+        self.flush_soon(key);
+        self.dispatch(key);
+    }
+}

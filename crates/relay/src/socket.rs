@@ -1,0 +1,102 @@
+//! Turns the bytes that a shard has read into WebSocket messages, holding no memory between them.
+
+use std::io::{self, Read, Write};
+
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
+use tungstenite::{Error, Message, Utf8Bytes};
+
+use crate::reply::Frames;
+
+/// What the library takes for the network: it reads `input`, and its pongs go to `output`.
+struct Buffers<'a, 'b> {
+    input: &'a mut &'b [u8],
+    output: &'a mut Frames,
+}
+
+impl Read for Buffers<'_, '_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.input.is_empty() {
+            Err(io::ErrorKind::WouldBlock.into())
+        } else {
+            self.input.read(into)
+        }
+    }
+}
+
+impl Write for Buffers<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.output.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub enum Received {
+    Text(Utf8Bytes),
+    /// The input is used up.
+    Nothing,
+    /// The closing frame is in the output, and nothing may follow it.
+    Closed,
+}
+
+#[derive(Debug, Default)]
+pub struct WebSocket {
+    /// Its buffer grows to the largest message and never shrinks, so it is dropped when empty.
+    decoder: Option<Box<WebSocketContext>>,
+    /// Bytes given to the decoder, less the fewest that its messages can have taken.
+    unaccounted: usize,
+}
+
+impl WebSocket {
+    pub fn receive(
+        &mut self,
+        input: &mut &[u8],
+        output: &mut Frames,
+        max_bytes: usize,
+    ) -> Received {
+        let decoder = self.decoder.get_or_insert_with(|| {
+            let config = WebSocketConfig::default()
+                .read_buffer_size(2048)
+                .write_buffer_size(0)
+                .max_frame_size(Some(max_bytes))
+                .max_message_size(Some(max_bytes));
+            Box::new(WebSocketContext::new(Role::Server, Some(config)))
+        });
+        loop {
+            let before = input.len();
+            let result = decoder.read(&mut Buffers { input, output });
+            self.unaccounted += before - input.len();
+            if let Ok(message) = &result {
+                let masked = FrameHeader { mask: Some([0; 4]), ..FrameHeader::default() };
+                let least = masked.len(message.len() as u64) + message.len();
+                self.unaccounted = self.unaccounted.saturating_sub(least);
+            }
+            let (code, reason) = match result {
+                Ok(Message::Text(text)) => return Received::Text(text),
+                Ok(Message::Binary(_)) => (CloseCode::Unsupported, "Nostr messages are text"),
+                Ok(_) => continue,
+                Err(Error::Io(_)) => {
+                    self.decoder.take_if(|_| self.unaccounted == 0);
+                    return Received::Nothing;
+                }
+                Err(Error::ConnectionClosed | Error::AlreadyClosed) => return Received::Closed,
+                Err(Error::Capacity(_)) => (CloseCode::Size, "the message is too large"),
+                Err(Error::Utf8(_)) => (CloseCode::Invalid, "the text is not UTF-8"),
+                Err(_) => (CloseCode::Protocol, "that is not WebSocket"),
+            };
+            close_frame(output, code, reason);
+            return Received::Closed;
+        }
+    }
+}
+
+pub fn close_frame(output: &mut Frames, code: CloseCode, reason: &'static str) {
+    let close = CloseFrame { code, reason: Utf8Bytes::from_static(reason) };
+    let frame = tungstenite::protocol::frame::Frame::close(Some(close));
+    frame.format(&mut output.0).expect("a Vec takes any write");
+}

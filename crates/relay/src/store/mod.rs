@@ -1,0 +1,152 @@
+//! Events on disk, in three tables of an LSM tree (journal/relay-storage-engine.md).
+//!
+//! | Table    | Key               | Value                                                 |
+//! | -------- | ----------------- | ----------------------------------------------------- |
+//! | `events` | position          | canonical JSON                                        |
+//! | `index`  | term, position    | for a tag, the event's terms of other fields, if few  |
+//! | `marks`  | see [`txn::Mark`] | what is replaced or deleted, and the bytes stored     |
+
+mod scan;
+mod txn;
+
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fjall::config::FilterPolicy;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+
+pub use self::scan::Scan;
+pub use self::txn::{Outcome, Txn};
+use crate::error::Error;
+use crate::event::{Event, Position};
+use crate::term::Term;
+
+const CACHE_BYTES: u64 = 64 << 20;
+const MEMTABLE_BYTES: u64 = 16 << 20;
+/// Bounds what a restart has to replay.
+const JOURNAL_BYTES: u64 = 128 << 20;
+/// Within `RESERVED_FILES`.
+const OPEN_FILES: usize = 200;
+
+pub struct Store {
+    path: PathBuf,
+    /// After a failed write the engine takes no more, and has to be opened afresh.
+    tables: RwLock<Option<Tables>>,
+}
+
+impl Store {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        Ok(Self { path: path.into(), tables: RwLock::new(Some(Tables::open(path)?)) })
+    }
+
+    pub fn open_existing(path: &Path) -> Result<Self, Error> {
+        match path.read_dir().map(|mut entries| entries.next()) {
+            Ok(Some(_)) => Self::open(path),
+            _ => Err(Error::NoDatabase(path.into())),
+        }
+    }
+
+    pub fn tables(&self) -> Result<MappedRwLockReadGuard<'_, Tables>, Error> {
+        RwLockReadGuard::try_map(self.tables.read(), Option::as_ref).map_err(|_| Error::Closed)
+    }
+
+    pub fn reopen(&self) -> Result<(), Error> {
+        // Recovery takes a while, and shards must not wait for it on the lock.
+        let old = self.tables.write().take();
+        drop(old);
+        let new = Tables::open(&self.path)?;
+        *self.tables.write() = Some(new);
+        Ok(())
+    }
+
+    pub fn free_bytes(&self) -> Result<u64, Error> {
+        let disk = rustix::fs::statvfs(&self.path).map_err(std::io::Error::from)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+}
+
+pub struct Tables {
+    events: Keyspace,
+    index: Keyspace,
+    marks: Keyspace,
+    database: Database,
+    stored_bytes: AtomicU64,
+}
+
+impl Tables {
+    fn open(path: &Path) -> Result<Self, Error> {
+        let database = Database::builder(path)
+            .cache_size(CACHE_BYTES)
+            .max_journaling_size(JOURNAL_BYTES)
+            .max_cached_files(Some(OPEN_FILES))
+            .worker_threads(2)
+            .open()
+            .map_err(|error| match error {
+                fjall::Error::Locked => Error::InUse(path.into()),
+                error => error.into(),
+            })?;
+        // A killed relay may have left a commit unsynced, which we could now call a duplicate.
+        database.persist(PersistMode::SyncAll)?;
+        let options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        let mut tables = Self {
+            events: database.keyspace("events", options)?,
+            // Only ever read by range, which a Bloom filter cannot help.
+            index: database
+                .keyspace("index", || options().filter_policy(FilterPolicy::disabled()))?,
+            marks: database.keyspace("marks", options)?,
+            database,
+            stored_bytes: AtomicU64::new(0),
+        };
+        tables.stored_bytes = Txn::new(&tables).recorded_bytes()?.into();
+        Ok(tables)
+    }
+
+    /// Of event JSON.
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn json(&self, position: &Position) -> Result<Option<Slice>, Error> {
+        Ok(self.events.get(position.to_bytes())?)
+    }
+
+    fn event(&self, position: &Position) -> Result<Option<Event>, Error> {
+        self.json(position)?.map(|json| Event::from_stored(&json).ok_or(Error::Damaged)).transpose()
+    }
+
+    /// Each event in `range`, with its JSON.
+    pub fn events(
+        &self,
+        range: RangeInclusive<Position>,
+    ) -> impl DoubleEndedIterator<Item = Entry> {
+        self.events.range(range.start().to_bytes()..=range.end().to_bytes()).map(entry)
+    }
+
+    /// Each event in `range` that has `term`, with its index value.
+    fn postings(&self, term: Term, range: RangeInclusive<Position>) -> impl Iterator<Item = Entry> {
+        self.index.range(index_key(term, range.start())..=index_key(term, range.end())).map(entry)
+    }
+}
+
+type Entry = Result<(Position, Slice), Error>;
+
+/// The range that holds every event.
+pub fn all_positions() -> RangeInclusive<Position> {
+    Position::first_of(u64::MAX)..=Position::last_of(0)
+}
+
+fn entry(guard: fjall::Guard) -> Entry {
+    let (key, value) = guard.into_inner()?;
+    let position =
+        key.last_chunk::<{ Position::BYTES }>().and_then(|tail| Position::from_bytes(tail));
+    Ok((position.ok_or(Error::Damaged)?, value))
+}
+
+fn index_key(term: Term, position: &Position) -> [u8; Term::BYTES + Position::BYTES] {
+    let mut key = [0; Term::BYTES + Position::BYTES];
+    key[..Term::BYTES].copy_from_slice(&term.to_bytes());
+    key[Term::BYTES..].copy_from_slice(&position.to_bytes());
+    key
+}

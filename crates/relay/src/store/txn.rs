@@ -1,0 +1,244 @@
+//! Changes to the store, with the rules for replaceable events (NIP-01) and deletions (NIP-09).
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+
+use fjall::{PersistMode, Slice};
+
+use super::{Tables, all_positions, index_key};
+use crate::error::{Error, Refusal};
+use crate::event::{Author, Class, Event, Id, Position, Slot, Target, Verified, short};
+use crate::term::{Field, Term};
+
+/// An index entry repeats at most this many terms, or an event's entries would grow quadratically.
+const MAX_REPEATED_TERMS: usize = 6;
+
+/// Why a publisher is told OK.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    New,
+    Duplicate,
+    Superseded,
+}
+
+/// A key of the `marks` table.
+pub enum Mark<'a> {
+    /// Holds the position of the event that fills the slot.
+    Filled(&'a Slot),
+    /// Holds the position of the newest request to delete what the slot held.
+    Cleared(&'a Slot),
+    /// Holds the position of the author's newest request to delete the event.
+    Deleted(&'a Id, &'a Author),
+    StoredBytes,
+}
+
+impl<'a> Mark<'a> {
+    fn of(target: &'a Target, author: &'a Author) -> Self {
+        match target {
+            Target::Event(id) => Self::Deleted(id, author),
+            Target::Slot(slot) => Self::Cleared(slot),
+        }
+    }
+
+    fn key(&self) -> Vec<u8> {
+        match self {
+            Self::Filled(slot) => [b"f", &slot.0[..]].concat(),
+            Self::Cleared(slot) => [b"c", &slot.0[..]].concat(),
+            Self::Deleted(id, author) => [b"d", &id[..], &author[..]].concat(),
+            Self::StoredBytes => b"s".into(),
+        }
+    }
+}
+
+enum Change<'a> {
+    Put(&'a Event),
+    Remove(Event),
+}
+
+/// Sees its own changes, which reach the disk together or not at all. Only one may commit at a time.
+pub struct Txn<'a> {
+    tables: &'a Tables,
+    events: BTreeMap<Position, Change<'a>>,
+    marks: BTreeMap<Vec<u8>, Option<Position>>,
+    added_bytes: i64,
+}
+
+impl<'a> Txn<'a> {
+    pub fn new(tables: &'a Tables) -> Self {
+        Self { tables, events: BTreeMap::new(), marks: BTreeMap::new(), added_bytes: 0 }
+    }
+
+    /// What `add` would answer.
+    pub fn judge(&self, event: &Event) -> Result<Result<Outcome, Refusal>, Error> {
+        let position = &event.position;
+        let stored = match self.events.get(position) {
+            Some(change) => matches!(change, Change::Put(_)),
+            None => self.tables.events.contains_key(position.to_bytes())?,
+        };
+        if stored {
+            return Ok(Ok(Outcome::Duplicate));
+        }
+        let deletable = !matches!(event.class, Class::Deletion(_));
+        if deletable && self.mark(&Mark::Deleted(&position.id, &event.author))?.is_some() {
+            return Ok(Err(Refusal::Deleted));
+        }
+        if let Class::Replaceable(slot) = &event.class {
+            let cleared = self.mark(&Mark::Cleared(slot))?;
+            if cleared.is_some_and(|request| request.created_at() >= position.created_at()) {
+                return Ok(Err(Refusal::Deleted));
+            }
+            if self.mark(&Mark::Filled(slot))?.is_some_and(|held| held < *position) {
+                return Ok(Ok(Outcome::Superseded));
+            }
+        }
+        Ok(Ok(Outcome::New))
+    }
+
+    pub fn add(&mut self, event: &'a Verified) -> Result<Result<Outcome, Refusal>, Error> {
+        let verdict = self.judge(event)?;
+        if verdict != Ok(Outcome::New) {
+            return Ok(verdict);
+        }
+        match &event.class {
+            Class::Ephemeral => return Ok(verdict),
+            Class::Regular => {}
+            Class::Replaceable(slot) => {
+                if let Some(held) = self.holder(slot)? {
+                    self.remove(held)?;
+                }
+                self.marks.insert(Mark::Filled(slot).key(), Some(event.position));
+            }
+            Class::Deletion(targets) => {
+                targets.iter().try_for_each(|target| self.delete(target, event))?;
+            }
+        }
+        self.added_bytes += event.json.len() as i64;
+        self.events.insert(event.position, Change::Put(event));
+        Ok(verdict)
+    }
+
+    fn delete(&mut self, target: &Target, request: &Event) -> Result<(), Error> {
+        let mark = Mark::of(target, &request.author);
+        if self.mark(&mark)?.is_none_or(|earlier| request.position < earlier) {
+            self.marks.insert(mark.key(), Some(request.position));
+        }
+        let victim = match target {
+            Target::Event(id) => self.find(id)?.filter(|event| {
+                event.author == request.author && !matches!(event.class, Class::Deletion(_))
+            }),
+            Target::Slot(slot) => self
+                .holder(slot)?
+                .filter(|event| event.position.created_at() <= request.position.created_at()),
+        };
+        victim.map_or(Ok(()), |victim| self.remove(victim))
+    }
+
+    /// Removes a stored event, and the marks that point to it.
+    pub fn remove(&mut self, event: Event) -> Result<(), Error> {
+        let marks = match &event.class {
+            Class::Replaceable(slot) => vec![Mark::Filled(slot)],
+            Class::Deletion(targets) => {
+                targets.iter().map(|target| Mark::of(target, &event.author)).collect()
+            }
+            Class::Regular | Class::Ephemeral => vec![],
+        };
+        for mark in marks {
+            if self.mark(&mark)? == Some(event.position) {
+                self.marks.insert(mark.key(), None);
+            }
+        }
+        self.added_bytes -= event.json.len() as i64;
+        self.events.insert(event.position, Change::Remove(event));
+        Ok(())
+    }
+
+    fn holder(&self, slot: &Slot) -> Result<Option<Event>, Error> {
+        self.mark(&Mark::Filled(slot))?.map_or(Ok(None), |position| self.event(&position))
+    }
+
+    fn find(&self, id: &Id) -> Result<Option<Event>, Error> {
+        if let Some(position) = self.events.keys().find(|position| position.id == *id) {
+            return self.event(position);
+        }
+        for posting in self.tables.postings(Term::short_id(short(id)), all_positions()) {
+            let (position, _) = posting?;
+            if position.id == *id {
+                return self.event(&position);
+            }
+        }
+        Ok(None)
+    }
+
+    fn event(&self, position: &Position) -> Result<Option<Event>, Error> {
+        match self.events.get(position) {
+            Some(Change::Put(event)) => Ok(Event::from_stored(&event.json)),
+            Some(Change::Remove(_)) => Ok(None),
+            None => self.tables.event(position),
+        }
+    }
+
+    fn mark(&self, mark: &Mark<'_>) -> Result<Option<Position>, Error> {
+        let key = mark.key();
+        if let Some(changed) = self.marks.get(&key) {
+            return Ok(*changed);
+        }
+        let value = self.tables.marks.get(key)?;
+        value.map(|value| Position::from_bytes(&value).ok_or(Error::Damaged)).transpose()
+    }
+
+    pub(super) fn recorded_bytes(&self) -> Result<u64, Error> {
+        let Some(value) = self.tables.marks.get(Mark::StoredBytes.key())? else { return Ok(0) };
+        Ok(u64::from_be_bytes(value[..].try_into().map_err(|_| Error::Damaged)?))
+    }
+
+    /// Returns once the changes would survive a power cut. Nobody sees them before that.
+    pub fn commit(self) -> Result<(), Error> {
+        if self.events.is_empty() {
+            return Ok(());
+        }
+        let Tables { events, index, marks, database, stored_bytes } = self.tables;
+        let mut batch = database.batch().durability(Some(PersistMode::SyncData));
+        for (position, change) in &self.events {
+            match change {
+                Change::Put(event) => {
+                    batch.insert(events, position.to_bytes(), &event.json[..]);
+                    for &term in &event.terms {
+                        batch.insert(index, index_key(term, position), index_value(term, event));
+                    }
+                }
+                Change::Remove(event) => {
+                    batch.remove(events, position.to_bytes());
+                    for &term in &event.terms {
+                        batch.remove(index, index_key(term, position));
+                    }
+                }
+            }
+        }
+        for (key, value) in self.marks {
+            match value {
+                Some(position) => batch.insert(marks, key, position.to_bytes()),
+                None => batch.remove(marks, key),
+            }
+        }
+        let total = self.tables.stored_bytes().saturating_add_signed(self.added_bytes);
+        batch.insert(marks, Mark::StoredBytes.key(), total.to_be_bytes());
+        batch.commit()?;
+        stored_bytes.store(total, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+/// What a filter that looks up `term` could also ask about. Empty means "load the event".
+fn index_value(term: Term, event: &Event) -> Slice {
+    if !term.field().is_tag() {
+        return Slice::from([]);
+    }
+    // A filter that names ids is looked up by them, never by a tag.
+    let mut others = event
+        .terms
+        .iter()
+        .filter(|other| ![term.field(), Field::SHORT_ID].contains(&other.field()));
+    let mut value = [[0; Term::BYTES]; MAX_REPEATED_TERMS];
+    let count = value.iter_mut().zip(&mut others).map(|(to, from)| *to = from.to_bytes()).count();
+    if others.next().is_some() { Slice::from([]) } else { value[..count].as_flattened().into() }
+}

@@ -1,0 +1,160 @@
+//! The one thread that changes the store. It commits events in groups, and only then says OK.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+
+use crate::error::{Error, Refusal};
+use crate::event::{Event, Id, Position, Verified, unix_now};
+use crate::mailbox::{Letter, ReturnAddress};
+use crate::relay::Shared;
+use crate::store::{Outcome, Txn};
+
+/// When several publishers are at work, commits start at least this far apart: a sync costs far
+/// more than an event does, and readers do not wait for it.
+const COMMIT_GAP: Duration = Duration::from_millis(10);
+const MAX_EVENTS_PER_COMMIT: usize = 4_096;
+/// How often the disk's state and the age of events are looked at.
+const UPKEEP_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub struct Submission {
+    pub from: ReturnAddress,
+    pub event: Arc<Verified>,
+}
+
+#[derive(Debug)]
+pub struct Receipt {
+    pub id: Id,
+    pub bytes: usize,
+    pub verdict: Result<Outcome, Refusal>,
+}
+
+pub struct Writer<'a> {
+    shared: &'a Shared,
+    /// Why the last write failed, until the store has been opened afresh.
+    failure: Option<Refusal>,
+    /// Every event before this second is gone.
+    expired_before: u64,
+    next_upkeep: Instant,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(shared: &'a Shared) -> Self {
+        Self { shared, failure: None, expired_before: 0, next_upkeep: Instant::now() }
+    }
+
+    pub fn run(mut self, submissions: &Receiver<Submission>) {
+        loop {
+            if self.next_upkeep <= Instant::now() {
+                self.upkeep();
+            }
+            let first = match submissions.recv_deadline(self.next_upkeep) {
+                Ok(first) => first,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => return,
+            };
+            let started = Instant::now();
+            let rest = submissions.try_iter().take(MAX_EVENTS_PER_COMMIT - 1);
+            let group: Vec<_> = [first].into_iter().chain(rest).collect();
+            self.save(&group);
+            if (2..MAX_EVENTS_PER_COMMIT).contains(&group.len()) {
+                std::thread::sleep(COMMIT_GAP.saturating_sub(started.elapsed()));
+            }
+        }
+    }
+
+    fn save(&mut self, group: &[Submission]) {
+        let verdicts = match self.failure.clone() {
+            Some(failure) => Err(failure),
+            None => self.commit(group).map_err(|error| self.fail(error)),
+        };
+        let verdicts = verdicts.unwrap_or_else(|failure| vec![Err(failure); group.len()]);
+        self.shared.pending.release(group.iter().map(|submission| &submission.event.position));
+        for (shard, mailbox) in self.shared.mailboxes.iter().enumerate() {
+            let own = group
+                .iter()
+                .zip(&verdicts)
+                .filter(|(submission, _)| submission.from.shard == shard);
+            mailbox.post(own.map(|(Submission { from, event }, verdict)| {
+                let (id, bytes) = (event.position.id, event.json.len());
+                Letter::Receipt(from.connection, Receipt { id, bytes, verdict: verdict.clone() })
+            }));
+        }
+    }
+
+    fn commit(&self, group: &[Submission]) -> Result<Vec<Result<Outcome, Refusal>>, Error> {
+        let started = Instant::now();
+        let tables = self.shared.store.tables()?;
+        let mut txn = Txn::new(&tables);
+        let verdicts = group.iter().map(|submission| txn.add(&submission.event));
+        let verdicts = verdicts.collect::<Result<_, _>>()?;
+        txn.commit()?;
+        self.shared.metrics.commits.add(1);
+        self.shared.metrics.commit_microseconds.add(started.elapsed().as_micros() as usize);
+        Ok(verdicts)
+    }
+
+    fn fail(&mut self, error: Error) -> Refusal {
+        tracing::error!(%error, "cannot write; refusing events until the database reopens");
+        self.shared.metrics.storage_failures.add(1);
+        let failure = self.failure.insert(error.into()).clone();
+        *self.shared.storage_trouble.write() = Some(failure.clone());
+        failure
+    }
+
+    fn upkeep(&mut self) {
+        let Shared { store, config, storage_trouble, .. } = self.shared;
+        let full = store.free_bytes().is_ok_and(|free| free < config.limits.min_free_bytes);
+        // A failed engine can still be read, so it stays until there is room to recover.
+        if self.failure.is_some() && !full {
+            match store.reopen() {
+                Ok(()) => self.failure = None,
+                Err(error) => _ = self.fail(error),
+            }
+        }
+        let trouble = full.then_some(Refusal::DiskFull).or_else(|| self.failure.clone());
+        if std::mem::replace(&mut *storage_trouble.write(), trouble.clone()) != trouble {
+            match trouble {
+                Some(trouble) => tracing::warn!(%trouble, "refusing events"),
+                None => tracing::info!("taking events again"),
+            }
+        }
+        self.next_upkeep = Instant::now() + UPKEEP_EVERY;
+        if let (Some(retention), None) = (config.limits.retention, &self.failure)
+            && let Err(error) = self.expire(unix_now().saturating_sub(retention.as_secs()))
+        {
+            self.fail(error);
+        }
+    }
+
+    /// Removes one commit's worth of the events before `second`, oldest first.
+    fn expire(&mut self, second: u64) -> Result<(), Error> {
+        // An event admitted just before it came of age may be committed after its second was swept.
+        const LATE_SECONDS: u64 = 60;
+
+        let from = self.expired_before.saturating_sub(LATE_SECONDS);
+        if second <= from {
+            return Ok(());
+        }
+        let tables = self.shared.store.tables()?;
+        let mut txn = Txn::new(&tables);
+        let old = tables.events(Position::first_of(second - 1)..=Position::last_of(from));
+        let (mut count, mut reached) = (0, second);
+        for entry in old.rev() {
+            let (position, json) = entry?;
+            if count == MAX_EVENTS_PER_COMMIT {
+                reached = position.created_at();
+                self.next_upkeep = Instant::now();
+                break;
+            }
+            txn.remove(Event::from_stored(&json).ok_or(Error::Damaged)?)?;
+            count += 1;
+        }
+        txn.commit()?;
+        self.expired_before = reached;
+        self.shared.metrics.expired_events.add(count);
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+// A stock Nostr client against the real `moot relay` process. MOOT names the binary.
+import assert from 'node:assert/strict'
+import { spawn } from 'node:child_process'
+import { once } from 'node:events'
+import { mkdtempSync, rmSync } from 'node:fs'
+import { tmpdir } from 'node:os'
+import { join } from 'node:path'
+import { createInterface } from 'node:readline'
+import { after, before, test } from 'node:test'
+
+import { fetchRelayInformation } from 'nostr-tools/nip11'
+import { NegentropyStorageVector, NegentropySync } from 'nostr-tools/nip77'
+import { finalizeEvent, generateSecretKey, getPublicKey } from 'nostr-tools/pure'
+import { Relay, useWebSocketImplementation } from 'nostr-tools/relay'
+import WebSocket from 'ws'
+
+useWebSocketImplementation(WebSocket)
+
+const PATIENCE_MS = 60_000
+const data = mkdtempSync(join(tmpdir(), 'moot-relay-'))
+let child, relay
+
+before(async () => {
+  const args = ['relay', '--listen', '127.0.0.1:0', '--data', data, '--threads', '2']
+  child = spawn(process.env.MOOT, args, { stdio: ['ignore', 'pipe', 'inherit'] })
+  const [url] = await once(createInterface({ input: child.stdout }), 'line')
+  relay = await Relay.connect(url)
+  relay.publishTimeout = relay.baseEoseTimeout = PATIENCE_MS
+})
+
+after(async () => {
+  relay.close()
+  child.kill('SIGTERM')
+  const [code] = await once(child, 'exit')
+  rmSync(data, { recursive: true })
+  assert.equal(code, 0)
+})
+
+const now = () => Math.floor(Date.now() / 1000)
+const sign = (key, fields) =>
+  finalizeEvent({ kind: 1, created_at: now(), tags: [], content: '', ...fields }, key)
+
+// The client drops whatever is wrongly signed or does not match the filter.
+const query = filter =>
+  new Promise(resolve => {
+    const ids = []
+    const subscription = relay.subscribe([filter], {
+      onevent: event => ids.push(event.id),
+      oneose: () => (subscription.close(), resolve(ids)),
+    })
+  })
+
+test('publishes and queries text that needs every kind of escape', async () => {
+  const content = 'quote " slash \\ / line\n\r\t\b\f nul \0 \x1f del \x7f é \u2028 🦀'
+  const event = sign(generateSecretKey(), { content, tags: [['t', content], []] })
+  await relay.publish(event)
+  assert.deepEqual(await query({ '#t': [content] }), [event.id])
+  assert.match(await relay.publish(event), /^duplicate:/)
+})
+
+test('receives live events, ephemeral ones included, which are not kept', async () => {
+  const key = generateSecretKey()
+  const filter = { authors: [getPublicKey(key)] }
+  const event = sign(key, { kind: 20_001 })
+  const received = await new Promise(onevent => {
+    relay.subscribe([filter], { onevent, oneose: () => relay.publish(event) })
+  })
+  assert.equal(received.id, event.id)
+  assert.deepEqual(await query(filter), [])
+})
+
+test('is told why a forgery is refused', async () => {
+  const forged = { ...sign(generateSecretKey(), {}), content: 'changed' }
+  await assert.rejects(relay.publish(forged), /invalid:/)
+})
+
+test('replaces a profile and deletes a note', async () => {
+  const key = generateSecretKey()
+  const old = sign(key, { kind: 0, created_at: now() - 9 })
+  const profile = sign(key, { kind: 0 })
+  const note = sign(key, {})
+  const deletion = sign(key, { kind: 5, tags: [['e', note.id]] })
+  for (const event of [old, profile, note, deletion]) await relay.publish(event)
+  assert.deepEqual(await query({ authors: [note.pubkey], kinds: [0, 1] }), [profile.id])
+})
+
+test('reconciles by NIP-77', async () => {
+  const key = generateSecretKey()
+  const events = Array.from({ length: 100 }, (_, age) => sign(key, { created_at: now() - age, content: `${age}` }))
+  await Promise.all(events.slice(1).map(event => relay.publish(event)))
+  const ours = new NegentropyStorageVector()
+  for (const event of events.slice(0, -1)) ours.insert(event.created_at, event.id)
+  ours.seal()
+
+  const [have, need] = [[], []]
+  const error = await new Promise(onclose => {
+    const callbacks = { onhave: id => have.push(id), onneed: id => need.push(id), onclose }
+    new NegentropySync(relay, ours, { authors: [getPublicKey(key)] }, callbacks).start()
+  })
+  assert.deepEqual({ error, have, need }, { error: undefined, have: [events[0].id], need: [events[99].id] })
+})
+
+test('reads the NIP-11 document', async () => {
+  const information = await fetchRelayInformation(relay.url)
+  assert.deepEqual(information.supported_nips, [1, 9, 11, 77])
+  assert.equal(information.limitation.max_limit, 500)
+})
