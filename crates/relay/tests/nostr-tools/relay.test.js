@@ -8,8 +8,8 @@ import { join } from 'node:path'
 import { createInterface } from 'node:readline'
 import { after, before, test } from 'node:test'
 
+import { nip77 } from 'nostr-tools'
 import { fetchRelayInformation } from 'nostr-tools/nip11'
-import { NegentropyStorageVector, NegentropySync } from 'nostr-tools/nip77'
 import { finalizeEvent, generateSecretKey, getPublicKey } from 'nostr-tools/pure'
 import { Relay, useWebSocketImplementation } from 'nostr-tools/relay'
 import WebSocket from 'ws'
@@ -88,14 +88,14 @@ test('reconciles by NIP-77', async () => {
   const key = generateSecretKey()
   const events = Array.from({ length: 100 }, (_, age) => sign(key, { created_at: now() - age, content: `${age}` }))
   await Promise.all(events.slice(1).map(event => relay.publish(event)))
-  const ours = new NegentropyStorageVector()
+  const ours = new nip77.NegentropyStorageVector()
   for (const event of events.slice(0, -1)) ours.insert(event.created_at, event.id)
   ours.seal()
 
   const [have, need] = [[], []]
   const error = await new Promise(onclose => {
     const callbacks = { onhave: id => have.push(id), onneed: id => need.push(id), onclose }
-    new NegentropySync(relay, ours, { authors: [getPublicKey(key)] }, callbacks).start()
+    new nip77.NegentropySync(relay, ours, { authors: [getPublicKey(key)] }, callbacks).start()
   })
   assert.deepEqual({ error, have, need }, { error: undefined, have: [events[0].id], need: [events[99].id] })
 })
