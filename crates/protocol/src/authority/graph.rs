@@ -170,7 +170,8 @@ impl Graph {
         // Only the genesis has no parents, so it is placed first.
         let Some(owner) = self.owner else { return Ok(by_owner) };
         let traced = match event.under() {
-            None if event.signer() == owner => by_owner,
+            // The owner needs no term, so naming one changes nothing.
+            _ if event.signer() == owner => by_owner,
             None => return Err(Forbidden::NoTerm.into()),
             Some(under) => {
                 let slot = self.slot(under).filter(|&slot| past.contains(slot));
