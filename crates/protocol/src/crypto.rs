@@ -220,6 +220,10 @@ impl PublicKey {
         XOnlyPublicKey::from_slice(&self.0).map_err(|_| CryptoError::BadKey)
     }
 
+    pub fn is_on_curve(&self) -> bool {
+        self.point().is_ok()
+    }
+
     pub fn verify(&self, hash: &[u8; 32], signature: &Signature) -> Result<(), CryptoError> {
         let signature =
             schnorr::Signature::from_slice(signature).map_err(|_| CryptoError::BadSignature)?;

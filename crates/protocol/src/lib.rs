@@ -8,6 +8,8 @@ pub mod control;
 pub mod crypto;
 pub mod ids;
 pub mod invite;
+
+pub mod keys;
 pub mod limits;
 pub mod message;
 pub mod pack;

@@ -45,3 +45,39 @@ pub const MAX_VOID_BYTES_PER_SIGNER: usize = 4 << 20;
 
 /// The same for all signers together, since a hostile admin can make any number of former staff.
 pub const MAX_VOID_BYTES: usize = 16 << 20;
+
+/// Bits of a position that one level of cohorts uses up: a fan-out of 8. See `journal/key-distribution.md`.
+pub const COHORT_BITS: u8 = 3;
+
+/// Members of one cohort. More means fewer cohorts to make in a rebuild, and more wraps for each ban.
+pub const MAX_COHORT_MEMBERS: usize = 16;
+
+/// The bits of a position that count. Overfilling a cohort at this depth means grinding hundreds of 60-bit matches.
+pub const MAX_COHORT_DEPTH: u8 = 60;
+
+/// The depths, in bits, of the routes that a member listens on. Enough for a few million members.
+pub const ROUTE_DEPTHS: [u8; 4] = [0, 6, 9, 12];
+
+/// A piece that everyone receives is split above this size. A lone ban stays under it, and so is a single piece.
+pub const MAX_BROADCAST_BYTES: usize = 6_000;
+
+/// Up to this many members, sending all of them everything costs less than splitting it.
+pub const SMALL_ROSTER: usize = 1_000;
+
+/// Cohorts of former staff that one rotation replaces: about 1,300 wraps, or 70 ms.
+pub const RETIRED_PER_ROTATION: usize = 128;
+
+/// Cohorts and members that a steward loads, for each member of the roster. An honest forest needs under 1.6.
+pub const FOREST_LOAD_PER_MEMBER: usize = 4;
+
+/// What a steward loads beyond that, so that a small roster keeps its forest through a mass removal.
+pub const FOREST_LOAD_BASE: usize = 4_096;
+
+/// Cohort secrets that a member keeps for each depth, so that a rival rotation's base is still among them.
+pub const KEPT_COHORTS_PER_DEPTH: usize = 3;
+
+/// Links to earlier text keys in one header. What does not fit is mended by the next rotation.
+pub const MAX_LINKS: usize = 8;
+
+/// Epoch secrets in one delivery: as many as fit a payload, with room for the client's own framing.
+pub const MAX_DELIVERED: usize = 700;

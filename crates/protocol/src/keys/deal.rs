@@ -1,0 +1,106 @@
+//! Makes the cohorts that a plan asks for, and shares them out among pieces.
+
+use super::plan::{Making, Plan, Planned};
+use super::{Child, Children, Cohort, Contents, Dealer, Piece, PieceName, Prefix, Wrap, WrapKey};
+use crate::crypto::{Secret, SecretKey};
+use crate::ids::PublicKey;
+use crate::limits::{
+    COHORT_BITS, MAX_BROADCAST_BYTES, MAX_PAYLOAD_BYTES, ROUTE_DEPTHS, SMALL_ROSTER,
+};
+
+/// What fits a piece beside its maker, salt, ephemeral key, lengths and signature.
+const ROOM: usize = MAX_PAYLOAD_BYTES - 150;
+
+pub(super) struct Deal<'a> {
+    maker: &'a SecretKey,
+    salt: [u8; 16],
+    dealer: Dealer,
+    ephemeral: SecretKey,
+    broadcast_room: usize,
+    pieces: Vec<(Prefix, Piece)>,
+}
+
+impl<'a> Deal<'a> {
+    /// Returns the name of the top piece, and every piece with its route.
+    pub fn run(
+        top: &Making<'_>,
+        members: usize,
+        maker: &'a SecretKey,
+        salt: [u8; 16],
+    ) -> (PieceName, Vec<(Prefix, Piece)>) {
+        let dealer = Dealer::new(maker, &salt);
+        let ephemeral = dealer.ephemeral();
+        let broadcast_room = if members <= SMALL_ROSTER { ROOM } else { MAX_BROADCAST_BYTES };
+        let mut deal = Self { maker, salt, dealer, ephemeral, broadcast_room, pieces: Vec::new() };
+        (deal.piece(Prefix::TOP, top), deal.pieces)
+    }
+
+    /// Puts all the new cohorts under `prefix` in one piece if they fit, or else those above the next route.
+    fn piece(&mut self, prefix: Prefix, making: &Making<'_>) -> PieceName {
+        let room = if prefix == Prefix::TOP { self.broadcast_room } else { ROOM };
+        let next_route = ROUTE_DEPTHS.into_iter().find(|&depth| depth > prefix.depth());
+        let cut = match making.cost.bytes <= room {
+            true => u8::MAX,
+            false => next_route.unwrap_or(prefix.depth() + COHORT_BITS),
+        };
+        let mut contents = Contents {
+            maker: self.maker.public(),
+            salt: self.salt,
+            ephemeral: self.ephemeral.public(),
+            names: Vec::new(),
+            cohorts: Vec::new(),
+        };
+        self.cohort(prefix, making, cut, &mut contents);
+        contents.cohorts.sort_unstable_by_key(|cohort| cohort.prefix);
+        let piece = contents.sign(self.maker);
+        let name = piece.name();
+        self.pieces.push((prefix.route(), piece));
+        name
+    }
+
+    fn cohort(&mut self, prefix: Prefix, making: &Making<'_>, cut: u8, contents: &mut Contents) {
+        let secret = self.dealer.cohort(prefix);
+        let children = match &making.children {
+            Planned::Members(members) => Children::Members(
+                members.iter().map(|member| (*member, self.wrap_to(member, prefix, &secret))).collect(),
+            ),
+            Planned::Cohorts(plans) => {
+                let child = |(digit, plan): &(u8, Plan<'_>)| {
+                    let (digit, place) = (*digit, prefix.child(*digit));
+                    match plan {
+                        Plan::Keep(node) => {
+                            let wrap = self.wrap_to(&node.public, prefix, &secret);
+                            Child { digit, piece: refer(contents, node.piece), fresh: false, wrap }
+                        }
+                        Plan::Make(making) => {
+                            let piece = if place.depth() < cut {
+                                self.cohort(place, making, cut, contents);
+                                0
+                            } else {
+                                refer(contents, self.piece(place, making))
+                            };
+                            let key = WrapKey::fresh(&self.dealer.cohort(place), &contents.ephemeral);
+                            Child { digit, piece, fresh: true, wrap: key.wrap(prefix, &secret) }
+                        }
+                    }
+                };
+                Children::Cohorts(plans.iter().map(child).collect())
+            }
+        };
+        let public = SecretKey::from_seed(&secret).public();
+        contents.cohorts.push(Cohort { prefix, public, children });
+    }
+
+    /// Staff can admit a key that is not on the curve. Nobody holds it, so it gets zeros and holds nothing up.
+    fn wrap_to(&self, child: &PublicKey, parent: Prefix, secret: &Secret) -> Wrap {
+        WrapKey::to(child, &self.ephemeral).map_or([0; 32], |key| key.wrap(parent, secret))
+    }
+}
+
+fn refer(contents: &mut Contents, name: PieceName) -> u32 {
+    let index = contents.names.iter().position(|known| *known == name).unwrap_or_else(|| {
+        contents.names.push(name);
+        contents.names.len() - 1
+    });
+    index as u32 + 1
+}

@@ -1,0 +1,60 @@
+//! Handing epoch secrets to one member: a joiner, or someone whom a rotation failed.
+
+use rand::CryptoRng;
+
+use super::EpochSecret;
+use crate::authority::Authority;
+use crate::codec::{Codec, DecodeError};
+use crate::crypto::{CryptoError, SecretKey};
+use crate::ids::{CommunityId, EventId, MemberKey, Scope};
+use crate::limits::MAX_DELIVERED;
+
+const LABEL: &str = "folkmoot/1/delivery";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum DeliveryError {
+    #[error("the delivery cannot be opened: {0}")]
+    Unreadable(#[from] CryptoError),
+    #[error("malformed delivery: {0}")]
+    Malformed(#[from] DecodeError),
+}
+
+/// The epochs of `scope` whose secrets a steward may hand to `member`: the current one first, then newest first.
+///
+/// None go to an account that is off the roster, and never one that left it out because of a removal. Without
+/// `history`, it gets only the current epoch and those whose audience it was in.
+pub fn deliverable(authority: &Authority, scope: Scope, member: MemberKey, history: bool) -> Vec<EventId> {
+    if !authority.is_member(scope, member) {
+        return Vec::new();
+    }
+    let current = authority.epoch(scope);
+    let allowed = |epoch: &EventId| {
+        authority.audience(*epoch).is_some_and(|audience| {
+            !audience.left_out_by_removal(member)
+                && (history || Some(*epoch) == current || audience.contains(member))
+        })
+    };
+    let mut epochs: Vec<_> = authority.rotations(scope).rev().map(|rotation| rotation.event.id()).filter(allowed).collect();
+    epochs.sort_by_key(|epoch| Some(*epoch) != current);
+    epochs
+}
+
+/// Seals `secrets` to one member, in order, in as few payloads as fit. Each payload stands alone.
+pub fn deliver(
+    community: CommunityId,
+    to: &MemberKey,
+    secrets: &[(EventId, EpochSecret)],
+    rng: &mut impl CryptoRng,
+) -> Result<Vec<Vec<u8>>, CryptoError> {
+    let seal = |chunk: &[_]| to.seal_to(LABEL, community, &chunk.to_vec().to_bytes(), rng);
+    secrets.chunks(MAX_DELIVERED).map(seal).collect()
+}
+
+/// Anyone can make a delivery, so give each secret to `Keyring::accept`, which checks it.
+pub fn open_delivery(
+    community: CommunityId,
+    me: &SecretKey,
+    payload: &[u8],
+) -> Result<Vec<(EventId, EpochSecret)>, DeliveryError> {
+    Ok(Vec::from_bytes(&me.open_sealed(LABEL, community, payload)?)?)
+}

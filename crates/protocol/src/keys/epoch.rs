@@ -1,0 +1,81 @@
+//! An epoch's secret, and what derives from it.
+
+use super::wrap::xor;
+use super::{Header, Link, Wrap};
+use crate::codec::{Codec, DecodeError, Reader};
+use crate::crypto::Secret;
+use crate::ids::{EventId, MemberKey, Scope};
+
+/// What a rotation gives to its audience.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct EpochSecret(pub Secret);
+
+impl EpochSecret {
+    /// The chat key of all public channels, from an epoch of the community.
+    pub fn chat_key(&self) -> Secret {
+        self.0.derive("folkmoot/1/chat", &[])
+    }
+
+    /// The chat key of a private channel, from an epoch of its own. Mixing in the community's means that a rotation
+    /// of either locks out whoever it leaves out.
+    pub fn private_chat_key(&self, community: &EpochSecret) -> Secret {
+        self.0.derive("folkmoot/1/private-chat", &[&community.chat_key().0])
+    }
+
+    pub fn text_key(&self) -> TextKey {
+        TextKey(self.0.derive("folkmoot/1/text", &[]))
+    }
+}
+
+impl Codec for EpochSecret {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        input.read().map(Self)
+    }
+}
+
+/// The part of an epoch that later epochs pass on. It opens texts, the address secret and earlier text keys, and
+/// no messages.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TextKey(pub Secret);
+
+impl TextKey {
+    /// Commits to this key, and so to the epoch secret that it is a hash of. It names the signer and the scope, or
+    /// staff could copy the header of an epoch that they cannot open and have its key delivered as a repair.
+    pub fn commitment(&self, signer: &MemberKey, scope: Scope) -> [u8; 32] {
+        self.0.tag("folkmoot/1/commitment", &[&signer.0, &scope.to_bytes()])
+    }
+
+    pub fn wrap_address(&self, address: &Secret) -> Wrap {
+        xor(&self.address_pad().0, &address.0)
+    }
+
+    /// The secret from which the addresses of channels derive in the epoch that `header` opens.
+    pub fn address(&self, header: &Header) -> Secret {
+        Secret(xor(&self.address_pad().0, &header.address))
+    }
+
+    pub fn link_to(&self, epoch: EventId, earlier: &TextKey) -> Link {
+        Link { epoch, wrap: xor(&self.link_pad(epoch).0, &earlier.0.0) }
+    }
+
+    /// The key that `link` leads to. Check it against the commitment of the epoch that the link names.
+    pub fn follow(&self, link: &Link) -> TextKey {
+        TextKey(Secret(xor(&self.link_pad(link.epoch).0, &link.wrap)))
+    }
+
+    pub(super) fn sealing_key(&self) -> Secret {
+        self.0.derive("folkmoot/1/text-seal", &[])
+    }
+
+    fn address_pad(&self) -> Secret {
+        self.0.derive("folkmoot/1/address", &[])
+    }
+
+    fn link_pad(&self, epoch: EventId) -> Secret {
+        self.0.derive("folkmoot/1/link", &[&epoch.0])
+    }
+}

@@ -1,0 +1,187 @@
+//! A steward's copy of the cohorts of one scope's current epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use super::{Children, Contents, PieceName, Pieces, Position, Prefix, Roster, SignedHeader};
+use crate::control::ControlEvent;
+use crate::ids::{MemberKey, PublicKey};
+use crate::limits::{FOREST_LOAD_BASE, FOREST_LOAD_PER_MEMBER};
+
+/// Who is in which cohort, and who made each. It holds no secrets, and is cheap to clone.
+///
+/// Any forest, however empty, stale or incomplete, is safe to rotate from: what it lacks is rebuilt.
+#[derive(Debug, Clone, Default)]
+pub struct Forest {
+    pub(super) top: Slot,
+    /// Knows the epoch's secret, whatever the pieces say.
+    pub(super) signer: Option<MemberKey>,
+}
+
+/// The place of one cohort.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Slot {
+    /// Where the epoch says that the cohort lies.
+    named: Option<PieceName>,
+    pub node: Option<Arc<Node>>,
+    /// Whether `node` is the cohort that the epoch names here. If that one is missing or malformed, `node` is what
+    /// an earlier epoch had here, which is as good a thing to build on.
+    pub current: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Node {
+    pub piece: PieceName,
+    pub public: PublicKey,
+    /// Who signed the piece.
+    pub maker: MemberKey,
+    pub below: Below,
+    /// The places and members from here down.
+    weight: usize,
+    /// Whether every slot from here down is current.
+    complete: bool,
+}
+
+#[derive(Debug)]
+pub(super) enum Below {
+    Members(Box<[MemberKey]>),
+    Cohorts(Box<[(u8, Slot)]>),
+}
+
+impl Node {
+    fn new(piece: PieceName, public: PublicKey, maker: MemberKey, below: Below) -> Arc<Self> {
+        let (weight, complete) = match &below {
+            Below::Members(members) => (members.len(), true),
+            Below::Cohorts(slots) => (
+                slots.iter().map(|(_, slot)| slot.weight()).sum(),
+                slots.iter().all(|(_, slot)| slot.is_complete()),
+            ),
+        };
+        Arc::new(Self { piece, public, maker, below, weight: 1 + weight, complete })
+    }
+
+    pub fn slot(&self, digit: u8) -> Option<&Slot> {
+        let Below::Cohorts(slots) = &self.below else { return None };
+        slots.iter().find(|(at, _)| *at == digit).map(|(_, slot)| slot)
+    }
+}
+
+impl Slot {
+    fn is_complete(&self) -> bool {
+        self.current && self.node.as_ref().is_some_and(|node| node.complete)
+    }
+
+    fn weight(&self) -> usize {
+        self.node.as_ref().map_or(1, |node| node.weight)
+    }
+}
+
+impl Forest {
+    /// Moves towards the cohorts of `rotation`, keeping what is unchanged, and returns the pieces to fetch before
+    /// calling again. Nothing is left to do once it returns none.
+    pub fn load(
+        &mut self,
+        rotation: &ControlEvent,
+        roster: &impl Roster,
+        pieces: &impl Pieces,
+    ) -> Vec<PieceName> {
+        let mut loader = Loader {
+            pieces,
+            decoded: BTreeMap::new(),
+            wanted: BTreeSet::new(),
+            budget: FOREST_LOAD_BASE + FOREST_LOAD_PER_MEMBER * roster.count(),
+        };
+        self.signer = Some(rotation.signer());
+        match SignedHeader::of(rotation).ok().and_then(|rotation| rotation.header.top) {
+            Some(top) => self.top = loader.slot(Prefix::TOP, top, self.top.node.as_ref()),
+            None => self.top.current = false,
+        }
+        loader.wanted.into_iter().collect()
+    }
+}
+
+struct Loader<'a, P> {
+    pieces: &'a P,
+    decoded: BTreeMap<PieceName, Option<Rc<Contents>>>,
+    wanted: BTreeSet<PieceName>,
+    /// The weight still allowed, which is what stops a forest built to fill our memory.
+    budget: usize,
+}
+
+impl<P: Pieces> Loader<'_, P> {
+    fn slot(&mut self, prefix: Prefix, piece: PieceName, earlier: Option<&Arc<Node>>) -> Slot {
+        let named = Some(piece);
+        let loaded = match earlier {
+            Some(node) if node.piece == piece => self.resume(prefix, node),
+            _ => self.decode(prefix, piece, earlier.map(Arc::as_ref)),
+        };
+        if loaded.is_some() {
+            return Slot { named, node: loaded, current: true };
+        }
+        let node = earlier.filter(|node| self.spend(node.weight).is_some()).cloned();
+        self.budget = self.budget.saturating_sub(1);
+        Slot { named, node, current: false }
+    }
+
+    /// Goes on below a cohort that was loaded before, whose piece is not needed again.
+    fn resume(&mut self, prefix: Prefix, node: &Arc<Node>) -> Option<Arc<Node>> {
+        match &node.below {
+            Below::Cohorts(slots) if !node.complete => {
+                let homes = slots.iter().filter_map(|(digit, slot)| Some((*digit, slot.named?)));
+                let below = self.children(prefix, homes, Some(node))?;
+                Some(Node::new(node.piece, node.public, node.maker, below))
+            }
+            _ => self.spend(node.weight).map(|()| node.clone()),
+        }
+    }
+
+    fn decode(&mut self, prefix: Prefix, piece: PieceName, earlier: Option<&Node>) -> Option<Arc<Node>> {
+        let contents = self.contents(piece)?;
+        let cohort = contents.cohort(prefix).filter(|cohort| cohort.public.is_on_curve())?;
+        let below = match &cohort.children {
+            Children::Members(wraps) => {
+                if !wraps.iter().all(|(member, _)| prefix.contains(Position::of(member))) {
+                    return None;
+                }
+                self.spend(1 + wraps.len())?;
+                Below::Members(wraps.iter().map(|(member, _)| *member).collect())
+            }
+            Children::Cohorts(children) => {
+                let homes = children.iter().map(|child| (child.digit, contents.home(child, piece)));
+                self.children(prefix, homes, earlier)?
+            }
+        };
+        Some(Node::new(piece, cohort.public, contents.maker, below))
+    }
+
+    fn children(
+        &mut self,
+        prefix: Prefix,
+        homes: impl Iterator<Item = (u8, PieceName)>,
+        earlier: Option<&Node>,
+    ) -> Option<Below> {
+        self.spend(1)?;
+        let slots = homes.map(|(digit, home)| {
+            let earlier = earlier.and_then(|node| node.slot(digit)?.node.as_ref());
+            (digit, self.slot(prefix.child(digit), home, earlier))
+        });
+        Some(Below::Cohorts(slots.collect()))
+    }
+
+    fn contents(&mut self, name: PieceName) -> Option<Rc<Contents>> {
+        if self.budget == 0 {
+            return None;
+        }
+        let Some(piece) = self.pieces.piece(&name) else {
+            self.wanted.insert(name);
+            return None;
+        };
+        self.decoded.entry(name).or_insert_with(|| piece.signed_contents().ok().map(Rc::new)).clone()
+    }
+
+    fn spend(&mut self, weight: usize) -> Option<()> {
+        self.budget = self.budget.checked_sub(weight)?;
+        Some(())
+    }
+}

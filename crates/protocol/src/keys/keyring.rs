@@ -1,0 +1,197 @@
+//! The keys that one member holds in one community.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::path::{self, Held, Path};
+use super::{Dealer, EpochSecret, PieceName, Pieces, Prefix, SignedHeader, TextKey};
+use crate::authority::Authority;
+use crate::codec::{Codec, DecodeError, Reader};
+use crate::codec_enum;
+use crate::crypto::{Secret, SecretKey};
+use crate::ids::{EventId, MemberKey, Scope};
+
+/// How far an attempt to open an epoch got.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Opening {
+    Opened(EpochSecret),
+    /// Fetch this piece and try again, with the pieces so far still at hand.
+    Needs(PieceName),
+    /// Trying again will not help. A steward may be able to deliver the key.
+    Refused(Refusal),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("that rotation has not arrived")]
+    UnknownEpoch,
+    #[error("the rotation does not give its key to this account")]
+    NotIncluded,
+    #[error("{maker} gave this account a wrong key")]
+    Rubbish { maker: MemberKey },
+}
+
+/// Epoch secrets, the text keys that they lead to, and the few cohort secrets that make the next epoch cheap to open.
+#[derive(Debug, Clone, Default)]
+pub struct Keyring {
+    pub(super) epochs: BTreeMap<EventId, Known>,
+    held: BTreeMap<Scope, Vec<Held>>,
+    unsaved: BTreeSet<Name>,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Known {
+    pub text_key: TextKey,
+    /// Absent where we only followed a link.
+    secret: Option<EpochSecret>,
+}
+
+impl Keyring {
+    /// Opens any epoch, current, past or losing, through its own wraps.
+    pub fn open(
+        &mut self,
+        me: &SecretKey,
+        authority: &Authority,
+        epoch: EventId,
+        pieces: &impl Pieces,
+    ) -> Opening {
+        if let Some(secret) = self.secret(epoch) {
+            return Opening::Opened(secret.clone());
+        }
+        let rotation = match rotation(authority, epoch) {
+            Ok(rotation) => rotation,
+            Err(refusal) => return Opening::Refused(refusal),
+        };
+        let held = self.held.get(&rotation.scope).map_or(&[][..], Vec::as_slice);
+        // Even a signer tries their path first, to have its cohorts for the next epoch.
+        let (secret, opened) = match (Path { me, rotation: &rotation, pieces }).open(held) {
+            Ok(found) => found,
+            Err(_) if rotation.signer == me.public() => {
+                (Dealer::new(me, &rotation.header.salt).cohort(Prefix::TOP), Vec::new())
+            }
+            Err(stuck) => return stuck,
+        };
+        // Reading history must not push out the cohorts that the next rotation will build on.
+        if authority.epoch(rotation.scope) == Some(epoch) && !opened.is_empty() {
+            path::remember(self.held.entry(rotation.scope).or_default(), opened);
+            self.unsaved.insert(Name::Cohorts(rotation.scope));
+        }
+        let secret = EpochSecret(secret);
+        match self.learn(authority, rotation, &secret) {
+            Ok(()) => Opening::Opened(secret),
+            Err(refusal) => Opening::Refused(refusal),
+        }
+    }
+
+    /// Takes a delivered secret, if it is the one that the epoch's rotation commits to. Whoever delivered it need
+    /// not be trusted, and on `Rubbish` it may be they who lied.
+    pub fn accept(&mut self, authority: &Authority, epoch: EventId, secret: &EpochSecret) -> Result<(), Refusal> {
+        self.learn(authority, rotation(authority, epoch)?, secret)
+    }
+
+    pub fn secret(&self, epoch: EventId) -> Option<&EpochSecret> {
+        self.epochs.get(&epoch)?.secret.as_ref()
+    }
+
+    pub fn text_key(&self, epoch: EventId) -> Option<&TextKey> {
+        self.epochs.get(&epoch).map(|known| &known.text_key)
+    }
+
+    /// The chat key of the public channels in the community's `epoch`, or of a private channel in its `private` one.
+    pub fn chat_key(&self, epoch: EventId, private: Option<EventId>) -> Option<Secret> {
+        let community = self.secret(epoch)?;
+        match private {
+            Some(private) => Some(self.secret(private)?.private_chat_key(community)),
+            None => Some(community.chat_key()),
+        }
+    }
+
+    fn learn(&mut self, authority: &Authority, rotation: SignedHeader, secret: &EpochSecret) -> Result<(), Refusal> {
+        let text_key = secret.text_key();
+        if !rotation.commits_to(&text_key) {
+            return Err(Refusal::Rubbish { maker: rotation.signer });
+        }
+        if self.secret(rotation.id).is_none() {
+            self.unsaved.insert(Name::Epoch(rotation.id));
+            self.insert(rotation.id, text_key.clone(), Some(secret.clone()));
+            self.follow_links(authority, rotation, text_key);
+        }
+        Ok(())
+    }
+
+    pub(super) fn insert(&mut self, epoch: EventId, text_key: TextKey, secret: Option<EpochSecret>) {
+        self.epochs.insert(epoch, Known { text_key, secret });
+    }
+
+    /// What has changed since the last call. Each record replaces any earlier one with the same key.
+    pub fn take_records(&mut self) -> Vec<Record> {
+        let record = |name| match name {
+            Name::Epoch(epoch) => Some(Record(Body::Epoch(epoch, self.secret(epoch)?.clone()))),
+            Name::Cohorts(scope) => Some(Record(Body::Cohorts(scope, self.held.get(&scope)?.clone()))),
+        };
+        let records = self.unsaved.iter().copied().filter_map(record).collect();
+        self.unsaved.clear();
+        records
+    }
+
+    /// Rebuilds a keyring from its records, once `authority` has been restored.
+    pub fn restore(records: impl IntoIterator<Item = Record>, authority: &Authority) -> Self {
+        let mut keyring = Self::default();
+        for Record(body) in records {
+            match body {
+                Body::Epoch(epoch, secret) => keyring.insert(epoch, secret.text_key(), Some(secret)),
+                Body::Cohorts(scope, held) => drop(keyring.held.insert(scope, held)),
+            }
+        }
+        for (epoch, known) in keyring.epochs.clone() {
+            if let Ok(rotation) = rotation(authority, epoch) {
+                keyring.follow_links(authority, rotation, known.text_key);
+            }
+        }
+        keyring
+    }
+}
+
+pub(super) fn rotation(authority: &Authority, epoch: EventId) -> Result<SignedHeader, Refusal> {
+    let event = authority.event(epoch).ok_or(Refusal::UnknownEpoch)?;
+    SignedHeader::of(event).map_err(|_| Refusal::Rubbish { maker: event.signer() })
+}
+
+/// One small part of a keyring, for the client's disk. It holds secrets.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Record(Body);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+enum Body {
+    Epoch(EventId, EpochSecret),
+    Cohorts(Scope, Vec<Held>),
+}
+
+codec_enum!(Body { 0 => Epoch(epoch, secret), 1 => Cohorts(scope, held) });
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Epoch(EventId),
+    Cohorts(Scope),
+}
+
+codec_enum!(Name { 0 => Epoch(epoch), 1 => Cohorts(scope) });
+
+impl Record {
+    /// What to store it under. It holds no secret.
+    pub fn key(&self) -> Vec<u8> {
+        match self.0 {
+            Body::Epoch(epoch, _) => Name::Epoch(epoch).to_bytes(),
+            Body::Cohorts(scope, _) => Name::Cohorts(scope).to_bytes(),
+        }
+    }
+}
+
+impl Codec for Record {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        input.read().map(Self)
+    }
+}

@@ -1,0 +1,37 @@
+//! Epoch keys: how a rotation gives a fresh secret to exactly the roster, and how members open it.
+//!
+//! Members sit in a trie, by the hash of their key. Each node of it is a *cohort*: an immutable key pair whose
+//! secret is wrapped to its children. The secret of the top cohort is the epoch's. A rotation makes new cohorts
+//! where the old ones will not do, and publishes them in *pieces*, which its [`Header`] names by hash.
+//!
+//! A steward loads the current cohorts into a [`Forest`] and rotates from it. A member keeps a [`Keyring`].
+
+mod deal;
+mod delivery;
+mod epoch;
+mod forest;
+mod header;
+mod keyring;
+mod path;
+mod piece;
+mod plan;
+mod prefix;
+mod roster;
+mod rotate;
+mod store;
+mod texts;
+mod wrap;
+
+pub use delivery::{DeliveryError, deliver, deliverable, open_delivery};
+pub use epoch::{EpochSecret, TextKey};
+pub use forest::Forest;
+pub use header::{Header, Link, SignedHeader};
+pub use keyring::{Keyring, Opening, Record, Refusal};
+pub use piece::{Child, Children, Cohort, Contents, Piece, PieceName};
+pub use plan::{Comparison, Estimate, Repairs};
+pub use prefix::{Position, Prefix, routes};
+pub use roster::{Roster, ScopeRoster, Standing};
+pub use rotate::{Inheritance, NewEpoch, RotateError, genesis};
+pub use store::{PieceCache, Pieces};
+pub use texts::TextError;
+pub use wrap::{Dealer, Wrap, WrapKey};

@@ -1,0 +1,116 @@
+//! The chain of text keys, and what hangs on it: texts and address secrets.
+
+use std::collections::BTreeSet;
+
+use rand::CryptoRng;
+
+use super::keyring::rotation;
+use super::{Inheritance, Keyring, Link, SignedHeader, TextKey};
+use crate::authority::{Authority, Verdict};
+use crate::control::SealedText;
+use crate::crypto::Secret;
+use crate::ids::{EventId, Scope};
+
+/// How much of its epoch's id a text starts with. Ids that share it are all tried, so grinding gains nothing.
+const REFERENCE_BYTES: usize = 6;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum TextError {
+    #[error("the text's key is not known yet")]
+    NoKey,
+    #[error("the text is damaged")]
+    Damaged,
+}
+
+impl Keyring {
+    /// Seals under the text key of `epoch`. `context` says what the text is for, so that it cannot be moved elsewhere.
+    pub fn seal_text(
+        &self,
+        epoch: EventId,
+        context: &[u8],
+        text: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<SealedText, TextError> {
+        let sealed = self.text_key(epoch).ok_or(TextError::NoKey)?.sealing_key().seal(text, context, rng);
+        Ok([&epoch.0[..REFERENCE_BYTES], &sealed].concat().into())
+    }
+
+    pub fn open_text(&self, context: &[u8], sealed: &[u8]) -> Result<Vec<u8>, TextError> {
+        let (reference, sealed) = sealed.split_at_checked(REFERENCE_BYTES).ok_or(TextError::Damaged)?;
+        let bound = |fill| {
+            let mut id = [fill; 32];
+            id[..REFERENCE_BYTES].copy_from_slice(reference);
+            EventId(id)
+        };
+        let mut keys = self.epochs.range(bound(0)..=bound(0xff)).peekable();
+        keys.peek().ok_or(TextError::NoKey)?;
+        keys.find_map(|(_, known)| known.text_key.sealing_key().open(sealed, context).ok())
+            .ok_or(TextError::Damaged)
+    }
+
+    /// The secret from which the addresses of channels derive in `epoch`.
+    pub fn address(&self, authority: &Authority, epoch: EventId) -> Option<Secret> {
+        Some(self.text_key(epoch)?.address(&rotation(authority, epoch).ok()?.header))
+    }
+
+    /// Every address secret of `scope` that we can find, oldest first, with the first epoch that used it.
+    pub fn addresses(&self, authority: &Authority, scope: Scope) -> Vec<(EventId, Secret)> {
+        let mut seen = BTreeSet::new();
+        self.known_rotations(authority, scope)
+            .map(|(rotation, key)| (rotation.id, key.address(&rotation.header)))
+            .filter(|(_, address)| seen.insert(address.0))
+            .collect()
+    }
+
+    /// What the next rotation of `scope` should pass on. One who lacks the current text key renews the addresses.
+    ///
+    /// It links to every text key that we know and no sound link leads to. That is usually the current one alone,
+    /// but also takes in rival epochs, and mends what a hostile or keyless rotator broke.
+    pub fn inheritance(&self, authority: &Authority, scope: Scope, renew_addresses: bool) -> Inheritance {
+        let mut linked = BTreeSet::new();
+        let mut text_keys = Vec::new();
+        for (rotation, key) in self.known_rotations(authority, scope) {
+            // A newcomer need not hold a void rotation, so its links do not count.
+            if authority.verdict(rotation.id).is_some_and(Verdict::counts) {
+                let sound = |link: &&Link| {
+                    authority.in_past(link.epoch, rotation.id)
+                        && self.text_key(link.epoch) == Some(&key.follow(link))
+                };
+                linked.extend(rotation.header.links.iter().filter(sound).map(|link| link.epoch));
+            }
+            text_keys.push((rotation.id, key.clone()));
+        }
+        let current = authority.epoch(scope);
+        text_keys.retain(|(epoch, _)| !linked.contains(epoch));
+        text_keys.reverse();
+        text_keys.sort_by_key(|(epoch, _)| Some(*epoch) != current);
+        let kept = current.filter(|_| !renew_addresses);
+        Inheritance { address: kept.and_then(|epoch| self.address(authority, epoch)), text_keys }
+    }
+
+    fn known_rotations(&self, authority: &Authority, scope: Scope) -> impl Iterator<Item = (SignedHeader, &TextKey)> {
+        authority.rotations(scope).filter_map(|rotation| {
+            let key = self.text_key(rotation.event.id())?;
+            Some((SignedHeader::of(rotation.event).ok()?, key))
+        })
+    }
+
+    /// Learns every text key that `key` leads to, checking each against its own rotation.
+    pub(super) fn follow_links(&mut self, authority: &Authority, from: SignedHeader, key: TextKey) {
+        let mut unvisited = vec![(from, key)];
+        while let Some((later, key)) = unvisited.pop() {
+            for link in &later.header.links {
+                if self.text_key(link.epoch).is_some() {
+                    continue;
+                }
+                let found = key.follow(link);
+                if let Ok(earlier) = rotation(authority, link.epoch)
+                    && earlier.commits_to(&found)
+                {
+                    self.insert(earlier.id, found.clone(), None);
+                    unvisited.push((earlier, found));
+                }
+            }
+        }
+    }
+}
