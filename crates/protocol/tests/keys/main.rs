@@ -1,0 +1,9 @@
+//! Tests of key distribution, on really signed and folded histories.
+
+mod attacker;
+mod fuzz;
+mod hostile;
+mod opening;
+mod secrecy;
+mod texts;
+mod world;

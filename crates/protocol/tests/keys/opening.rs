@@ -1,0 +1,255 @@
+//! What opening and making an epoch cost, for those who stay, return, join or rotate.
+
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::{Action, Rank};
+use folkmoot_protocol::crypto::{self, Secret, SecretKey};
+use folkmoot_protocol::ids::{ChannelId, EventId, PublicKey};
+use folkmoot_protocol::keys::{
+    self, Comparison, EpochSecret, Forest, Keyring, Opening, Piece, PieceCache, Pieces, Position, Record,
+    Refusal, Repairs, RotateError,
+};
+use folkmoot_protocol::limits::{MAX_DELIVERED, MAX_PAYLOAD_BYTES, RETIRED_PER_ROTATION};
+
+use crate::world::{COMMUNITY, Store, World, sorted};
+
+/// Opens `epoch` by fetching what is asked for, and returns the rounds that it took.
+fn fetch_and_open(world: &World, account: &SecretKey, keyring: &mut Keyring, epoch: EventId) -> usize {
+    let mut fetched = Store::new();
+    loop {
+        match keyring.open(account, &world.authority, epoch, &fetched) {
+            Opening::Needs(name) => assert!(fetched.insert(name, world.pieces[&name].clone()).is_none()),
+            outcome => break assert_eq!(outcome, world.opened(epoch)),
+        }
+    }
+    fetched.len()
+}
+
+fn pushed(world: &World, account: &SecretKey, epoch: EventId) -> Store {
+    let routes = keys::routes(&account.public());
+    let pieces = world.epochs[&epoch].1.pieces.iter().filter(|(route, _)| routes.contains(route));
+    pieces.map(|(_, piece)| (piece.name(), piece.clone())).collect()
+}
+
+#[test]
+fn signers_reopen_their_own_epochs_with_their_key_alone() {
+    let mut world = World::new(1);
+    let (owner, member) = (world.owner.clone(), world.join(1).remove(0));
+    let genesis = world.authority.community().genesis();
+    for epoch in [genesis, world.rotate(&owner, COMMUNITY)] {
+        assert_eq!(fetch_and_open(&world, &owner, &mut Keyring::default(), epoch), 0);
+    }
+    assert_eq!(world.open(&member, genesis), Opening::Refused(Refusal::NotIncluded));
+    assert_eq!(world.open(&member, EventId([1; 32])), Opening::Refused(Refusal::UnknownEpoch));
+}
+
+#[test]
+fn connected_members_open_each_epoch_from_what_is_pushed_across_restarts() {
+    let mut world = World::new(2);
+    let owner = world.owner.clone();
+    let mut others = world.join(3_000);
+    let mut connected: Vec<_> = others.drain(..40).map(|account| (account, BTreeMap::new())).collect();
+    for churn in [0, 1, 0, 300, 5, 40, 1] {
+        world.ban(&owner, &others.drain(..churn).collect::<Vec<_>>());
+        connected.extend(world.join(churn).pop().map(|joiner| (joiner, BTreeMap::new())));
+        let epoch = world.rotate(&owner, COMMUNITY);
+        for (account, disk) in &mut connected {
+            let records = disk.values().map(|bytes: &Vec<u8>| Record::from_bytes(bytes).unwrap());
+            let mut keyring = Keyring::restore(records, &world.authority);
+            let opening = keyring.open(account, &world.authority, epoch, &pushed(&world, account, epoch));
+            assert_eq!(opening, world.opened(epoch));
+            let records = keyring.take_records();
+            assert!(records.len() <= 2 && keyring.take_records().is_empty());
+            disk.extend(records.iter().map(|record| (record.key(), record.to_bytes())));
+        }
+    }
+}
+
+#[test]
+fn a_rival_that_wins_late_and_a_read_of_history_cost_no_fetch() {
+    let mut world = World::new(3);
+    let (owner, members) = (world.owner.clone(), world.join(600));
+    let (me, alice) = (&members[0], &members[1]);
+    world.appoint(alice, Rank::ADMIN);
+    let everyone = Repairs { distrusted: vec![owner.public()], ..Repairs::default() };
+    let rebuild = |world: &mut World, by| {
+        let epoch = world.prepare_honestly(by, COMMUNITY, &everyone);
+        world.publish(by, COMMUNITY, epoch)
+    };
+    let history: Vec<_> = (0..6).map(|_| rebuild(&mut world, &owner)).collect();
+    let mut keyring = Keyring::default();
+    for &epoch in history.iter().rev() {
+        fetch_and_open(&world, me, &mut keyring, epoch);
+    }
+
+    let mut branch = world.fork();
+    let loser = rebuild(&mut world, alice);
+    assert_eq!(keyring.open(me, &world.authority, loser, &pushed(&world, me, loser)), world.opened(loser));
+    branch.ban(&owner, [&members[2]]);
+    let winner = branch.rotate(&owner, COMMUNITY);
+    world.merge(branch);
+    assert_eq!(keyring.open(me, &world.authority, winner, &pushed(&world, me, winner)), world.opened(winner));
+}
+
+#[test]
+fn returners_open_any_of_200_epochs_in_a_round_for_each_level() {
+    let mut world = World::new(4);
+    let (owner, members) = (world.owner.clone(), world.join(3_000));
+    let mut epochs = Vec::new();
+    let (mut stayer, mut record_bytes) = (Keyring::default(), 0);
+    for banned in &members[100..300] {
+        world.ban(&owner, [banned]);
+        epochs.push(world.rotate(&owner, COMMUNITY));
+        fetch_and_open(&world, &members[0], &mut stayer, epochs[epochs.len() - 1]);
+        let sizes = stayer.take_records().into_iter().map(|record| record.to_bytes().len());
+        record_bytes = sizes.fold(record_bytes, usize::max);
+    }
+    assert!(record_bytes < 600, "{record_bytes}");
+    for (returner, &missed) in members[..100].iter().zip(&epochs) {
+        let mut keyring = Keyring::default();
+        assert!(fetch_and_open(&world, returner, &mut keyring, epochs[199]) <= 5);
+        assert_eq!(keyring.secret(missed), None);
+        assert!(fetch_and_open(&world, returner, &mut keyring, missed) <= 5);
+    }
+}
+
+#[test]
+fn a_forest_loads_in_rounds_that_never_ask_twice_and_then_only_for_what_changed() {
+    let mut world = World::new(5);
+    let (owner, members) = (world.owner.clone(), world.join(3_000));
+    let mut forest = Forest::default();
+    let mut load = |world: &World, epoch| {
+        let (mut round, mut asked) = (Store::new(), Vec::new());
+        loop {
+            let wanted = forest.load(world.authority.event(epoch).unwrap(), &world.roster(COMMUNITY), &round);
+            if wanted.is_empty() {
+                let exact = Comparison { complete: true, ..Comparison::default() };
+                assert_eq!(forest.compare(&world.roster(COMMUNITY)), exact);
+                return asked.len();
+            }
+            assert!(wanted.iter().all(|name| !asked.contains(name)));
+            round = wanted.iter().map(|name| (*name, world.pieces[name].clone())).collect();
+            asked.extend(wanted);
+        }
+    };
+    let first = world.rotate(&owner, COMMUNITY);
+    assert_eq!(load(&world, first), world.pieces.len());
+    assert_eq!(load(&world, first), 0);
+    world.ban(&owner, [&members[0]]);
+    let second = world.rotate(&owner, COMMUNITY);
+    assert_eq!(load(&world, second), 1);
+
+    world.ban(&owner, &members[1..4]);
+    let joined = world.join(3);
+    let differs = Comparison { left_out: sorted(&joined), included: sorted(&members[1..4]), complete: true };
+    assert_eq!(forest.compare(&world.roster(COMMUNITY)), differs);
+}
+
+#[test]
+fn estimates_bound_what_is_published_at_every_size() {
+    for (size, bans) in [(0, 0), (15, 1), (16, 3), (650, 600), (1_100, 1), (9_000, 900)] {
+        let mut world = World::new(6);
+        let (owner, members) = (world.owner.clone(), world.join(size));
+        for banned in [0, bans] {
+            world.ban(&owner, &members[..banned]);
+            let estimate = world.forest(COMMUNITY).estimate(&world.roster(COMMUNITY), &Repairs::default());
+            let id = world.rotate(&owner, COMMUNITY);
+            let epoch = &world.epochs[&id].1;
+            let sizes = || epoch.pieces.iter().map(|(_, piece)| piece.bytes().len());
+            assert_eq!(epoch.cost, estimate);
+            assert!(sizes().all(|size| size <= MAX_PAYLOAD_BYTES));
+            assert!(sizes().sum::<usize>() <= estimate.bytes + 170 * epoch.pieces.len());
+            assert_eq!(epoch.keys().len(), 162);
+        }
+    }
+}
+
+#[test]
+fn a_demoted_makers_cohorts_are_retired_bit_by_bit_so_that_banning_them_is_cheap() {
+    let mut world = World::new(7);
+    let (owner, members) = (world.owner.clone(), world.join(3_000));
+    world.appoint(&members[0], Rank::ADMIN);
+    let first = world.rotate(&members[0], COMMUNITY);
+    world.decree(Action::Demote { target: members[0].public() });
+    let mut left = world.epochs[&first].1.cost.cohorts;
+    while left > 0 {
+        let epoch = world.rotate(&owner, COMMUNITY);
+        let cost = world.epochs[&epoch].1.cost;
+        assert!(cost.cohorts < RETIRED_PER_ROTATION * 5 / 4 && cost.unretired < left);
+        left = cost.unretired;
+    }
+    world.ban(&owner, [&members[0]]);
+    let epoch = world.rotate(&owner, COMMUNITY);
+    assert!(world.epochs[&epoch].1.cost.wraps < 50);
+}
+
+#[test]
+fn ground_and_invalid_keys_hold_nobody_up() {
+    let mut world = World::new(8);
+    let (owner, members) = (world.owner.clone(), world.join(100));
+    let target = Position::of(&members[0].public()).prefix(15);
+    let tries = std::iter::repeat_with(|| PublicKey(crypto::random(&mut world.rng)));
+    let mut ground: Vec<_> = tries.filter(|key| target.contains(Position::of(key))).take(40).collect();
+    assert!(ground.iter().any(|key| !key.is_on_curve()));
+    ground.sort_unstable();
+    world.admit(COMMUNITY, &ground);
+    let deep = world.rotate(&owner, COMMUNITY);
+    members.iter().for_each(|member| assert_eq!(world.open(member, deep), world.opened(deep)));
+    assert_eq!(world.forest(COMMUNITY).compare(&world.roster(COMMUNITY)).left_out, []);
+
+    world.decree(Action::Ban { targets: ground, purge: false, reason: None });
+    let shallow = world.rotate(&owner, COMMUNITY);
+    assert_eq!(world.open(&members[0], shallow), world.opened(shallow));
+    assert!(world.epochs[&shallow].1.cost.cohorts <= 3, "the emptied branch folds up again");
+}
+
+#[test]
+fn only_someone_on_a_roster_makes_its_key() {
+    let mut world = World::new(9);
+    let outsider = world.join(1).remove(0);
+    let scope = ChannelId::random(true, &mut world.rng).scope();
+    let (repairs, inheritance, mut rng) = (Default::default(), Default::default(), world.rng.clone());
+    let made = Forest::default().rotate(&world.roster(scope), &outsider, &repairs, &inheritance, &mut rng);
+    assert_eq!(made.err(), Some(RotateError::MakerNotOnRoster));
+}
+
+#[test]
+fn a_joiner_is_delivered_the_current_key_first_and_checks_each() {
+    let mut world = World::new(10);
+    let owner = world.owner.clone();
+    let epochs: Vec<_> = (0..MAX_DELIVERED + 5).map(|_| world.rotate(&owner, COMMUNITY)).collect();
+    let current = epochs[epochs.len() - 1];
+    let joiner = world.join(1).remove(0);
+    assert_eq!(world.open(&joiner, current), Opening::Refused(Refusal::NotIncluded));
+    assert_eq!(keys::deliverable(&world.authority, COMMUNITY, joiner.public(), false), [current]);
+
+    let payloads = world.deliver(&joiner, COMMUNITY);
+    let community = world.authority.community();
+    assert!(payloads.len() == 2 && payloads[0].len() < MAX_PAYLOAD_BYTES);
+    assert!(keys::open_delivery(community, &owner, &payloads[0]).is_err());
+    let opened = payloads.iter().map(|payload| keys::open_delivery(community, &joiner, payload).unwrap());
+    let secrets: Vec<_> = opened.flatten().collect();
+    assert_eq!(secrets[0].0, current);
+
+    let mut keyring = Keyring::default();
+    assert!(keyring.accept(&world.authority, current, &EpochSecret(Secret([7; 32]))).is_err());
+    assert!(keyring.accept(&world.authority, current, &secrets[1].1).is_err());
+    assert_eq!(keyring.secret(current), None);
+    secrets.iter().for_each(|(epoch, secret)| keyring.accept(&world.authority, *epoch, secret).unwrap());
+    assert!(epochs.iter().all(|epoch| keyring.secret(*epoch) == Some(&world.epochs[epoch].1.secret)));
+}
+
+#[test]
+fn a_flood_of_pushed_junk_is_bounded_and_pushes_out_only_itself() {
+    let (honest, flooder) = (Some(PublicKey([1; 32])), Some(PublicKey([2; 32])));
+    let (pushed, fetched) = (Piece::new(&[1; 9_000]), Piece::new(&[2; 9_000]));
+    let mut cache = PieceCache::new(100_000);
+    cache.insert(honest, pushed.clone());
+    cache.insert(None, fetched.clone());
+    for junk in 0..2_000_u32 {
+        cache.insert(flooder, Piece::new(&junk.to_le_bytes().repeat(junk as usize % 50 * 200)));
+        assert!(cache.used() <= 100_000);
+    }
+    assert!(cache.piece(&pushed.name()).is_some() && cache.piece(&fetched.name()).is_some());
+}
