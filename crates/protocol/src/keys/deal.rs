@@ -62,7 +62,10 @@ impl<'a> Deal<'a> {
         let secret = self.dealer.cohort(prefix);
         let children = match &making.children {
             Planned::Members(members) => Children::Members(
-                members.iter().map(|member| (*member, self.wrap_to(member, prefix, &secret))).collect(),
+                members
+                    .iter()
+                    .map(|member| (*member, self.wrap_to(member, prefix, &secret)))
+                    .collect(),
             ),
             Planned::Cohorts(plans) => {
                 let child = |(digit, plan): &(u8, Plan<'_>)| {
@@ -79,7 +82,8 @@ impl<'a> Deal<'a> {
                             } else {
                                 refer(contents, self.piece(place, making))
                             };
-                            let key = WrapKey::fresh(&self.dealer.cohort(place), &contents.ephemeral);
+                            let key =
+                                WrapKey::fresh(&self.dealer.cohort(place), &contents.ephemeral);
                             Child { digit, piece, fresh: true, wrap: key.wrap(prefix, &secret) }
                         }
                     }

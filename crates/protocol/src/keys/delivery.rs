@@ -23,7 +23,12 @@ pub enum DeliveryError {
 ///
 /// None go to an account that is off the roster, and never one that left it out because of a removal. Without
 /// `history`, it gets only the current epoch and those whose audience it was in.
-pub fn deliverable(authority: &Authority, scope: Scope, member: MemberKey, history: bool) -> Vec<EventId> {
+pub fn deliverable(
+    authority: &Authority,
+    scope: Scope,
+    member: MemberKey,
+    history: bool,
+) -> Vec<EventId> {
     if !authority.is_member(scope, member) {
         return Vec::new();
     }
@@ -34,7 +39,12 @@ pub fn deliverable(authority: &Authority, scope: Scope, member: MemberKey, histo
                 && (history || Some(*epoch) == current || audience.contains(member))
         })
     };
-    let mut epochs: Vec<_> = authority.rotations(scope).rev().map(|rotation| rotation.event.id()).filter(allowed).collect();
+    let mut epochs: Vec<_> = authority
+        .rotations(scope)
+        .rev()
+        .map(|rotation| rotation.event.id())
+        .filter(allowed)
+        .collect();
     epochs.sort_by_key(|epoch| Some(*epoch) != current);
     epochs
 }

@@ -136,7 +136,12 @@ impl<P: Pieces> Loader<'_, P> {
         }
     }
 
-    fn decode(&mut self, prefix: Prefix, piece: PieceName, earlier: Option<&Node>) -> Option<Arc<Node>> {
+    fn decode(
+        &mut self,
+        prefix: Prefix,
+        piece: PieceName,
+        earlier: Option<&Node>,
+    ) -> Option<Arc<Node>> {
         let contents = self.contents(piece)?;
         let cohort = contents.cohort(prefix).filter(|cohort| cohort.public.is_on_curve())?;
         let below = match &cohort.children {
@@ -177,7 +182,10 @@ impl<P: Pieces> Loader<'_, P> {
             self.wanted.insert(name);
             return None;
         };
-        self.decoded.entry(name).or_insert_with(|| piece.signed_contents().ok().map(Rc::new)).clone()
+        self.decoded
+            .entry(name)
+            .or_insert_with(|| piece.signed_contents().ok().map(Rc::new))
+            .clone()
     }
 
     fn spend(&mut self, weight: usize) -> Option<()> {

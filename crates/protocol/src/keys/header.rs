@@ -7,7 +7,7 @@ use crate::control::{Action, ControlEvent};
 use crate::ids::{EventId, MemberKey, Scope};
 use crate::limits::MAX_LINKS;
 
-/// The decoded form of a `KeyHeader`. Every client downloads every one ever made, so it is small: 178 bytes with
+/// The decoded form of a `KeyHeader`. Every client downloads every one ever made, so it is small: 162 bytes with
 /// the usual one link.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Header {

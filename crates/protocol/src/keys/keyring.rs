@@ -22,7 +22,7 @@ pub enum Opening {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("that rotation has not arrived")]
+    #[error("that rotation, or part of its past, has not arrived")]
     UnknownEpoch,
     #[error("the rotation does not give its key to this account")]
     NotIncluded,
@@ -84,7 +84,12 @@ impl Keyring {
 
     /// Takes a delivered secret, if it is the one that the epoch's rotation commits to. Whoever delivered it need
     /// not be trusted, and on `Rubbish` it may be they who lied.
-    pub fn accept(&mut self, authority: &Authority, epoch: EventId, secret: &EpochSecret) -> Result<(), Refusal> {
+    pub fn accept(
+        &mut self,
+        authority: &Authority,
+        epoch: EventId,
+        secret: &EpochSecret,
+    ) -> Result<(), Refusal> {
         self.learn(authority, rotation(authority, epoch)?, secret)
     }
 
@@ -105,7 +110,12 @@ impl Keyring {
         }
     }
 
-    fn learn(&mut self, authority: &Authority, rotation: SignedHeader, secret: &EpochSecret) -> Result<(), Refusal> {
+    fn learn(
+        &mut self,
+        authority: &Authority,
+        rotation: SignedHeader,
+        secret: &EpochSecret,
+    ) -> Result<(), Refusal> {
         let text_key = secret.text_key();
         if !rotation.commits_to(&text_key) {
             return Err(Refusal::Rubbish { maker: rotation.signer });
@@ -118,7 +128,12 @@ impl Keyring {
         Ok(())
     }
 
-    pub(super) fn insert(&mut self, epoch: EventId, text_key: TextKey, secret: Option<EpochSecret>) {
+    pub(super) fn insert(
+        &mut self,
+        epoch: EventId,
+        text_key: TextKey,
+        secret: Option<EpochSecret>,
+    ) {
         self.epochs.insert(epoch, Known { text_key, secret });
     }
 
@@ -126,7 +141,9 @@ impl Keyring {
     pub fn take_records(&mut self) -> Vec<Record> {
         let record = |name| match name {
             Name::Epoch(epoch) => Some(Record(Body::Epoch(epoch, self.secret(epoch)?.clone()))),
-            Name::Cohorts(scope) => Some(Record(Body::Cohorts(scope, self.held.get(&scope)?.clone()))),
+            Name::Cohorts(scope) => {
+                Some(Record(Body::Cohorts(scope, self.held.get(&scope)?.clone())))
+            }
         };
         let records = self.unsaved.iter().copied().filter_map(record).collect();
         self.unsaved.clear();
@@ -138,7 +155,9 @@ impl Keyring {
         let mut keyring = Self::default();
         for Record(body) in records {
             match body {
-                Body::Epoch(epoch, secret) => keyring.insert(epoch, secret.text_key(), Some(secret)),
+                Body::Epoch(epoch, secret) => {
+                    keyring.insert(epoch, secret.text_key(), Some(secret))
+                }
                 Body::Cohorts(scope, held) => drop(keyring.held.insert(scope, held)),
             }
         }
@@ -152,7 +171,11 @@ impl Keyring {
 }
 
 pub(super) fn rotation(authority: &Authority, epoch: EventId) -> Result<SignedHeader, Refusal> {
-    let event = authority.event(epoch).ok_or(Refusal::UnknownEpoch)?;
+    // One that waits for its past would not lead to the text keys there.
+    let event = authority
+        .event(epoch)
+        .filter(|_| authority.is_placed(epoch))
+        .ok_or(Refusal::UnknownEpoch)?;
     SignedHeader::of(event).map_err(|_| Refusal::Rubbish { maker: event.signer() })
 }
 

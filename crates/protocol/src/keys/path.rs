@@ -1,7 +1,8 @@
 //! A member's way down the cohorts to a key they hold, and back up to the epoch's secret.
 
 use super::{
-    Children, Contents, Opening, PieceName, Pieces, Position, Prefix, Refusal, SignedHeader, Wrap, WrapKey,
+    Children, Contents, Opening, PieceName, Pieces, Position, Prefix, Refusal, SignedHeader, Wrap,
+    WrapKey,
 };
 use crate::codec_struct;
 use crate::crypto::{Secret, SecretKey};
@@ -50,12 +51,15 @@ impl<P: Pieces> Path<'_, P> {
     pub fn open(&self, held: &[Held]) -> Result<(Secret, Vec<Held>), Opening> {
         let (steps, start) = self.descend(held)?;
         let mut secret = start.map_or_else(|| self.me.secret(), |start| start.secret.clone());
-        let mut key = start.map_or_else(|| self.me.clone(), |start| SecretKey::from_seed(&start.secret));
+        let mut key =
+            start.map_or_else(|| self.me.clone(), |start| SecretKey::from_seed(&start.secret));
         let mut opened: Vec<_> = start.into_iter().cloned().collect();
         for step in steps.iter().rev() {
             let wrap_key = match step.fresh {
                 true => WrapKey::fresh(&secret, &step.ephemeral),
-                false => WrapKey::from(&key, &step.ephemeral).map_err(|_| self.blame(step.piece))?,
+                false => {
+                    WrapKey::from(&key, &step.ephemeral).map_err(|_| self.blame(step.piece))?
+                }
             };
             secret = wrap_key.unwrap(step.prefix, &step.wrap);
             key = SecretKey::from_seed(&secret);
@@ -63,7 +67,11 @@ impl<P: Pieces> Path<'_, P> {
             if key.public() != step.public {
                 return Err(self.blame(step.piece));
             }
-            opened.push(Held { piece: step.piece, depth: step.prefix.depth(), secret: secret.clone() });
+            opened.push(Held {
+                piece: step.piece,
+                depth: step.prefix.depth(),
+                secret: secret.clone(),
+            });
         }
         Ok((secret, opened))
     }
@@ -83,19 +91,32 @@ impl<P: Pieces> Path<'_, P> {
             let (public, ephemeral) = (cohort.public, contents.ephemeral);
             let child = match &cohort.children {
                 Children::Members(members) => {
-                    let &(_, wrap) = members.iter().find(|(member, _)| *member == me).ok_or(not_included)?;
+                    let &(_, wrap) =
+                        members.iter().find(|(member, _)| *member == me).ok_or(not_included)?;
                     steps.push(Step { piece, prefix, public, ephemeral, fresh: false, wrap });
                     return Ok((steps, None));
                 }
                 Children::Cohorts(children) => {
                     let digit = position.digit(prefix.depth());
-                    children.iter().find(|child| child.digit == digit).ok_or(not_included.clone())?
+                    children
+                        .iter()
+                        .find(|child| child.digit == digit)
+                        .ok_or(not_included.clone())?
                 }
             };
-            steps.push(Step { piece, prefix, public, ephemeral, fresh: child.fresh, wrap: child.wrap });
+            steps.push(Step {
+                piece,
+                prefix,
+                public,
+                ephemeral,
+                fresh: child.fresh,
+                wrap: child.wrap,
+            });
             let home = contents.home(child, piece);
             prefix = prefix.child(child.digit);
-            if let Some(start) = held.iter().find(|held| (held.piece, held.depth) == (home, prefix.depth())) {
+            if let Some(start) =
+                held.iter().find(|held| (held.piece, held.depth) == (home, prefix.depth()))
+            {
                 return Ok((steps, Some(start)));
             }
             if home != piece {

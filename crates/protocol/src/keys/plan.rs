@@ -93,7 +93,8 @@ impl Forest {
     /// about that is found out by the members who cannot open them.
     pub fn compare(&self, roster: &impl Roster) -> Comparison {
         let survey = Survey::take(&self.top, roster, |slot| slot.current);
-        let makers = survey.makers.iter().chain(&self.signer).filter(|maker| !roster.contains(maker));
+        let makers =
+            survey.makers.iter().chain(&self.signer).filter(|maker| !roster.contains(maker));
         let included: BTreeSet<_> = survey.strangers.iter().chain(makers).copied().collect();
         let mut left_out: Vec<_> = survey.missing.into_iter().map(|(_, member)| member).collect();
         left_out.retain(|member| Some(*member) != self.signer);
@@ -170,7 +171,9 @@ impl Survey {
                 self.strangers.extend(members.iter().filter(|member| !roster.contains(member)));
                 self.present += members.len() - (self.strangers.len() - before);
             }
-            Below::Cohorts(slots) => slots.iter().for_each(|(_, slot)| self.visit(slot, roster, follow)),
+            Below::Cohorts(slots) => {
+                slots.iter().for_each(|(_, slot)| self.visit(slot, roster, follow))
+            }
         }
     }
 }
@@ -214,7 +217,12 @@ struct Planner<'r, R> {
 impl<R: Roster> Planner<'_, R> {
     /// A cohort is known to its maker and to all who know a child. So it is kept only if its maker is entitled
     /// and every child is kept. Returns `None` where nobody is left.
-    fn plan<'a>(&mut self, prefix: Prefix, node: Option<&'a Node>, changes: &[Change]) -> Option<Plan<'a>> {
+    fn plan<'a>(
+        &mut self,
+        prefix: Prefix,
+        node: Option<&'a Node>,
+        changes: &[Change],
+    ) -> Option<Plan<'a>> {
         let added = changes.iter().filter_map(|change| change.add);
         let Some(node) = node else { return build(prefix, added.collect()) };
         let slots = match &node.below {

@@ -4,7 +4,8 @@ use rand::CryptoRng;
 
 use super::deal::Deal;
 use super::{
-    Dealer, EpochSecret, Estimate, Forest, Header, Piece, PieceName, Prefix, Repairs, Roster, TextKey,
+    Dealer, EpochSecret, Estimate, Forest, Header, Piece, PieceName, Prefix, Repairs, Roster,
+    TextKey,
 };
 use crate::codec::Codec;
 use crate::control::KeyHeader;
@@ -47,7 +48,8 @@ impl NewEpoch {
 /// The first epoch of a community. It needs no pieces, since a signer can always reopen their own epochs.
 pub fn genesis(owner: &SecretKey, rng: &mut impl CryptoRng) -> NewEpoch {
     let inheritance = Inheritance::default();
-    let (header, secret) = header(owner, Scope::Community, crypto::random(rng), None, &inheritance, rng);
+    let (header, secret) =
+        header(owner, Scope::Community, crypto::random(rng), None, &inheritance, rng);
     NewEpoch { header, pieces: Vec::new(), secret, cost: Estimate::default() }
 }
 

@@ -31,12 +31,14 @@ impl Keyring {
         text: &[u8],
         rng: &mut impl CryptoRng,
     ) -> Result<SealedText, TextError> {
-        let sealed = self.text_key(epoch).ok_or(TextError::NoKey)?.sealing_key().seal(text, context, rng);
+        let sealed =
+            self.text_key(epoch).ok_or(TextError::NoKey)?.sealing_key().seal(text, context, rng);
         Ok([&epoch.0[..REFERENCE_BYTES], &sealed].concat().into())
     }
 
     pub fn open_text(&self, context: &[u8], sealed: &[u8]) -> Result<Vec<u8>, TextError> {
-        let (reference, sealed) = sealed.split_at_checked(REFERENCE_BYTES).ok_or(TextError::Damaged)?;
+        let (reference, sealed) =
+            sealed.split_at_checked(REFERENCE_BYTES).ok_or(TextError::Damaged)?;
         let bound = |fill| {
             let mut id = [fill; 32];
             id[..REFERENCE_BYTES].copy_from_slice(reference);
@@ -66,7 +68,12 @@ impl Keyring {
     ///
     /// It links to every text key that we know and no sound link leads to. That is usually the current one alone,
     /// but also takes in rival epochs, and mends what a hostile or keyless rotator broke.
-    pub fn inheritance(&self, authority: &Authority, scope: Scope, renew_addresses: bool) -> Inheritance {
+    pub fn inheritance(
+        &self,
+        authority: &Authority,
+        scope: Scope,
+        renew_addresses: bool,
+    ) -> Inheritance {
         let mut linked = BTreeSet::new();
         let mut text_keys = Vec::new();
         for (rotation, key) in self.known_rotations(authority, scope) {
@@ -88,7 +95,20 @@ impl Keyring {
         Inheritance { address: kept.and_then(|epoch| self.address(authority, epoch)), text_keys }
     }
 
-    fn known_rotations(&self, authority: &Authority, scope: Scope) -> impl Iterator<Item = (SignedHeader, &TextKey)> {
+    /// The counting epochs of `scope` to whose text keys no link has led, newest first. Opening one leads on to its
+    /// past, and lets our next rotation link to it. A rival that lost is here until someone does that.
+    pub fn unlinked(&self, authority: &Authority, scope: Scope) -> Vec<EventId> {
+        let counting =
+            authority.rotations(scope).rev().filter(|rotation| rotation.verdict.counts());
+        let epochs = counting.map(|rotation| rotation.event.id());
+        epochs.filter(|&epoch| self.text_key(epoch).is_none()).collect()
+    }
+
+    fn known_rotations(
+        &self,
+        authority: &Authority,
+        scope: Scope,
+    ) -> impl Iterator<Item = (SignedHeader, &TextKey)> {
         authority.rotations(scope).filter_map(|rotation| {
             let key = self.text_key(rotation.event.id())?;
             Some((SignedHeader::of(rotation.event).ok()?, key))

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{EventId, PublicKey};
-use folkmoot_protocol::keys::{self, Children, Dealer, EpochSecret, Prefix, TextKey, Wrap, WrapKey};
+use folkmoot_protocol::keys::{
+    self, Children, Dealer, EpochSecret, Prefix, TextKey, Wrap, WrapKey,
+};
 
 use crate::world::World;
 
@@ -39,8 +41,12 @@ pub fn attack<'a>(world: &World, pool: impl IntoIterator<Item = &'a SecretKey>) 
                 oracle.insert(Dealer::new(maker, &contents.salt).cohort(cohort.prefix).0);
                 let published = wraps.entry(contents.ephemeral).or_default();
                 match &cohort.children {
-                    Children::Members(all) => published.extend(all.iter().map(|one| (cohort.prefix, one.1))),
-                    Children::Cohorts(all) => published.extend(all.iter().map(|one| (cohort.prefix, one.wrap))),
+                    Children::Members(all) => {
+                        published.extend(all.iter().map(|one| (cohort.prefix, one.1)))
+                    }
+                    Children::Cohorts(all) => {
+                        published.extend(all.iter().map(|one| (cohort.prefix, one.wrap)))
+                    }
                 }
             }
         }
@@ -49,14 +55,17 @@ pub fn attack<'a>(world: &World, pool: impl IntoIterator<Item = &'a SecretKey>) 
     let mut untried: Vec<_> = pool.into_iter().map(|key| (key.secret(), key.clone())).collect();
     let mut secrets = BTreeSet::new();
     while let Some((secret, key)) = untried.pop() {
-        let mut guesses: Vec<_> = places.iter().map(|(salt, at)| Dealer::new(&key, salt).cohort(*at)).collect();
+        let mut guesses: Vec<_> =
+            places.iter().map(|(salt, at)| Dealer::new(&key, salt).cohort(*at)).collect();
         for (ephemeral, published) in &wraps {
-            for way in [WrapKey::fresh(&secret, ephemeral), WrapKey::from(&key, ephemeral).unwrap()] {
+            for way in [WrapKey::fresh(&secret, ephemeral), WrapKey::from(&key, ephemeral).unwrap()]
+            {
                 guesses.extend(published.iter().map(|(at, wrap)| way.unwrap(*at, wrap)));
             }
         }
         let community = world.authority.community();
-        let delivered = world.deliveries.iter().flat_map(|bytes| keys::open_delivery(community, &key, bytes));
+        let delivered =
+            world.deliveries.iter().flat_map(|bytes| keys::open_delivery(community, &key, bytes));
         guesses.extend(delivered.flatten().map(|(_, secret)| secret.0));
         for found in guesses {
             if oracle.contains(&found.0) && secrets.insert(found.0) {
@@ -70,11 +79,14 @@ pub fn attack<'a>(world: &World, pool: impl IntoIterator<Item = &'a SecretKey>) 
 fn follow_every_link(world: &World, secrets: &BTreeSet<[u8; 32]>) -> BTreeSet<[u8; 32]> {
     let epochs = || world.epochs.values().map(|(_, epoch)| epoch);
     let oracle: BTreeSet<_> = epochs().map(|epoch| epoch.secret.text_key().0.0).collect();
-    let mut untried: Vec<TextKey> = secrets.iter().map(|secret| EpochSecret(Secret(*secret)).text_key()).collect();
+    let mut untried: Vec<TextKey> =
+        secrets.iter().map(|secret| EpochSecret(Secret(*secret)).text_key()).collect();
     let mut found = BTreeSet::new();
     while let Some(key) = untried.pop() {
         if oracle.contains(&key.0.0) && found.insert(key.0.0) {
-            untried.extend(epochs().flat_map(|epoch| &epoch.header.links).map(|link| key.follow(link)));
+            untried.extend(
+                epochs().flat_map(|epoch| &epoch.header.links).map(|link| key.follow(link)),
+            );
         }
     }
     found

@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::{self, SecretKey};
-use folkmoot_protocol::keys::{self, Contents, Header, Keyring, NewEpoch, Opening, Piece, Prefix, Record, Repairs};
+use folkmoot_protocol::keys::{
+    self, Contents, Header, Keyring, NewEpoch, Opening, Piece, Prefix, Record, Repairs,
+};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -53,7 +55,12 @@ fn body() -> Vec<u8> {
 fn records() -> Vec<u8> {
     let (world, members, _) = &*SAMPLE;
     let mut keyring = Keyring::default();
-    keyring.open(&members[0], &world.authority, world.authority.epoch(COMMUNITY).unwrap(), &world.pieces);
+    keyring.open(
+        &members[0],
+        &world.authority,
+        world.authority.epoch(COMMUNITY).unwrap(),
+        &world.pieces,
+    );
     keyring.take_records().to_bytes()
 }
 

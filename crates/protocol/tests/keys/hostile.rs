@@ -4,8 +4,8 @@ use folkmoot_protocol::control::{Action, Rank};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::keys::{
-    Child, Children, Cohort, Contents, Forest, Keyring, NewEpoch, Opening, Piece, PieceName, Pieces, Position,
-    Prefix, Refusal, Repairs,
+    Child, Children, Cohort, Contents, Forest, Keyring, NewEpoch, Opening, Piece, PieceName,
+    Pieces, Position, Prefix, Refusal, Repairs,
 };
 use folkmoot_protocol::limits::{FOREST_LOAD_BASE, FOREST_LOAD_PER_MEMBER};
 
@@ -105,7 +105,8 @@ fn a_lie_about_a_public_key_is_not_blamed_on_the_next_rotator() {
     let wrong = scene.mallory.public();
     scene.tamper(|contents| leaf(contents).public = wrong);
     let prefix = Position::of(&scene.members[0].public()).prefix(6);
-    let elsewhere = sorted(&scene.members).into_iter().filter(|member| !prefix.contains(Position::of(member)));
+    let elsewhere =
+        sorted(&scene.members).into_iter().filter(|member| !prefix.contains(Position::of(member)));
     let repairs = Repairs { failed: elsewhere.collect(), ..Repairs::default() };
     let epoch = scene.world.prepare_honestly(&scene.owner, COMMUNITY, &repairs);
     let epoch = scene.world.publish(&scene.owner, COMMUNITY, epoch);
@@ -137,7 +138,10 @@ fn leaving_a_member_out_or_a_removed_one_in_shows_in_the_comparison() {
     scene.world.ban(&scene.owner, [&banned]);
     scene.world.publish(&scene.mallory, COMMUNITY, epoch);
     let comparison = scene.world.forest(COMMUNITY).compare(&scene.world.roster(COMMUNITY));
-    assert_eq!((comparison.left_out, comparison.included), (sorted([&left_out]), sorted([&banned])));
+    assert_eq!(
+        (comparison.left_out, comparison.included),
+        (sorted([&left_out]), sorted([&banned]))
+    );
     scene.recover(&[]);
 }
 
@@ -157,7 +161,8 @@ fn junk_or_withheld_pieces_cost_only_a_rotation_from_the_cohorts_before() {
     let epoch = scene.prepare();
     let junk = scene.publish(epoch, Piece::new(&[9; 500]));
     assert_eq!(scene.victims(junk).len(), scene.members.len());
-    let garbled = scene.world.sign(&scene.mallory, Action::Rotate { scope: COMMUNITY, keys: [1, 2].into() });
+    let garbled =
+        scene.world.sign(&scene.mallory, Action::Rotate { scope: COMMUNITY, keys: [1, 2].into() });
     assert_eq!(scene.victims(garbled).len(), scene.members.len());
     let epoch = scene.prepare();
     scene.world.publish(&scene.mallory, COMMUNITY, NewEpoch { pieces: Vec::new(), ..epoch });
@@ -176,7 +181,8 @@ fn a_copied_header_cannot_get_an_earlier_or_private_key_delivered() {
     world.admit(scope, &sorted([&owner, &members[0]]));
     for (signer, original) in [(&mallory, COMMUNITY), (&mallory, scope), (&owner, scope)] {
         let id = world.rotate(&owner, original);
-        let copy = world.sign(signer, Action::Rotate { scope: COMMUNITY, keys: world.epochs[&id].1.keys() });
+        let copy = world
+            .sign(signer, Action::Rotate { scope: COMMUNITY, keys: world.epochs[&id].1.keys() });
         let opening = Keyring::default().open(&members[0], &world.authority, copy, &world.pieces);
         assert_eq!(opening, Opening::Refused(Refusal::Rubbish { maker: signer.public() }));
     }
@@ -190,16 +196,24 @@ fn an_endless_forest_is_loaded_only_so_far() {
     let public = SecretKey::from_seed(&Secret([1; 32])).public();
     // Each piece has eight children in eight further pieces, none of which need exist until it is asked for.
     let level = |prefix: Prefix, names: Vec<PieceName>| {
-        let child = |digit| Child { digit, piece: u32::from(digit) + 1, fresh: false, wrap: [0; 32] };
+        let child =
+            |digit| Child { digit, piece: u32::from(digit) + 1, fresh: false, wrap: [0; 32] };
         let children = Children::Cohorts((0..Prefix::FAN_OUT).map(child).collect());
         let cohorts = vec![Cohort { prefix, public, children }];
         Contents { names, cohorts, ..template.clone() }.sign(&scene.mallory)
     };
-    fn grow(prefix: Prefix, level: &impl Fn(Prefix, Vec<PieceName>) -> Piece, bomb: &mut Store) -> PieceName {
+    fn grow(
+        prefix: Prefix,
+        level: &impl Fn(Prefix, Vec<PieceName>) -> Piece,
+        bomb: &mut Store,
+    ) -> PieceName {
         if prefix.depth() > 12 {
             return Piece::new(format!("{prefix:?}").as_bytes()).name();
         }
-        let piece = level(prefix, (0..Prefix::FAN_OUT).map(|digit| grow(prefix.child(digit), level, bomb)).collect());
+        let piece = level(
+            prefix,
+            (0..Prefix::FAN_OUT).map(|digit| grow(prefix.child(digit), level, bomb)).collect(),
+        );
         bomb.entry(piece.name()).or_insert(piece).name()
     }
     let mut bomb = Store::new();
@@ -208,7 +222,11 @@ fn an_endless_forest_is_loaded_only_so_far() {
 
     let (world, mut forest) = (&scene.world, Forest::default());
     let wanted = forest.load(world.authority.event(id).unwrap(), &world.roster(COMMUNITY), &bomb);
-    assert!(wanted.len() <= FOREST_LOAD_BASE + FOREST_LOAD_PER_MEMBER * 301, "of 32,768: {}", wanted.len());
+    assert!(
+        wanted.len() <= FOREST_LOAD_BASE + FOREST_LOAD_PER_MEMBER * 301,
+        "of 32,768: {}",
+        wanted.len()
+    );
     scene.world.forests.insert(COMMUNITY, forest);
     scene.recover(&[]);
 }

@@ -7,19 +7,26 @@ use folkmoot_protocol::control::{Action, Rank};
 use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId, PublicKey};
 use folkmoot_protocol::keys::{
-    self, Comparison, EpochSecret, Forest, Keyring, Opening, Piece, PieceCache, Pieces, Position, Record,
-    Refusal, Repairs, RotateError,
+    self, Comparison, EpochSecret, Forest, Keyring, Opening, Piece, PieceCache, Pieces, Position,
+    Record, Refusal, Repairs, RotateError,
 };
 use folkmoot_protocol::limits::{MAX_DELIVERED, MAX_PAYLOAD_BYTES, RETIRED_PER_ROTATION};
 
 use crate::world::{COMMUNITY, Store, World, sorted};
 
 /// Opens `epoch` by fetching what is asked for, and returns the rounds that it took.
-fn fetch_and_open(world: &World, account: &SecretKey, keyring: &mut Keyring, epoch: EventId) -> usize {
+fn fetch_and_open(
+    world: &World,
+    account: &SecretKey,
+    keyring: &mut Keyring,
+    epoch: EventId,
+) -> usize {
     let mut fetched = Store::new();
     loop {
         match keyring.open(account, &world.authority, epoch, &fetched) {
-            Opening::Needs(name) => assert!(fetched.insert(name, world.pieces[&name].clone()).is_none()),
+            Opening::Needs(name) => {
+                assert!(fetched.insert(name, world.pieces[&name].clone()).is_none())
+            }
             outcome => break assert_eq!(outcome, world.opened(epoch)),
         }
     }
@@ -49,7 +56,8 @@ fn connected_members_open_each_epoch_from_what_is_pushed_across_restarts() {
     let mut world = World::new(2);
     let owner = world.owner.clone();
     let mut others = world.join(3_000);
-    let mut connected: Vec<_> = others.drain(..40).map(|account| (account, BTreeMap::new())).collect();
+    let mut connected: Vec<_> =
+        others.drain(..40).map(|account| (account, BTreeMap::new())).collect();
     for churn in [0, 1, 0, 300, 5, 40, 1] {
         world.ban(&owner, &others.drain(..churn).collect::<Vec<_>>());
         connected.extend(world.join(churn).pop().map(|joiner| (joiner, BTreeMap::new())));
@@ -57,7 +65,8 @@ fn connected_members_open_each_epoch_from_what_is_pushed_across_restarts() {
         for (account, disk) in &mut connected {
             let records = disk.values().map(|bytes: &Vec<u8>| Record::from_bytes(bytes).unwrap());
             let mut keyring = Keyring::restore(records, &world.authority);
-            let opening = keyring.open(account, &world.authority, epoch, &pushed(&world, account, epoch));
+            let opening =
+                keyring.open(account, &world.authority, epoch, &pushed(&world, account, epoch));
             assert_eq!(opening, world.opened(epoch));
             let records = keyring.take_records();
             assert!(records.len() <= 2 && keyring.take_records().is_empty());
@@ -85,11 +94,17 @@ fn a_rival_that_wins_late_and_a_read_of_history_cost_no_fetch() {
 
     let mut branch = world.fork();
     let loser = rebuild(&mut world, alice);
-    assert_eq!(keyring.open(me, &world.authority, loser, &pushed(&world, me, loser)), world.opened(loser));
+    assert_eq!(
+        keyring.open(me, &world.authority, loser, &pushed(&world, me, loser)),
+        world.opened(loser)
+    );
     branch.ban(&owner, [&members[2]]);
     let winner = branch.rotate(&owner, COMMUNITY);
     world.merge(branch);
-    assert_eq!(keyring.open(me, &world.authority, winner, &pushed(&world, me, winner)), world.opened(winner));
+    assert_eq!(
+        keyring.open(me, &world.authority, winner, &pushed(&world, me, winner)),
+        world.opened(winner)
+    );
 }
 
 #[test]
@@ -122,7 +137,11 @@ fn a_forest_loads_in_rounds_that_never_ask_twice_and_then_only_for_what_changed(
     let mut load = |world: &World, epoch| {
         let (mut round, mut asked) = (Store::new(), Vec::new());
         loop {
-            let wanted = forest.load(world.authority.event(epoch).unwrap(), &world.roster(COMMUNITY), &round);
+            let wanted = forest.load(
+                world.authority.event(epoch).unwrap(),
+                &world.roster(COMMUNITY),
+                &round,
+            );
             if wanted.is_empty() {
                 let exact = Comparison { complete: true, ..Comparison::default() };
                 assert_eq!(forest.compare(&world.roster(COMMUNITY)), exact);
@@ -142,7 +161,8 @@ fn a_forest_loads_in_rounds_that_never_ask_twice_and_then_only_for_what_changed(
 
     world.ban(&owner, &members[1..4]);
     let joined = world.join(3);
-    let differs = Comparison { left_out: sorted(&joined), included: sorted(&members[1..4]), complete: true };
+    let differs =
+        Comparison { left_out: sorted(&joined), included: sorted(&members[1..4]), complete: true };
     assert_eq!(forest.compare(&world.roster(COMMUNITY)), differs);
 }
 
@@ -153,7 +173,8 @@ fn estimates_bound_what_is_published_at_every_size() {
         let (owner, members) = (world.owner.clone(), world.join(size));
         for banned in [0, bans] {
             world.ban(&owner, &members[..banned]);
-            let estimate = world.forest(COMMUNITY).estimate(&world.roster(COMMUNITY), &Repairs::default());
+            let estimate =
+                world.forest(COMMUNITY).estimate(&world.roster(COMMUNITY), &Repairs::default());
             let id = world.rotate(&owner, COMMUNITY);
             let epoch = &world.epochs[&id].1;
             let sizes = || epoch.pieces.iter().map(|(_, piece)| piece.bytes().len());
@@ -190,7 +211,8 @@ fn ground_and_invalid_keys_hold_nobody_up() {
     let (owner, members) = (world.owner.clone(), world.join(100));
     let target = Position::of(&members[0].public()).prefix(15);
     let tries = std::iter::repeat_with(|| PublicKey(crypto::random(&mut world.rng)));
-    let mut ground: Vec<_> = tries.filter(|key| target.contains(Position::of(key))).take(40).collect();
+    let mut ground: Vec<_> =
+        tries.filter(|key| target.contains(Position::of(key))).take(40).collect();
     assert!(ground.iter().any(|key| !key.is_on_curve()));
     ground.sort_unstable();
     world.admit(COMMUNITY, &ground);
@@ -209,8 +231,10 @@ fn only_someone_on_a_roster_makes_its_key() {
     let mut world = World::new(9);
     let outsider = world.join(1).remove(0);
     let scope = ChannelId::random(true, &mut world.rng).scope();
-    let (repairs, inheritance, mut rng) = (Default::default(), Default::default(), world.rng.clone());
-    let made = Forest::default().rotate(&world.roster(scope), &outsider, &repairs, &inheritance, &mut rng);
+    let (repairs, inheritance, mut rng) =
+        (Default::default(), Default::default(), world.rng.clone());
+    let made =
+        Forest::default().rotate(&world.roster(scope), &outsider, &repairs, &inheritance, &mut rng);
     assert_eq!(made.err(), Some(RotateError::MakerNotOnRoster));
 }
 
@@ -228,7 +252,8 @@ fn a_joiner_is_delivered_the_current_key_first_and_checks_each() {
     let community = world.authority.community();
     assert!(payloads.len() == 2 && payloads[0].len() < MAX_PAYLOAD_BYTES);
     assert!(keys::open_delivery(community, &owner, &payloads[0]).is_err());
-    let opened = payloads.iter().map(|payload| keys::open_delivery(community, &joiner, payload).unwrap());
+    let opened =
+        payloads.iter().map(|payload| keys::open_delivery(community, &joiner, payload).unwrap());
     let secrets: Vec<_> = opened.flatten().collect();
     assert_eq!(secrets[0].0, current);
 
@@ -236,8 +261,12 @@ fn a_joiner_is_delivered_the_current_key_first_and_checks_each() {
     assert!(keyring.accept(&world.authority, current, &EpochSecret(Secret([7; 32]))).is_err());
     assert!(keyring.accept(&world.authority, current, &secrets[1].1).is_err());
     assert_eq!(keyring.secret(current), None);
-    secrets.iter().for_each(|(epoch, secret)| keyring.accept(&world.authority, *epoch, secret).unwrap());
-    assert!(epochs.iter().all(|epoch| keyring.secret(*epoch) == Some(&world.epochs[epoch].1.secret)));
+    secrets
+        .iter()
+        .for_each(|(epoch, secret)| keyring.accept(&world.authority, *epoch, secret).unwrap());
+    assert!(
+        epochs.iter().all(|epoch| keyring.secret(*epoch) == Some(&world.epochs[epoch].1.secret))
+    );
 }
 
 #[test]

@@ -73,11 +73,15 @@ fn a_removed_maker_is_locked_out_only_because_makers_are_tracked() {
     world.ban(&owner, [&alice]);
 
     let mut careless = world.fork();
-    let epoch = careless.prepare(&owner, &Untracked(world.roster(COMMUNITY)), &Repairs::default(), false);
+    let epoch =
+        careless.prepare(&owner, &Untracked(world.roster(COMMUNITY)), &Repairs::default(), false);
     let leaky = careless.publish(&owner, COMMUNITY, epoch);
     assert_eq!(careless.open(&alice, leaky), Opening::Refused(Refusal::NotIncluded));
     assert!(attack(&careless, [&alice]).has_secret(&careless, leaky));
-    assert_eq!(careless.forest(COMMUNITY).compare(&careless.roster(COMMUNITY)).included, [alice.public()]);
+    assert_eq!(
+        careless.forest(COMMUNITY).compare(&careless.roster(COMMUNITY)).included,
+        [alice.public()]
+    );
 
     let after = world.rotate(&owner, COMMUNITY);
     assert_locked_out(&world, &[&alice], before, after);
@@ -160,6 +164,9 @@ fn a_readmitted_maker_cannot_read_their_absence() {
     world.appoint(&alice, Rank::ADMIN);
     world.deliver(&alice, COMMUNITY);
     let back = world.rotate(&alice, COMMUNITY);
+    // Having no key to the epochs that she missed, she broke the chain of text keys. The owner mends it.
+    assert!(!attack(&world, [&alice]).has_text_key(&world, absent[1]));
+    world.rotate(&owner, COMMUNITY);
     world.deliver(&alice, COMMUNITY);
 
     let loot = attack(&world, [&alice]);
@@ -204,14 +211,16 @@ fn a_private_channel_shuts_out_other_members_and_its_own_removed() {
     let all = [community, later, second, third];
     all.iter().for_each(|&epoch| assert_eq!(world.open(&members[1], epoch), world.opened(epoch)));
     let keyring = &world.keyrings[&members[1].public()];
-    let pairs = [(community, None), (community, Some(second)), (later, Some(second)), (later, Some(third))];
+    let pairs =
+        [(community, None), (community, Some(second)), (later, Some(second)), (later, Some(third))];
     let chat_keys = pairs.map(|(epoch, private)| keyring.chat_key(epoch, private).unwrap().0);
     assert_eq!(std::collections::BTreeSet::from(chat_keys).len(), pairs.len());
 }
 
 /// Anything that honest staff might do next. The first few `accounts` are the ones who come to hold rank.
 fn step(world: &mut World, accounts: &[SecretKey], channel: Scope, untracked: bool) {
-    let staff = accounts[..5].iter().filter(|one| world.authority.rank(one.public()) > Rank::MEMBER);
+    let staff =
+        accounts[..5].iter().filter(|one| world.authority.rank(one.public()) > Rank::MEMBER);
     let staff: Vec<_> = staff.chain([&world.owner]).cloned().collect();
     let by = staff.choose(&mut world.rng).unwrap();
     let among = if world.rng.random_bool(0.4) { 5 } else { accounts.len() };
@@ -233,7 +242,12 @@ fn step(world: &mut World, accounts: &[SecretKey], channel: Scope, untracked: bo
         _ if !world.authority.is_member(scope, by.public()) => {}
         _ if untracked => {
             let authority = world.authority.clone();
-            let epoch = world.prepare(by, &Untracked(ScopeRoster(&authority, scope)), &Repairs::default(), false);
+            let epoch = world.prepare(
+                by,
+                &Untracked(ScopeRoster(&authority, scope)),
+                &Repairs::default(),
+                false,
+            );
             world.publish(by, scope, epoch);
         }
         _ => drop(world.rotate(by, scope)),
@@ -250,7 +264,8 @@ fn attack_random_history(seed: u64, untracked: bool) -> (usize, usize) {
     for _ in 0..8 {
         let mut branch = world.fork();
         for side in [&mut world, &mut branch] {
-            (0..side.rng.random_range(0..6)).for_each(|_| step(side, &accounts, channel, untracked));
+            (0..side.rng.random_range(0..6))
+                .for_each(|_| step(side, &accounts, channel, untracked));
         }
         world.merge(branch);
     }
@@ -277,7 +292,9 @@ fn attack_random_history(seed: u64, untracked: bool) -> (usize, usize) {
 fn attack_random_histories(seeds: u64, untracked: bool) -> (usize, usize) {
     let results = (0..seeds).map(|seed| attack_random_history(seed, untracked));
     let (attacked, fallen) = results.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
-    println!("{seeds} histories, {attacked} epochs after a removal, {fallen} opened by the removed");
+    println!(
+        "{seeds} histories, {attacked} epochs after a removal, {fallen} opened by the removed"
+    );
     (attacked, fallen)
 }
 

@@ -27,7 +27,8 @@ fn write(world: &mut World, epoch: EventId) -> SealedText {
 }
 
 fn renew(world: &mut World, by: &SecretKey, scope: Scope) -> EventId {
-    let epoch = world.prepare(by, &ScopeRoster(&world.authority.clone(), scope), &Repairs::default(), true);
+    let epoch =
+        world.prepare(by, &ScopeRoster(&world.authority.clone(), scope), &Repairs::default(), true);
     world.publish(by, scope, epoch)
 }
 
@@ -38,6 +39,8 @@ fn a_newcomer_reads_every_earlier_text_and_no_earlier_message() {
     let mut branch = world.fork();
     earlier.extend([world.rotate(&owner, COMMUNITY), branch.rotate(&alice, COMMUNITY)]);
     world.merge(branch);
+    world.open(&owner, earlier[2]);
+    assert_eq!(world.keyrings[&owner.public()].unlinked(&world.authority, COMMUNITY), [earlier[3]]);
     world.open(&owner, earlier[3]);
     let current = world.rotate(&owner, COMMUNITY);
     assert_eq!(world.epochs[&current].1.header.links.len(), 2);
@@ -61,7 +64,8 @@ fn the_next_honest_rotator_mends_a_broken_chain() {
     for damage in breaks {
         let (mut world, owner, mallory) = cast();
         let first = world.rotate(&owner, COMMUNITY);
-        let text = write(&mut world, world.authority.community().genesis());
+        let genesis = world.authority.community().genesis();
+        let text = write(&mut world, genesis);
         world.open(&owner, first);
         let mut epoch = world.prepare_honestly(&mallory, COMMUNITY, &Repairs::default());
         damage(&mut epoch);
@@ -100,7 +104,10 @@ fn addresses_are_kept_until_renewed_and_a_newcomer_finds_them_all() {
 
     let (keyring, authority) = (newcomer(&world, current), &world.authority);
     let address = |epoch| keyring.address(authority, epoch).unwrap();
-    assert_eq!(keyring.addresses(authority, COMMUNITY), [(genesis, address(kept)), (renewed, address(current))]);
+    assert_eq!(
+        keyring.addresses(authority, COMMUNITY),
+        [(genesis, address(kept)), (renewed, address(current))]
+    );
     assert_eq!(newcomer(&world, kept).addresses(authority, COMMUNITY).len(), 1);
     assert_eq!(keyring.addresses(authority, scope), []);
     assert_ne!(newcomer(&world, private).address(authority, private).unwrap(), address(current));

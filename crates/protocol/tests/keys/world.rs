@@ -71,7 +71,8 @@ impl World {
 
     pub fn admit(&mut self, scope: Scope, keys: &[MemberKey]) {
         for batch in keys.chunks(MAX_BATCH) {
-            let members = batch.iter().map(|&member| Admission { member, identity: None }).collect();
+            let members =
+                batch.iter().map(|&member| Admission { member, identity: None }).collect();
             self.decree(Action::Admit { scope, invite: None, members, names: None });
         }
     }
@@ -113,7 +114,13 @@ impl World {
     }
 
     /// Makes a rotation's keys as a steward would, but for any roster.
-    pub fn prepare(&mut self, by: &SecretKey, roster: &impl Roster, repairs: &Repairs, renew: bool) -> NewEpoch {
+    pub fn prepare(
+        &mut self,
+        by: &SecretKey,
+        roster: &impl Roster,
+        repairs: &Repairs,
+        renew: bool,
+    ) -> NewEpoch {
         let scope = roster.scope();
         self.authority.epoch(scope).map(|current| self.open(by, current));
         let keyring = self.keyrings.entry(by.public()).or_default();
@@ -121,7 +128,12 @@ impl World {
         self.forest(scope).rotate(roster, by, repairs, &inheritance, &mut self.rng).unwrap()
     }
 
-    pub fn prepare_honestly(&mut self, by: &SecretKey, scope: Scope, repairs: &Repairs) -> NewEpoch {
+    pub fn prepare_honestly(
+        &mut self,
+        by: &SecretKey,
+        scope: Scope,
+        repairs: &Repairs,
+    ) -> NewEpoch {
         self.prepare(by, &ScopeRoster(&self.authority.clone(), scope), repairs, false)
     }
 
@@ -140,9 +152,11 @@ impl World {
     /// Publishes every key that the rules let `account` have, as the most generous steward would.
     pub fn deliver(&mut self, account: &SecretKey, scope: Scope) -> Vec<Vec<u8>> {
         let epochs = keys::deliverable(&self.authority, scope, account.public(), true);
-        let secrets: Vec<_> = epochs.iter().map(|id| (*id, self.epochs[id].1.secret.clone())).collect();
+        let secrets: Vec<_> =
+            epochs.iter().map(|id| (*id, self.epochs[id].1.secret.clone())).collect();
         let community = self.authority.community();
-        let payloads = keys::deliver(community, &account.public(), &secrets, &mut self.rng).unwrap();
+        let payloads =
+            keys::deliver(community, &account.public(), &secrets, &mut self.rng).unwrap();
         self.deliveries.extend(payloads.clone());
         payloads
     }
