@@ -1,17 +1,32 @@
 //! Everything that a run will do, drawn from the scenario and its seed alone. Every process derives the same plan,
 //! so none needs a coordinator.
 
+mod cast;
 mod derived;
+mod load;
+mod reading;
+mod sample;
+mod steps;
+#[cfg(test)]
+mod tests;
+mod timeline;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub use derived::{Seed, channel_id, channel_number, member_name, send_number};
+pub use derived::{Seed, channel_id, member_name};
 
-use crate::scenario::{Scenario, StaffRank, State, When};
-use crate::time::Micros;
+use self::cast::Cast;
+use self::load::Stream;
+use self::timeline::Timeline;
+use crate::scenario::{Scenario, StaffRank, State};
+use crate::time::{Micros, micros};
 
 /// An index into [`Plan::members`]. The owner is 0.
 pub type MemberNo = u32;
+
+/// Stands for the steward whose rotation a step waits for, who is known only once it happens.
+pub const NEXT_ROTATOR: MemberNo = MemberNo::MAX;
 
 /// Ordinary channels by popularity, the busiest being 0, and after them `announcements` and `stage`.
 pub type ChannelNo = u32;
@@ -26,8 +41,12 @@ pub struct Plan {
     pub members: Vec<Member>,
     /// In order of time.
     pub acts: Vec<Act>,
-    /// In order of time. Insiders' posts are not among them.
+    /// The history's messages, and then the run's in order of time. Insiders' posts are not among them.
     pub sends: Vec<Send>,
+    /// One for each of the scenario's steps.
+    pub steps: Vec<StepCast>,
+    /// The history's rotations are theirs in turn. Empty for whichever stewards come first.
+    pub past_rotators: Vec<MemberNo>,
     /// In order of time. Each holds until the next.
     pub partitions: Vec<Partition>,
     /// One for each of the scenario's relay faults.
@@ -55,6 +74,8 @@ pub struct Member {
     pub unshared: bool,
     /// It is online at some time, so a worker runs it.
     pub runs: bool,
+    /// It is staff at some time.
+    pub stewards: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,8 +106,6 @@ pub struct Act {
     pub deed: Deed,
     /// The step that it belongs to, if it is not churn.
     pub step: Option<usize>,
-    /// It also waits for this, and so may come later than `at`.
-    pub when: Option<When>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -96,6 +115,8 @@ pub enum Deed {
     /// Starts the client if need be, and asks to join.
     Join,
     Leave,
+    /// Nothing to do, but from now on it is owed nothing: staff are banning or kicking it.
+    Removed,
     /// Loses every connection, and cannot connect for this long.
     Disconnect(Micros),
     Suspend(Micros),
@@ -110,7 +131,8 @@ pub enum Deed {
     FetchHistory(Range<ChannelNo>),
     Ban(Vec<MemberNo>),
     Kick(Vec<MemberNo>),
-    Unban(Vec<MemberNo>),
+    /// Lifts their bans, and approves them when they ask to join.
+    Readmit(Vec<MemberNo>),
     SetRank(MemberNo, StaffRank),
     Rotate,
 }
@@ -126,11 +148,43 @@ pub struct Send {
     pub step: Option<u16>,
 }
 
-#[derive(Debug, Clone)]
+/// When a step happens. If it waits, all its acts and sends are put off by as long as it waited.
+#[derive(Debug, Clone, Copy)]
+pub struct StepCast {
+    pub at: Micros,
+    /// It waits until the work of this step is saved.
+    pub after: Option<usize>,
+    /// It waits for the first rotation from the start of this step, which may be itself, to be half published.
+    pub rotation: Option<usize>,
+}
+
+impl StepCast {
+    pub fn waits(&self) -> bool {
+        self.after.is_some() || self.rotation.is_some()
+    }
+}
+
+/// One with no sides is a heal.
+#[derive(Debug, Clone, Default)]
 pub struct Partition {
     pub at: Micros,
-    /// For each member, the relays that it reaches: bit `n` for relay `n`. Empty once healed.
-    pub reach: Vec<u16>,
+    /// `None` for the heal with which every partition ends when the load does.
+    pub step: Option<usize>,
+    /// Each side's relays: bit `n` for relay `n`.
+    pub relays: Vec<u16>,
+    named: BTreeMap<MemberNo, usize>,
+    others: Option<usize>,
+}
+
+impl Partition {
+    /// A member on no side reaches every relay.
+    pub fn side(&self, member: MemberNo) -> Option<usize> {
+        self.named.get(&member).copied().or(self.others)
+    }
+
+    pub fn reaches(&self, member: MemberNo, relay: usize) -> bool {
+        self.side(member).is_none_or(|side| self.relays[side] >> relay & 1 == 1)
+    }
 }
 
 /// A relay fault's names and times, resolved. The lists are sorted.
@@ -151,19 +205,97 @@ pub struct InsiderCast {
     pub victims: Vec<MemberNo>,
 }
 
+impl From<StaffRank> for Standing {
+    fn from(rank: StaffRank) -> Self {
+        match rank {
+            StaffRank::Admin => Self::Admin,
+            StaffRank::Moderator => Self::Moderator,
+            StaffRank::Member => Self::Member,
+        }
+    }
+}
+
 impl Plan {
+    pub fn new(scenario: Scenario) -> anyhow::Result<Self> {
+        let duration = micros(scenario.duration_s);
+        let during =
+            |from_s, to_s: Option<f64>| micros(from_s)..to_s.map_or(duration, micros).min(duration);
+        let steps = steps::schedule(&scenario);
+        let mut timeline = Timeline::new(&scenario, Cast::new(&scenario)?);
+
+        let mut insiders = Vec::new();
+        for insider in &scenario.insiders {
+            let cast = InsiderCast {
+                during: during(insider.from_s, insider.to_s),
+                who: timeline.cast.resolve_sorted(&insider.who)?,
+                victims: timeline.cast.resolve_sorted(&insider.victims)?,
+            };
+            cast.who.iter().for_each(|&member| timeline.silence(member, cast.during.clone()));
+            insiders.push(cast);
+        }
+
+        let mut streams = timeline.play(&steps)?;
+        streams.push(Stream {
+            step: None,
+            during: 0..duration,
+            rate: &scenario.sending.rate,
+            senders: Vec::new(),
+            channel: None,
+            bytes: None,
+        });
+        timeline.silences.sort_unstable();
+        streams.iter().for_each(|stream| timeline.draw_stream(stream));
+
+        let Timeline { mut cast, mut acts, mut sends, mut partitions, not_run, .. } = timeline;
+        cast.skew_clocks()?;
+        acts.extend(reading::switches(&scenario, &cast.members, &acts));
+        acts.sort_by_key(|act| act.at);
+        sends.sort_by_key(|send| send.at);
+        sends.splice(..0, load::past_sends(&scenario));
+        if partitions.last().is_some_and(|last| !last.relays.is_empty()) {
+            partitions.push(Partition { at: duration, ..Partition::default() });
+        }
+        let mut relay_faults = Vec::new();
+        for fault in &scenario.relay_faults {
+            let toward = cast.resolve_sorted(&fault.toward)?;
+            relay_faults.push(FaultCast {
+                during: during(fault.from_s, fault.to_s),
+                toward: (!fault.toward.is_empty()).then_some(toward),
+                authors: cast.resolve_sorted(&fault.author)?,
+                with: cast.resolve_sorted(&fault.with)?,
+            });
+        }
+        let past_rotators = cast.resolve_sorted(&scenario.history.past_rotations_by)?;
+        let members = cast.members;
+
+        let mut plan = Self {
+            scenario,
+            members,
+            acts,
+            sends,
+            steps,
+            past_rotators,
+            partitions,
+            relay_faults,
+            insiders,
+            not_run,
+        };
+        plan.choose_unshared();
+        Ok(plan)
+    }
+
     pub fn seed(&self) -> Seed {
         Seed(self.scenario.seed)
     }
 
     /// When load and faults stop.
     pub fn duration(&self) -> Micros {
-        crate::time::micros(self.scenario.duration_s)
+        micros(self.scenario.duration_s)
     }
 
     /// When the final checks are made.
     pub fn end(&self) -> Micros {
-        self.duration() + crate::time::micros(self.scenario.settle_s)
+        self.duration() + micros(self.scenario.settle_s)
     }
 
     /// `announcements` and `stage` included.
@@ -171,9 +303,17 @@ impl Plan {
         self.scenario.population.channels + 2
     }
 
-    pub fn reaches(&self, member: MemberNo, relay: usize, at: Micros) -> bool {
-        let current = self.partitions.iter().rfind(|partition| partition.at <= at);
-        let reach = current.and_then(|partition| partition.reach.get(member as usize));
-        reach.is_none_or(|reach| reach >> relay & 1 == 1)
+    /// The members who are online at some time.
+    pub fn running(&self) -> impl Iterator<Item = (MemberNo, &Member)> {
+        (0..).zip(&self.members).filter(|(_, member)| member.runs)
+    }
+
+    pub fn is_insider(&self, member: MemberNo) -> bool {
+        self.insiders.iter().any(|insider| insider.who.binary_search(&member).is_ok())
+    }
+
+    /// Whether what belongs to this step, or to none, may come later than planned.
+    pub fn waits(&self, step: Option<usize>) -> bool {
+        step.is_some_and(|step| self.steps[step].waits())
     }
 }

@@ -3,6 +3,7 @@
 mod hostile;
 mod pass;
 mod step;
+mod validate;
 mod values;
 mod world;
 
@@ -74,7 +75,9 @@ impl Scenario {
     }
 
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        Ok(toml::from_str(text)?)
+        let scenario: Self = toml::from_str(text)?;
+        scenario.validate()?;
+        Ok(scenario)
     }
 }
 

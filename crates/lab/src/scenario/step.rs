@@ -1,5 +1,7 @@
 //! `[[step]]`: what members and staff do, and when.
 
+use std::ops::Range;
+
 use serde::Deserialize;
 
 use super::{Curve, Remark, Who};
@@ -99,6 +101,18 @@ pub enum Channel {
     /// An ordinary channel by popularity, the busiest being 0.
     #[serde(untagged)]
     Numbered(u32),
+}
+
+impl Channel {
+    /// The two named channels are numbered after the `ordinary` ones.
+    pub fn numbers(self, ordinary: u32) -> Range<u32> {
+        match self {
+            Self::Numbered(channel) => channel..channel + 1,
+            Self::Announcements => ordinary..ordinary + 1,
+            Self::Stage => ordinary + 1..ordinary + 2,
+            Self::All => 0..ordinary + 2,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Default, Deserialize)]

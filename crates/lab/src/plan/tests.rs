@@ -1,0 +1,116 @@
+use std::collections::HashMap;
+
+use super::*;
+use crate::time::SECOND;
+
+const VILLAGE: &str = include_str!("../../../../scenarios/village.toml");
+
+fn plan(text: &str) -> Plan {
+    Plan::new(Scenario::parse(text).unwrap()).unwrap()
+}
+
+fn village_with(steps: &str) -> Plan {
+    plan(&format!("{VILLAGE}\n{steps}"))
+}
+
+fn acts_of(plan: &Plan, step: usize) -> Vec<&Act> {
+    plan.acts.iter().filter(|act| act.step == Some(step)).collect()
+}
+
+#[test]
+fn the_seed_alone_decides_the_plan() {
+    let text = |plan: Plan| format!("{:?}", (plan.members, plan.acts, plan.sends));
+    assert_eq!(text(plan(VILLAGE)), text(plan(VILLAGE)));
+    assert_ne!(text(plan(VILLAGE)), text(plan(&VILLAGE.replace("seed = 1", "seed = 2"))));
+}
+
+#[test]
+fn tidewater_is_the_load_that_the_design_describes() {
+    let plan = plan(include_str!("../../../../scenarios/tidewater.toml"));
+    assert_eq!(plan.not_run, [""; 0]);
+    let online = || plan.members.iter().filter(|member| member.origin == Origin::Online);
+    assert_eq!(
+        (online().count(), online().filter(|member| member.active).count()),
+        (10_000, 1_000)
+    );
+
+    let mut followers = vec![0; plan.channels() as usize];
+    online().flat_map(|member| &member.follows).for_each(|&c| followers[c as usize] += 1);
+    let sends = &plan.sends[100_000..];
+    let deliveries: usize = sends.iter().map(|send| followers[send.channel as usize]).sum();
+    assert!((2_990..3_010).contains(&(sends.len() / 400)));
+    assert!((570_000..630_000).contains(&(deliveries / 400)), "{}", deliveries / 400);
+
+    let mut each_second = HashMap::new();
+    sends.iter().for_each(|s| *each_second.entry((s.member, s.at / SECOND)).or_insert(0) += 1);
+    assert_eq!(each_second.values().max(), Some(&10));
+
+    let bans = acts_of(&plan, 2).iter().filter(|act| matches!(act.deed, Deed::Ban(_))).count();
+    assert!((3_250..3_350).contains(&bans), "{bans}");
+    let unshared = plan.running().filter(|(_, member)| member.unshared).count();
+    assert!(unshared * 50 >= plan.running().count());
+}
+
+#[test]
+fn nobody_sends_while_away_or_after_a_ban() {
+    let plan = plan(VILLAGE);
+    for act in &plan.acts {
+        let away = match act.deed {
+            Deed::Disconnect(time) => act.at..act.at + time,
+            Deed::Leave | Deed::Removed => act.at..Micros::MAX,
+            _ => continue,
+        };
+        let sends = &plan.sends[500..];
+        assert!(!sends.iter().any(|send| send.member == act.member && away.contains(&send.at)));
+    }
+}
+
+#[test]
+fn half_of_a_bursty_second_comes_in_200_ms() {
+    let plan = plan(&VILLAGE.replace("poisson", "bursty"));
+    for second in plan.sends[500..].chunk_by(|a, b| a.at / SECOND == b.at / SECOND) {
+        let half = second.len().div_ceil(2);
+        assert!(second.windows(half).any(|burst| burst[half - 1].at - burst[0].at < SECOND / 5));
+    }
+}
+
+#[test]
+fn a_step_takes_so_many_of_those_who_are_fit_for_it() {
+    let step = "[[step]]\nat_s = 9\ndo = 'come-online'\nwho = 'offline'\ncount = 200\n";
+    let plan = village_with(&step.repeat(2));
+    assert_eq!((acts_of(&plan, 1).len(), acts_of(&plan, 2).len()), (200, 95));
+    assert_eq!(plan.not_run, ["step 3: too few of those it names were fit for it"]);
+}
+
+#[test]
+fn work_for_an_actor_who_is_offline_is_not_run() {
+    let plan = village_with("[[step]]\nat_s = 9\ndo = 'rotate'\nby = 'owner'");
+    assert_eq!(plan.not_run, ["step 2: too few of its actors were online"]);
+}
+
+#[test]
+fn sides_reach_their_own_relays_until_the_load_stops() {
+    let plan = village_with(
+        "[[step]]
+        at_s = 9
+        do = 'partition'
+        sides = [{ relays = [0, 1], who = 'owner' }, { relays = [2], who = 'everyone-else' }]
+        [[step]]
+        at_s = 12
+        do = 'move-side'
+        who = 'owner'
+        side = 1",
+    );
+    let reach =
+        |p: &Partition, member| (0..8).filter(|&r| p.reaches(member, r)).collect::<Vec<_>>();
+    let [split, moved, healed] = &plan.partitions[..] else { panic!("{:?}", plan.partitions) };
+    assert_eq!((reach(split, 0), reach(split, 7), reach(moved, 0)), (vec![0, 1], vec![2], vec![2]));
+    assert_eq!((healed.at, reach(healed, 0).len()), (plan.duration(), 8));
+}
+
+#[test]
+fn a_name_that_means_nothing_is_an_error() {
+    let scenario = Scenario::parse(&VILLAGE.replace("who = \"raiders\"", "who = \"riders\""));
+    let error = Plan::new(scenario.unwrap()).unwrap_err();
+    assert_eq!(format!("{error:#}"), "in step 1: there is no group or pool named riders");
+}

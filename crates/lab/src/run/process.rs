@@ -1,0 +1,134 @@
+//! Child processes that never outlive their parent.
+
+use std::ffi::{OsStr, OsString};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use tokio::net::TcpStream;
+use tokio::process::{Child, Command};
+
+/// A relay reads its whole journal before it listens, perhaps on a busy machine.
+const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
+
+/// The child is killed when it is dropped, and when the thread that spawned it ends in any way at all.
+pub fn command(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(program);
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    #[allow(unsafe_code)]
+    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    unsafe {
+        command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
+    }
+    command
+}
+
+/// Another `moot-lab`.
+pub fn subcommand(name: &str) -> io::Result<Command> {
+    let mut command = command(std::env::current_exe()?);
+    command.arg(name);
+    Ok(command)
+}
+
+/// The CPU seconds that a running process has used, in all its threads.
+pub fn cpu_s(pid: u32) -> Option<f64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // The fields after the name start with the third; user and system time are the 14th and 15th.
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: Option<f64> = times.map(|time| time.parse::<f64>().ok()).sum();
+    Some(ticks? / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// One real relay, which can be killed and started again at the same address.
+#[derive(Debug)]
+pub struct RelayProcess {
+    program: OsString,
+    args: Vec<OsString>,
+    listen: SocketAddr,
+    data: PathBuf,
+    life: Mutex<Life>,
+}
+
+#[derive(Debug, Default)]
+struct Life {
+    child: Option<Child>,
+    /// Used by the processes that were killed.
+    earlier_cpu_s: f64,
+}
+
+impl RelayProcess {
+    /// `args` must make it listen at `listen` and keep its events in `data`.
+    pub fn new(program: OsString, args: Vec<OsString>, listen: SocketAddr, data: PathBuf) -> Self {
+        Self { program, args, listen, data, life: Mutex::default() }
+    }
+
+    /// Returns once it accepts connections.
+    pub async fn start(&self) -> anyhow::Result<()> {
+        self.kill().await;
+        std::fs::create_dir_all(&self.data)?;
+        let child = command(&self.program).args(&self.args).stdout(Stdio::null()).spawn();
+        self.life().child = Some(child.with_context(|| format!("cannot run {:?}", self.program))?);
+        let listening = async {
+            while TcpStream::connect(self.listen).await.is_err() {
+                if let Some(status) = self.exit_status() {
+                    bail!("the relay ended at once: {status}");
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            Ok(())
+        };
+        tokio::time::timeout(STARTUP_PATIENCE, listening)
+            .await
+            .context("the relay never listened")?
+    }
+
+    /// With SIGKILL. Returns once it is gone.
+    pub async fn kill(&self) {
+        let used = self.cpu_s();
+        let child =
+            std::mem::replace(&mut *self.life(), Life { child: None, earlier_cpu_s: used }).child;
+        if let Some(mut child) = child {
+            // It fails only if the process has ended already.
+            let _ = child.kill().await;
+        }
+    }
+
+    /// Kills it and empties its folder.
+    pub async fn wipe(&self) -> io::Result<()> {
+        self.kill().await;
+        std::fs::remove_dir_all(&self.data)?;
+        std::fs::create_dir(&self.data)
+    }
+
+    /// Set if it has ended without being killed.
+    pub fn exit_status(&self) -> Option<std::process::ExitStatus> {
+        self.life().child.as_mut()?.try_wait().ok().flatten()
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.life().child.as_ref()?.id()
+    }
+
+    /// Over all its lives.
+    pub fn cpu_s(&self) -> f64 {
+        self.pid().and_then(cpu_s).unwrap_or(0.0) + self.life().earlier_cpu_s
+    }
+
+    pub fn data_dir(&self) -> &Path {
+        &self.data
+    }
+
+    /// The relay's own address, behind any liar.
+    pub fn url(&self) -> String {
+        format!("ws://{}", self.listen)
+    }
+
+    fn life(&self) -> MutexGuard<'_, Life> {
+        self.life.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

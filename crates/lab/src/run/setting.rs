@@ -1,0 +1,88 @@
+//! What every process of a run is told, and what it derives from that.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+
+use crate::history::Past;
+use crate::plan::Plan;
+use crate::scenario::Scenario;
+use crate::time::RunClock;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct PlanArgs {
+    /// The scenario, as docs/scenarios.md describes it
+    pub file: PathBuf,
+    /// Replaces the scenario's own seed
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// No member shares anything with another
+    #[arg(long)]
+    pub share_nothing: bool,
+}
+
+impl PlanArgs {
+    pub fn plan(&self) -> anyhow::Result<Plan> {
+        let mut plan = Plan::new(Scenario::load(&self.file, self.seed)?)?;
+        plan.members.iter_mut().for_each(|member| member.unshared |= self.share_nothing);
+        Ok(plan)
+    }
+}
+
+/// The same for every process of one run, except for the folders.
+#[derive(Debug, Clone, clap::Args)]
+pub struct RunArgs {
+    #[command(flatten)]
+    pub plan: PlanArgs,
+    /// The folder that `prepare` filled
+    #[arg(long, value_name = "DIR")]
+    pub history: PathBuf,
+    /// Where members reach each relay, in order
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
+    pub relays: Vec<String>,
+    /// When the timed part starts, in Unix milliseconds
+    #[arg(long, value_name = "MS")]
+    pub start: u64,
+    /// The folder for records
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+}
+
+impl RunArgs {
+    /// The command line that gives another process the same.
+    pub fn to_args(&self) -> Vec<OsString> {
+        let mut args: Vec<OsString> = vec![self.plan.file.clone().into()];
+        args.extend(self.plan.seed.map(|seed| format!("--seed={seed}").into()));
+        args.extend(self.plan.share_nothing.then(|| "--share-nothing".into()));
+        args.extend(["--history".into(), self.history.clone().into()]);
+        args.extend(["--out".into(), self.out.clone().into()]);
+        args.push(format!("--relays={}", self.relays.join(",")).into());
+        args.push(format!("--start={}", self.start).into());
+        args
+    }
+}
+
+#[derive(Debug)]
+pub struct Run {
+    pub plan: Arc<Plan>,
+    pub past: Past,
+    pub clock: RunClock,
+    pub args: RunArgs,
+}
+
+impl Run {
+    pub fn load(args: RunArgs) -> anyhow::Result<Self> {
+        let (plan, past) = (args.plan.plan()?, Past::load(&args.history)?);
+        let relays = plan.scenario.population.relays;
+        ensure!(args.relays.len() == relays, "the scenario has {relays} relays");
+        let owner = past.address().member_key(&plan.seed().identity(0)).public();
+        ensure!(
+            past.members.len() == plan.members.len() && past.address().owner == owner,
+            "the history was prepared for another scenario or seed"
+        );
+        std::fs::create_dir_all(&args.out)?;
+        Ok(Self { plan: Arc::new(plan), past, clock: RunClock::starting_at(args.start), args })
+    }
+}
