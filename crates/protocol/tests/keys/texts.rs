@@ -39,7 +39,6 @@ fn a_newcomer_reads_every_earlier_text_and_no_earlier_message() {
     let mut branch = world.fork();
     earlier.extend([world.rotate(&owner, COMMUNITY), branch.rotate(&alice, COMMUNITY)]);
     world.merge(branch);
-    world.open(&owner, earlier[2]);
     assert_eq!(world.keyrings[&owner.public()].unlinked(&world.authority, COMMUNITY), [earlier[3]]);
     world.open(&owner, earlier[3]);
     let current = world.rotate(&owner, COMMUNITY);
@@ -63,10 +62,9 @@ fn the_next_honest_rotator_mends_a_broken_chain() {
         [|epoch| epoch.header.links.clear(), |epoch| epoch.header.links[0].wrap[0] ^= 1];
     for damage in breaks {
         let (mut world, owner, mallory) = cast();
-        let first = world.rotate(&owner, COMMUNITY);
+        world.rotate(&owner, COMMUNITY);
         let genesis = world.authority.community().genesis();
         let text = write(&mut world, genesis);
-        world.open(&owner, first);
         let mut epoch = world.prepare_honestly(&mallory, COMMUNITY, &Repairs::default());
         damage(&mut epoch);
         let broken = world.publish(&mallory, COMMUNITY, epoch);

@@ -141,6 +141,7 @@ impl World {
         self.pieces.extend(epoch.pieces.iter().map(|(_, piece)| (piece.name(), piece.clone())));
         let id = self.sign(by, Action::Rotate { scope, keys: epoch.keys() });
         self.epochs.insert(id, (by.clone(), epoch));
+        self.open(by, id);
         id
     }
 
