@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Rank};
-use folkmoot_protocol::crypto::{self, Secret, SecretKey};
+use folkmoot_protocol::crypto::{self, Secret};
 use folkmoot_protocol::ids::{ChannelId, EventId, PublicKey};
 use folkmoot_protocol::keys::{
     self, Comparison, EpochSecret, Forest, Keyring, Opening, Piece, PieceCache, Pieces, Position,
@@ -14,38 +14,13 @@ use folkmoot_protocol::limits::{MAX_DELIVERED, MAX_PAYLOAD_BYTES, RETIRED_PER_RO
 
 use crate::world::{COMMUNITY, Store, World, sorted};
 
-/// Opens `epoch` by fetching what is asked for, and returns the rounds that it took.
-fn fetch_and_open(
-    world: &World,
-    account: &SecretKey,
-    keyring: &mut Keyring,
-    epoch: EventId,
-) -> usize {
-    let mut fetched = Store::new();
-    loop {
-        match keyring.open(account, &world.authority, epoch, &fetched) {
-            Opening::Needs(name) => {
-                assert!(fetched.insert(name, world.pieces[&name].clone()).is_none())
-            }
-            outcome => break assert_eq!(outcome, world.opened(epoch)),
-        }
-    }
-    fetched.len()
-}
-
-fn pushed(world: &World, account: &SecretKey, epoch: EventId) -> Store {
-    let routes = keys::routes(&account.public());
-    let pieces = world.epochs[&epoch].1.pieces.iter().filter(|(route, _)| routes.contains(route));
-    pieces.map(|(_, piece)| (piece.name(), piece.clone())).collect()
-}
-
 #[test]
 fn signers_reopen_their_own_epochs_with_their_key_alone() {
     let mut world = World::new(1);
     let (owner, member) = (world.owner.clone(), world.join(1).remove(0));
     let genesis = world.authority.community().genesis();
     for epoch in [genesis, world.rotate(&owner, COMMUNITY)] {
-        assert_eq!(fetch_and_open(&world, &owner, &mut Keyring::default(), epoch), 0);
+        assert_eq!(world.fetch_and_open(&owner, &mut Keyring::default(), epoch).len(), 0);
     }
     assert_eq!(world.open(&member, genesis), Opening::Refused(Refusal::NotIncluded));
     assert_eq!(world.open(&member, EventId([1; 32])), Opening::Refused(Refusal::UnknownEpoch));
@@ -66,7 +41,7 @@ fn connected_members_open_each_epoch_from_what_is_pushed_across_restarts() {
             let records = disk.values().map(|bytes: &Vec<u8>| Record::from_bytes(bytes).unwrap());
             let mut keyring = Keyring::restore(records, &world.authority);
             let opening =
-                keyring.open(account, &world.authority, epoch, &pushed(&world, account, epoch));
+                keyring.open(account, &world.authority, epoch, &world.pushed(account, epoch));
             assert_eq!(opening, world.opened(epoch));
             let records = keyring.take_records();
             assert!(records.len() <= 2 && keyring.take_records().is_empty());
@@ -89,20 +64,20 @@ fn a_rival_that_wins_late_and_a_read_of_history_cost_no_fetch() {
     let history: Vec<_> = (0..6).map(|_| rebuild(&mut world, &owner)).collect();
     let mut keyring = Keyring::default();
     for &epoch in history.iter().rev() {
-        fetch_and_open(&world, me, &mut keyring, epoch);
+        world.fetch_and_open(me, &mut keyring, epoch);
     }
 
     let mut branch = world.fork();
     let loser = rebuild(&mut world, alice);
     assert_eq!(
-        keyring.open(me, &world.authority, loser, &pushed(&world, me, loser)),
+        keyring.open(me, &world.authority, loser, &world.pushed(me, loser)),
         world.opened(loser)
     );
     branch.ban(&owner, [&members[2]]);
     let winner = branch.rotate(&owner, COMMUNITY);
     world.merge(branch);
     assert_eq!(
-        keyring.open(me, &world.authority, winner, &pushed(&world, me, winner)),
+        keyring.open(me, &world.authority, winner, &world.pushed(me, winner)),
         world.opened(winner)
     );
 }
@@ -116,16 +91,16 @@ fn returners_open_any_of_200_epochs_in_a_round_for_each_level() {
     for banned in &members[100..300] {
         world.ban(&owner, [banned]);
         epochs.push(world.rotate(&owner, COMMUNITY));
-        fetch_and_open(&world, &members[0], &mut stayer, epochs[epochs.len() - 1]);
+        world.fetch_and_open(&members[0], &mut stayer, epochs[epochs.len() - 1]);
         let sizes = stayer.take_records().into_iter().map(|record| record.to_bytes().len());
         record_bytes = sizes.fold(record_bytes, usize::max);
     }
     assert!(record_bytes < 600, "{record_bytes}");
     for (returner, &missed) in members[..100].iter().zip(&epochs) {
         let mut keyring = Keyring::default();
-        assert!(fetch_and_open(&world, returner, &mut keyring, epochs[199]) <= 5);
+        assert!(world.fetch_and_open(returner, &mut keyring, epochs[199]).len() <= 5);
         assert_eq!(keyring.secret(missed), None);
-        assert!(fetch_and_open(&world, returner, &mut keyring, missed) <= 5);
+        assert!(world.fetch_and_open(returner, &mut keyring, missed).len() <= 5);
     }
 }
 

@@ -113,6 +113,33 @@ impl World {
         keyring.open(account, &self.authority, epoch, &self.pieces)
     }
 
+    /// Opens `epoch` by fetching what is asked for, which takes a round for each piece returned.
+    pub fn fetch_and_open(
+        &self,
+        account: &SecretKey,
+        keyring: &mut Keyring,
+        epoch: EventId,
+    ) -> Store {
+        let mut fetched = Store::new();
+        loop {
+            match keyring.open(account, &self.authority, epoch, &fetched) {
+                Opening::Needs(name) => {
+                    assert!(fetched.insert(name, self.pieces[&name].clone()).is_none())
+                }
+                outcome => break assert_eq!(outcome, self.opened(epoch)),
+            }
+        }
+        fetched
+    }
+
+    /// The pieces of `epoch` on the routes of `account`.
+    pub fn pushed(&self, account: &SecretKey, epoch: EventId) -> Store {
+        let routes = keys::routes(&account.public());
+        let pieces =
+            self.epochs[&epoch].1.pieces.iter().filter(|(route, _)| routes.contains(route));
+        pieces.map(|(_, piece)| (piece.name(), piece.clone())).collect()
+    }
+
     /// Makes a rotation's keys as a steward would, but for any roster.
     pub fn prepare(
         &mut self,
