@@ -26,6 +26,7 @@ pub struct RelayFault {
     #[serde(default)]
     pub with: Who,
     pub every_s: Option<f64>,
+    pub ahead_s: Option<i64>,
     #[serde(default)]
     pub note: Remark,
 }
@@ -57,6 +58,18 @@ pub enum RelayBehaviour {
     PowerLoss,
     Destroyed,
     WipeInTurn,
+    AnnounceAndWithhold,
+    WrongDate,
+    RestoreOldDisk,
+    DiskFull,
+}
+
+impl RelayBehaviour {
+    /// Whether it befalls the relay's process or disk. Every other behaviour is a lie told in front of the relay.
+    pub fn is_outage(self) -> bool {
+        use RelayBehaviour::*;
+        matches!(self, PowerLoss | Destroyed | WipeInTurn | RestoreOldDisk | DiskFull)
+    }
 }
 
 #[derive(Debug, Clone, Deserialize)]

@@ -1,0 +1,102 @@
+//! What a lying relay does to the frames between a client and a real relay. Does no I/O and reads no clock, so the
+//! same lies serve `front` on real sockets and the simulator on a virtual clock. All times are Unix times.
+
+mod cast;
+mod frames;
+mod hoard;
+mod lie;
+mod session;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::wire::{ControlKey, Parcel, Received, ShortId};
+
+pub use cast::{Facts, lie};
+use hoard::Hoard;
+pub use lie::{Lie, Trick};
+pub use session::{Session, To};
+
+/// One lying relay, or one process of it. Its choices are hashes of event ids, so its processes agree unprompted.
+#[derive(Debug)]
+pub struct Liar {
+    lies: Vec<Lie>,
+    /// No real relay has this. The lab hands it over so that the liar can tell what an event is and who signed it.
+    control: ControlKey,
+    hoard: Hoard,
+    /// Events by censored authors, which a session hides only from some readers.
+    marked: HashSet<ShortId>,
+    fresh_marks: Vec<ShortId>,
+    fired: Vec<u64>,
+}
+
+impl Liar {
+    pub fn new(lies: Vec<Lie>, control: ControlKey) -> Self {
+        Self {
+            fired: vec![0; lies.len()],
+            hoard: Hoard::new(&control),
+            marked: HashSet::new(),
+            fresh_marks: Vec::new(),
+            lies,
+            control,
+        }
+    }
+
+    /// How often each lie has changed what a client saw or what the relay was given.
+    pub fn fired(&self) -> &[u64] {
+        &self.fired
+    }
+
+    /// For a lie whose teller is chosen during the run.
+    pub fn reschedule(&mut self, lie: usize, during: Range<Duration>) {
+        self.lies[lie].during = during;
+    }
+
+    /// The Unix second to claim in an HTTP `Date` header, if not the true one.
+    pub fn false_date(&mut self, now: Duration) -> Option<u64> {
+        self.lies.iter().zip(&mut self.fired).find_map(|(lie, fired)| match lie.trick {
+            Trick::WrongDate { ahead_s } if lie.during.contains(&now) => {
+                *fired += 1;
+                Some(now.as_secs().saturating_add_signed(ahead_s))
+            }
+            _ => None,
+        })
+    }
+
+    pub fn replays(&self) -> bool {
+        self.lies.iter().any(|lie| matches!(lie.trick, Trick::Replay { .. }))
+    }
+
+    /// Keeps an event that the relay holds, to replay it later.
+    pub fn remember(&mut self, json: &str) {
+        self.hoard.add(json);
+    }
+
+    /// Whether [`Self::take_marks`] ever has anything for the relay's other processes.
+    pub fn marks_events(&self) -> bool {
+        self.lies.iter().any(|lie| matches!(lie.trick, Trick::Censor { .. }) && lie.toward.is_some())
+    }
+
+    /// The one thing that cannot be worked out from an id: who published it.
+    pub fn take_marks(&mut self) -> Vec<ShortId> {
+        std::mem::take(&mut self.fresh_marks)
+    }
+
+    pub fn add_marks(&mut self, ids: impl IntoIterator<Item = ShortId>) {
+        self.marked.extend(ids);
+    }
+
+    /// Follows an author's control events into the envelopes of whoever passes them on.
+    fn written_by(&self, authors: &HashSet<MemberKey>, json: &str) -> bool {
+        let Ok(event) = Received::parse(json) else { return false };
+        authors.contains(&event.pubkey)
+            || matches!(
+                self.control.open(&event.content),
+                Ok(Parcel::Control(inner)) if authors.contains(&inner.signer())
+            )
+    }
+}
