@@ -1,8 +1,14 @@
 //! Load, faults and hostile actors for Folkmoot. `docs/lab.md` says how the parts fit together.
 
+pub mod front;
 pub mod history;
+pub mod liar;
+pub mod network;
+pub mod outage;
 pub mod plan;
 pub mod replay;
 pub mod run;
 pub mod scenario;
+pub mod tally;
 pub mod time;
+mod victims;

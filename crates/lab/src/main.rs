@@ -10,11 +10,14 @@ use clap::Parser;
 enum Command {
     /// Fold the histories on standard input, one a line, and print the state that each leads to
     Replay,
+    /// Stand in front of a real relay and tell the scenario's lies
+    Front(moot_lab::front::FrontArgs),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Replay => moot_lab::replay::run(io::stdin().lock(), io::stdout().lock())?,
+        Command::Front(args) => moot_lab::front::main(args)?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -65,7 +65,9 @@ pub async fn serve(
     client.stream.write_all(response.as_bytes()).await?;
     if !response.starts_with("HTTP/1.1 101") {
         client.stream.write_all(&relay.unread).await?;
-        return tokio::io::copy_bidirectional(&mut client.stream, &mut relay.stream).await.map(drop);
+        return tokio::io::copy_bidirectional(&mut client.stream, &mut relay.stream)
+            .await
+            .map(drop);
     }
 
     let mut pipe = Pipe { session, client, relay };
@@ -235,7 +237,8 @@ impl End {
                 return String::from_utf8(head).map_err(io::Error::other);
             }
             self.unread.reserve(512);
-            if self.unread.len() > CHUNK_BYTES || self.stream.read_buf(&mut self.unread).await? == 0 {
+            if self.unread.len() > CHUNK_BYTES || self.stream.read_buf(&mut self.unread).await? == 0
+            {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
         }

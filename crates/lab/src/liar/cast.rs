@@ -43,7 +43,8 @@ pub fn lie(plan: &Plan, index: usize, facts: Facts<'_>) -> Option<Lie> {
         OldView => {
             // The view ends just before the first of the epochs that it lacks.
             let behind = fault.epochs_behind.unwrap_or(1) as usize;
-            let first_hidden = facts.epoch_times.get(facts.epoch_times.len().saturating_sub(behind));
+            let first_hidden =
+                facts.epoch_times.get(facts.epoch_times.len().saturating_sub(behind));
             Trick::OldView { newest: first_hidden.map_or(frozen, |at| at.saturating_sub(1)) }
         }
         TruncateAnswers => Trick::Truncate { share: fault.share.unwrap_or(0.5) },
@@ -52,7 +53,9 @@ pub fn lie(plan: &Plan, index: usize, facts: Facts<'_>) -> Option<Lie> {
         Drip => Trick::Drip { bytes_per_s: fault.bytes_per_s.unwrap_or(1000.0) },
         BlackHole => Trick::BlackHole,
         Collude => Trick::Collude { with: keys(&cast.with) },
-        AnnounceAndWithhold => Trick::Withhold { share, invented_per_s: fault.per_s.unwrap_or(0.0) },
+        AnnounceAndWithhold => {
+            Trick::Withhold { share, invented_per_s: fault.per_s.unwrap_or(0.0) }
+        }
         WrongDate => Trick::WrongDate { ahead_s: fault.ahead_s.unwrap_or(3600) },
         PowerLoss | Destroyed | WipeInTurn | RestoreOldDisk | DiskFull => return None,
     };

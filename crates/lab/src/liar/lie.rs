@@ -19,35 +19,63 @@ pub struct Lie {
 pub enum Trick {
     /// Acknowledges every event at once, and never stores this share. Toward a group, it also hides from the group
     /// that share of what others publish.
-    Discard { share: f64 },
+    Discard {
+        share: f64,
+    },
     /// Acknowledges and drops what these members write. Toward a group, it stores it and hides it from the group.
-    Censor { authors: HashSet<MemberKey> },
+    Censor {
+        authors: HashSet<MemberKey>,
+    },
     /// Holds back a share of new events but announces their ids on time, so that it looks the best relay to ask.
-    Delay { share: f64, max: Duration },
+    Delay {
+        share: f64,
+        max: Duration,
+    },
     /// Gives each connection its events and ids in an order of its own.
-    Reorder { max: Duration },
+    Reorder {
+        max: Duration,
+    },
     /// Sends so many old events a second to every subscription that they match.
-    Replay { per_s: f64 },
+    Replay {
+        per_s: f64,
+    },
     /// Answers as if nothing had been published after this Unix second.
-    OldView { newest: u64 },
+    OldView {
+        newest: u64,
+    },
     /// Leaves a share of the events out of every answer, the same ones however often it is asked.
-    Truncate { share: f64 },
-    CorruptFirst { share: f64 },
+    Truncate {
+        share: f64,
+    },
+    CorruptFirst {
+        share: f64,
+    },
     RepeatAcks,
-    Drip { bytes_per_s: f64 },
+    Drip {
+        bytes_per_s: f64,
+    },
     /// Reads and writes nothing, so the connection stays open and picks up again afterwards.
     BlackHole,
     /// Makes everyone else wait, so that these members see each event first.
-    Collude { with: HashSet<MemberKey> },
+    Collude {
+        with: HashSet<MemberKey>,
+    },
     /// Announces every id, and so many invented ones a second, but never serves this share nor ends a fetch of them.
-    Withhold { share: f64, invented_per_s: f64 },
+    Withhold {
+        share: f64,
+        invented_per_s: f64,
+    },
     /// Tries to set its clients' clocks.
-    WrongDate { ahead_s: i64 },
+    WrongDate {
+        ahead_s: i64,
+    },
 }
 
 impl Lie {
     pub(super) fn concerns(&self, member: Option<MemberKey>) -> bool {
-        self.toward.as_ref().is_none_or(|group| member.is_some_and(|member| group.contains(&member)))
+        self.toward
+            .as_ref()
+            .is_none_or(|group| member.is_some_and(|member| group.contains(&member)))
     }
 
     /// Whether it ever touches what a relay sends. If not, a session need not look at those frames.

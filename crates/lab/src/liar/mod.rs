@@ -78,7 +78,9 @@ impl Liar {
 
     /// Whether [`Self::take_marks`] ever has anything for the relay's other processes.
     pub fn marks_events(&self) -> bool {
-        self.lies.iter().any(|lie| matches!(lie.trick, Trick::Censor { .. }) && lie.toward.is_some())
+        self.lies
+            .iter()
+            .any(|lie| matches!(lie.trick, Trick::Censor { .. }) && lie.toward.is_some())
     }
 
     /// The one thing that cannot be worked out from an id: who published it.

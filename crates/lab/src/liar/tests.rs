@@ -155,7 +155,13 @@ fn a_censor_follows_an_author_into_other_envelopes() {
             action: Action::Resign,
         };
         let parcel = Parcel::Control(Box::new((*draft.sign(&key(author)).unwrap()).clone()));
-        control().seal(&parcel, &[Place::Control], &key(1), START, &mut ChaCha8Rng::seed_from_u64(0))
+        control().seal(
+            &parcel,
+            &[Place::Control],
+            &key(1),
+            START,
+            &mut ChaCha8Rng::seed_from_u64(0),
+        )
     };
     let mut bench = Bench::new(Trick::Censor { authors: [key(2).public()].into() });
     let (theirs, other) = (passed_on(2), passed_on(3));
@@ -168,7 +174,8 @@ fn a_censor_follows_an_author_into_other_envelopes() {
 #[test]
 fn a_censor_toward_a_group_stores_the_event_and_tells_its_other_processes() {
     let censor = || vec![Trick::Censor { authors: [key(1).public()].into() }];
-    let (mut writer, mut reader) = (Bench::of(censor(), Some(2), 0), Bench::of(censor(), Some(1), 0));
+    let (mut writer, mut reader) =
+        (Bench::of(censor(), Some(2), 0), Bench::of(censor(), Some(1), 0));
     let events = events(CHANNEL, 2);
     writer.client_says(&events[0].frame);
     assert_eq!(writer.to_relay, [&*events[0].frame]);

@@ -68,7 +68,9 @@ impl Line {
             connections: Vec::new(),
         };
         Self {
-            round_trips: (0..relays).map(|relay| milliseconds(class.rtt_ms + extra(relay))).collect(),
+            round_trips: (0..relays)
+                .map(|relay| milliseconds(class.rtt_ms + extra(relay)))
+                .collect(),
             class,
             state: Mutex::new(state),
             deaf: false.into(),
@@ -99,7 +101,14 @@ impl Line {
     }
 
     /// Carries a frame that must not overtake one that arrives at `after`.
-    pub fn carry(&self, way: Way, relay: usize, bytes: usize, now: Instant, after: Instant) -> Passage {
+    pub fn carry(
+        &self,
+        way: Way,
+        relay: usize,
+        bytes: usize,
+        now: Instant,
+        after: Instant,
+    ) -> Passage {
         let Class { down_mbit, up_mbit, jitter_ms, loss_percent, .. } = self.class;
         let State { free_at, rng, .. } = &mut *self.state();
         let packets = bytes.div_ceil(PACKET_BYTES);

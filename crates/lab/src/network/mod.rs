@@ -17,7 +17,6 @@ use folkmoot_runtime::driver::{Clock, Connector, SystemClock};
 use futures_util::future::BoxFuture;
 
 use crate::plan::{MemberNo, Plan};
-use crate::time::RunClock;
 use line::Line;
 pub use transport::Shaped;
 
@@ -40,21 +39,9 @@ pub struct Network {
 }
 
 impl Network {
-    /// Enters the plan's partitions on time, except those that wait for something.
-    pub fn start(plan: Arc<Plan>, urls: Vec<String>, clock: RunClock) -> Arc<Self> {
+    pub fn new(plan: Arc<Plan>, urls: Vec<String>) -> Arc<Self> {
         let fronted = (0..urls.len()).map(|relay| crate::front::needed(&plan, relay)).collect();
-        let network =
-            Arc::new(Self { plan, urls, fronted, entered: 0.into(), lines: Mutex::default() });
-        let timed = network.clone();
-        tokio::spawn(async move {
-            for (index, partition) in timed.plan.partitions.iter().enumerate() {
-                if partition.when.is_none() {
-                    clock.sleep_until(partition.at).await;
-                    timed.enter(index);
-                }
-            }
-        });
-        network
+        Arc::new(Self { plan, urls, fronted, entered: 0.into(), lines: Mutex::default() })
     }
 
     /// Puts the plan's partition number `index` in force, unless a later one already is.
@@ -66,8 +53,7 @@ impl Network {
 
     fn reaches(&self, member: MemberNo, relay: usize) -> bool {
         let current = self.entered.load(Ordering::Relaxed).checked_sub(1);
-        let reach = current.and_then(|index| self.plan.partitions[index].reach.get(member as usize));
-        reach.is_none_or(|reach| reach >> relay & 1 == 1)
+        current.is_none_or(|index| self.plan.partitions[index].reaches(member, relay))
     }
 
     /// Gives a member its line. Clones of the result share the line's bandwidth.

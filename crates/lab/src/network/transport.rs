@@ -122,7 +122,9 @@ impl<T: Transport> Transport for Shaped<T> {
                 continue;
             }
             let deadlines = [self.down.next_arrival(), self.read_at.filter(|_| !reading)];
-            let Some(deadline) = deadlines.into_iter().flatten().min() else { return Poll::Pending };
+            let Some(deadline) = deadlines.into_iter().flatten().min() else {
+                return Poll::Pending;
+            };
             ready!(self.down.poll_until(cx, deadline));
         }
     }

@@ -21,9 +21,13 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     command.stdin(Stdio::null()).kill_on_drop(true);
     #[allow(unsafe_code)]
-    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
     unsafe {
-        command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?));
+        command.pre_exec(|| {
+            // A limit on file size then fails writes as a full disk does, instead of killing the writer.
+            libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
+            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+        });
     }
     command
 }

@@ -150,7 +150,8 @@ impl Session {
         for (index, lie) in active(&self.lies, &liar.lies, now) {
             if let Trick::Drip { bytes_per_s } = lie.trick {
                 let takes = Duration::try_from_secs_f64(frame.len() as f64 / bytes_per_s);
-                let done = self.dripping_until.max(now).saturating_add(takes.unwrap_or(Duration::MAX));
+                let done =
+                    self.dripping_until.max(now).saturating_add(takes.unwrap_or(Duration::MAX));
                 self.dripping_until = done.min(lie.during.end);
                 release = release.max(self.dripping_until);
                 liar.fired[index] += 1;

@@ -54,7 +54,8 @@ pub struct Session {
 impl Session {
     /// `salt` should differ between connections.
     pub fn new(liar: &Liar, now: Duration, member: Option<MemberKey>, salt: u64) -> Self {
-        let lies: Vec<_> = (0..liar.lies.len()).filter(|&i| liar.lies[i].concerns(member)).collect();
+        let lies: Vec<_> =
+            (0..liar.lies.len()).filter(|&i| liar.lies[i].concerns(member)).collect();
         let ticks = lies.iter().any(|&i| {
             use Trick::*;
             matches!(liar.lies[i].trick, Replay { .. } | Withhold { .. } | OldView { .. })
@@ -110,7 +111,8 @@ impl Session {
         }
         let mut acknowledge = false;
         let mut keep = true;
-        for (index, lie) in liar.lies.iter().enumerate().filter(|(_, lie)| lie.during.contains(&now))
+        for (index, lie) in
+            liar.lies.iter().enumerate().filter(|(_, lie)| lie.during.contains(&now))
         {
             let drop = match &lie.trick {
                 Trick::Discard { share } if lie.concerns(self.member) => {
@@ -186,7 +188,8 @@ impl Session {
 
     /// Once an old view ends, new events flow again. Those from in between are never offered.
     fn thaw(&mut self, liar: &Liar, now: Duration) {
-        if active(&self.lies, &liar.lies, now).any(|(_, lie)| matches!(lie.trick, Trick::OldView { .. }))
+        if active(&self.lies, &liar.lies, now)
+            .any(|(_, lie)| matches!(lie.trick, Trick::OldView { .. }))
         {
             return;
         }
@@ -206,5 +209,8 @@ fn active<'a>(
     lies: &'a [Lie],
     now: Duration,
 ) -> impl Iterator<Item = (usize, &'a Lie)> {
-    aimed.iter().map(|&index| (index, &lies[index])).filter(move |(_, lie)| lie.during.contains(&now))
+    aimed
+        .iter()
+        .map(|&index| (index, &lies[index]))
+        .filter(move |(_, lie)| lie.during.contains(&now))
 }
