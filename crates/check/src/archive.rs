@@ -1,0 +1,110 @@
+//! Everything under the control key that was ever published, and what the relays held in the end.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::{ControlEvent, Unverified};
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::keys::{Piece, PieceName};
+use folkmoot_protocol::pack;
+use folkmoot_protocol::wire::{Parcel, Received};
+
+use crate::recorder::Publication;
+use crate::{Short, Stage, Time, short};
+
+/// The events that one relay has.
+#[derive(Debug, Default)]
+pub struct Holdings(pub(crate) HashSet<Short>);
+
+impl Holdings {
+    /// One that no longer matches its id is as good as lost.
+    pub fn add(&mut self, json: &str) {
+        self.0.extend(Received::parse(json).map(|event| short(&event.id.0)));
+    }
+}
+
+/// How a control event reached the relays. [`Time::MIN`] is in the history.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Provenance {
+    pub published: Time,
+    /// When a majority had acknowledged it to one client.
+    pub saved: Option<Time>,
+    /// Bit `n` if relay `n` acknowledged it to anyone.
+    pub acks: u16,
+}
+
+#[derive(Debug)]
+pub struct Archive {
+    address: Address,
+    pub(crate) events: BTreeMap<EventId, (ControlEvent, Provenance)>,
+    pub(crate) pieces: BTreeMap<PieceName, Piece>,
+    /// By address.
+    pub(crate) deliveries: HashMap<[u8; 16], Vec<Box<[u8]>>>,
+    pub(crate) holdings: BTreeMap<usize, Holdings>,
+}
+
+impl Archive {
+    pub fn new(stage: &Stage) -> Self {
+        Self {
+            address: stage.script().address.clone(),
+            events: BTreeMap::new(),
+            pieces: BTreeMap::new(),
+            deliveries: HashMap::default(),
+            holdings: BTreeMap::new(),
+        }
+    }
+
+    /// A Nostr event that was on all relays from the start. Chat is ignored.
+    pub fn published(&mut self, json: &str) {
+        let Ok(event) = Received::parse(json) else { return };
+        let Ok(parcel) = self.address.control.open(&event.content) else { return };
+        let addresses: Vec<_> = event.addresses.iter().map(|address| address.0).collect();
+        let history = Provenance { published: Time::MIN, saved: Some(Time::MIN), acks: u16::MAX };
+        self.file(parcel, &addresses, history);
+    }
+
+    /// All that a relay has at the end, to be checked against what it acknowledged.
+    pub fn holds(&mut self, relay: usize, holdings: Holdings) {
+        self.holdings.insert(relay, holdings);
+    }
+
+    pub(crate) fn add(&mut self, publication: &Publication) {
+        let &Publication { at: published, saved, acks, .. } = publication;
+        if let Ok(parcel) = Parcel::from_bytes(&publication.parcel) {
+            self.file(parcel, &publication.addresses, Provenance { published, saved, acks });
+        }
+    }
+
+    fn file(&mut self, parcel: Parcel, addresses: &[[u8; 16]], provenance: Provenance) {
+        match parcel {
+            Parcel::Control(event) => self.file_event(*event, provenance),
+            Parcel::Pack(bytes) => {
+                for event in pack::unpack(&bytes, self.address.community).unwrap_or_default() {
+                    self.file_event(event, provenance);
+                }
+            }
+            Parcel::Piece(bytes) => {
+                let piece = Piece::new(&bytes);
+                self.pieces.insert(piece.name(), piece);
+            }
+            Parcel::Delivery(sealed) => {
+                for address in addresses {
+                    self.deliveries.entry(*address).or_default().push(sealed.clone());
+                }
+            }
+            Parcel::Request(_) | Parcel::Presence { .. } => {}
+        }
+    }
+
+    fn file_event(&mut self, event: Unverified, provenance: Provenance) {
+        if let Some((_, known)) = self.events.get_mut(&event.id()) {
+            known.published = known.published.min(provenance.published);
+            known.saved = known.saved.into_iter().chain(provenance.saved).min();
+            known.acks |= provenance.acks;
+        } else if let Ok(event) = event.verify(self.address.community) {
+            self.events.insert(event.id(), (event, provenance));
+        }
+    }
+}

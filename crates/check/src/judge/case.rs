@@ -1,0 +1,126 @@
+//! The evidence, indexed, and the questions that several checks ask of it.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use folkmoot_protocol::control::{Action, Permissions};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+
+use crate::archive::Provenance;
+use crate::record::Witness;
+use crate::recorder::Sent;
+use crate::rules::{Events, Fold, Log, removes};
+use crate::{Archive, Record, Short, Stage, Time, short};
+
+pub struct Case<'a> {
+    pub stage: &'a Stage,
+    pub log: &'a Log,
+    /// The fold of everything that was published.
+    pub whole: Fold<'a>,
+    pub archive: &'a Archive,
+    pub record: &'a Record,
+    /// By the event's number.
+    provenance: Vec<Provenance>,
+    witnesses: HashMap<u32, &'a Witness>,
+    /// By the message's number.
+    sent: Vec<Option<&'a Sent>>,
+    keys: HashMap<Short, MemberKey>,
+}
+
+impl<'a> Case<'a> {
+    pub fn new(stage: &'a Stage, log: &'a Log, archive: &'a Archive, record: &'a Record) -> Self {
+        let mut sent = vec![None; stage.script().messages.len()];
+        record.sent.iter().for_each(|(number, fate)| sent[*number as usize] = Some(fate));
+        Self {
+            stage,
+            log,
+            whole: Fold::new(log, log.closure(0..log.events.len())),
+            archive,
+            record,
+            provenance: log.events.iter().map(|event| archive.events[&event.id()].1).collect(),
+            witnesses: record.witnesses.iter().map(|witness| (witness.account, witness)).collect(),
+            sent,
+            keys: log.named().map(|key| (short(&key.0), key)).collect(),
+        }
+    }
+
+    pub fn provenance(&self, event: usize) -> Provenance {
+        self.provenance[event]
+    }
+
+    /// Those that were published after the history.
+    pub fn new_events(&self) -> impl Iterator<Item = usize> {
+        (0..self.log.events.len()).filter(|&event| self.provenance(event).published > Time::MIN)
+    }
+
+    /// When an event that an honest client signed, and that no client can take for void, was saved.
+    pub fn firmly_saved(&self, event: usize) -> Option<Time> {
+        let honest = !self.stage.is_insider(self.log.events[event].signer());
+        self.provenance(event).saved.filter(|_| honest && self.whole.is_firm(event))
+    }
+
+    pub fn sent(&self, message: u32) -> Option<&'a Sent> {
+        self.sent[message as usize]
+    }
+
+    pub fn witness(&self, account: u32) -> Option<&'a Witness> {
+        self.witnesses.get(&account).copied()
+    }
+
+    pub fn signer(&self, event: usize) -> Option<&'a Witness> {
+        self.witness(self.stage.account_of(self.log.events[event].signer())?)
+    }
+
+    pub fn honest(&self) -> impl Iterator<Item = &'a Witness> {
+        self.record.witnesses.iter().filter(|witness| !self.stage.account(witness.account).insider)
+    }
+
+    pub fn key(&self, account: u32) -> MemberKey {
+        self.stage.account(account).key
+    }
+
+    /// The account, if any control event names it.
+    pub fn named(&self, account: Short) -> Option<MemberKey> {
+        self.keys.get(&account).copied()
+    }
+
+    /// The events under these heads. `None` if one was never seen on the wire with all its past.
+    pub fn under(&self, heads: &[Short]) -> Option<Events> {
+        let heads: Option<Vec<usize>> = heads.iter().map(|&head| self.log.number(head)).collect();
+        heads.map(|heads| self.log.closure(heads))
+    }
+
+    /// The event as a person can look it up.
+    pub fn name(&self, event: usize) -> String {
+        format!("{:.8}", self.log.events[event].id())
+    }
+
+    /// Whether clients may have taken the account for removed at some time in `during`.
+    pub fn was_removed(&self, account: u32, during: Range<Time>, or_left: bool) -> bool {
+        let key = self.key(account);
+        self.log.naming(key).iter().any(|&event| {
+            let action = self.log.action(event);
+            removes(action, Scope::Community)
+                && (or_left || !matches!(action, Action::Kick { left: true, .. }))
+                && self.provenance(event).published <= during.end
+                && (self.stage.account(account).removable || self.whole.counts_against(event, key))
+                && !self.readmitted(key, event, during.start)
+        })
+    }
+
+    /// Whether an admission that undoes `removal` had been published by then.
+    pub fn readmitted(&self, account: MemberKey, removal: usize, by: Time) -> bool {
+        self.whole.admissions(Scope::Community, account).any(|admission| {
+            self.log.in_past(removal, admission) && self.provenance(admission).published <= by
+        })
+    }
+
+    /// Whether one honest client that may rotate was connected, with no partition, all through `during`.
+    pub fn had_steward(&self, during: Range<Time>) -> bool {
+        self.honest().any(|witness| {
+            let spell = witness.presence.at(during.start);
+            spell.is_some_and(|spell| spell.is_whole() && spell.during.end >= during.end)
+                && self.whole.may(self.key(witness.account), Permissions::ROTATE)
+        })
+    }
+}

@@ -1,0 +1,142 @@
+//! What is sent gets saved, and what is saved is kept and reaches its readers.
+
+use folkmoot_protocol::ids::Scope;
+
+use super::Case;
+use crate::limits::GRACE;
+use crate::promise::{Promise, Tally};
+use crate::record::Slice;
+use crate::recorder::{Fate, Gap, Owed};
+use crate::report::Observed;
+use crate::{Time, seconds, short};
+
+pub fn check(
+    case: &Case<'_>,
+    tally: &mut Tally,
+    observed: &mut Observed,
+    not_run: &mut Vec<String>,
+) {
+    sends(case, tally, observed, not_run);
+    case.record.gaps.iter().for_each(|gap| missed(case, gap, tally, observed));
+    holdings(case, tally);
+    for witness in case.honest() {
+        for &id in &witness.called_saved {
+            let acks =
+                case.log.number(id).map_or(0, |event| case.provenance(event).acks.count_ones());
+            tally.check(Promise::SavedAtThree, acks as usize >= case.stage.majority(), || {
+                let (account, event) = (witness.account, id >> 32);
+                format!("account {account} called control event {event:08x} saved, which {acks} relays acknowledged")
+            });
+        }
+    }
+}
+
+/// Whether the scenario took a message's sender away before it could be expected to have saved it.
+fn was_cut_short(case: &Case<'_>, number: u32) -> bool {
+    let planned = case.stage.planned(number);
+    let presence = case.witness(planned.sender).map(|sender| &sender.presence);
+    let stayed = presence.and_then(|presence| presence.at(planned.at)).is_some_and(|spell| {
+        matches!(spell.reach, crate::Reach::Connected { .. })
+            && spell.during.end >= planned.at + GRACE
+    });
+    !stayed || case.was_removed(planned.sender, planned.at..planned.at + GRACE, true)
+}
+
+fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &mut Vec<String>) {
+    let script = case.stage.script();
+    let settled = script.end - GRACE;
+    let can_send = case.whole.is_sendable() || case.had_steward(settled - GRACE..script.end);
+    let mut unpressed = 0;
+    for (number, planned) in (0..).zip(&script.messages).filter(|(_, planned)| planned.at >= 0) {
+        let Some((sent, sender)) = case.sent(number).zip(case.witness(planned.sender)) else {
+            unpressed += usize::from(planned.timed && !was_cut_short(case, number));
+            continue;
+        };
+        if let Fate::Saved { .. } = sent.fate {
+            observed.messages += 1;
+            tally.count(Promise::SendsComplete, 1);
+            continue;
+        }
+        let kept_outbox =
+            sender.presence.catch_ups.iter().all(|catch_up| {
+                catch_up.from <= planned.at || catch_up.start != crate::Start::Empty
+            });
+        let could_have = can_send
+            && kept_outbox
+            && planned.at <= settled
+            && sender.presence.stays_from(settled)
+            && case.whole.is_member(Scope::Community, case.key(planned.sender))
+            && !case.was_removed(planned.sender, planned.at - GRACE..script.end, true);
+        if could_have {
+            tally.check(Promise::SendsComplete, false, || {
+                let (sender, at) = (planned.sender, seconds(planned.at));
+                match &sent.fate {
+                    Fate::Refused(why) => {
+                        format!("account {sender} was refused message {number} of {at} s: {why}")
+                    }
+                    _ => format!("account {sender} never saved message {number} of {at} s"),
+                }
+            });
+        }
+    }
+    if unpressed > 0 {
+        not_run.push(format!("{unpressed} messages whose senders were connected were never sent"));
+    }
+}
+
+fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed) {
+    let (stage, reader) = (case.stage, gap.reader);
+    let script = stage.script();
+    let mut latencies =
+        observed.latencies.entry(Slice::of(stage, reader)).or_default().adder(stage);
+    for position in gap.positions.clone() {
+        let number = stage.timeline(gap.channel)[position as usize];
+        let planned = stage.planned(number);
+        let (saved, secured) = match case.sent(number).map(|sent| &sent.fate) {
+            _ if planned.at < 0 => (true, Some(Time::MIN)),
+            Some(Fate::Saved { secured }) => (true, secured.map(|delay| planned.at + delay)),
+            _ => (false, None),
+        };
+        let removed_by = |time| {
+            case.was_removed(planned.sender, planned.at..time, false)
+                || case.was_removed(reader, planned.at - GRACE..time, true)
+        };
+        let (promise, deadline, until) = match gap.owed {
+            Owed::Fetch { asked } => (Promise::Retrievable, asked, asked + GRACE),
+            Owed::Follower { until, timed } => {
+                if timed
+                    && !removed_by(planned.at + GRACE)
+                    && (saved || !was_cut_short(case, number))
+                {
+                    latencies(planned, None);
+                }
+                (Promise::Delivery, until - GRACE, until)
+            }
+        };
+        if secured.is_some_and(|secured| secured <= deadline) && !removed_by(until) {
+            tally.violate(promise, || {
+                let (sender, channel, at) = (planned.sender, gap.channel, seconds(planned.at));
+                let until = seconds(until.min(script.end));
+                format!(
+                    "by {until} s account {reader} had not shown message {number}, which account {sender} sent to \
+                     channel {channel} at {at} s"
+                )
+            });
+        }
+    }
+}
+
+/// A reliable relay still has every message that it acknowledged.
+fn holdings(case: &Case<'_>, tally: &mut Tally) {
+    for (&relay, holdings) in
+        case.archive.holdings.iter().filter(|(relay, _)| case.stage.is_reliable(**relay))
+    {
+        for (number, sent) in &case.record.sent {
+            for (envelope, _) in sent.envelopes.iter().filter(|(_, acks)| acks >> relay & 1 == 1) {
+                tally.check(Promise::Retrievable, holdings.0.contains(&short(envelope)), || {
+                    format!("relay {relay} acknowledged message {number}, and lost it")
+                });
+            }
+        }
+    }
+}

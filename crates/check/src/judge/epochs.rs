@@ -1,0 +1,231 @@
+//! Rotations are few, are adopted soon, and end the use of the keys before them.
+
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::Scope;
+
+use super::Case;
+use crate::limits::{GRACE, LEAST_BATCH};
+use crate::promise::{Promise, Tally};
+use crate::record::{Order, Slice, Witness};
+use crate::recorder::Run;
+use crate::report::Observed;
+use crate::rules::{Events, Fold, accounts};
+use crate::{Reach, Time, seconds, short};
+
+pub fn check(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed) {
+    let rotations: Vec<usize> =
+        case.new_events().filter(|&event| case.log.rotated(event).is_some()).collect();
+    let times = rotations.iter().map(|&rotation| case.provenance(rotation).published);
+    observed.rotations = times.filter(|&published| published >= 0).collect();
+
+    let saved = |&rotation: &usize| Some((rotation, case.firmly_saved(rotation)?));
+    let saved: Vec<(usize, Time)> = rotations.iter().filter_map(saved).collect();
+    for &(rotation, at) in saved.iter().filter(|(rotation, _)| is_communal(case, *rotation)) {
+        adoption(case, rotation, at, tally, observed);
+    }
+    let mut keys = Keys { case, saved, decisive: decisive(case), verdicts: BTreeMap::new() };
+    for witness in case.honest() {
+        witness.runs.iter().for_each(|run| keys.check(witness, run, tally));
+    }
+    batching(case, &rotations, &keys.decisive, tally);
+}
+
+fn is_communal(case: &Case<'_>, event: usize) -> bool {
+    case.log.rotated(event) == Some(Scope::Community)
+}
+
+fn adoption(
+    case: &Case<'_>,
+    rotation: usize,
+    saved: Time,
+    tally: &mut Tally,
+    observed: &mut Observed,
+) {
+    let rotator = case.signer(rotation).and_then(|rotator| rotator.presence.at(saved));
+    let side = match rotator.map(|spell| spell.reach) {
+        Some(Reach::Connected { side }) => side,
+        _ => 0,
+    };
+    for witness in case.honest().filter(|_| saved + GRACE <= case.stage.script().end) {
+        let account = witness.account;
+        let spell = witness.presence.attending(saved);
+        if spell.is_none_or(|spell| spell.reach != Reach::Connected { side })
+            || case.was_removed(account, saved - GRACE..saved + GRACE, true)
+        {
+            continue;
+        }
+        let supersedes = |epoch| {
+            is_communal(case, epoch)
+                && case.whole.precedence(epoch) >= case.whole.precedence(rotation)
+        };
+        let adopted = witness
+            .adoptions
+            .iter()
+            .find(|adoption| case.log.number(adoption.epoch).is_some_and(supersedes));
+        let took = adopted.map_or(f64::INFINITY, |adoption| seconds((adoption.at - saved).max(0)));
+        observed.adoptions.push((Slice::of(case.stage, account), took));
+        tally.check(Promise::Adoption, took <= seconds(GRACE), || {
+            let (rotation, saved) = (case.name(rotation), seconds(saved));
+            format!("account {account} took {took} s to adopt epoch {rotation}, saved at {saved} s")
+        });
+    }
+}
+
+/// The events that can make a key unfit to use: rotations, and whatever names someone who was ever granted a rank.
+fn decisive(case: &Case<'_>) -> Events {
+    let mut events = case.log.closure([]);
+    for event in case.whole.held.ones() {
+        match case.log.action(event) {
+            Action::Rotate { .. } => events.insert(event),
+            Action::Grant { to, .. } => events.extend(case.log.naming(*to).iter().copied()),
+            _ => {}
+        }
+    }
+    events
+}
+
+struct Keys<'a> {
+    case: &'a Case<'a>,
+    saved: Vec<(usize, Time)>,
+    decisive: Events,
+    /// By the key's epochs, and the decisive events that the sender knew beyond them.
+    verdicts: BTreeMap<(Vec<usize>, Vec<usize>), Option<&'static str>>,
+}
+
+impl Keys<'_> {
+    fn check(&mut self, witness: &Witness, run: &Run, tally: &mut Tally) {
+        let (case, account, at) = (self.case, witness.account, seconds(run.last));
+        tally.count(Promise::NoStaleKey, run.count);
+        let epochs = [Some(run.key.0), run.key.1].into_iter().flatten();
+        let epochs = epochs.map(|id| {
+            case.log.number(short(&id)).filter(|&event| case.log.rotated(event).is_some())
+        });
+        let Some(epochs) = epochs.collect::<Option<Vec<usize>>>() else {
+            return tally.violate(Promise::NoStaleKey, || {
+                format!(
+                    "at {at} s account {account} sealed under an epoch that was never published"
+                )
+            });
+        };
+        let names =
+            || epochs.iter().map(|&epoch| case.name(epoch)).collect::<Vec<_>>().join(" and ");
+        if let Some(why) = self.known_to_be_unfit(&epochs, run) {
+            tally.violate(Promise::NoStaleKey, || {
+                format!(
+                    "at {at} s account {account} sealed under epoch {}, which it knew {why}",
+                    names()
+                )
+            });
+        } else if let Some((rotation, saved)) = self.long_superseded(&epochs, witness, run.last) {
+            tally.violate(Promise::NoStaleKey, || {
+                let (epoch, rotation, saved) = (names(), case.name(rotation), seconds(saved));
+                format!("at {at} s account {account} sealed under epoch {epoch}, though {rotation} was saved at {saved} s")
+            });
+        }
+    }
+
+    /// Judges the key by the events that the sender itself had folded.
+    fn known_to_be_unfit(&mut self, epochs: &[usize], run: &Run) -> Option<&'static str> {
+        let log = self.case.log;
+        let heads = run.heads.iter().filter_map(|&head| log.number(head));
+        let known = log.closure(heads.chain(epochs.iter().copied()));
+        let before = log.closure([epochs[0]]);
+        let news: Vec<usize> =
+            known.difference(&before).filter(|&event| self.decisive.contains(event)).collect();
+        if news.is_empty() {
+            return None;
+        }
+        *self.verdicts.entry((epochs.to_vec(), news)).or_insert_with(|| {
+            let fold = Fold::new(log, known);
+            let current = |&epoch: &usize| {
+                log.rotated(epoch).and_then(|scope| fold.epoch(scope)) == Some(epoch)
+            };
+            if !epochs.iter().all(current) {
+                Some("was not the current one")
+            } else {
+                (!fold.is_sendable()).then_some("was not sendable")
+            }
+        })
+    }
+
+    /// A later rotation that the sender had had its time to learn of.
+    fn long_superseded(
+        &self,
+        epochs: &[usize],
+        sender: &Witness,
+        at: Time,
+    ) -> Option<(usize, Time)> {
+        let Case { log, whole, .. } = self.case;
+        let supersedes = |rotation, epoch| {
+            log.rotated(rotation) == log.rotated(epoch)
+                && whole.precedence(rotation) > whole.precedence(epoch)
+        };
+        self.saved.iter().copied().find(|&(rotation, saved)| {
+            saved + GRACE < at
+                && epochs.iter().any(|&epoch| supersedes(rotation, epoch))
+                && could_know(self.case, sender, at)
+        })
+    }
+}
+
+/// Whether a sender's quorum must have included an honest relay that has whatever was saved.
+pub fn could_know(case: &Case<'_>, sender: &Witness, at: Time) -> bool {
+    let script = case.stage.script();
+    let whole = |time| {
+        sender.presence.at(time).is_some_and(|spell| spell.is_whole() && spell.during.end >= at)
+    };
+    match script.send_quorum.is_some_and(|quorum| quorum < case.stage.majority()) {
+        true => whole(at - GRACE),
+        false => script.unreliable_relays.len() <= 1 || whole(at),
+    }
+}
+
+/// Of two rotations in a row that do nothing but lock plain members out, the second waits for its batch.
+fn batching(case: &Case<'_>, rotations: &[usize], decisive: &Events, tally: &mut Tally) {
+    let log = case.log;
+    // Gives the epoch that such a rotation follows.
+    let only_locks_out = |rotation: usize| {
+        let published = case.provenance(rotation).published;
+        let rotator = case.signer(rotation).filter(|_| case.firmly_saved(rotation).is_some())?;
+        let previous = Fold::before(log, rotation).epoch(Scope::Community)?;
+        let since: Vec<usize> = log.past(rotation).difference(&log.closure([previous])).collect();
+        let readmits = |event| {
+            let removed = |account| {
+                case.whole
+                    .removals(Scope::Community, account)
+                    .any(|removal| log.in_past(removal, event))
+            };
+            matches!(log.action(event), Action::Admit { .. })
+                && accounts(log.action(event)).into_iter().any(removed)
+        };
+        let removes = |event| matches!(log.action(event), Action::Ban { .. } | Action::Kick { .. });
+        let ordered = |&(at, order): &(Time, Order)| order == Order::Rotate && at <= published;
+        (is_communal(case, rotation)
+            && !case.stage.is_insider(log.events[previous].signer())
+            && !rotator.orders.iter().any(ordered)
+            && since.iter().any(|&event| removes(event))
+            && !since.iter().any(|&event| decisive.contains(event) || readmits(event)))
+        .then_some(previous)
+    };
+    let plain: BTreeMap<usize, usize> = rotations
+        .iter()
+        .filter_map(|&rotation| Some((rotation, only_locks_out(rotation)?)))
+        .collect();
+    for (&rotation, &previous) in &plain {
+        let gap =
+            case.provenance(rotation).published.saturating_sub(case.provenance(previous).published);
+        tally.check(
+            Promise::BansBatch,
+            !plain.contains_key(&previous) || gap >= LEAST_BATCH,
+            || {
+                let (rotation, previous) = (case.name(rotation), case.name(previous));
+                format!(
+                    "epoch {rotation} came {} s after {previous}, and both were only for removals",
+                    seconds(gap)
+                )
+            },
+        );
+    }
+}

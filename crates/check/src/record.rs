@@ -1,0 +1,169 @@
+//! What one process hands to the judge: histograms for the many deliveries that went well, and the rest in full.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::belief::Belief;
+use crate::histogram::{Coarse, Code, Fine};
+use crate::limits::WINDOW;
+use crate::promise::Tally;
+use crate::recorder::{Bytes, Epochs, FirstFolded, Gap, Presence, Publication, Run, Sample, Sent};
+use crate::{Planned, Recorder, SECOND, Short, Stage, Time};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// What could be judged on the spot.
+    pub(crate) tally: Tally,
+    pub(crate) witnesses: Vec<Witness>,
+    pub(crate) sent: Vec<(u32, Sent)>,
+    pub(crate) publications: Vec<Publication>,
+    pub(crate) samples: BTreeMap<Epochs, Sample>,
+    pub(crate) deliveries: u64,
+    pub(crate) latencies: BTreeMap<Slice, Latencies>,
+    pub(crate) gaps: Vec<Gap>,
+    pub(crate) bans: BTreeMap<(Short, Slice), Spread>,
+    pub(crate) sightings: Vec<Sighting>,
+    /// For each author who may be removed, when a client that had long been connected last showed them, and which.
+    pub(crate) last_shown: BTreeMap<Short, (Time, u32)>,
+}
+
+impl Record {
+    pub fn reduce(stage: &Stage, recorders: Vec<Recorder>) -> Self {
+        let mut first_folded = FirstFolded::default();
+        recorders.iter().for_each(|recorder| first_folded.add(stage, recorder.knowledge()));
+        let mut record = Self::default();
+        for mut recorder in recorders {
+            recorder.reduce(&mut record, &first_folded);
+        }
+        // Stewards pass the same things on, and the first to be saved tells the most.
+        let publications = &mut record.publications;
+        publications
+            .sort_by(|a, b| (&a.parcel, &a.addresses, a.at).cmp(&(&b.parcel, &b.addresses, b.at)));
+        publications.dedup_by(|later, first| {
+            let same = (&later.parcel, &later.addresses) == (&first.parcel, &first.addresses);
+            if same {
+                first.acks |= later.acks;
+                first.saved = first.saved.into_iter().chain(later.saved).min();
+            }
+            same
+        });
+        record
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("every length in a record is known")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(bytes)
+    }
+}
+
+/// What is kept of one client.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Witness {
+    pub account: u32,
+    pub presence: Presence,
+    pub orders: Vec<(Time, Order)>,
+    /// The control events that it reported as saved.
+    pub called_saved: Vec<Short>,
+    pub adoptions: Vec<Adoption>,
+    pub runs: Vec<Run>,
+    pub beliefs: Vec<Belief>,
+    pub healed: Vec<Option<Time>>,
+    pub bytes: Bytes,
+    /// The epoch secrets on its disk, if it may be removed.
+    pub secrets: Vec<[u8; 32]>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Adoption {
+    pub at: Time,
+    /// As in [`Belief`].
+    pub life: u32,
+    pub epoch: Short,
+}
+
+/// What a member of staff asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Ban(Short),
+    Rotate,
+}
+
+/// A message shown by a reader who had folded a removal of its author.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub reader: u32,
+    pub author: Short,
+    pub at: Time,
+    pub despite: Short,
+}
+
+/// When the clients of one process had an event.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Spread {
+    pub first: Time,
+    pub later: Coarse,
+}
+
+/// The clients whose figures are kept together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slice {
+    pub class: u8,
+    pub independent: bool,
+}
+
+impl Slice {
+    pub fn of(stage: &Stage, account: u32) -> Self {
+        let account = stage.account(account);
+        Self { class: account.class, independent: account.independent }
+    }
+}
+
+/// Send-to-read latencies, filed by when the message was due. All but `seconds` keep to the latency windows.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Latencies {
+    pub windows: Vec<Fine>,
+    pub quiet: Fine,
+    pub senders: foldhash::HashMap<u32, Coarse>,
+    pub seconds: Vec<Coarse>,
+}
+
+impl Latencies {
+    /// Counts one pair of message and reader at each call. `None` never arrived.
+    pub fn adder<'a>(&'a mut self, stage: &'a Stage) -> impl FnMut(&Planned, Option<Code>) + 'a {
+        let windows = &stage.script().latency_windows;
+        move |planned, latency| {
+            slot(&mut self.seconds, (planned.at / SECOND) as usize).add(latency, 1);
+            if windows.is_empty() || windows.iter().any(|window| window.contains(&planned.at)) {
+                slot(&mut self.windows, (planned.at / WINDOW) as usize).add(latency, 1);
+                self.senders.entry(planned.sender).or_default().add(latency, 1);
+                if stage.is_quiet(planned.channel) {
+                    self.quiet.add(latency, 1);
+                }
+            }
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (index, window) in other.windows.iter().enumerate() {
+            slot(&mut self.windows, index).merge(window);
+        }
+        for (index, second) in other.seconds.iter().enumerate() {
+            slot(&mut self.seconds, index).merge(second);
+        }
+        for (sender, latencies) in &other.senders {
+            self.senders.entry(*sender).or_default().merge(latencies);
+        }
+        self.quiet.merge(&other.quiet);
+    }
+}
+
+fn slot<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= list.len() {
+        list.resize_with(index + 1, T::default);
+    }
+    &mut list[index]
+}

@@ -1,0 +1,70 @@
+//! Looks at a frame as a relay would, for anything that it should not learn.
+
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::wire::Received;
+use memchr::memmem;
+use serde_json::Value;
+
+use crate::Stage;
+use crate::limits::LEAST_TELLTALE_BYTES;
+
+/// What would give one client away, each with its name.
+#[derive(Debug)]
+pub struct Telltales(Vec<(&'static str, Box<[u8]>)>);
+
+impl Telltales {
+    pub fn new(stage: &Stage, account: u32, identity: &SecretKey) -> Self {
+        let (identity, community) = (identity.public(), stage.script().address.community);
+        let all = [
+            ("its identity", identity.0.into()),
+            ("its identity", identity.to_string().into_bytes()),
+            ("its name", stage.account(account).name.clone().into_bytes()),
+            ("the community's id", community.0.into()),
+            ("the community's id", community.to_string().into_bytes()),
+        ];
+        let telling = all.into_iter().filter(|(_, bytes)| bytes.len() >= LEAST_TELLTALE_BYTES);
+        Self(telling.map(|(what, bytes): (_, Vec<u8>)| (what, bytes.into())).collect())
+    }
+
+    pub fn in_bytes(&self, bytes: &[u8]) -> Option<&'static str> {
+        self.0
+            .iter()
+            .find(|(_, telltale)| memmem::find(bytes, telltale).is_some())
+            .map(|found| found.0)
+    }
+
+    /// `anonymous` says that not even the member key may show.
+    pub fn in_event(
+        &self,
+        stage: &Stage,
+        json: &str,
+        event: &Received<'_>,
+        anonymous: bool,
+    ) -> Option<&'static str> {
+        let channel = |tag: [u8; 16]| stage.channel_of(ChannelId(tag)).is_some();
+        if !has_only_opaque_fields(json) {
+            Some("a field or tag that is not opaque")
+        } else if anonymous && stage.account_of(event.pubkey).is_some() {
+            Some("its member key")
+        } else if event.addresses.iter().any(|address| channel(address.0)) {
+            Some("a channel's id")
+        } else {
+            self.in_bytes(json.as_bytes()).or_else(|| self.in_bytes(&event.content))
+        }
+    }
+}
+
+fn has_only_opaque_fields(json: &str) -> bool {
+    let Ok(Value::Object(event)) = serde_json::from_str(json) else { return false };
+    let opaque = |tag: &Value| match tag.as_array().map(Vec::as_slice) {
+        Some([Value::String(name), Value::String(value)]) => {
+            matches!((name.as_str(), value.len()), ("z", 22) | ("y", 2))
+        }
+        _ => false,
+    };
+    let base64 = |text: &str| base64_simd::STANDARD.check(text.as_bytes()).is_ok();
+    event.len() == 7
+        && event.get("tags").and_then(Value::as_array).is_some_and(|tags| tags.iter().all(opaque))
+        && event.get("content").and_then(Value::as_str).is_some_and(base64)
+}

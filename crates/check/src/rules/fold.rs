@@ -1,0 +1,339 @@
+//! Rules 1 to 8 over one set of events. Each function is one sentence of the rules, and the recursion ends because
+//! every verdict asks only about higher ranks.
+
+use std::cell::OnceCell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+
+use super::{Events, Log, accounts, removes};
+use crate::short;
+
+#[derive(Debug)]
+pub struct Fold<'a> {
+    log: &'a Log,
+    /// Holds the past of each of its events.
+    pub held: Events,
+    authorised: Vec<OnceCell<bool>>,
+    endings: Vec<OnceCell<Vec<usize>>>,
+    survivors: Vec<OnceCell<Option<Events>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Term {
+    holder: MemberKey,
+    rank: Rank,
+    permissions: Permissions,
+}
+
+impl<'a> Fold<'a> {
+    pub fn new(log: &'a Log, held: Events) -> Self {
+        fn cells<T>(log: &Log) -> Vec<OnceCell<T>> {
+            log.events.iter().map(|_| OnceCell::new()).collect()
+        }
+        Self { log, held, authorised: cells(log), endings: cells(log), survivors: cells(log) }
+    }
+
+    /// The fold of an event's past alone. For a rotation, its roster is the audience.
+    pub fn before(log: &'a Log, event: usize) -> Self {
+        Self::new(log, log.past(event).clone())
+    }
+
+    fn naming(&self, account: MemberKey) -> impl Iterator<Item = usize> {
+        self.log.naming(account).iter().copied().filter(|&event| self.held.contains(event))
+    }
+
+    /// The term that a grant would start.
+    fn term(&self, grant: usize) -> Option<Term> {
+        match *self.log.action(grant) {
+            Action::Grant { to, rank, permissions, .. } => {
+                Some(Term { holder: to, rank, permissions })
+            }
+            _ => None,
+        }
+    }
+
+    fn grant_of(&self, event: usize) -> Option<usize> {
+        self.log.number(short(&self.log.events[event].under()?.0))
+    }
+
+    /// The term that an event claims to act under, or the owner's power.
+    fn power(&self, event: usize) -> Option<Term> {
+        match self.log.events[event].under() {
+            Some(_) => self.term(self.grant_of(event)?),
+            None => {
+                let holder = self.log.owner()?;
+                Some(Term { holder, rank: Rank::OWNER, permissions: Permissions::all() })
+            }
+        }
+    }
+
+    pub fn rank_of(&self, event: usize) -> Rank {
+        self.power(event).map_or(Rank::MEMBER, |term| term.rank)
+    }
+
+    fn permits(&self, term: Term, action: &Action) -> bool {
+        let has = |permissions| term.permissions.contains(permissions);
+        match action {
+            Action::Genesis { .. } | Action::Resign | Action::Merge { .. } => true,
+            Action::Grant { to, rank, permissions, .. } => {
+                has(Permissions::GRANT | *permissions)
+                    && *rank < term.rank
+                    && Some(*to) != self.log.owner()
+            }
+            Action::Demote { .. } => has(Permissions::DEMOTE),
+            Action::Admit { scope: Scope::Community, .. } => has(Permissions::ADMIT),
+            Action::Kick { scope: Scope::Community, .. } => has(Permissions::KICK),
+            Action::Admit { .. } | Action::Kick { .. } => has(Permissions::CHANNELS),
+            Action::Ban { .. } => has(Permissions::BAN),
+            Action::Unban { .. } => has(Permissions::UNBAN) || has(Permissions::GRANT),
+            Action::Rotate { scope: Scope::Community, .. } => has(Permissions::ROTATE),
+            Action::Rotate { .. } => has(Permissions::ROTATE | Permissions::CHANNELS),
+            Action::Edit { edits } => edits
+                .iter()
+                .all(|edit| edit.field.permission().map_or(term.rank == Rank::OWNER, has)),
+        }
+    }
+
+    /// Rules 1 and 3.
+    pub fn is_authorised(&self, event: usize) -> bool {
+        *self.authorised[event].get_or_init(|| {
+            let signed = &self.log.events[event];
+            let fits =
+                |term: Term| term.holder == signed.signer() && self.permits(term, signed.action());
+            self.held.contains(event)
+                && self.power(event).is_some_and(fits)
+                && self.grant_of(event).is_none_or(|grant| {
+                    self.log.in_past(grant, event)
+                        && self.is_authorised(grant)
+                        && self.survivors(grant).is_none_or(|events| events.contains(event))
+                })
+        })
+    }
+
+    /// Whether an event is authorised whichever other events a client holds with it, because every attempt to end a
+    /// term that it rests on came after it.
+    pub fn is_firm(&self, event: usize) -> bool {
+        self.is_authorised(event)
+            && self.grant_of(event).is_none_or(|grant| {
+                let threatens = |other: usize| {
+                    let (action, signer) =
+                        (self.log.action(other), self.log.events[other].signer());
+                    (matches!(action, Action::Demote { .. }) || removes(action, Scope::Community))
+                        && self.power(other).is_some_and(|term| term.holder == signer)
+                        && self.rank_of(other) > self.rank_of(event)
+                        && !self.log.in_past(other, grant)
+                        && !self.log.in_past(event, other)
+                };
+                self.is_firm(grant) && !self.naming(self.log.events[event].signer()).any(threatens)
+            })
+    }
+
+    /// Rule 2, for a counting grant.
+    pub fn endings(&self, grant: usize) -> &[usize] {
+        self.endings[grant].get_or_init(|| {
+            let Some(Term { holder, rank, .. }) = self.term(grant) else { return Vec::new() };
+            let spent = |ending: usize| match self.log.action(ending) {
+                Action::Ban { .. } if self.counts_against(ending, holder) => self
+                    .naming(holder)
+                    .filter(|&event| event == grant || self.log.in_past(event, grant))
+                    .any(|event| self.lifts(event, ending)),
+                _ => self.log.in_past(ending, grant),
+            };
+            let ends = |&event: &usize| {
+                let action = self.log.action(event);
+                (matches!(action, Action::Demote { .. }) || removes(action, Scope::Community))
+                    && self.rank_of(event) > rank
+                    && self.is_authorised(event)
+                    && !spent(event)
+            };
+            self.naming(holder).filter(ends).collect()
+        })
+    }
+
+    /// Rule 3: the events that outlive every ending of a term. `None` if it has none.
+    fn survivors(&self, grant: usize) -> Option<&Events> {
+        let outliving = |&ending: &usize| {
+            let needed = self.term(grant).map_or(Permissions::all(), |term| term.permissions);
+            let mut events = self.log.past(ending).clone();
+            for rotation in self.log.rotations(Scope::Community) {
+                if self.rank_of(rotation) >= self.rank_of(ending)
+                    && !self.log.in_past(ending, rotation)
+                    && self.power(rotation).is_some_and(|term| term.permissions.contains(needed))
+                    && self.is_authorised(rotation)
+                {
+                    events.union_with(self.log.past(rotation));
+                }
+            }
+            events
+        };
+        let all = || self.endings(grant).iter().map(outliving).reduce(|a, b| &a & &b);
+        self.survivors[grant].get_or_init(all).as_ref()
+    }
+
+    /// Rule 4.
+    fn is_shielded(&self, event: usize, target: MemberKey) -> bool {
+        let shields = |grant: usize| {
+            self.term(grant).is_some_and(|term| term.rank >= self.rank_of(event))
+                && !self.log.in_past(event, grant)
+                && self.is_authorised(grant)
+                && !self.endings(grant).iter().any(|&ending| self.log.in_past(ending, event))
+        };
+        matches!(
+            self.log.action(event),
+            Action::Demote { .. } | Action::Kick { .. } | Action::Ban { .. }
+        ) && (Some(target) == self.log.owner() || self.naming(target).any(shields))
+    }
+
+    pub fn counts_against(&self, event: usize, target: MemberKey) -> bool {
+        self.is_authorised(event) && !self.is_shielded(event, target)
+    }
+
+    /// A batch counts if it reaches any of its targets.
+    pub fn counts(&self, event: usize) -> bool {
+        self.is_authorised(event) && {
+            let targets = accounts(self.log.action(event));
+            targets.is_empty() || targets.iter().any(|&target| !self.is_shielded(event, target))
+        }
+    }
+
+    /// Rule 5, for two events about one account.
+    fn lifts(&self, event: usize, ban: usize) -> bool {
+        matches!(self.log.action(event), Action::Unban { .. } | Action::Grant { .. })
+            && self.log.in_past(ban, event)
+            && self.rank_of(event) >= self.rank_of(ban)
+            && self.is_authorised(event)
+    }
+
+    fn is_unlifted_ban(&self, event: usize, account: MemberKey) -> bool {
+        matches!(self.log.action(event), Action::Ban { .. })
+            && self.counts_against(event, account)
+            && !self.naming(account).any(|other| self.lifts(other, event))
+    }
+
+    pub fn is_banned(&self, account: MemberKey) -> bool {
+        self.naming(account).any(|event| self.is_unlifted_ban(event, account))
+    }
+
+    /// The counting admissions and grants of an account.
+    pub fn admissions(&self, scope: Scope, account: MemberKey) -> impl Iterator<Item = usize> {
+        self.naming(account).filter(move |&event| {
+            let admits = match *self.log.action(event) {
+                Action::Admit { scope: into, .. } => into == scope,
+                Action::Grant { .. } => scope == Scope::Community,
+                _ => false,
+            };
+            admits && self.is_authorised(event)
+        })
+    }
+
+    /// The counting removals of an account. A private channel has none of an account that it never admitted.
+    pub fn removals(&self, scope: Scope, account: MemberKey) -> impl Iterator<Item = usize> {
+        let concerned =
+            scope == Scope::Community || self.admissions(scope, account).next().is_some();
+        self.naming(account).filter(move |&event| {
+            concerned
+                && removes(self.log.action(event), scope)
+                && self.counts_against(event, account)
+        })
+    }
+
+    /// Rule 6.
+    pub fn is_member(&self, scope: Scope, account: MemberKey) -> bool {
+        let admitted = || {
+            self.admissions(scope, account).any(|admission| {
+                self.removals(scope, account).all(|removal| self.log.in_past(removal, admission))
+            })
+        };
+        match scope {
+            Scope::Community => {
+                Some(account) == self.log.owner() || !self.is_banned(account) && admitted()
+            }
+            Scope::Channel(_) => self.is_member(Scope::Community, account) && admitted(),
+        }
+    }
+
+    pub fn members(&self, scope: Scope) -> impl Iterator<Item = MemberKey> {
+        let owner = self.log.owner();
+        let everyone = self.log.named().filter(move |&account| Some(account) != owner).chain(owner);
+        everyone.filter(move |&account| self.is_member(scope, account))
+    }
+
+    fn sitting_terms(&self, account: MemberKey) -> impl Iterator<Item = Term> {
+        let grants = self.naming(account).filter_map(|grant| Some((grant, self.term(grant)?)));
+        grants
+            .filter(|&(grant, _)| self.is_authorised(grant) && self.endings(grant).is_empty())
+            .map(|(_, term)| term)
+    }
+
+    /// The highest term with no ending. Nothing for the owner or a plain member.
+    pub fn rank(&self, account: MemberKey) -> Option<Rank> {
+        self.sitting_terms(account).map(|term| term.rank).max()
+    }
+
+    pub fn may(&self, account: MemberKey, permissions: Permissions) -> bool {
+        Some(account) == self.log.owner()
+            || self.sitting_terms(account).any(|term| term.permissions.contains(permissions))
+    }
+
+    pub fn standing_removals(
+        &self,
+        scope: Scope,
+        account: MemberKey,
+    ) -> impl Iterator<Item = usize> {
+        self.removals(scope, account).filter(move |&removal| {
+            self.is_unlifted_ban(removal, account)
+                || !self.admissions(scope, account).any(|later| self.log.in_past(removal, later))
+        })
+    }
+
+    /// Rule 7: of two rotations of one scope, the greater is the later epoch.
+    pub fn precedence(&self, rotation: usize) -> impl Ord + use<> {
+        (self.log.height(rotation), self.rank_of(rotation), Reverse(self.log.events[rotation].id()))
+    }
+
+    pub fn counting_rotations(&self, scope: Scope) -> impl Iterator<Item = usize> {
+        self.log.rotations(scope).filter(|&rotation| self.is_authorised(rotation))
+    }
+
+    pub fn epoch(&self, scope: Scope) -> Option<usize> {
+        self.counting_rotations(scope).max_by_key(|&rotation| self.precedence(rotation))
+    }
+
+    /// Rule 8, for the community.
+    pub fn is_sendable(&self) -> bool {
+        let Some(epoch) = self.epoch(Scope::Community) else { return false };
+        let grants = self.held.ones().filter(|&event| self.term(event).is_some());
+        let terms_closed = grants.filter(|&grant| self.is_authorised(grant)).all(|grant| {
+            let endings = self.endings(grant);
+            endings.is_empty() || endings.iter().any(|&ending| self.log.in_past(ending, epoch))
+        });
+        let rotated = self.log.closure(self.counting_rotations(Scope::Community));
+        let audience = Self::before(self.log, epoch);
+        terms_closed
+            && self.log.named().all(|account| {
+                let standing = self.standing_removals(Scope::Community, account);
+                standing.filter(|&removal| rotated.contains(removal)).all(|removal| {
+                    self.log.in_past(removal, epoch)
+                        && !audience.is_member(Scope::Community, account)
+                })
+            })
+    }
+
+    /// For each field, the event that sets it.
+    pub fn editions(&self) -> BTreeMap<Field, usize> {
+        let mut rivals: BTreeMap<Field, Vec<usize>> = BTreeMap::new();
+        for event in self.held.ones().filter(|&event| self.is_authorised(event)) {
+            if let Action::Edit { edits } = self.log.action(event) {
+                edits.iter().for_each(|edit| rivals.entry(edit.field).or_default().push(event));
+            }
+        }
+        let winner = |events: &[usize]| {
+            let newest = self.log.newest(events).into_iter();
+            newest.max_by_key(|&event| (self.rank_of(event), Reverse(self.log.events[event].id())))
+        };
+        rivals.iter().filter_map(|(field, events)| Some((*field, winner(events)?))).collect()
+    }
+}

@@ -1,0 +1,164 @@
+//! Every control event that anyone published, with its past spelt out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use folkmoot_protocol::control::{Action, ControlEvent};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+
+use crate::{Short, short};
+
+/// A set of events, by their numbers in the log.
+pub type Events = FixedBitSet;
+
+/// Events are numbered parents first. One whose past was never published in full is left out.
+#[derive(Debug, Default)]
+pub struct Log {
+    pub events: Vec<ControlEvent>,
+    pasts: Vec<Events>,
+    numbers: HashMap<Short, usize>,
+    /// The events that name an account, in any scope.
+    naming: BTreeMap<MemberKey, Vec<usize>>,
+    /// The genesis and every rotation, each with its scope and height.
+    rotations: BTreeMap<usize, (Scope, u32)>,
+}
+
+impl Log {
+    pub fn new(events: impl IntoIterator<Item = ControlEvent>) -> Self {
+        let mut ready: Vec<ControlEvent> = events.into_iter().collect();
+        let (mut log, size) = (Self::default(), ready.len());
+        let mut waiting: HashMap<Short, Vec<ControlEvent>> = HashMap::default();
+        while let Some(event) = ready.pop() {
+            let mut parents = event.parents().iter().map(|parent| short(&parent.0));
+            if let Some(parent) = parents.find(|parent| !log.numbers.contains_key(parent)) {
+                waiting.entry(parent).or_default().push(event);
+            } else {
+                ready.extend(waiting.remove(&short(&event.id().0)).unwrap_or_default());
+                log.push(event, size);
+            }
+        }
+        log
+    }
+
+    fn push(&mut self, event: ControlEvent, size: usize) {
+        let number = self.events.len();
+        let mut past = Events::with_capacity(size);
+        for parent in event.parents() {
+            let parent = self.numbers[&short(&parent.0)];
+            past.union_with(&self.pasts[parent]);
+            past.insert(parent);
+        }
+        match *event.action() {
+            Action::Genesis { .. } => _ = self.rotations.insert(number, (Scope::Community, 0)),
+            Action::Rotate { scope, .. } => {
+                let earlier = self.rotations(scope).filter(|&rotation| past.contains(rotation));
+                let height = earlier.map(|rotation| self.height(rotation)).max().unwrap_or(0);
+                self.rotations.insert(number, (scope, height + 1));
+            }
+            _ => {}
+        }
+        for account in accounts(event.action()) {
+            self.naming.entry(account).or_default().push(number);
+        }
+        self.numbers.insert(short(&event.id().0), number);
+        self.pasts.push(past);
+        self.events.push(event);
+    }
+
+    pub fn number(&self, id: Short) -> Option<usize> {
+        self.numbers.get(&id).copied()
+    }
+
+    pub fn id(&self, event: usize) -> Short {
+        short(&self.events[event].id().0)
+    }
+
+    pub fn action(&self, event: usize) -> &Action {
+        self.events[event].action()
+    }
+
+    pub fn past(&self, event: usize) -> &Events {
+        &self.pasts[event]
+    }
+
+    pub fn in_past(&self, ancestor: usize, of: usize) -> bool {
+        self.pasts[of].contains(ancestor)
+    }
+
+    /// These events and their pasts.
+    pub fn closure(&self, heads: impl IntoIterator<Item = usize>) -> Events {
+        let mut events = Events::with_capacity(self.pasts.first().map_or(0, Events::len));
+        for head in heads {
+            events.union_with(&self.pasts[head]);
+            events.insert(head);
+        }
+        events
+    }
+
+    /// Those of `events`, which are in order, that no other has in its past.
+    pub fn newest(&self, events: &[usize]) -> Vec<usize> {
+        let mut newest: Vec<usize> = Vec::new();
+        for &event in events.iter().rev() {
+            if !newest.iter().any(|&later| self.in_past(event, later)) {
+                newest.push(event);
+            }
+        }
+        newest
+    }
+
+    pub fn owner(&self) -> Option<MemberKey> {
+        self.events.first().map(|genesis| genesis.signer())
+    }
+
+    pub fn named(&self) -> impl Iterator<Item = MemberKey> {
+        self.naming.keys().copied()
+    }
+
+    pub fn naming(&self, account: MemberKey) -> &[usize] {
+        self.naming.get(&account).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn rotations(&self, scope: Scope) -> impl Iterator<Item = usize> {
+        self.rotations.iter().filter(move |(_, (of, _))| *of == scope).map(|(&number, _)| number)
+    }
+
+    /// The scope of a rotation or of the genesis.
+    pub fn rotated(&self, event: usize) -> Option<Scope> {
+        self.rotations.get(&event).map(|&(scope, _)| scope)
+    }
+
+    pub fn height(&self, rotation: usize) -> u32 {
+        self.rotations[&rotation].1
+    }
+
+    /// The community, and every private channel that has a rotation or an admission.
+    pub fn scopes(&self) -> BTreeSet<Scope> {
+        let scope = |event: &ControlEvent| match *event.action() {
+            Action::Admit { scope, .. } | Action::Rotate { scope, .. } => scope,
+            _ => Scope::Community,
+        };
+        self.events.iter().map(scope).collect()
+    }
+}
+
+/// The accounts that an action is about.
+pub fn accounts(action: &Action) -> Vec<MemberKey> {
+    match action {
+        Action::Grant { to: account, .. } | Action::Demote { target: account } => vec![*account],
+        Action::Admit { members, .. } => members.iter().map(|new| new.member).collect(),
+        Action::Kick { targets, .. } | Action::Ban { targets, .. } | Action::Unban { targets } => {
+            targets.clone()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Whether an action is a removal from `scope`. One from the community is one from every channel.
+pub fn removes(action: &Action, scope: Scope) -> bool {
+    match action {
+        Action::Ban { .. } => true,
+        Action::Kick { scope: from, .. } => [Scope::Community, scope].contains(from),
+        _ => false,
+    }
+}
