@@ -28,7 +28,7 @@ use std::sync::{Arc, OnceLock};
 
 pub use epochs::{Audience, Rotation, Unsendable};
 pub use insert::{InsertError, Inserted};
-pub use roster::Removal;
+pub use roster::{MemberSet, Removal};
 pub use staff::Term;
 pub use verdict::{Forbidden, Shield, Verdict, Void};
 

@@ -165,7 +165,25 @@ impl Entries {
     }
 }
 
+/// One scope's members at one moment. It shares its memory with the roster.
+#[derive(Debug, Clone, Default)]
+pub struct MemberSet(Trie);
+
+impl MemberSet {
+    /// Those who are in only one of the two. For two moments of one roster, it costs as much as has changed.
+    pub fn differences(&self, other: &Self) -> Vec<MemberKey> {
+        self.0.differences(&other.0).into_iter().map(PublicKey).collect()
+    }
+}
+
 impl Authority {
+    pub fn member_set(&self, scope: Scope) -> MemberSet {
+        self.realms
+            .get(scope)
+            .map(|realm| MemberSet(realm.roster.members.clone()))
+            .unwrap_or_default()
+    }
+
     pub fn is_member(&self, scope: Scope, key: MemberKey) -> bool {
         self.realms.get(scope).is_some_and(|realm| realm.roster.members.contains(&key.0))
     }

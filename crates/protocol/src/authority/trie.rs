@@ -3,6 +3,7 @@
 //! Its shape depends on its keys alone, so equal sets hash equally however they came about. Keys that were ground
 //! to share a prefix only lengthen their own path, to at most one step a hex digit.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use crate::crypto;
@@ -110,6 +111,21 @@ impl<V: Clone, const N: usize> Node<V, N> {
         leaves.flatten()
     }
 
+    fn differences(&self, other: &Self, found: &mut Vec<[u8; N]>) {
+        match (self, other) {
+            (Self::Leaf(a), Self::Leaf(b)) if Arc::ptr_eq(a, b) => {}
+            (Self::Branch(_, a), Self::Branch(_, b)) if Arc::ptr_eq(a, b) => {}
+            (Self::Branch(_, a), Self::Branch(_, b)) => {
+                a.content.iter().zip(&b.content).for_each(|(a, b)| a.differences(b, found));
+            }
+            _ => {
+                let [a, b] = [self, other]
+                    .map(|node| node.entries().map(|entry| entry.0).collect::<BTreeSet<_>>());
+                found.extend(a.symmetric_difference(&b));
+            }
+        }
+    }
+
     fn digest(&self) -> [u8; 32] {
         match self {
             Self::Empty => [0; 32],
@@ -169,6 +185,13 @@ impl<V: Clone, const N: usize> Trie<V, N> {
         self.0.entries()
     }
 
+    /// The keys that are in only one of the two, in order. Skips whatever they share with a common original.
+    pub fn differences(&self, other: &Self) -> Vec<[u8; N]> {
+        let mut found = Vec::new();
+        self.0.differences(&other.0, &mut found);
+        found
+    }
+
     /// Covers the keys, not the values. Hashes only what changed since it was last asked.
     pub fn digest(&self) -> [u8; 32] {
         self.0.digest()
@@ -185,8 +208,6 @@ impl Trie {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use proptest::prelude::*;
 
     use super::*;
@@ -200,10 +221,11 @@ mod tests {
             for (first, last, present) in changes {
                 let mut key = [7; 32];
                 (key[0], key[31]) = (first, last);
-                let before = trie.digest();
+                let (before, earlier) = (trie.digest(), trie.clone());
                 trie.set(key, present);
                 let changed = if present { model.insert(key) } else { model.remove(&key) };
                 prop_assert_eq!(trie.digest() != before, changed);
+                prop_assert_eq!(earlier.differences(&trie), Vec::from_iter(changed.then_some(key)));
             }
             let mut afresh = Trie::default();
             model.iter().for_each(|key| afresh.set(*key, true));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use super::census::Census;
 use super::{Children, Contents, PieceName, Pieces, Position, Prefix, Roster, SignedHeader};
 use crate::control::ControlEvent;
 use crate::ids::{MemberKey, PublicKey};
@@ -17,6 +18,8 @@ pub struct Forest {
     pub(super) top: Slot,
     /// Knows the epoch's secret, whatever the pieces say.
     pub(super) signer: Option<MemberKey>,
+    /// As of the last load that finished.
+    pub(super) census: Arc<Census>,
 }
 
 /// The place of one cohort.
@@ -40,7 +43,7 @@ pub(super) struct Node {
     /// The places and members from here down.
     weight: usize,
     /// Whether every slot from here down is current.
-    complete: bool,
+    pub complete: bool,
 }
 
 #[derive(Debug)]
@@ -61,14 +64,25 @@ impl Node {
         Arc::new(Self { piece, public, maker, below, weight: 1 + weight, complete })
     }
 
-    pub fn slot(&self, digit: u8) -> Option<&Slot> {
+    pub fn child(&self, digit: u8) -> Option<&Arc<Node>> {
         let Below::Cohorts(slots) = &self.below else { return None };
-        slots.iter().find(|(at, _)| *at == digit).map(|(_, slot)| slot)
+        slots.iter().find(|(at, _)| *at == digit)?.1.node.as_ref()
     }
 }
 
 impl Slot {
-    fn is_complete(&self) -> bool {
+    /// The cohorts from here down, without those that stand in from earlier epochs.
+    pub fn current_only(&self) -> Option<Arc<Node>> {
+        let node = self.node.as_ref().filter(|_| self.current)?;
+        let (Below::Cohorts(slots), false) = (&node.below, node.complete) else {
+            return Some(node.clone());
+        };
+        let pruned =
+            slots.iter().map(|(digit, slot)| (*digit, Self { node: slot.current_only(), ..*slot }));
+        Some(Node::new(node.piece, node.public, node.maker, Below::Cohorts(pruned.collect())))
+    }
+
+    pub fn is_complete(&self) -> bool {
         self.current && self.node.as_ref().is_some_and(|node| node.complete)
     }
 
@@ -96,6 +110,9 @@ impl Forest {
         match SignedHeader::of(rotation).ok().and_then(|rotation| rotation.header.top) {
             Some(top) => self.top = loader.slot(Prefix::TOP, top, self.top.node.as_ref()),
             None => self.top.current = false,
+        }
+        if loader.wanted.is_empty() {
+            self.census = Arc::new(self.census.updated(self.top.node.as_ref(), roster));
         }
         loader.wanted.into_iter().collect()
     }
@@ -168,7 +185,7 @@ impl<P: Pieces> Loader<'_, P> {
     ) -> Option<Below> {
         self.spend(1)?;
         let slots = homes.map(|(digit, home)| {
-            let earlier = earlier.and_then(|node| node.slot(digit)?.node.as_ref());
+            let earlier = earlier.and_then(|node| node.child(digit));
             (digit, self.slot(prefix.child(digit), home, earlier))
         });
         Some(Below::Cohorts(slots.collect()))

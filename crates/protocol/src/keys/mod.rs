@@ -6,6 +6,7 @@
 //!
 //! A steward loads the current cohorts into a [`Forest`] and rotates from it. A member keeps a [`Keyring`].
 
+mod census;
 mod deal;
 mod delivery;
 mod epoch;
@@ -22,13 +23,14 @@ mod store;
 mod texts;
 mod wrap;
 
+pub use census::Comparison;
 pub use delivery::{DeliveryError, deliver, deliverable, open_delivery};
 pub use epoch::{EpochSecret, TextKey};
 pub use forest::Forest;
 pub use header::{Header, Link, SignedHeader};
 pub use keyring::{Keyring, Opening, Record, Refusal};
 pub use piece::{Child, Children, Cohort, Contents, Piece, PieceName};
-pub use plan::{Comparison, Estimate, Repairs};
+pub use plan::{Estimate, Repairs};
 pub use prefix::{Position, Prefix, routes};
 pub use roster::{Roster, ScopeRoster, Standing};
 pub use rotate::{Inheritance, NewEpoch, RotateError, genesis};

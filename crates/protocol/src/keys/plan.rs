@@ -1,11 +1,12 @@
 //! Decides which cohorts a rotation keeps and which it makes. Secrecy rests on this file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::forest::{Below, Node, Slot};
+use super::forest::{Below, Node};
 use super::{Forest, Position, Prefix, Roster, Standing};
 use crate::ids::MemberKey;
-use crate::limits::{COHORT_BITS, MAX_COHORT_MEMBERS, RETIRED_PER_ROTATION};
+use crate::limits::{MAX_COHORT_MEMBERS, RETIRED_PER_ROTATION};
 
 /// Reasons to replace cohorts that look sound.
 #[derive(Debug, Clone, Default)]
@@ -14,17 +15,6 @@ pub struct Repairs {
     pub failed: Vec<MemberKey>,
     /// Makers who were caught giving rubbish. Nothing that they made is kept.
     pub distrusted: Vec<MemberKey>,
-}
-
-/// How those to whom an epoch's cohorts give the key differ from the roster.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Comparison {
-    /// On the roster and in no cohort. That is normal for those admitted since the rotation.
-    pub left_out: Vec<MemberKey>,
-    /// Off the roster, yet in a cohort or the maker of one. That is normal for those removed since.
-    pub included: Vec<MemberKey>,
-    /// Whether every cohort could be read. If not, those under the others are counted as left out.
-    pub complete: bool,
 }
 
 /// What a rotation would cost.
@@ -89,35 +79,23 @@ impl<'a> Making<'a> {
 }
 
 impl Forest {
-    /// Call it once `load` wants nothing more. It believes what cohorts say of their children: a maker who lies
-    /// about that is found out by the members who cannot open them.
-    pub fn compare(&self, roster: &impl Roster) -> Comparison {
-        let survey = Survey::take(&self.top, roster, |slot| slot.current);
-        let makers =
-            survey.makers.iter().chain(&self.signer).filter(|maker| !roster.contains(maker));
-        let included: BTreeSet<_> = survey.strangers.iter().chain(makers).copied().collect();
-        let mut left_out: Vec<_> = survey.missing.into_iter().map(|(_, member)| member).collect();
-        left_out.retain(|member| Some(*member) != self.signer);
-        left_out.sort_unstable();
-        Comparison { left_out, included: included.into_iter().collect(), complete: survey.complete }
-    }
-
     pub fn estimate(&self, roster: &impl Roster, repairs: &Repairs) -> Estimate {
         self.plan(roster, repairs).cost
     }
 
     /// The top is always made anew: its secret is the epoch's, and is delivered to members who are not below it.
     pub(super) fn plan(&self, roster: &impl Roster, repairs: &Repairs) -> Making<'_> {
-        let survey = Survey::take(&self.top, roster, |_| true);
+        let census = self.census.updated(self.top.node.as_ref(), roster);
         let standing = |maker: MemberKey| match repairs.distrusted.contains(&maker) {
             true => (maker, Standing::Outsider),
             false => (maker, roster.standing(&maker)),
         };
-        let makers = survey.makers.into_iter().map(standing).collect();
-        let mut planner = Planner { roster, makers, retired: 0, unretired: 0 };
+        let makers: BTreeMap<_, _> = census.makers.into_keys().map(standing).collect();
+        let all_staff = makers.values().all(|standing| *standing == Standing::Staff);
+        let mut planner = Planner { roster, makers, all_staff, retired: 0, unretired: 0 };
 
-        let added = survey.missing.into_iter().map(|(at, member)| Change { at, add: Some(member) });
-        let touched = survey.strangers.iter().chain(&repairs.failed);
+        let added = census.missing.into_iter().map(Change::adding);
+        let touched = census.strangers.iter().chain(&repairs.failed);
         let touched = touched.map(|member| Change { at: Position::of(member), add: None });
         let mut changes: Vec<_> = added.chain(touched).collect();
         changes.sort_unstable_by_key(|change| change.at);
@@ -131,70 +109,17 @@ impl Forest {
     }
 }
 
-/// One pass over the cohorts, and over the roster only if the count says that someone is missing.
-#[derive(Default)]
-struct Survey {
-    missing: Vec<(Position, MemberKey)>,
-    strangers: Vec<MemberKey>,
-    makers: BTreeSet<MemberKey>,
-    present: usize,
-    complete: bool,
-}
-
-/// Says which slots a survey looks into.
-type Follow = fn(&Slot) -> bool;
-
-fn followed(slot: &Slot, follow: Follow) -> Option<&Node> {
-    slot.node.as_deref().filter(|_| follow(slot))
-}
-
-impl Survey {
-    fn take(top: &Slot, roster: &impl Roster, follow: Follow) -> Self {
-        let mut survey = Self { complete: true, ..Self::default() };
-        survey.visit(top, roster, follow);
-        let placed = roster.members().map(|member| (Position::of(&member), member));
-        let missing = placed.filter(|(at, member)| !holds(top, *at, member, follow));
-        // Loading refuses a member out of place, so none is counted twice.
-        survey.missing = missing.take(roster.count() - survey.present).collect();
-        survey
-    }
-
-    fn visit(&mut self, slot: &Slot, roster: &impl Roster, follow: Follow) {
-        let Some(node) = followed(slot, follow) else {
-            self.complete = false;
-            return;
-        };
-        self.makers.insert(node.maker);
-        match &node.below {
-            Below::Members(members) => {
-                let before = self.strangers.len();
-                self.strangers.extend(members.iter().filter(|member| !roster.contains(member)));
-                self.present += members.len() - (self.strangers.len() - before);
-            }
-            Below::Cohorts(slots) => {
-                slots.iter().for_each(|(_, slot)| self.visit(slot, roster, follow))
-            }
-        }
-    }
-}
-
-fn holds(top: &Slot, at: Position, member: &MemberKey, follow: Follow) -> bool {
-    let (mut slot, mut depth) = (Some(top), 0);
-    while let Some(node) = slot.and_then(|slot| followed(slot, follow)) {
-        if let Below::Members(members) = &node.below {
-            return members.contains(member);
-        }
-        slot = node.slot(at.digit(depth));
-        depth += COHORT_BITS;
-    }
-    false
-}
-
 /// A reason to make anew every cohort above `at`.
 #[derive(Clone, Copy)]
 struct Change {
     at: Position,
     add: Option<MemberKey>,
+}
+
+impl Change {
+    fn adding(member: MemberKey) -> Self {
+        Self { at: Position::of(&member), add: Some(member) }
+    }
 }
 
 /// Sorted `changes` under `prefix`, shared out among its children.
@@ -210,6 +135,8 @@ fn share(prefix: Prefix, mut changes: &[Change]) -> impl Iterator<Item = (u8, &[
 struct Planner<'r, R> {
     roster: &'r R,
     makers: BTreeMap<MemberKey, Standing>,
+    /// If so, there is no need to look below a cohort under which nothing has changed.
+    all_staff: bool,
     retired: usize,
     unretired: usize,
 }
@@ -225,6 +152,9 @@ impl<R: Roster> Planner<'_, R> {
     ) -> Option<Plan<'a>> {
         let added = changes.iter().filter_map(|change| change.add);
         let Some(node) = node else { return build(prefix, added.collect()) };
+        if self.all_staff && changes.is_empty() && node.complete && prefix != Prefix::TOP {
+            return Some(Plan::Keep(node));
+        }
         let slots = match &node.below {
             Below::Members(_) if changes.is_empty() && self.may_keep(prefix, node) => {
                 return Some(Plan::Keep(node));
@@ -236,7 +166,7 @@ impl<R: Roster> Planner<'_, R> {
             Below::Cohorts(slots) => slots,
         };
         let plans = share(prefix, changes).filter_map(|(digit, changes)| {
-            let child = node.slot(digit).and_then(|slot| slot.node.as_deref());
+            let child = node.child(digit).map(Arc::as_ref);
             Some((digit, self.plan(prefix.child(digit), child, changes)?))
         });
         let plans: Vec<_> = plans.collect();
@@ -283,8 +213,7 @@ fn gather(plan: &Plan<'_>, few: &mut Vec<MemberKey>) -> bool {
 }
 
 fn build(prefix: Prefix, members: Vec<MemberKey>) -> Option<Plan<'static>> {
-    let place = |member| Change { at: Position::of(&member), add: Some(member) };
-    let mut placed: Vec<_> = members.into_iter().map(place).collect();
+    let mut placed: Vec<_> = members.into_iter().map(Change::adding).collect();
     placed.sort_unstable_by_key(|change| change.at);
     build_placed(prefix, &placed)
 }

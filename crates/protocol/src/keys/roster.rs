@@ -1,6 +1,6 @@
 //! What key distribution needs to know of the authority chain.
 
-use crate::authority::Authority;
+use crate::authority::{Authority, MemberSet};
 use crate::control::Rank;
 use crate::ids::{MemberKey, Scope};
 
@@ -28,6 +28,11 @@ pub trait Roster {
     fn members(&self) -> impl Iterator<Item = MemberKey>;
 
     fn standing(&self, maker: &MemberKey) -> Standing;
+
+    /// The same members, in a form that can say cheaply what has changed. Without it, everyone is looked at.
+    fn snapshot(&self) -> Option<MemberSet> {
+        None
+    }
 }
 
 /// The present roster of one scope.
@@ -49,6 +54,10 @@ impl Roster for ScopeRoster<'_> {
 
     fn members(&self) -> impl Iterator<Item = MemberKey> {
         self.0.members(self.1)
+    }
+
+    fn snapshot(&self) -> Option<MemberSet> {
+        Some(self.0.member_set(self.1))
     }
 
     fn standing(&self, maker: &MemberKey) -> Standing {

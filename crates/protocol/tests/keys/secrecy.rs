@@ -250,7 +250,12 @@ fn step(world: &mut World, accounts: &[SecretKey], channel: Scope, untracked: bo
             );
             world.publish(by, scope, epoch);
         }
-        _ => drop(world.rotate(by, scope)),
+        _ => {
+            // The second roster has no snapshot, so it is compared from nothing.
+            let (forest, roster) = (world.forest(scope), world.roster(scope));
+            assert_eq!(forest.compare(&roster), forest.compare(&Untracked(roster)));
+            world.rotate(by, scope);
+        }
     }
 }
 
