@@ -8,16 +8,24 @@ use imbl::{OrdMap, OrdSet};
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use super::trie::Trie;
-use crate::control::ControlEvent;
+use crate::control::{Action, ControlEvent};
 use crate::ids::{EventId, MemberKey};
 use crate::limits::{MAX_PARKED_BYTES, MAX_VOID_BYTES, MAX_VOID_BYTES_PER_SIGNER};
 
 /// Who answers for an event: a past or present member of staff. Keys are free, so all others are one: `None`.
 pub(super) type Sponsor = Option<MemberKey>;
 
-/// About the memory that holding an event takes.
+/// About the memory that holding an event takes. Every name in it costs an entry in some index.
 fn weight(event: &ControlEvent) -> usize {
-    event.size() + 500 + 100 * event.parents().len()
+    let listed = match event.action() {
+        Action::Admit { members, .. } => members.len(),
+        Action::Kick { targets, .. } | Action::Ban { targets, .. } | Action::Unban { targets } => {
+            targets.len()
+        }
+        Action::Edit { edits } => 2 * edits.len(),
+        _ => 0,
+    };
+    event.size() + 500 + 100 * (event.parents().len() + listed)
 }
 
 #[derive(Debug, Clone, Default)]

@@ -1,0 +1,12 @@
+//! Tests of the authority fold and of packs, through their public interface.
+//!
+//! The histories in `tests/data` are replayed by `crates/lab/tests/replay.rs`.
+
+mod cases;
+mod cast;
+mod decoders;
+mod floods;
+mod generator;
+mod packs;
+mod random;
+mod reference;
