@@ -67,12 +67,12 @@ impl TextKey {
         TextKey(Secret(xor(&self.link_pad(link.epoch).0, &link.wrap)))
     }
 
-    pub(super) fn sealing_key(&self) -> Secret {
+    pub fn sealing_key(&self) -> Secret {
         self.0.derive("folkmoot/1/text-seal", &[])
     }
 
     fn address_pad(&self) -> Secret {
-        self.0.derive("folkmoot/1/address", &[])
+        self.0.derive("folkmoot/1/address-pad", &[])
     }
 
     fn link_pad(&self, epoch: EventId) -> Secret {

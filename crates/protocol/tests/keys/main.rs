@@ -6,4 +6,5 @@ mod hostile;
 mod opening;
 mod secrecy;
 mod texts;
+mod vectors;
 mod world;

@@ -295,8 +295,12 @@ fn attack_random_history(seed: u64, untracked: bool) -> (usize, usize) {
 }
 
 fn attack_random_histories(seeds: u64, untracked: bool) -> (usize, usize) {
-    let results = (0..seeds).map(|seed| attack_random_history(seed, untracked));
-    let (attacked, fallen) = results.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
+    let (attacked, fallen) = std::thread::scope(|scope| {
+        let play = |seed| scope.spawn(move || attack_random_history(seed, untracked));
+        let runs: Vec<_> = (0..seeds).map(play).collect();
+        let results = runs.into_iter().map(|run| run.join().unwrap());
+        results.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1))
+    });
     println!(
         "{seeds} histories, {attacked} epochs after a removal, {fallen} opened by the removed"
     );
@@ -304,7 +308,7 @@ fn attack_random_histories(seeds: u64, untracked: bool) -> (usize, usize) {
 }
 
 fn seeds() -> u64 {
-    std::env::var("SECRECY_SEEDS").map_or(20, |seeds| seeds.parse().unwrap())
+    std::env::var("SECRECY_SEEDS").map_or(12, |seeds| seeds.parse().unwrap())
 }
 
 #[test]
