@@ -17,6 +17,7 @@ const OWNER: usize = 230;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Shape {
+    /// Not counting staff, nor those who are admitted and then banned.
     pub members: usize,
     /// Accounts in one admission.
     pub batch: usize,
@@ -56,9 +57,9 @@ impl Community {
                 Action::Edit { edits: vec![Edit { field, value: Value::Text([0; 80].into()) }] },
             );
         }
-        for first in (0..shape.members).step_by(shape.batch) {
-            let keys: Vec<_> =
-                (first..shape.members.min(first + shape.batch)).map(account).collect();
+        let admitted = shape.members + shape.bans;
+        for first in (0..admitted).step_by(shape.batch) {
+            let keys: Vec<_> = (first..admitted.min(first + shape.batch)).map(account).collect();
             let identity = |key: MemberKey| Some(IdentityTag(crypto::hash("identity", &[&key.0])));
             let members = sorted(&keys)
                 .into_iter()

@@ -2,6 +2,7 @@
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::ids::MemberKey;
 
 use crate::cast::*;
 use crate::{take_in, timed};
@@ -14,11 +15,11 @@ fn fork(log: &mut Log, admin: Actor, action: Action) {
     log.fork(admin, admin.1.as_slice(), action);
 }
 
-fn term(to: folkmoot_protocol::ids::MemberKey) -> Action {
+fn term(to: MemberKey) -> Action {
     grant(to, Rank::MODERATOR, Permissions::MODERATOR)
 }
 
-const ATTACKS: [(&str, Attack); 10] = [
+const ATTACKS: [(&str, Attack); 11] = [
     ("forked bans of many", |log, by, n| fork(log, by, ban(&[account(n)]))),
     ("forked rotations", |log, by, _| fork(log, by, rotate(ALL))),
     ("forked grants to many", |log, by, n| fork(log, by, term(account(n)))),
@@ -35,6 +36,15 @@ const ATTACKS: [(&str, Attack); 10] = [
     }),
     ("a chain of grants, demotions and rotations", |log, by, n| {
         log.then(by, [term(account(n / 3)), demote(account(n / 3)), rotate(ALL)][n % 3].clone());
+    }),
+    ("grants, demotions and a junior's kicks of one", |log, by, n| {
+        let junior = Actor(ART, log.events.get(2).map(|grant| grant.id()));
+        match n % 3 {
+            _ if n == 0 => log.then(by, term(ART)),
+            0 => log.then(junior, kick(ALL, &[MEG])),
+            1 => log.then(by, term(MEG)),
+            _ => log.then(by, demote(MEG)),
+        };
     }),
     ("two chains, merged at every step", |log, by, n| {
         let back = |steps: usize| log.events[log.events.len().saturating_sub(steps).max(1)].id();

@@ -1,6 +1,7 @@
 //! Rules 7 and 8: which epoch is current, who it was made for, and whether it is fit to send under.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
@@ -8,7 +9,8 @@ use imbl::OrdMap;
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use super::roster::{Removal, Roster};
-use super::terms::{Changes, Terms, View};
+use super::terms::{Changes, Terms};
+use super::view::View;
 use super::{Authority, Verdict};
 use crate::control::{Action, ControlEvent, Permissions, Rank};
 use crate::ids::{ChannelId, EventId, MemberKey, Scope};
@@ -146,9 +148,9 @@ impl Audience<'_> {
 
     /// The accounts named by events that the rotator judged otherwise than we do. Nobody else can be both in the
     /// audience and under a standing removal in the rotation's past.
-    fn disputed(&self) -> impl Iterator<Item = MemberKey> {
+    fn disputed(&self) -> BTreeSet<MemberKey> {
         let named = self.changes.flipped.iter().flat_map(|slot| self.graph[slot].accounts().1);
-        named.chain(self.changes.terms.iter().map(|&grant| self.graph.term(grant).0))
+        named.chain(self.changes.terms.keys().copied()).collect()
     }
 }
 
@@ -167,15 +169,14 @@ impl Authority {
     fn check_sendable(&self, scope: Scope, realm: &Realm) -> Result<(), Unsendable> {
         let (graph, roster) = (&self.graph, &realm.roster);
         let epoch = realm.epoch.ok_or(Unsendable::NoEpoch)?;
-        let audience = self.audience(epoch).ok_or(Unsendable::NoEpoch)?;
-        let past = audience.past;
+        let past = &graph.node(epoch).ok_or(Unsendable::NoEpoch)?.past;
 
         let unseen_endings = self.terms.ended.iter().filter_map(|grant| {
             let (holder, power) = graph.term(grant);
             // No other term can have had a hand in a private channel's roster or keys.
             let matters =
                 scope == Scope::Community || power.permissions.contains(Permissions::CHANNELS);
-            let seen = self.terms.endings(grant)?.iter().any(|ending| past.contains(ending.slot));
+            let seen = self.terms.get(grant)?.endings.meets(past);
             (matters && !seen).then(|| Unsendable::TermEnded { holder, grant: graph.id(grant) })
         });
         unseen_endings.min().map_or(Ok(()), Err)?;
@@ -186,7 +187,8 @@ impl Authority {
         });
         missed.min().map_or(Ok(()), Err)?;
 
-        let holding = audience.disputed().filter_map(|target| {
+        let audience = self.audience(epoch).ok_or(Unsendable::NoEpoch)?;
+        let holding = audience.disputed().into_iter().filter_map(|target| {
             let standing = self.view().account(scope, target).standing.into_iter();
             let removal =
                 standing.filter(|&slot| past.contains(slot)).map(|slot| graph.id(slot)).min()?;
@@ -201,7 +203,7 @@ impl Authority {
         slots.map(|(&(height, ..), &slot)| Rotation {
             event: &self.graph[slot].event,
             height,
-            verdict: self.verdict_at(slot),
+            verdict: self.view().verdict(slot),
         })
     }
 

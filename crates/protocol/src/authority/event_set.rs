@@ -204,12 +204,25 @@ impl EventSet {
         self.combine(other, |a, b| a ^ b)
     }
 
+    /// Whether the two have an event in common.
+    pub fn meets(&self, other: &Self) -> bool {
+        !self.and(other).is_empty()
+    }
+
     /// The last placed first, so children before their parents.
     pub fn iter(&self) -> impl Iterator<Item = Slot> + use<> {
         let Self { root, depth } = self.clone();
         let first = root.last_below(depth, u64::MAX);
         std::iter::successors(first, move |&end| root.last_below(depth, end))
             .map(|slot| slot as Slot)
+    }
+}
+
+impl FromIterator<Slot> for EventSet {
+    fn from_iter<I: IntoIterator<Item = Slot>>(slots: I) -> Self {
+        let mut set = Self::default();
+        slots.into_iter().for_each(|slot| set.insert(slot));
+        set
     }
 }
 

@@ -51,6 +51,19 @@ impl Node {
         matches!(self.event.action(), Action::Ban { .. })
     }
 
+    pub fn can_end_terms(&self) -> bool {
+        matches!(
+            self.event.action(),
+            Action::Demote { .. }
+                | Action::Ban { .. }
+                | Action::Kick { scope: Scope::Community, .. }
+        )
+    }
+
+    pub fn can_lift_bans(&self) -> bool {
+        matches!(self.event.action(), Action::Unban { .. } | Action::Grant { .. })
+    }
+
     /// The accounts whose standing this event bears on, and where.
     pub fn accounts(&self) -> (Scope, impl Iterator<Item = MemberKey>) {
         let (scope, keys, admissions): (_, &[_], &[_]) = match self.event.action() {

@@ -6,7 +6,7 @@ use imbl::OrdSet;
 
 use super::Authority;
 use super::event_set::EventSet;
-use super::terms::View;
+use super::view::View;
 use crate::control::{Action, ControlEvent};
 use crate::ids::EventId;
 

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use super::Authority;
 use super::editions::edits;
 use super::epochs::{Realm, rotated_scope};
-use super::event_set::Slot;
+use super::event_set::{EventSet, Slot};
 use super::graph::Node;
 use super::quota::{Parked, Sponsor};
-use super::terms::{Changes, Terms, View};
+use super::terms::{Changes, Terms};
+use super::view::View;
 use crate::control::{Action, ControlEvent, Rank};
 use crate::ids::{EventId, MemberKey, Scope};
 
@@ -77,8 +78,7 @@ impl Authority {
         let signer = event.signer();
         let citing = self.parking.children(event.id()).map(|child| child.sponsor);
         let sitting = std::iter::once(Some(signer)).chain(citing).find(|&by| self.is_sitting(by));
-        let has_served =
-            || self.graph.grants(signer).iter().any(|&g| self.terms.endings(g).is_some());
+        let has_served = || self.graph.grants(signer).iter().any(|&g| self.terms.get(g).is_some());
         sitting.unwrap_or_else(|| has_served().then_some(signer))
     }
 
@@ -105,7 +105,7 @@ impl Authority {
         changes: &mut Changes,
     ) -> Result<Vec<Parked>, InsertError> {
         let event = node.event.clone();
-        let authorised = self.view().would_authorise(&node);
+        let authorised = self.terms.would_authorise(&node);
         let vouched_for = || {
             let mut children = self.parking.children(event.id());
             children.any(|child| {
@@ -125,7 +125,7 @@ impl Authority {
         } else {
             changes.flipped.insert(slot);
             if self.graph.staffing.contains(slot) {
-                self.terms.settle(&self.graph, None, [slot], changes);
+                self.terms.settle(&self.graph, None, &EventSet::from_iter([slot]), changes);
             }
         }
         Ok(self.parking.release(&self.graph, event.id()))
@@ -153,15 +153,13 @@ impl Authority {
                 _ => {}
             }
         }
-        for &grant in &changes.terms {
-            self.staff.update(view, grant);
-            accounts.push((Scope::Community, graph.term(grant).0));
+        for (&holder, changed) in &changes.terms {
+            self.staff.update(view, holder, changed);
+            accounts.push((Scope::Community, holder));
         }
-        if changes
-            .terms
-            .iter()
-            .any(|&g| self.terms.ended.contains(g) || terms_before.ended.contains(g))
-        {
+        let ended =
+            |&grant: &Slot| self.terms.ended.contains(grant) || terms_before.ended.contains(grant);
+        if changes.terms.values().flatten().any(ended) {
             self.realms.forget_sendable();
         }
         for (scope, flipped) in rotations {
@@ -201,15 +199,14 @@ impl Authority {
     fn revised(&self, first: Slot, changes: &Changes, terms_before: &Terms) -> bool {
         let (graph, now) = (&self.graph, self.view());
         let before = View { terms: terms_before, ..now };
-        let reshielded = |holder: MemberKey| {
+        let reshielded = |&holder: &MemberKey| {
+            let (before, now) = (before.target(holder), now.target(holder));
             let scopes =
                 graph.channels_mentioning(holder).map(Scope::Channel).chain([Scope::Community]);
             let mut naming = scopes.flat_map(|scope| graph.mentions(scope, holder));
-            naming.any(|&slot| {
-                slot < first && before.counts(slot, holder) != now.counts(slot, holder)
-            })
+            naming
+                .any(|&slot| slot < first && before.is_reached_by(slot) != now.is_reached_by(slot))
         };
-        let holders: BTreeSet<_> = changes.terms.iter().map(|&grant| graph.term(grant).0).collect();
-        changes.flipped.iter().any(|slot| slot < first) || holders.into_iter().any(reshielded)
+        changes.flipped.iter().any(|slot| slot < first) || changes.terms.keys().any(reshielded)
     }
 }

@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | `quota` | whether there is room for an event that waits, or is void |
 //! | `graph` | the event's past, and rule 1 |
-//! | `terms` | rules 2 to 4, which a later event can revise |
+//! | `terms`, `view` | rules 2 to 4, which a later event can revise |
 //! | `roster`, `staff` | rules 5 and 6, for the accounts concerned |
 //! | `epochs` | rules 7 and 8 |
 //! | `editions`, `heads` | the settings, and what to cite and pack next |
@@ -23,6 +23,7 @@ mod staff;
 mod terms;
 mod trie;
 mod verdict;
+mod view;
 
 use std::sync::{Arc, OnceLock};
 
@@ -33,9 +34,9 @@ pub use staff::Term;
 pub use verdict::{Forbidden, Shield, Verdict, Void};
 
 use self::event_set::Slot;
-use self::terms::View;
+use self::view::View;
 use crate::codec::Codec;
-use crate::control::ControlEvent;
+use crate::control::{ControlEvent, Rank};
 use crate::crypto;
 use crate::ids::{CommunityId, EventId, MemberKey, Scope};
 
@@ -135,16 +136,16 @@ impl Authority {
 
     /// Nothing for an event that is not placed.
     pub fn verdict(&self, id: EventId) -> Option<Verdict> {
-        self.graph.slot(id).map(|slot| self.verdict_at(slot))
+        self.graph.slot(id).map(|slot| self.view().verdict(slot))
     }
 
     /// What keeps a placed demotion or removal from reaching one of its targets, if anything.
     pub fn shield(&self, id: EventId, target: MemberKey) -> Option<Shield> {
-        self.view().shield(self.graph.slot(id)?, target)
+        self.view().target(target).shield(self.graph.slot(id)?)
     }
 
     /// The rank that a placed event acts with, if it is authorised.
-    pub fn event_rank(&self, id: EventId) -> Option<crate::control::Rank> {
+    pub fn event_rank(&self, id: EventId) -> Option<Rank> {
         let slot = self.graph.slot(id).filter(|&slot| self.view().is_authorised(slot))?;
         Some(self.graph[slot].rank())
     }
@@ -185,18 +186,6 @@ impl Authority {
 
     fn view(&self) -> View<'_> {
         View { graph: &self.graph, terms: &self.terms, within: None }
-    }
-
-    fn verdict_at(&self, slot: Slot) -> Verdict {
-        let view = self.view();
-        if let Some(void) = view.void(slot) {
-            return Verdict::Void(void);
-        }
-        let mut shields = self.graph[slot].accounts().1.map(|target| view.shield(slot, target));
-        match shields.next().flatten() {
-            Some(first) if shields.all(|shield| shield.is_some()) => Verdict::Shielded(first),
-            _ => Verdict::Counts,
-        }
     }
 
     /// Puts slots in an order that does not depend on when their events arrived.

@@ -8,8 +8,8 @@ use imbl::{OrdMap, OrdSet};
 use super::Authority;
 use super::event_set::{EventSet, Slot};
 use super::graph::{Graph, Slots, extended};
-use super::terms::View;
 use super::trie::Trie;
+use super::view::View;
 use crate::control::{Action, ControlEvent, Rank};
 use crate::ids::{IdentityTag, InviteId, MemberKey, PublicKey, Scope};
 
@@ -34,10 +34,11 @@ pub(super) struct Account {
 impl View<'_> {
     pub fn account(&self, scope: Scope, key: MemberKey) -> Account {
         let graph = self.graph;
-        let mut account = Account::default();
+        let (mut account, target) = (Account::default(), self.target(key));
         // For each rank that has lifted bans of this account, what it had seen.
         let mut lifted: Vec<(Rank, EventSet)> = Vec::new();
-        for &slot in graph.mentions(scope, key).iter().rev().filter(|&&slot| self.counts(slot, key))
+        for &slot in
+            graph.mentions(scope, key).iter().rev().filter(|&&slot| target.is_reached_by(slot))
         {
             let (node, action) = (&graph[slot], graph[slot].event.action());
             let is_lifted =

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use super::Authority;
 use super::event_set::{EventSet, Slot};
-use super::terms::View;
 use super::trie::Trie;
 use super::verdict::{Forbidden, Power};
+use super::view::View;
 use crate::control::{Action, Permissions, Rank};
 use crate::ids::{EventId, MemberKey, PublicKey, RoleId};
 
@@ -30,10 +30,11 @@ pub(super) struct Staff {
 }
 
 impl Staff {
-    pub fn update(&mut self, view: View<'_>, grant: Slot) {
+    pub fn update(&mut self, view: View<'_>, holder: MemberKey, changed: &BTreeSet<Slot>) {
         let View { graph, terms, .. } = view;
-        self.grants.set(graph.id(grant).0, terms.is_sitting(grant));
-        let (holder, _) = graph.term(grant);
+        for &grant in changed {
+            self.grants.set(graph.id(grant).0, terms.is_sitting(grant));
+        }
         let sitting = graph.grants(holder).iter().filter(|&&grant| terms.is_sitting(grant));
         match sitting.map(|&grant| graph.term(grant).1.rank).max() {
             Some(rank) => self.ranks.insert(holder.0, rank),
