@@ -1,26 +1,35 @@
 //! A set of placed events: a bitmap held as a tree whose blocks are shared between sets.
 //!
 //! Every event keeps its whole past as such a set. A past is nearly always "everything but the last few", so it
-//! costs one path of the tree, however many branches the graph has.
+//! costs one leaf, however many branches the graph has.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// An event's position in the order of placing. Parents come before their children. Never shown to callers.
 pub(super) type Slot = u32;
 
 const FAN: usize = 8;
+const LEAF_BITS: u64 = 64 * FAN as u64;
 
-fn span(depth: u32) -> u64 {
-    512 << (3 * depth)
+/// How many leaves a block of this depth stands for.
+fn leaves(depth: u32) -> u32 {
+    1 << (FAN.ilog2() * depth)
 }
 
-/// `Bits` and `Split` are never wholly empty or wholly full.
+/// And how many slots.
+fn span(depth: u32) -> u64 {
+    LEAF_BITS * u64::from(leaves(depth))
+}
+
+/// Only `Empty` is wholly empty, and only `Full` wholly full.
 #[derive(Debug, Clone, Default)]
 enum Block {
     #[default]
     Empty,
     Full,
-    Bits(Arc<[u64; FAN]>),
+    /// So many full leaves, then this one, which is neither full nor empty, then nothing: the usual shape of a past.
+    Edge(u32, Arc<[u64; FAN]>),
     Split(Arc<[Block; FAN]>),
 }
 
@@ -28,21 +37,9 @@ impl Block {
     fn same(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Empty, Self::Empty) | (Self::Full, Self::Full) => true,
-            (Self::Bits(a), Self::Bits(b)) => Arc::ptr_eq(a, b),
+            (Self::Edge(i, a), Self::Edge(j, b)) => i == j && Arc::ptr_eq(a, b),
             (Self::Split(a), Self::Split(b)) => Arc::ptr_eq(a, b),
             _ => false,
-        }
-    }
-
-    /// The word that fills the block, if one does.
-    fn uniform(&self) -> Option<u64> {
-        match self {
-            Self::Empty => Some(0),
-            Self::Full => Some(!0),
-            Self::Bits(words) => [0, !0].into_iter().find(|&word| **words == [word; FAN]),
-            Self::Split(parts) => [0, !0]
-                .into_iter()
-                .find(|&word| parts.iter().all(|part| part.same(&Self::filled(word)))),
         }
     }
 
@@ -50,40 +47,58 @@ impl Block {
         if word == 0 { Self::Empty } else { Self::Full }
     }
 
-    fn simplified(self) -> Self {
-        self.uniform().map_or(self, Self::filled)
+    fn from_words(words: [u64; FAN]) -> Self {
+        let uniform = [0, !0].into_iter().find(|&word| words == [word; FAN]);
+        uniform.map_or_else(|| Self::Edge(0, Arc::new(words)), Self::filled)
     }
 
+    fn from_parts(parts: [Self; FAN], depth: u32) -> Self {
+        let full = parts.iter().take_while(|part| matches!(part, Self::Full)).count();
+        let empty = parts.iter().rev().take_while(|part| matches!(part, Self::Empty)).count();
+        match &parts[full..FAN - empty] {
+            [] if full == 0 => Self::Empty,
+            [] if empty == 0 => Self::Full,
+            [Self::Edge(before, words)] => {
+                Self::Edge(full as u32 * leaves(depth - 1) + before, words.clone())
+            }
+            _ => Self::Split(Arc::new(parts)),
+        }
+    }
+
+    /// The bits of a block of depth 0.
     fn words(&self) -> [u64; FAN] {
         match self {
-            Self::Bits(words) => **words,
+            Self::Edge(_, words) => **words,
             Self::Full => [!0; FAN],
             _ => [0; FAN],
         }
     }
 
-    fn part(&self, index: usize) -> &Self {
+    /// One of the parts of a block of a greater depth.
+    fn part(&self, index: usize, depth: u32) -> Cow<'_, Self> {
         match self {
-            Self::Split(parts) => &parts[index],
-            uniform => uniform,
+            Self::Empty | Self::Full => Cow::Borrowed(self),
+            Self::Split(parts) => Cow::Borrowed(&parts[index]),
+            Self::Edge(before, words) => {
+                Cow::Owned(match before.checked_sub(index as u32 * leaves(depth - 1)) {
+                    None => Self::Empty,
+                    Some(before) if before < leaves(depth - 1) => Self::Edge(before, words.clone()),
+                    Some(_) => Self::Full,
+                })
+            }
         }
     }
 
-    fn set(&mut self, depth: u32, slot: u64, present: bool) {
-        if let Self::Empty | Self::Full = self {
-            *self = match depth {
-                0 => Self::Bits(Arc::new(self.words())),
-                _ => Self::Split(Arc::new(std::array::from_fn(|_| self.clone()))),
-            };
+    fn toggled(&self, depth: u32, slot: u64) -> Self {
+        if depth == 0 {
+            let mut words = self.words();
+            words[slot as usize / 64] ^= 1 << (slot % 64);
+            return Self::from_words(words);
         }
-        if let Self::Bits(words) = self {
-            let word = &mut Arc::make_mut(words)[slot as usize / 64];
-            *word = *word & !(1 << (slot % 64)) | u64::from(present) << (slot % 64);
-        } else if let Self::Split(parts) = self {
-            let span = span(depth - 1);
-            Arc::make_mut(parts)[(slot / span) as usize].set(depth - 1, slot % span, present);
-        }
-        *self = std::mem::take(self).simplified();
+        let (index, within) = ((slot / span(depth - 1)) as usize, slot % span(depth - 1));
+        let mut parts = std::array::from_fn(|i| self.part(i, depth).into_owned());
+        parts[index] = parts[index].toggled(depth - 1, within);
+        Self::from_parts(parts, depth)
     }
 
     /// Applies a bitwise `op` that maps two zeroes to zero. Reuses a block of either side wherever it can.
@@ -102,17 +117,18 @@ impl Block {
             Some((side, 0, _)) => return side.clone(),
             _ => {}
         }
-        let sides = [self, other].into_iter();
+        let mut sides = [self, other].into_iter();
         if depth == 0 {
             let (a, b) = (self.words(), other.words());
             let words = std::array::from_fn(|i| op(a[i], b[i]));
-            let reused = sides.clone().find(|side| side.words() == words);
-            return reused.cloned().unwrap_or_else(|| Self::Bits(Arc::new(words)).simplified());
+            let reused = sides.find(|side| side.words() == words);
+            return reused.cloned().unwrap_or_else(|| Self::from_words(words));
         }
-        let parts: [Self; FAN] =
-            std::array::from_fn(|i| self.part(i).combine(other.part(i), depth - 1, op));
-        let reused = sides.clone().find(|side| (0..FAN).all(|i| side.part(i).same(&parts[i])));
-        reused.cloned().unwrap_or_else(|| Self::Split(Arc::new(parts)).simplified())
+        let parts: [Self; FAN] = std::array::from_fn(|i| {
+            self.part(i, depth).combine(&other.part(i, depth), depth - 1, op)
+        });
+        let reused = sides.find(|side| matches!(side, Self::Split(own) if own.iter().zip(&parts).all(|(a, b)| a.same(b))));
+        reused.cloned().unwrap_or_else(|| Self::from_parts(parts, depth))
     }
 
     fn last_below(&self, depth: u32, end: u64) -> Option<u64> {
@@ -120,10 +136,15 @@ impl Block {
         match self {
             Self::Empty => None,
             Self::Full => Some(last),
-            Self::Bits(words) => (0..=last / 64).rev().find_map(|i| {
-                let mask = !0 >> (63 - (last - i * 64).min(63));
-                Some(i * 64 + u64::from((words[i as usize] & mask).checked_ilog2()?))
-            }),
+            Self::Edge(before, words) => {
+                let start = u64::from(*before) * LEAF_BITS;
+                let Some(last) = last.checked_sub(start) else { return Some(last) };
+                let in_leaf = (0..=last.min(LEAF_BITS - 1) / 64).rev().find_map(|i| {
+                    let mask = !0 >> (63 - (last - i * 64).min(63));
+                    Some(start + i * 64 + u64::from((words[i as usize] & mask).checked_ilog2()?))
+                });
+                in_leaf.or(start.checked_sub(1))
+            }
             Self::Split(parts) => {
                 let span = span(depth - 1);
                 (0..=last / span).rev().find_map(|i| {
@@ -146,18 +167,25 @@ impl EventSet {
     }
 
     pub fn contains(&self, slot: Slot) -> bool {
-        let (slot, mut block, mut depth) = (slot as usize, &self.root, self.depth);
-        if slot as u64 >= span(depth) {
+        let (mut slot, mut block, mut depth) = (u64::from(slot), &self.root, self.depth);
+        if slot >= span(depth) {
             return false;
         }
         loop {
             match block {
                 Block::Empty => return false,
                 Block::Full => return true,
-                Block::Bits(words) => return words[slot / 64 % FAN] >> (slot % 64) & 1 == 1,
+                Block::Edge(before, words) => {
+                    let Some(bit) = slot.checked_sub(u64::from(*before) * LEAF_BITS) else {
+                        return true;
+                    };
+                    return words
+                        .get(bit as usize / 64)
+                        .is_some_and(|word| word >> (bit % 64) & 1 == 1);
+                }
                 Block::Split(parts) => {
                     depth -= 1;
-                    block = &parts[(slot >> span(depth).ilog2()) % FAN];
+                    (block, slot) = (&parts[(slot / span(depth)) as usize], slot % span(depth));
                 }
             }
         }
@@ -168,7 +196,7 @@ impl EventSet {
             while u64::from(slot) >= span(self.depth) {
                 *self = Self { root: self.root_at(self.depth + 1), depth: self.depth + 1 };
             }
-            self.root.set(self.depth, slot.into(), present);
+            self.root = self.root.toggled(self.depth, slot.into());
         }
     }
 
@@ -178,7 +206,7 @@ impl EventSet {
 
     fn root_at(&self, depth: u32) -> Block {
         (self.depth..depth).fold(self.root.clone(), |mut root, _| match root {
-            Block::Empty => root,
+            Block::Empty | Block::Edge(..) => root,
             _ => Block::Split(Arc::new(std::array::from_fn(|_| std::mem::take(&mut root)))),
         })
     }
