@@ -1,0 +1,98 @@
+//! Measures our relay beside nostr-rs-relay and nostr-relay-builder. Run it with `make bench-relay`.
+//!
+//! Each relay is a process of its own, held to the same few cores, with a fresh database for each
+//! workload. The load comes from the other cores. It needs Linux.
+
+mod subject;
+mod throughput;
+mod tidewater;
+mod traffic;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::{Parser, ValueEnum};
+
+use crate::subject::{Software, Subject};
+
+#[derive(Debug, Parser)]
+struct Options {
+    /// Which relays to measure
+    #[arg(long, value_delimiter = ',', default_value = "moot,nostr-rs-relay,nostr-relay-builder")]
+    relays: Vec<Software>,
+    #[arg(long, value_delimiter = ',')]
+    #[arg(default_value = "ingest,one-tag-each,ten-tags-each,same-tag,tidewater")]
+    workloads: Vec<Workload>,
+    /// How many cores a relay may use
+    #[arg(long, default_value_t = 4)]
+    cores: usize,
+    /// How long each workload lasts
+    #[arg(long, default_value_t = 10)]
+    seconds: u64,
+    /// The share of Tidewater's clients, and of its chat, to play
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    #[arg(long, default_value = "moot")]
+    moot: PathBuf,
+    /// More flags for `moot relay`
+    #[arg(long, allow_hyphen_values = true, value_delimiter = ' ')]
+    moot_flags: Vec<String>,
+    #[arg(long, default_value = "nostr-rs-relay")]
+    nostr_rs_relay: PathBuf,
+    /// nostr-relay-builder is a library, so the benchmark runs itself with this to serve it
+    #[arg(long, hide = true)]
+    serve_builder_on: Option<u16>,
+    /// Passed by `cargo bench`
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+#[derive(Debug, Clone, Copy, ValueEnum)]
+enum Workload {
+    /// 100 publishers and no readers
+    Ingest,
+    /// 1,000 readers, each following one of 100 tags
+    OneTagEach,
+    /// 1,000 readers, each following ten of 100 tags
+    TenTagsEach,
+    /// 1,000 readers of one tag
+    SameTag,
+    /// One relay's part in Tidewater Commons at peak
+    Tidewater,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    if let Some(port) = options.serve_builder_on {
+        return tokio::runtime::Runtime::new()?.block_on(subject::serve_builder(port));
+    }
+    let relay_cores = subject::set_cores_aside(options.cores)?;
+    let runtime = tokio::runtime::Runtime::new()?;
+    for &workload in &options.workloads {
+        println!("{}", name(&workload));
+        for &software in &options.relays {
+            let subject = Subject::start(software, &options, &relay_cores)?;
+            let report = runtime.block_on(measure(workload, &subject, &options));
+            let report = report.unwrap_or_else(|error| format!("failed: {error:#}"));
+            println!("  {:<20} {report}", name(&software));
+        }
+    }
+    Ok(())
+}
+
+async fn measure(workload: Workload, subject: &Subject, options: &Options) -> Result<String> {
+    let length = Duration::from_secs(options.seconds);
+    let audience = |readers, tags, follows| throughput::Audience { readers, tags, follows };
+    match workload {
+        Workload::Ingest => throughput::run(subject, audience(0, 1_200, 0), length).await,
+        Workload::OneTagEach => throughput::run(subject, audience(1_000, 100, 1), length).await,
+        Workload::TenTagsEach => throughput::run(subject, audience(1_000, 100, 10), length).await,
+        Workload::SameTag => throughput::run(subject, audience(1_000, 1, 1), length).await,
+        Workload::Tidewater => tidewater::run(subject, options.scale, length).await,
+    }
+}
+
+fn name(value: &impl ValueEnum) -> String {
+    value.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+}

@@ -1,0 +1,243 @@
+//! What one of Tidewater Commons's eight relays carries at peak, on a schedule that never waits.
+//!
+//! 13,000 clients follow the control address and 1,000 of them also chat. A fifth take events in
+//! full. The rest take short ids from a relay that offers them, and everything from one that does not.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures_util::SinkExt;
+use nostr::{Keys, Timestamp};
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::distr::weighted::WeightedIndex;
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
+
+use crate::subject::{Cost, Software, Subject};
+use crate::traffic::{
+    Count, Socket, address, connect, publication, receive, request, stamp, subscribe,
+};
+
+const CHANNELS: usize = 1_200;
+const CONTROL: usize = CHANNELS;
+const STAFF: usize = 231;
+const CONTROL_PER_S: f64 = 15.0;
+/// The share of a chatting client's HAVE frames that name something it then fetches.
+const FETCH_SHARE: f64 = 0.02;
+/// How often a chatting client looks into the past.
+const QUERY_EVERY: Duration = Duration::from_secs(5);
+/// For what is still in flight at the end, and for the slowest HAVE frames.
+const SETTLE: Duration = Duration::from_secs(4);
+
+#[derive(Debug, Default)]
+struct Tally {
+    acknowledged: Count,
+    delivered: Count,
+    announced: Count,
+    answered: Count,
+    /// Microseconds from an event's time on the schedule until a reader has it.
+    latencies: Mutex<Vec<u64>>,
+}
+
+struct Client {
+    socket: Socket,
+    channels: Vec<String>,
+    /// The last is due first.
+    schedule: Vec<(Duration, Utf8Bytes)>,
+    tally: Arc<Tally>,
+    has_have: bool,
+}
+
+pub async fn run(subject: &Subject, scale: f64, length: Duration) -> Result<String> {
+    let scaled = |full: f64| (full * scale).ceil() as usize;
+    let (connected, chatting) = (scaled(13_000.0), scaled(1_000.0));
+    let has_have = subject.software == Software::Moot;
+    let zipf = WeightedIndex::new((1..=CHANNELS).map(|rank| 1.0 / rank as f64))?;
+    let staff: Vec<_> = (0..STAFF).map(|_| Keys::generate()).collect();
+    let authors: Vec<_> = staff.iter().map(|keys| keys.public_key().to_hex()).collect();
+
+    let tally = Arc::new(Tally::default());
+    let mut followers = vec![0; CHANNELS + 1];
+    followers[CONTROL] = connected;
+    let mut clients = vec![];
+    for index in 0..connected {
+        let mut channels = BTreeSet::new();
+        while index < chatting && channels.len() < 10 {
+            channels.insert(rand::rng().sample(&zipf));
+        }
+        channels.iter().for_each(|&channel| followers[channel] += 1);
+        let channels: Vec<_> = channels.into_iter().map(address).collect();
+        let mut socket =
+            connect(&subject.url, if index < chatting { 8 << 10 } else { 1 << 10 }).await?;
+        for (name, mut filter, have_ms) in filters(index, &channels, &authors) {
+            filter["kinds"] = json!([4747]);
+            if has_have && index % 5 != 0 {
+                filter["have"] = json!(have_ms);
+            }
+            subscribe(&mut socket, name, &filter).await?;
+        }
+        clients.push(Client { socket, channels, schedule: vec![], tally: tally.clone(), has_have });
+    }
+
+    let chat = scaled(3_000.0) * length.as_secs() as usize;
+    let events = chat + (CONTROL_PER_S * length.as_secs_f64()) as usize;
+    let now = Timestamp::now().as_secs();
+    let sign = |number: usize| {
+        let mut rng = rand::rng();
+        let due = length.mul_f64(rng.random());
+        let (keys, to) = match number < chat {
+            true => (Keys::generate(), rng.sample(&zipf)),
+            false => (staff[number % STAFF].clone(), CONTROL),
+        };
+        // One in ten also mentions a member, who is not here.
+        let addresses = &[to, usize::MAX - number % 40_000][..1 + usize::from(number % 10 == 0)];
+        (to, due, publication(&keys, addresses, 650, now + due.as_secs(), due.as_micros() as u64))
+    };
+    let mut owed = 0;
+    for (to, due, event) in (0..events).into_par_iter().map(sign).collect::<Vec<_>>() {
+        owed += followers[to];
+        clients[rand::random_range(0..chatting)].schedule.push((due, event));
+    }
+
+    let start = Instant::now() + Duration::from_millis(500);
+    let mut tasks: JoinSet<_> =
+        clients.into_iter().map(|client| client.play(start, length)).collect();
+    sleep_until(start).await;
+    let before = subject.usage()?;
+    sleep_until(start + length).await;
+    let cost = Cost(before, subject.usage()?);
+    sleep_until(start + length + SETTLE).await;
+    let mut failures = vec![];
+    while let Some(ended) = tasks.try_join_next() {
+        failures.extend(ended?.err());
+    }
+
+    let mut latencies = std::mem::take(&mut *tally.latencies.lock());
+    latencies.sort_unstable();
+    let ms = |share: f64| {
+        let sample = latencies.get((latencies.len() as f64 * share) as usize);
+        sample.map_or(f64::INFINITY, |&micros| micros as f64 / 1e3)
+    };
+    let rate = |count: &Count| count.get() as f64 / length.as_secs_f64();
+    Ok(format!(
+        "{} of {events} saved, {} of {owed} delivered ({:.0}/s in full, {:.0}/s as ids), \
+         {:.0} queries/s; p50 {:.1} ms, p99 {:.1} ms; {cost}{}",
+        tally.acknowledged.get(),
+        tally.delivered.get() + tally.announced.get(),
+        rate(&tally.delivered),
+        rate(&tally.announced),
+        rate(&tally.answered),
+        ms(0.5),
+        ms(0.99),
+        failures
+            .first()
+            .map_or(String::new(), |why| format!("; {} clients failed: {why}", failures.len())),
+    ))
+}
+
+/// A client's live subscriptions, each with how long its short ids may wait.
+fn filters(
+    index: usize,
+    channels: &[String],
+    authors: &[String],
+) -> Vec<(&'static str, Value, u64)> {
+    let mut control = json!({ "#z": [address(CONTROL)] });
+    if index % 4 == 0 {
+        control["authors"] = json!(authors);
+    }
+    let keys: Vec<_> =
+        (0..1 + index % 20).map(|level| address(10_000 + index * 20 + level)).collect();
+    let mut filters = vec![
+        ("live-control", control, if channels.is_empty() { 3_000 } else { 500 }),
+        ("live-keys", json!({ "#z": keys }), 1_000),
+        ("live-news", json!({ "#z": [address(CONTROL + 1)] }), 1_000),
+    ];
+    if !channels.is_empty() {
+        filters.push(("live-chat", json!({ "#z": channels }), 100));
+    }
+    filters
+}
+
+impl Client {
+    async fn play(mut self, start: Instant, length: Duration) -> Result<()> {
+        self.schedule.sort_by_key(|(due, _)| std::cmp::Reverse(*due));
+        let never = length + 2 * SETTLE;
+        let mut next_query =
+            if self.channels.is_empty() { never } else { QUERY_EVERY.mul_f64(rand::random()) };
+        loop {
+            let next_event = self.schedule.last().map_or(never, |(due, _)| *due);
+            let mut alarm = std::pin::pin!(sleep_until(start + next_event.min(next_query)));
+            loop {
+                tokio::select! {
+                    biased;
+                    () = &mut alarm => break,
+                    frame = receive(&mut self.socket) => self.take(&frame?, start).await?,
+                }
+            }
+            if let Some((_, event)) = self.schedule.pop_if(|_| next_event <= next_query) {
+                self.socket.send(Message::Text(event)).await?;
+            } else {
+                self.socket.send(request("past", &self.query())).await?;
+                next_query =
+                    Some(next_query + QUERY_EVERY).filter(|due| *due < length).unwrap_or(never);
+            }
+        }
+    }
+
+    /// A listing, one bucket of a busy second, a screen of history, or now and then a catch-up.
+    fn query(&self) -> Value {
+        let (now, channels) = (Timestamp::now().as_secs(), &self.channels);
+        let one = &channels[rand::random_range(0..channels.len())];
+        match rand::random_range(0..100) {
+            0..40 if self.has_have => {
+                json!({ "#z": channels, "since": now - 10, "until": now, "have": 0 })
+            }
+            40..60 => {
+                json!({ "#z": [&channels[0]], "#y": ["00", "01"], "since": now - 9, "until": now - 9 })
+            }
+            60..65 => {
+                json!({ "#z": channels, "until": now - rand::random_range(0..60), "limit": 500 })
+            }
+            _ => json!({ "#z": [one], "until": now, "limit": 50 }),
+        }
+    }
+
+    async fn take(&mut self, frame: &str, start: Instant) -> Result<()> {
+        let mut strings = frame.split('"').skip(1).step_by(2);
+        let (verb, name) = (strings.next().unwrap_or(""), strings.next().unwrap_or(""));
+        let live = name.starts_with("live");
+        match verb {
+            "OK" if frame.contains(",true,") => self.tally.acknowledged.add(1),
+            "EVENT" if live => {
+                self.tally.delivered.add(1);
+                if rand::random_ratio(1, 16)
+                    && let Some(due) = stamp(frame)
+                {
+                    let now = start.elapsed().as_micros() as u64;
+                    self.tally.latencies.lock().push(now.saturating_sub(due));
+                }
+            }
+            "HAVE" if live => {
+                let ids = strings.next().unwrap_or("");
+                self.tally.announced.add(ids.len() / 16);
+                if name == "live-chat" && rand::random_bool(FETCH_SHARE) {
+                    let filter = json!({ "short_ids": ids[..ids.len().min(16 * 20)] });
+                    self.socket.send(request("fetch", &filter)).await?;
+                }
+            }
+            "EOSE" => {
+                self.tally.answered.add(1);
+                self.socket.send(Message::text(format!(r#"["CLOSE","{name}"]"#))).await?;
+            }
+            "EVENT" | "HAVE" | "CLOSED" if !live => {}
+            _ => bail!("a client was sent {frame}"),
+        }
+        Ok(())
+    }
+}
