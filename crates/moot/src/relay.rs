@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use folkmoot_relay::{Config, Imported, Limits, Relay};
+use folkmoot_relay::{Config, Limits, MirrorError, Relay};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Debug, clap::Args)]
@@ -21,7 +21,10 @@ pub struct Args {
     /// Where to keep events
     #[arg(long, value_name = "DIR", required = true)]
     data: Option<PathBuf>,
-    /// Threads that serve connections [default: one for each core, up to 4]
+    /// Before serving, fetch from this relay whatever is missing here. May be repeated
+#[arg(long, value_name = "URL")]
+mirror: Vec<String>,
+/// Threads that serve connections [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// How long live events may be gathered into one write to a busy connection
@@ -139,10 +142,10 @@ impl From<LimitArgs> for Limits {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     match args.transfer {
         Some(Transfer::Import { data }) => {
-            let Imported { stored, skipped, invalid } =
+            let imported =
                 folkmoot_relay::import(&data, io::stdin().lock())?;
-            println!("{stored} stored, {skipped} skipped, {invalid} invalid");
-            ensure!(invalid == 0, "some lines were not valid events; the others were imported");
+            println!("{imported}");
+            ensure!(imported.invalid == 0, "some lines were not valid events; the others were imported");
             Ok(())
         }
         Some(Transfer::Export { data }) => {
@@ -157,7 +160,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn serve(args: Args) -> anyhow::Result<()> {
     let most = NonZeroUsize::new(4).expect("4 is not 0");
     let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    let relay = Relay::start(Config {
+    let config = Config {
         listen: args.listen,
         data: args.data.context("--data is required")?,
         threads: args.threads.unwrap_or(cores.min(most)),
@@ -166,8 +169,17 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         name: args.name,
         description: args.description,
         contact: args.contact,
-        limits: args.limits.into(),
-    })?;
+        limits: args.limits.into(), };
+for url in &args.mirror {
+    eprintln!("Catching up from {url}");
+    match folkmoot_relay::mirror(&config.data, url, &config.limits) {
+        Ok(imported) => eprintln!("{imported}"),
+        Err(MirrorError::Local(error)) => return Err(error.into()),
+        // Relays that mirror each other must be able to start when all of them are down.
+        Err(error) => eprintln!("Going on without the rest of {url}: {error}"),
+    }
+}
+let relay = Relay::start(config)?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.

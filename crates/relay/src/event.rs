@@ -195,6 +195,11 @@ pub fn claimed_id(json: &str) -> Option<Id> {
     from_hex(serde_json::from_str::<Claim<'_>>(json).ok()?.id).ok()
 }
 
+pub fn claimed_position(json: &str) -> Option<Position> {
+    let fields: Fields<'_> = serde_json::from_str(json).ok()?;
+    Some(Position::new(fields.created_at, from_hex(&fields.id.0).ok()?))
+}
+
 impl Fields<'_> {
     fn event(&self, json: Vec<u8>) -> Result<Event, Refusal> {
         let id = from_hex(&self.id.0)?;

@@ -1,17 +1,19 @@
 //! NIP-01 filters, with the `have` and `short_ids` fields.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::value::RawValue;
 
 use crate::error::Refusal;
-use crate::event::{Id, Position, Text, from_hex, short};
+use crate::event::{Event, Id, Text, from_hex, short};
 use crate::limits::{Limits, MAX_HAVE_MS};
 use crate::term::{Field, Term};
 
 /// Met by an event that has any of these terms, which are sorted and of one field.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 struct Condition {
     terms: Box<[Term]>,
     /// A guess at how few events meet it; the lowest is looked up, and the rest are checked.
@@ -43,44 +45,26 @@ impl Condition {
     }
 }
 
-#[derive(Debug)]
-pub struct Filter {
-    /// The narrowest first.
+/// What remains to be checked of an event that was found by its filter's lookup, dates aside.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Residue {
     conditions: Vec<Condition>,
-    /// Sorted. They are looked up by short id, and then compared in full.
+    /// Sorted. They are looked up by short id, and here compared in full.
     ids: Option<Box<[Id]>>,
-    pub since: u64,
-    pub until: u64,
-    pub limit: Option<usize>,
-    pub have: Option<Duration>,
 }
 
-impl Filter {
-    pub fn parse(json: &str, limits: &Limits) -> Result<Self, Refusal> {
-        let mut filter = Self::everything();
-        for (name, value) in serde_json::from_str::<BTreeMap<String, Option<&RawValue>>>(json)? {
-            if let Some(value) = value {
-                filter.set(&name, value.get(), limits)?;
-            }
-        }
-        filter.conditions.sort_by_key(|condition| condition.breadth);
-        filter.conditions.shrink_to_fit();
-        Ok(filter)
+impl Residue {
+    pub fn needs_terms(&self) -> bool {
+        !self.conditions.is_empty()
     }
 
-    pub fn everything() -> Self {
-        Self { conditions: vec![], ids: None, since: 0, until: u64::MAX, limit: None, have: None }
+    pub fn is_met(&self, id: &Id, terms: &[Term]) -> bool {
+        self.conditions.iter().all(|condition| condition.is_met(terms))
+            && self.ids.as_ref().is_none_or(|ids| ids.binary_search(id).is_ok())
     }
 
-    fn set(&mut self, name: &str, json: &str, limits: &Limits) -> Result<(), Refusal> {
+    fn add(&mut self, name: &str, json: &str, limits: &Limits) -> Result<(), Refusal> {
         match name {
-            "since" => self.since = serde_json::from_str(json)?,
-            "until" => self.until = serde_json::from_str(json)?,
-            "limit" => self.limit = Some(serde_json::from_str(json)?),
-            "have" => match serde_json::from_str(json)? {
-                ms @ 0..=MAX_HAVE_MS => self.have = Some(Duration::from_millis(ms)),
-                _ => return Err(Refusal::TooMany("ms in `have`", MAX_HAVE_MS as usize)),
-            },
             "ids" => {
                 let mut ids = keys(json)?;
                 ids.sort_unstable();
@@ -123,32 +107,56 @@ impl Filter {
     fn require(&mut self, breadth: Breadth, terms: impl IntoIterator<Item = Term>) {
         self.conditions.push(Condition::new(breadth, terms));
     }
+}
+
+#[derive(Debug)]
+pub struct Filter {
+    /// The narrowest condition.
+    lookup: Option<Condition>,
+    pub residue: Arc<Residue>,
+    pub since: u64,
+    pub until: u64,
+    pub limit: Option<usize>,
+    pub have: Option<Duration>,
+}
+
+impl Filter {
+    pub fn parse(json: &str, limits: &Limits) -> Result<Self, Refusal> {
+        let (mut since, mut until, mut limit, mut have) = (0, u64::MAX, None, None);
+        let mut residue = Residue::default();
+        for (name, value) in serde_json::from_str::<BTreeMap<String, Option<&RawValue>>>(json)? {
+            let Some(json) = value.map(RawValue::get) else { continue };
+            match &*name {
+                "since" => since = serde_json::from_str(json)?,
+                "until" => until = serde_json::from_str(json)?,
+                "limit" => limit = Some(serde_json::from_str(json)?),
+                "have" => match serde_json::from_str(json)? {
+                    ms @ 0..=MAX_HAVE_MS => have = Some(Duration::from_millis(ms)),
+                    _ => return Err(Refusal::TooMany("ms in `have`", MAX_HAVE_MS as usize)),
+                },
+                _ => residue.add(&name, json, limits)?,
+            }
+        }
+        residue.conditions.sort_by_key(|condition| Reverse(condition.breadth));
+        let lookup = residue.conditions.pop();
+        residue.conditions.shrink_to_fit();
+        Ok(Self { lookup, residue: residue.into(), since, until, limit, have })
+    }
 
     /// Every match has one of these terms. `None` if the filter asks only about dates.
     pub fn lookup(&self) -> Option<&[Term]> {
-        self.conditions.first().map(|condition| &*condition.terms)
+        self.lookup.as_ref().map(|condition| &*condition.terms)
     }
 
-    /// Whether an event that was found by `lookup` needs its other terms to be checked.
-    pub fn needs_terms(&self) -> bool {
-        self.conditions.len() > 1
-    }
-
-    /// Whether an event that was found by `lookup` matches.
-    pub fn confirms(&self, position: &Position, terms: &[Term]) -> bool {
-        (self.since..=self.until).contains(&position.created_at())
-            && self.conditions.iter().skip(1).all(|condition| condition.is_met(terms))
-            && self.ids.as_ref().is_none_or(|ids| ids.binary_search(&position.id).is_ok())
-    }
-
-    pub fn matches(&self, position: &Position, terms: &[Term]) -> bool {
-        self.conditions.first().is_none_or(|condition| condition.is_met(terms))
-            && self.confirms(position, terms)
+    pub fn matches(&self, event: &Event) -> bool {
+        (self.since..=self.until).contains(&event.position.created_at())
+            && self.lookup.as_ref().is_none_or(|condition| condition.is_met(&event.terms))
+            && self.residue.is_met(&event.position.id, &event.terms)
     }
 
     /// How many values it lists.
     pub fn values(&self) -> usize {
-        self.conditions.iter().map(|condition| condition.terms.len()).sum()
+        self.lookup.iter().chain(&self.residue.conditions).map(|condition| condition.terms.len()).sum()
     }
 }
 

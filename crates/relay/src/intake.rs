@@ -27,13 +27,7 @@ pub enum Admission {
 
 pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusal> {
     let limits = &shared.config.limits;
-    let (created_at, now) = (event.position.created_at(), unix_now());
-    if created_at.saturating_sub(now) > limits.max_future.as_secs() {
-        return Err(Refusal::FromTheFuture);
-    }
-    if limits.retention.is_some_and(|kept| now.saturating_sub(created_at) > kept.as_secs()) {
-        return Err(Refusal::TooOld);
-    }
+    limits.check_date(event.position.created_at(), unix_now())?;
     if shared.mailboxes.iter().any(|mailbox| mailbox.event_bytes() > MAX_QUEUED_BYTES) {
         return Err(Refusal::Overloaded);
     }
@@ -80,12 +74,9 @@ impl Pending {
         self.0.read().events.get(position).cloned()
     }
 
-    pub fn each_match(&self, filter: &Filter, mut found: impl FnMut(Position)) {
-        for (position, event) in &self.0.read().events {
-            if filter.matches(position, &event.terms) {
-                found(*position);
-            }
-        }
+    pub fn matches(&self, filter: &Filter) -> Vec<Position> {
+        let pending = self.0.read();
+        pending.events.values().filter(|event| filter.matches(event)).map(|event| event.position).collect()
     }
 
     pub fn release<'a>(&self, positions: impl Iterator<Item = &'a Position>) {

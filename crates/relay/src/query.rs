@@ -1,6 +1,6 @@
 //! The stored part of an answer, produced a slice at a time so that no client holds up another.
 
-use std::collections::BTreeSet;
+
 use std::sync::Arc;
 
 use negentropy::{Negentropy, NegentropyStorageVector};
@@ -24,12 +24,12 @@ struct Search {
     cap: usize,
     finished_filters: usize,
     scan: Option<Scan>,
-    found: BTreeSet<Position>,
+    found: Vec<Position>,
 }
 
 impl Search {
     fn new(filters: Arc<[Filter]>, cap: usize) -> Self {
-        Self { filters, cap, finished_filters: 0, scan: None, found: BTreeSet::new() }
+        Self { filters, cap, finished_filters: 0, scan: None, found: vec![] }
     }
 
     /// Returns the positions once it has them all.
@@ -38,10 +38,9 @@ impl Search {
         let mut budget = SLICE_ENTRIES;
         while let Some(filter) = self.filters.get(self.finished_filters) {
             let mut scan = self.scan.take().unwrap_or_else(|| {
-                let mut scan = Scan::new(filter.limit.unwrap_or(usize::MAX).min(self.cap));
+                let limit = filter.limit.unwrap_or(usize::MAX).min(self.cap);
                 // An event leaves `pending` only once it is stored, so in this order none is missed.
-                shared.pending.each_match(filter, |position| scan.include(position));
-                scan
+                Scan::new(limit, shared.pending.matches(filter))
             });
             if !scan.step(&tables, filter, &mut budget)? {
                 self.scan = Some(scan);
@@ -50,7 +49,9 @@ impl Search {
             self.found.append(&mut scan.into_found());
             self.finished_filters += 1;
         }
-        Ok(Some(std::mem::take(&mut self.found).into_iter().collect()))
+        self.found.sort();
+self.found.dedup();
+Ok(Some(std::mem::take(&mut self.found)))
     }
 }
 

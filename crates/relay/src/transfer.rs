@@ -1,5 +1,6 @@
 //! Moves events in and out of a stopped relay's data directory, as JSON lines.
 
+use std::fmt;
 use std::io::{self, BufRead, Write};
 use std::path::Path;
 
@@ -19,6 +20,12 @@ pub struct Imported {
     /// Valid, but already held, replaced, deleted or ephemeral.
     pub skipped: u64,
     pub invalid: u64,
+}
+
+impl fmt::Display for Imported {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} stored, {} skipped, {} invalid", self.stored, self.skipped, self.invalid)
+    }
 }
 
 impl Imported {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use super::connection::Phase;
 use super::{ConnectionKey, Shard};
 use crate::config::Config;
-use crate::limits::STALL_TIMEOUT;
+use crate::limits::{SLICE_BYTES, STALL_TIMEOUT};
 use crate::reply::Frames;
 
 /// Under an egress limit, connections take turns of this many bytes.
@@ -106,7 +106,10 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn new(config: &Config, now: Instant) -> Self {
-        let (batch_delay, max_backlog) = (config.batch_delay, config.limits.max_backlog_bytes);
+        let Config { batch_delay, ref limits, .. } = *config;
+// Stored events can take this much more, and must never get a reader dropped.
+let stored = limits.max_event_bytes.saturating_add(3 * SLICE_BYTES);
+let max_backlog = limits.max_backlog_bytes.saturating_add(stored);
         let (on_tick, at_end_of_turn, throttled) = Default::default();
         Self { batch_delay, max_backlog, next_tick: now, on_tick, at_end_of_turn, throttled }
     }

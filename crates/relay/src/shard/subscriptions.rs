@@ -9,7 +9,7 @@ use slotmap::SlotMap;
 
 use super::{ConnectionKey, SubscriptionKey};
 use crate::event::{Event, Verified};
-use crate::filter::Filter;
+use crate::filter::{Filter, Residue};
 use crate::reply::Haves;
 use crate::request::Name;
 use crate::term::Term;
@@ -39,19 +39,33 @@ impl Subscription {
     }
 
     /// Where it is indexed: for each filter its terms, or `None` if it has to see every event.
-    fn places(&self) -> impl Iterator<Item = (Option<Term>, usize)> {
-        self.filters.iter().enumerate().flat_map(|(index, filter)| {
+    fn places(&self) -> impl Iterator<Item = (Option<Term>, &Filter)> {
+        self.filters.iter().flat_map(|filter| {
             let terms = filter.lookup().into_iter().flatten().copied().map(Some);
-            terms.chain(filter.lookup().is_none().then_some(None)).map(move |term| (term, index))
+            terms.chain(filter.lookup().is_none().then_some(None)).map(move |term| (term, filter))
         })
     }
+}
+
+/// The filters under one term that differ only in their dates. Thousands of clients send the same
+/// list of authors, and checking each copy would miss the cache each time.
+#[derive(Debug)]
+struct Audience {
+    residue: Arc<Residue>,
+    members: Vec<Member>,
+}
+
+#[derive(Debug)]
+struct Member {
+    key: SubscriptionKey,
+    since: u64,
+    until: u64,
 }
 
 #[derive(Debug, Default)]
 pub struct Subscriptions {
     pub all: SlotMap<SubscriptionKey, Subscription>,
-    /// Each with the number of the filter that put it there.
-    by_term: HashMap<Option<Term>, Vec<(SubscriptionKey, usize)>>,
+    by_term: HashMap<Option<Term>, Vec<Audience>>,
     events_seen: u64,
 }
 
@@ -59,7 +73,12 @@ impl Subscriptions {
     pub fn insert(&mut self, subscription: Subscription) -> SubscriptionKey {
         let key = self.all.insert(subscription);
         for (term, filter) in self.all[key].places() {
-            self.by_term.entry(term).or_insert_with(|| Vec::with_capacity(1)).push((key, filter));
+            let member = Member { key, since: filter.since, until: filter.until };
+            let audiences = self.by_term.entry(term).or_insert_with(|| Vec::with_capacity(1));
+            match audiences.iter_mut().find(|audience| audience.residue == filter.residue) {
+                Some(audience) => audience.members.push(member),
+                None => audiences.push(Audience { residue: filter.residue.clone(), members: vec![member] }),
+            }
         }
         key
     }
@@ -67,32 +86,33 @@ impl Subscriptions {
     pub fn remove(&mut self, key: SubscriptionKey) -> Option<Subscription> {
         let subscription = self.all.remove(key)?;
         for (term, filter) in subscription.places() {
-            let Entry::Occupied(mut list) = self.by_term.entry(term) else { continue };
-            // Most that are removed are the short-lived ones, at the end.
-            if let Some(index) = list.get().iter().rposition(|entry| *entry == (key, filter)) {
-                list.get_mut().swap_remove(index);
-            }
-            if list.get().is_empty() {
-                list.remove();
+            let Entry::Occupied(mut audiences) = self.by_term.entry(term) else { continue };
+            audiences.get_mut().retain_mut(|Audience { residue, members }| {
+                // Most that are removed are the short-lived ones, at the end.
+                if *residue == filter.residue
+                    && let Some(index) = members.iter().rposition(|member| member.key == key)
+                {
+                    members.swap_remove(index);
+                }
+                !members.is_empty()
+            });
+            if audiences.get().is_empty() {
+                audiences.remove();
             }
         }
         Some(subscription)
     }
 
-    pub fn each_match(
-        &mut self,
-        event: &Event,
-        mut matched: impl FnMut(SubscriptionKey, &mut Subscription),
-    ) {
+    pub fn each_match(&mut self, event: &Event, mut matched: impl FnMut(SubscriptionKey, &mut Subscription)) {
         self.events_seen += 1;
-        for term in event.terms.iter().copied().map(Some).chain([None]) {
-            for &(key, filter) in self.by_term.get(&term).into_iter().flatten() {
-                let subscription = &mut self.all[key];
-                if subscription.last_match != self.events_seen
-                    && subscription.filters[filter].confirms(&event.position, &event.terms)
-                {
-                    subscription.last_match = self.events_seen;
-                    matched(key, subscription);
+        let date = event.position.created_at();
+        let terms = event.terms.iter().copied().map(Some).chain([None]);
+        let audiences = terms.filter_map(|term| self.by_term.get(&term)).flatten();
+        for audience in audiences.filter(|audience| audience.residue.is_met(&event.position.id, &event.terms)) {
+            for member in audience.members.iter().filter(|member| (member.since..=member.until).contains(&date)) {
+                let subscription = &mut self.all[member.key];
+                if std::mem::replace(&mut subscription.last_match, self.events_seen) != self.events_seen {
+                    matched(member.key, subscription);
                 }
             }
         }

@@ -1,6 +1,5 @@
 //! Finds the newest matches of a filter, in steps of bounded work.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::{Entry, Tables};
@@ -16,26 +15,34 @@ const SEEK_COST: usize = 16;
 #[derive(Debug)]
 pub struct Scan {
     limit: usize,
-    found: BTreeSet<Position>,
+    /// In order, and no more than `limit`.
+    found: Vec<Position>,
+    /// The matches of the current walk.
+    walking: Vec<Position>,
     walked_terms: usize,
-    /// Where the walk of the current term was interrupted.
+    /// Where the current walk was interrupted.
     resume: Option<Position>,
 }
 
 impl Scan {
-    pub fn new(limit: usize) -> Self {
-        Self { limit, found: BTreeSet::new(), walked_terms: 0, resume: None }
+    /// `known` matches count whether or not they are in the store.
+    pub fn new(limit: usize, known: Vec<Position>) -> Self {
+        let mut scan = Self { limit, found: vec![], walking: known, walked_terms: 0, resume: None };
+        scan.merge_walk();
+        scan
     }
 
-    /// Counts a match, whether or not it is in the store.
-    pub fn include(&mut self, position: Position) {
-        self.found.insert(position);
-        if self.found.len() > self.limit {
-            self.found.pop_last();
+    fn merge_walk(&mut self) {
+        if !self.walking.is_empty() {
+            self.found.append(&mut self.walking);
+            // This sort sees that there are two runs, and only merges them.
+            self.found.sort();
+            self.found.dedup();
+            self.found.truncate(self.limit);
         }
     }
 
-    pub fn into_found(self) -> BTreeSet<Position> {
+    pub fn into_found(self) -> Vec<Position> {
         self.found
     }
 
@@ -61,20 +68,14 @@ impl Scan {
                     self.walk(postings, tables, filter, budget)?
                 }
             };
-            self.walked_terms += usize::from(self.resume.is_none());
+            if self.resume.is_none() { self.merge_walk(); self.walked_terms += 1; }
         }
         Ok(true)
     }
 
     fn range(&self, filter: &Filter) -> RangeInclusive<Position> {
         let first = self.resume.unwrap_or(Position::first_of(filter.until));
-        first..=self.cutoff().copied().unwrap_or(Position::last_of(filter.since))
-    }
-
-    /// Nothing older than this can be among the results.
-    fn cutoff(&self) -> Option<&Position> {
-        self.found.last().filter(|_| self.found.len() == self.limit)
-    }
+        first..=self.found.get(self.limit - 1).copied().unwrap_or(Position::last_of(filter.since)) }
 
     /// Returns where to resume, if the budget ran out.
     fn walk(
@@ -87,14 +88,12 @@ impl Scan {
         let mut terms = Vec::new();
         for (visited, entry) in entries.enumerate() {
             let (position, value) = entry?;
-            if self.cutoff().is_some_and(|cutoff| position >= *cutoff) {
-                break;
-            }
+            
             if *budget == 0 && visited > 0 {
                 return Ok(Some(position));
             }
             *budget = budget.saturating_sub(1);
-            if filter.needs_terms() {
+            if filter.residue.needs_terms() {
                 terms.clear();
                 terms.extend(value.as_chunks().0.iter().copied().map(Term::from_bytes));
                 if terms.is_empty() {
@@ -103,9 +102,8 @@ impl Scan {
                     terms = event.terms;
                 }
             }
-            if filter.confirms(&position, &terms) {
-                self.include(position);
-            }
+            if filter.residue.is_met(&position.id, &terms) { self.walking.push(position);
+if self.walking.len() == self.limit { break; } }
         }
         Ok(None)
     }
