@@ -22,9 +22,9 @@ pub struct Args {
     #[arg(long, value_name = "DIR", required = true)]
     data: Option<PathBuf>,
     /// Before serving, fetch from this relay whatever is missing here. May be repeated
-#[arg(long, value_name = "URL")]
-mirror: Vec<String>,
-/// Threads that serve connections [default: one for each core, up to 4]
+    #[arg(long, value_name = "URL")]
+    mirror: Vec<String>,
+    /// Threads that serve connections [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// How long live events may be gathered into one write to a busy connection
@@ -142,10 +142,12 @@ impl From<LimitArgs> for Limits {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     match args.transfer {
         Some(Transfer::Import { data }) => {
-            let imported =
-                folkmoot_relay::import(&data, io::stdin().lock())?;
+            let imported = folkmoot_relay::import(&data, io::stdin().lock())?;
             println!("{imported}");
-            ensure!(imported.invalid == 0, "some lines were not valid events; the others were imported");
+            ensure!(
+                imported.invalid == 0,
+                "some lines were not valid events; the others were imported"
+            );
             Ok(())
         }
         Some(Transfer::Export { data }) => {
@@ -169,17 +171,18 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         name: args.name,
         description: args.description,
         contact: args.contact,
-        limits: args.limits.into(), };
-for url in &args.mirror {
-    eprintln!("Catching up from {url}");
-    match folkmoot_relay::mirror(&config.data, url, &config.limits) {
-        Ok(imported) => eprintln!("{imported}"),
-        Err(MirrorError::Local(error)) => return Err(error.into()),
-        // Relays that mirror each other must be able to start when all of them are down.
-        Err(error) => eprintln!("Going on without the rest of {url}: {error}"),
+        limits: args.limits.into(),
+    };
+    for url in &args.mirror {
+        eprintln!("Catching up from {url}");
+        match folkmoot_relay::mirror(&config.data, url, &config.limits) {
+            Ok(imported) => eprintln!("{imported}"),
+            Err(MirrorError::Local(error)) => return Err(error.into()),
+            // Relays that mirror each other must be able to start when all of them are down.
+            Err(error) => eprintln!("Going on without the rest of {url}: {error}"),
+        }
     }
-}
-let relay = Relay::start(config)?;
+    let relay = Relay::start(config)?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.

@@ -156,7 +156,11 @@ impl Filter {
 
     /// How many values it lists.
     pub fn values(&self) -> usize {
-        self.lookup.iter().chain(&self.residue.conditions).map(|condition| condition.terms.len()).sum()
+        self.lookup
+            .iter()
+            .chain(&self.residue.conditions)
+            .map(|condition| condition.terms.len())
+            .sum()
     }
 }
 

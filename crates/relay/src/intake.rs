@@ -76,7 +76,12 @@ impl Pending {
 
     pub fn matches(&self, filter: &Filter) -> Vec<Position> {
         let pending = self.0.read();
-        pending.events.values().filter(|event| filter.matches(event)).map(|event| event.position).collect()
+        pending
+            .events
+            .values()
+            .filter(|event| filter.matches(event))
+            .map(|event| event.position)
+            .collect()
     }
 
     pub fn release<'a>(&self, positions: impl Iterator<Item = &'a Position>) {

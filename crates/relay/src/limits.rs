@@ -59,20 +59,20 @@ impl Limits {
         Self { events_per_connection_s: None, connections_per_client: None, ..Self::DEFAULT };
 
     /// The dates that an event may have.
-pub(crate) fn dates(&self, now: u64) -> RangeInclusive<u64> {
-    let oldest = self.retention.map_or(0, |kept| now.saturating_sub(kept.as_secs()));
-    oldest..=now.saturating_add(self.max_future.as_secs())
-}
-
-pub(crate) fn check_date(&self, created_at: u64, now: u64) -> Result<(), Refusal> {
-    match self.dates(now).contains(&created_at) {
-        true => Ok(()),
-        false if created_at > now => Err(Refusal::FromTheFuture),
-        false => Err(Refusal::TooOld),
+    pub(crate) fn dates(&self, now: u64) -> RangeInclusive<u64> {
+        let oldest = self.retention.map_or(0, |kept| now.saturating_sub(kept.as_secs()));
+        oldest..=now.saturating_add(self.max_future.as_secs())
     }
-}
 
-/// Short ids returned for one filter. Each costs a fortieth of a small event.
+    pub(crate) fn check_date(&self, created_at: u64, now: u64) -> Result<(), Refusal> {
+        match self.dates(now).contains(&created_at) {
+            true => Ok(()),
+            false if created_at > now => Err(Refusal::FromTheFuture),
+            false => Err(Refusal::TooOld),
+        }
+    }
+
+    /// Short ids returned for one filter. Each costs a fortieth of a small event.
     pub(crate) fn max_have_limit(&self) -> usize {
         self.max_results_per_query.saturating_mul(10).min(5_000)
     }

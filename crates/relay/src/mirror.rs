@@ -103,8 +103,9 @@ struct Mirror<'a> {
 impl Mirror<'_> {
     fn reconcile(&mut self, window: &RangeInclusive<u64>) -> Result<Reconciled, MirrorError> {
         let range = Position::first_of(*window.end())..=Position::last_of(*window.start());
-        let held = self.store.tables()?.events(range).take(MAX_SYNC_EVENTS + 1);
-        let held = held.map(|entry| Ok(entry?.0)).collect::<Result<Vec<_>, Error>>()?;
+        let held: Vec<_> = (self.store.tables()?.events(range).take(MAX_SYNC_EVENTS + 1))
+            .map(|entry| entry.map(|(position, _)| position))
+            .collect::<Result<_, _>>()?;
         if held.len() > MAX_SYNC_EVENTS {
             return Ok(Reconciled::TooMany);
         }
@@ -112,11 +113,18 @@ impl Mirror<'_> {
         let held = sync_set(held).map_err(broken)?;
         let mut negentropy = Negentropy::borrowed(&held, SYNC_FRAME_BYTES).map_err(broken)?;
         let filter = json!({ "since": window.start(), "until": window.end() });
-        self.send(json!(["NEG-OPEN", "sync", filter, to_hex(&negentropy.initiate().map_err(broken)?)]))?;
+        self.send(json!([
+            "NEG-OPEN",
+            "sync",
+            filter,
+            to_hex(&negentropy.initiate().map_err(broken)?)
+        ]))?;
         loop {
             let (verb, body) = self.receive("sync", Instant::now() + PATIENCE)?;
             let message = match &*verb {
-                "NEG-MSG" => sync_message(&body).map_err(|why| upstream(format_args!("sent {why}")))?,
+                "NEG-MSG" => {
+                    sync_message(&body).map_err(|why| upstream(format_args!("sent {why}")))?
+                }
                 "NEG-ERR" if body.starts_with("\"blocked") => return Ok(Reconciled::TooMany),
                 _ => return Ok(Reconciled::Unsupported),
             };
@@ -207,7 +215,8 @@ impl Mirror<'_> {
         while Instant::now() < deadline {
             let Message::Text(text) = self.socket.read()? else { continue };
             let parts: Vec<&RawValue> = serde_json::from_str(&text).unwrap_or_default();
-            let word = |index: usize| parts.get(index).map_or("", |part| part.get().trim_matches('"'));
+            let word =
+                |index: usize| parts.get(index).map_or("", |part| part.get().trim_matches('"'));
             if word(0) == "NOTICE" || word(1) == name {
                 let body = parts.get(2).map_or("", |part| part.get());
                 return Ok((word(0).into(), body.into()));

@@ -1,6 +1,5 @@
 //! The stored part of an answer, produced a slice at a time so that no client holds up another.
 
-
 use std::sync::Arc;
 
 use negentropy::{Negentropy, NegentropyStorageVector};
@@ -50,8 +49,8 @@ impl Search {
             self.finished_filters += 1;
         }
         self.found.sort();
-self.found.dedup();
-Ok(Some(std::mem::take(&mut self.found)))
+        self.found.dedup();
+        Ok(Some(std::mem::take(&mut self.found)))
     }
 }
 

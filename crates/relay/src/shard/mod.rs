@@ -94,7 +94,7 @@ impl<'a> Shard<'a> {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1024);
         let mut buffer = vec![0; READ_BYTES];
-let mut writing = Duration::ZERO;
+        let mut writing = Duration::ZERO;
         while self
             .stop_by
             .is_none_or(|deadline| self.now < deadline && !self.connections.is_empty())
@@ -106,14 +106,14 @@ let mut writing = Duration::ZERO;
             self.now = Instant::now();
             events.iter().for_each(|event| self.on_readiness(event));
             // Under overload the turns lengthen, so that each write carries more and reading keeps up.
-self.read_turn(&mut buffer, READING_TURN.max(2 * writing));
+            self.read_turn(&mut buffer, READING_TURN.max(2 * writing));
             self.open_mail();
             self.announce_due();
             if self.next_sweep <= self.now {
                 self.sweep();
             }
             self.write_turn();
-writing = self.now.elapsed();
+            writing = self.now.elapsed();
         }
     }
 
@@ -139,7 +139,8 @@ writing = self.now.elapsed();
         }
     }
 
-    fn read_turn(&mut self, buffer: &mut [u8], length: Duration) { let until = self.now + length;
+    fn read_turn(&mut self, buffer: &mut [u8], length: Duration) {
+        let until = self.now + length;
         while self.now < until
             && let Some(key) = self.readable.pop_front()
         {

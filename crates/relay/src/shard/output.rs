@@ -107,9 +107,9 @@ pub struct Schedule {
 impl Schedule {
     pub fn new(config: &Config, now: Instant) -> Self {
         let Config { batch_delay, ref limits, .. } = *config;
-// Stored events can take this much more, and must never get a reader dropped.
-let stored = limits.max_event_bytes.saturating_add(3 * SLICE_BYTES);
-let max_backlog = limits.max_backlog_bytes.saturating_add(stored);
+        // Stored events can take this much more, and must never get a reader dropped.
+        let stored = limits.max_event_bytes.saturating_add(3 * SLICE_BYTES);
+        let max_backlog = limits.max_backlog_bytes.saturating_add(stored);
         let (on_tick, at_end_of_turn, throttled) = Default::default();
         Self { batch_delay, max_backlog, next_tick: now, on_tick, at_end_of_turn, throttled }
     }

@@ -155,9 +155,15 @@ impl Shard<'_> {
         };
         let ended = open.swap_remove(index);
         connection.tasks.retain(|task| !matches!(task, Task::Query(owner, _) if *owner == ended));
-        let held = self.subscriptions.remove(ended).and_then(|subscription| subscription.held);
+        let Some(Subscription { held, haves, .. }) = self.subscriptions.remove(ended) else {
+            return;
+        };
         connection.output.held -=
             held.iter().flatten().map(|event| event.json.len()).sum::<usize>();
+        // A client that moves to a new subscription must miss nothing in between.
+        if haves.count() > 0 {
+            connection.output.frames.have(name, haves);
+        }
         self.shared.metrics.subscriptions.subtract(1);
     }
 

@@ -77,7 +77,8 @@ impl Subscriptions {
             let audiences = self.by_term.entry(term).or_insert_with(|| Vec::with_capacity(1));
             match audiences.iter_mut().find(|audience| audience.residue == filter.residue) {
                 Some(audience) => audience.members.push(member),
-                None => audiences.push(Audience { residue: filter.residue.clone(), members: vec![member] }),
+                None => audiences
+                    .push(Audience { residue: filter.residue.clone(), members: vec![member] }),
             }
         }
         key
@@ -103,15 +104,27 @@ impl Subscriptions {
         Some(subscription)
     }
 
-    pub fn each_match(&mut self, event: &Event, mut matched: impl FnMut(SubscriptionKey, &mut Subscription)) {
+    pub fn each_match(
+        &mut self,
+        event: &Event,
+        mut matched: impl FnMut(SubscriptionKey, &mut Subscription),
+    ) {
         self.events_seen += 1;
         let date = event.position.created_at();
         let terms = event.terms.iter().copied().map(Some).chain([None]);
         let audiences = terms.filter_map(|term| self.by_term.get(&term)).flatten();
-        for audience in audiences.filter(|audience| audience.residue.is_met(&event.position.id, &event.terms)) {
-            for member in audience.members.iter().filter(|member| (member.since..=member.until).contains(&date)) {
+        for audience in
+            audiences.filter(|audience| audience.residue.is_met(&event.position.id, &event.terms))
+        {
+            for member in audience
+                .members
+                .iter()
+                .filter(|member| (member.since..=member.until).contains(&date))
+            {
                 let subscription = &mut self.all[member.key];
-                if std::mem::replace(&mut subscription.last_match, self.events_seen) != self.events_seen {
+                if std::mem::replace(&mut subscription.last_match, self.events_seen)
+                    != self.events_seen
+                {
                     matched(member.key, subscription);
                 }
             }

@@ -68,14 +68,18 @@ impl Scan {
                     self.walk(postings, tables, filter, budget)?
                 }
             };
-            if self.resume.is_none() { self.merge_walk(); self.walked_terms += 1; }
+            if self.resume.is_none() {
+                self.merge_walk();
+                self.walked_terms += 1;
+            }
         }
         Ok(true)
     }
 
     fn range(&self, filter: &Filter) -> RangeInclusive<Position> {
         let first = self.resume.unwrap_or(Position::first_of(filter.until));
-        first..=self.found.get(self.limit - 1).copied().unwrap_or(Position::last_of(filter.since)) }
+        first..=self.found.get(self.limit - 1).copied().unwrap_or(Position::last_of(filter.since))
+    }
 
     /// Returns where to resume, if the budget ran out.
     fn walk(
@@ -88,7 +92,7 @@ impl Scan {
         let mut terms = Vec::new();
         for (visited, entry) in entries.enumerate() {
             let (position, value) = entry?;
-            
+
             if *budget == 0 && visited > 0 {
                 return Ok(Some(position));
             }
@@ -102,8 +106,12 @@ impl Scan {
                     terms = event.terms;
                 }
             }
-            if filter.residue.is_met(&position.id, &terms) { self.walking.push(position);
-if self.walking.len() == self.limit { break; } }
+            if filter.residue.is_met(&position.id, &terms) {
+                self.walking.push(position);
+                if self.walking.len() == self.limit {
+                    break;
+                }
+            }
         }
         Ok(None)
     }

@@ -1,0 +1,87 @@
+//! The `have` extension, and the promise that nothing falls between stored and live events.
+
+use std::collections::BTreeSet;
+
+use folkmoot_relay::Limits;
+use nostr::Keys;
+use serde_json::{Value, json};
+
+use crate::Fixture;
+use crate::client::{envelope, now, sign, wait_until};
+
+pub fn short_ids<'a>(events: impl IntoIterator<Item = &'a Value>) -> String {
+    let short =
+        |event: &Value| hex_simd::decode_to_vec(&event["id"].as_str().unwrap()[..24]).unwrap();
+    base64_simd::STANDARD.encode_to_string(events.into_iter().flat_map(short).collect::<Vec<_>>())
+}
+
+#[test]
+fn a_listing_goes_ten_times_as_far_as_a_page() {
+    let fixture = Fixture::with(Limits { max_results_per_query: 3, ..Limits::UNTHROTTLED });
+    let mut client = fixture.connect();
+    let events: Vec<_> = (0..40).map(|age| envelope("a", 1_000 - age, 1)).collect();
+    client.publish_all(&events);
+    let frames = client.subscribe("s", &[json!({ "#z": ["a"], "have": 0, "limit": 99 })]);
+    assert_eq!(frames, [json!(["HAVE", "s", short_ids(&events[..30]), 971])]);
+
+    assert_eq!(client.query(json!({ "short_ids": short_ids(&events[4..7]) })), events[4..7]);
+    client.send(json!(["REQ", "t", { "short_ids": short_ids(&events[..4]) }]));
+    assert_eq!(client.receive()[0], "CLOSED");
+}
+
+#[test]
+fn live_ids_share_a_frame_which_close_flushes_and_ephemeral_events_come_in_full() {
+    let fixture = Fixture::new();
+    let (mut reader, mut publisher) = (fixture.connect(), fixture.connect());
+    publisher.publish(&envelope("a", 50, 1)).unwrap();
+    let filter = json!({ "#z": ["a"], "have": 10_000, "limit": 0, "since": 10 });
+    assert!(reader.subscribe("s", &[filter]).is_empty());
+
+    let presence = sign(&Keys::generate(), 24_747, 30, &[["z", "a"]], "");
+    let events = [envelope("a", 30, 1), envelope("a", 20, 1), envelope("a", 9, 1), presence];
+    publisher.publish_all(&events);
+    assert_eq!(reader.receive(), json!(["EVENT", "s", events[3]]));
+    reader.send(json!(["CLOSE", "s"]));
+    assert_eq!(reader.receive(), json!(["HAVE", "s", short_ids(&events[..2]), 20]));
+}
+
+#[test]
+fn whatever_is_announced_can_be_fetched_at_once() {
+    let fixture = Fixture::new();
+    let (mut reader, mut fetcher, mut publisher) =
+        (fixture.connect(), fixture.connect(), fixture.connect());
+    reader.subscribe("s", &[json!({ "have": 0 })]);
+    for _ in 0..200 {
+        let event = envelope("a", now(), 1);
+        publisher.send(json!(["EVENT", event]));
+        assert_eq!(fetcher.query(json!({ "short_ids": reader.receive()[2] })), [event]);
+    }
+}
+
+#[test]
+fn subscribers_who_arrive_during_a_stream_of_events_miss_none() {
+    let fixture = Fixture::with(Limits { max_results_per_query: 5_000, ..Limits::UNTHROTTLED });
+    let events: Vec<_> = (0..3_000).map(|number| envelope("a", number % 7, 1)).collect();
+    let expected: BTreeSet<_> = events.iter().map(|event| short_ids([event])).collect();
+    std::thread::scope(|scope| {
+        for number in 0..16 {
+            let (fixture, mut missing) = (&fixture, expected.clone());
+            scope.spawn(move || {
+                wait_until("its turn", || fixture.metric("accepted_events_total") >= number * 150);
+                let mut reader = fixture.connect();
+                let have = (number % 2 == 0).then_some(20);
+                reader.send(json!(["REQ", "s", { "#z": ["a"], "have": have }]));
+                while !missing.is_empty() {
+                    let frame = reader.receive();
+                    let ids = match &frame[2] {
+                        Value::Object(_) => short_ids([&frame[2]]),
+                        ids => ids.as_str().unwrap_or_default().into(),
+                    };
+                    (0..ids.len()).step_by(16).for_each(|at| _ = missing.remove(&ids[at..at + 16]));
+                }
+            });
+        }
+        let mut publisher = fixture.connect();
+        events.chunks(30).for_each(|burst| publisher.publish_all(burst));
+    });
+}

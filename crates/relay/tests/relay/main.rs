@@ -1,0 +1,52 @@
+//! The relay as its clients see it, over real sockets and a real database.
+
+mod client;
+mod fuzz;
+mod have;
+mod limits;
+mod nips;
+mod transfer;
+
+use std::num::NonZeroUsize;
+
+use folkmoot_relay::{Config, Limits, Relay};
+use tempfile::TempDir;
+
+use crate::client::Client;
+
+/// A relay with two shards, so that neighbouring connections are on different ones.
+struct Fixture {
+    relay: Relay,
+    data: TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self::with(Limits::UNTHROTTLED)
+    }
+
+    fn with(limits: Limits) -> Self {
+        Self::open(tempfile::tempdir().unwrap(), limits)
+    }
+
+    fn open(data: TempDir, limits: Limits) -> Self {
+        let threads = NonZeroUsize::new(2).unwrap();
+        Self {
+            relay: Relay::start(Config { threads, limits, ..Config::new(data.path()) }).unwrap(),
+            data,
+        }
+    }
+
+    fn stop(self) -> TempDir {
+        self.relay.stop();
+        self.data
+    }
+
+    fn connect(&self) -> Client {
+        Client::connect(&self.relay.url())
+    }
+
+    fn metric(&self, name: &str) -> u64 {
+        client::metric(&self.relay.url(), name)
+    }
+}

@@ -1,0 +1,107 @@
+//! Import, export and mirroring.
+
+use std::net::TcpListener;
+
+use folkmoot_relay::{Error, Imported, Limits, export, import, mirror};
+use nostr_relay_builder::{LocalRelay, RelayBuilder};
+use serde_json::{Value, json};
+use tempfile::{TempDir, tempdir};
+use tungstenite::Message;
+
+use crate::Fixture;
+use crate::client::{Client, envelope, now};
+
+fn seeded(events: &[Value]) -> TempDir {
+    let data = tempdir().unwrap();
+    let lines: String = events.iter().map(|event| format!("{event}\n")).collect();
+    assert_eq!(import(data.path(), lines.as_bytes()).unwrap().stored, events.len() as u64);
+    data
+}
+
+fn exported(data: &TempDir) -> Vec<Value> {
+    let mut lines = vec![];
+    export(data.path(), &mut lines).unwrap();
+    serde_json::Deserializer::from_slice(&lines).into_iter().map(Result::unwrap).collect()
+}
+
+fn history(count: u64) -> Vec<Value> {
+    (0..count).map(|second| envelope("a", 1_000 + second, 1)).collect()
+}
+
+#[test]
+fn an_import_takes_any_date_and_counts_what_it_passes_over() {
+    let data = tempdir().unwrap();
+    let events = [envelope("a", 0, 1), envelope("a", now(), 99_000), envelope("a", u64::MAX, 1)];
+    let forged = events[0].to_string().replace("\"x\"", "\"y\"");
+    let lines =
+        format!("{2}\r\n\n{0}\nnot json\n{forged}\n{0}\n{1}", events[0], events[1], events[2]);
+    let imported = import(data.path(), lines.as_bytes()).unwrap();
+    assert_eq!(imported, Imported { stored: 3, skipped: 1, invalid: 2 });
+    assert_eq!(exported(&data), events);
+}
+
+#[test]
+fn an_export_needs_a_stopped_relays_directory() {
+    let fixture = Fixture::new();
+    assert!(matches!(export(fixture.data.path(), vec![]), Err(Error::InUse(_))));
+    assert!(matches!(export(tempdir().unwrap().path(), vec![]), Err(Error::NoDatabase(_))));
+}
+
+#[test]
+fn a_scan_that_takes_many_slices_finds_everything() {
+    let events = history(20_000);
+    let limits = Limits { max_results_per_query: usize::MAX, ..Limits::DEFAULT };
+    let fixture = Fixture::open(seeded(&events), limits);
+    let mut client = fixture.connect();
+    assert!(client.query(json!({ "#z": ["a"], "kinds": [4747] })).iter().rev().eq(&events));
+    assert_eq!(client.query(json!({ "#z": ["a"], "authors": [events[0]["pubkey"]] })), events[..1]);
+}
+
+#[test]
+fn a_mirror_fetches_only_what_it_lacks() {
+    let events = history(5_000);
+    let upstream = Fixture::open(
+        seeded(&events[1..]),
+        Limits { max_results_per_query: 70, ..Limits::DEFAULT },
+    );
+    let data = seeded(&events.iter().step_by(3).cloned().collect::<Vec<_>>());
+    let imported = mirror(data.path(), &upstream.relay.url(), &Limits::DEFAULT).unwrap();
+    assert_eq!(imported, Imported { stored: 3_333, skipped: 0, invalid: 0 });
+    assert_eq!(exported(&data), events);
+}
+
+#[test]
+fn a_relay_that_we_did_not_write_can_be_mirrored() {
+    let (runtime, data) = (tokio::runtime::Runtime::new().unwrap(), tempdir().unwrap());
+    let upstream = LocalRelay::new(RelayBuilder::default());
+    runtime.block_on(upstream.run()).unwrap();
+    let (url, events) = (runtime.block_on(upstream.url()).to_string(), history(50));
+    Client::connect(url.trim_end_matches('/')).publish_all(&events);
+    mirror(data.path(), &url, &Limits::DEFAULT).unwrap();
+    assert_eq!(exported(&data), events);
+}
+
+#[test]
+fn a_mirror_pages_through_a_relay_without_nip_77_and_drops_its_forgeries() {
+    let mut events: Vec<_> = (0..30).map(|number| envelope("a", 100 - number / 3, 1)).collect();
+    events[7]["content"] = json!("forged");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, data) = (format!("ws://{}", listener.local_addr().unwrap()), tempdir().unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut peer = Client(tungstenite::accept(listener.accept().unwrap().0).unwrap());
+            while let Some(request) = peer.try_receive() {
+                if request[0] == "REQ" {
+                    let until = request[2]["until"].as_u64();
+                    let page = events.iter().filter(|event| event["created_at"].as_u64() <= until);
+                    page.take(5).for_each(|event| peer.send(json!(["EVENT", request[1], event])));
+                    peer.send(json!(["EOSE", request[1]]));
+                } else if request[0] != "CLOSE" {
+                    peer.0.send(Message::text(r#"["NOTICE","unknown command"]"#)).unwrap();
+                }
+            }
+        });
+        assert_eq!(mirror(data.path(), &url, &Limits::DEFAULT).unwrap().stored, 29);
+    });
+    assert!(!exported(&data).contains(&events[7]));
+}
