@@ -96,7 +96,8 @@ pub async fn run(subject: &Subject, scale: f64, length: Duration) -> Result<Stri
             false => (staff[number % STAFF].clone(), CONTROL),
         };
         // One in ten also mentions a member, who is not here.
-        let addresses = &[to, usize::MAX - number % 40_000][..1 + usize::from(number % 10 == 0)];
+        let addresses =
+            &[to, usize::MAX - number % 40_000][..1 + usize::from(number.is_multiple_of(10))];
         (to, due, publication(&keys, addresses, 650, now + due.as_secs(), due.as_micros() as u64))
     };
     let mut owed = 0;
@@ -148,7 +149,7 @@ fn filters(
     authors: &[String],
 ) -> Vec<(&'static str, Value, u64)> {
     let mut control = json!({ "#z": [address(CONTROL)] });
-    if index % 4 == 0 {
+    if index.is_multiple_of(4) {
         control["authors"] = json!(authors);
     }
     let keys: Vec<_> =

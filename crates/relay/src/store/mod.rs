@@ -81,7 +81,8 @@ impl Tables {
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
             .max_cached_files(Some(OPEN_FILES))
-            .worker_threads(2)
+            // With two, one spins for as long as the other compacts.
+            .worker_threads(1)
             .open()
             .map_err(|error| match error {
                 fjall::Error::Locked => Error::InUse(path.into()),

@@ -1,0 +1,173 @@
+//! `moot relay` as a process: killed, stopped and out of disk, with publishers at work.
+
+#[path = "../../relay/tests/relay/client.rs"]
+#[expect(dead_code, reason = "the relay's own tests use the rest")]
+mod client;
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tungstenite::Message;
+
+use crate::client::{Client, envelope, metric, now, wait_until};
+
+fn moot_relay(args: &[&str], data: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_moot"));
+    command.arg("relay").args(args).arg("--data").arg(data).stdout(Stdio::piped());
+    command
+}
+
+struct Process {
+    child: Child,
+    url: String,
+}
+
+impl Process {
+    fn start(data: &Path, flags: &[&str]) -> Self {
+        let args = ["--listen=127.0.0.1:0", "--threads=2", "--events-per-connection-s=0"];
+        let mut child = moot_relay(&args, data).args(flags).spawn().unwrap();
+        let url = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        Self { child, url }
+    }
+
+    fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
+    fn wait_for_more(&self, counter: &str, more: u64) {
+        let goal = metric(&self.url, counter) + more;
+        wait_until(counter, || metric(&self.url, counter) >= goal);
+    }
+
+    /// Publishes from four connections until `fault` ends the process, and returns what was saved.
+    fn under_load(&self, fault: impl FnOnce()) -> BTreeSet<String> {
+        std::thread::scope(|scope| {
+            let clients = [(); 4].map(|()| Client::connect(&self.url));
+            let publishers = clients.map(|client| scope.spawn(|| publish_until_closed(client)));
+            let _unblocks_publishers = KillOnPanic(self.pid());
+            fault();
+            publishers.into_iter().flat_map(|publisher| publisher.join().unwrap()).collect()
+        })
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+struct KillOnPanic(Pid);
+
+impl Drop for KillOnPanic {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let _ = kill_process(self.0, Signal::KILL);
+        }
+    }
+}
+
+fn id(value: &Value) -> String {
+    value.as_str().unwrap().into()
+}
+
+fn publish_until_closed(mut client: Client) -> Vec<String> {
+    let mut saved = vec![];
+    loop {
+        for _ in 0..20 {
+            let message = json!(["EVENT", envelope("a", now(), 300)]).to_string();
+            // The replies that came before the end are still to be read.
+            let _ = client.0.send(Message::text(message));
+        }
+        for _ in 0..20 {
+            let Some(reply) = client.try_receive() else { return saved };
+            match reply[2] == true {
+                true => saved.push(id(&reply[1])),
+                false => assert!(reply[3].as_str().unwrap().starts_with("error:"), "{reply}"),
+            }
+        }
+    }
+}
+
+fn export(data: &Path) -> Vec<u8> {
+    let output = moot_relay(&["export"], data).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    output.stdout
+}
+
+fn stored_ids(data: &Path) -> BTreeSet<String> {
+    let lines = export(data);
+    let events = serde_json::Deserializer::from_slice(&lines).into_iter::<Value>();
+    events.map(|event| id(&event.unwrap()["id"])).collect()
+}
+
+#[test]
+fn nothing_acknowledged_is_lost_to_sigkill() {
+    let (data, mut saved) = (tempfile::tempdir().unwrap(), BTreeSet::new());
+    for _ in 0..4 {
+        let relay = Process::start(data.path(), &[]);
+        saved.extend(relay.under_load(|| {
+            relay.wait_for_more("accepted_events_total", 1_000);
+            kill_process(relay.pid(), Signal::KILL).unwrap();
+        }));
+    }
+    assert!(saved.len() > 3_000 && saved.is_subset(&stored_ids(data.path())));
+}
+
+#[test]
+fn sigterm_acknowledges_exactly_what_was_stored() {
+    let data = tempfile::tempdir().unwrap();
+    let mut relay = Process::start(data.path(), &[]);
+    let saved = relay.under_load(|| {
+        relay.wait_for_more("accepted_events_total", 1_000);
+        kill_process(relay.pid(), Signal::TERM).unwrap();
+    });
+    assert!(relay.child.wait().unwrap().success());
+    assert_eq!(saved, stored_ids(data.path()));
+}
+
+/// A limit on the size of files makes writes fail part-way, as a full disk does, without needing root.
+#[cfg(target_os = "linux")]
+#[test]
+fn failed_writes_are_refused_and_the_relay_recovers_by_itself() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+
+    let data = tempfile::tempdir().unwrap();
+    let mut relay = Process::start(data.path(), &[]);
+    let limit =
+        |current| prlimit(Some(relay.pid()), Resource::Fsize, Rlimit { current, maximum: None });
+    let saved = relay.under_load(|| {
+        for _ in 0..2 {
+            let stored = metric(&relay.url, "stored_bytes");
+            limit(Some(3 * stored + 1_000_000)).unwrap();
+            relay.wait_for_more("refused_events_total", 100);
+            limit(None).unwrap();
+            relay.wait_for_more("accepted_events_total", 500);
+        }
+        kill_process(relay.pid(), Signal::KILL).unwrap();
+    });
+    relay.child.wait().unwrap();
+    assert!(saved.len() > 1_000 && saved.is_subset(&stored_ids(data.path())));
+}
+
+#[test]
+fn events_pass_through_import_a_mirror_and_export() {
+    let [source, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let mut import = moot_relay(&["import"], source.path()).stdin(Stdio::piped()).spawn().unwrap();
+    let lines: String = (0..100).map(|second| format!("{}\n", envelope("a", second, 9))).collect();
+    import.stdin.take().unwrap().write_all(format!("{lines}rubbish\n").as_bytes()).unwrap();
+    let output = import.wait_with_output().unwrap();
+    assert!(!output.status.success());
+    assert_eq!(output.stdout, b"100 stored, 0 skipped, 1 invalid\n");
+
+    let upstream = Process::start(source.path(), &[]);
+    let mirror =
+        Process::start(copy.path(), &["--mirror=ws://127.0.0.1:1", "--mirror", &upstream.url]);
+    assert_eq!(Client::connect(&mirror.url).query(json!({})).len(), 100);
+    drop((upstream, mirror));
+    assert_eq!(export(copy.path()), export(source.path()));
+}
