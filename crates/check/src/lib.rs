@@ -22,6 +22,8 @@ mod recorder;
 mod report;
 mod rules;
 mod script;
+#[cfg(test)]
+mod tests;
 
 pub use archive::{Archive, Holdings};
 pub use judge::{Evidence, Measured, judge};

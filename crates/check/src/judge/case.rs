@@ -7,10 +7,11 @@ use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 
 use crate::archive::Provenance;
+use crate::limits::BATCH;
 use crate::record::Witness;
 use crate::recorder::Sent;
 use crate::rules::{Events, Fold, Log, removes};
-use crate::{Archive, Record, Short, Stage, Time, short};
+use crate::{Archive, Planned, Record, Short, Stage, Time, short};
 
 pub struct Case<'a> {
     pub stage: &'a Stage,
@@ -95,24 +96,39 @@ impl<'a> Case<'a> {
         format!("{:.8}", self.log.events[event].id())
     }
 
-    /// Whether clients may have taken the account for removed at some time in `during`.
-    pub fn was_removed(&self, account: u32, during: Range<Time>, or_left: bool) -> bool {
+    /// Whether clients may have taken the account for removed from `scope` at some time in `during`.
+    pub fn was_removed(
+        &self,
+        account: u32,
+        scope: Scope,
+        during: Range<Time>,
+        or_left: bool,
+    ) -> bool {
         let key = self.key(account);
+        let healed = self.stage.script().heals.iter().copied().max().unwrap_or(Time::MIN);
         self.log.naming(key).iter().any(|&event| {
-            let action = self.log.action(event);
-            removes(action, Scope::Community)
+            let (action, published) = (self.log.action(event), self.provenance(event).published);
+            // One that turns out void counts for a while at those who have not yet heard why.
+            let doubted = self.stage.account(account).removable
+                && during.start <= published.max(healed) + BATCH;
+            removes(action, scope)
                 && (or_left || !matches!(action, Action::Kick { left: true, .. }))
-                && self.provenance(event).published <= during.end
-                && (self.stage.account(account).removable || self.whole.counts_against(event, key))
-                && !self.readmitted(key, event, during.start)
+                && published <= during.end
+                && (doubted || self.whole.counts_against(event, key))
+                && !self.readmitted(key, scope, event, during.start)
         })
     }
 
     /// Whether an admission that undoes `removal` had been published by then.
-    pub fn readmitted(&self, account: MemberKey, removal: usize, by: Time) -> bool {
-        self.whole.admissions(Scope::Community, account).any(|admission| {
+    pub fn readmitted(&self, account: MemberKey, scope: Scope, removal: usize, by: Time) -> bool {
+        self.whole.admissions(scope, account).any(|admission| {
             self.log.in_past(removal, admission) && self.provenance(admission).published <= by
         })
+    }
+
+    /// Whose roster decides who may send and read a message.
+    pub fn scope(&self, message: &Planned) -> Scope {
+        self.stage.script().channels[message.channel as usize].scope()
     }
 
     /// Whether one honest client that may rotate was connected, with no partition, all through `during`.

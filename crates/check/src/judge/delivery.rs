@@ -1,7 +1,5 @@
 //! What is sent gets saved, and what is saved is kept and reaches its readers.
 
-use folkmoot_protocol::ids::Scope;
-
 use super::Case;
 use crate::limits::GRACE;
 use crate::promise::{Promise, Tally};
@@ -39,7 +37,13 @@ fn was_cut_short(case: &Case<'_>, number: u32) -> bool {
         matches!(spell.reach, crate::Reach::Connected { .. })
             && spell.during.end >= planned.at + GRACE
     });
-    !stayed || case.was_removed(planned.sender, planned.at..planned.at + GRACE, true)
+    !stayed
+        || case.was_removed(
+            planned.sender,
+            case.scope(planned),
+            planned.at..planned.at + GRACE,
+            true,
+        )
 }
 
 fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &mut Vec<String>) {
@@ -65,8 +69,13 @@ fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &
             && kept_outbox
             && planned.at <= settled
             && sender.presence.stays_from(settled)
-            && case.whole.is_member(Scope::Community, case.key(planned.sender))
-            && !case.was_removed(planned.sender, planned.at - GRACE..script.end, true);
+            && case.whole.is_member(case.scope(planned), case.key(planned.sender))
+            && !case.was_removed(
+                planned.sender,
+                case.scope(planned),
+                planned.at - GRACE..script.end,
+                true,
+            );
         if could_have {
             tally.check(Promise::SendsComplete, false, || {
                 let (sender, at) = (planned.sender, seconds(planned.at));
@@ -98,8 +107,8 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
             _ => (false, None),
         };
         let removed_by = |time| {
-            case.was_removed(planned.sender, planned.at..time, false)
-                || case.was_removed(reader, planned.at - GRACE..time, true)
+            case.was_removed(planned.sender, case.scope(planned), planned.at..time, false)
+                || case.was_removed(reader, case.scope(planned), planned.at - GRACE..time, true)
         };
         let (promise, deadline, until) = match gap.owed {
             Owed::Fetch { asked } => (Promise::Retrievable, asked, asked + GRACE),

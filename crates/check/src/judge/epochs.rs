@@ -52,7 +52,7 @@ fn adoption(
         let account = witness.account;
         let spell = witness.presence.attending(saved);
         if spell.is_none_or(|spell| spell.reach != Reach::Connected { side })
-            || case.was_removed(account, saved - GRACE..saved + GRACE, true)
+            || case.was_removed(account, Scope::Community, saved - GRACE..saved + GRACE, true)
         {
             continue;
         }

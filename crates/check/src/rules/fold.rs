@@ -55,18 +55,22 @@ impl<'a> Fold<'a> {
         }
     }
 
+    fn is_owners(&self, event: usize) -> bool {
+        Some(self.log.events[event].signer()) == self.log.owner()
+    }
+
+    /// The owner needs none, whatever the event says.
     fn grant_of(&self, event: usize) -> Option<usize> {
-        self.log.number(short(&self.log.events[event].under()?.0))
+        let under = self.log.events[event].under().filter(|_| !self.is_owners(event))?;
+        self.log.number(short(&under.0))
     }
 
     /// The term that an event claims to act under, or the owner's power.
     fn power(&self, event: usize) -> Option<Term> {
-        match self.log.events[event].under() {
-            Some(_) => self.term(self.grant_of(event)?),
-            None => {
-                let holder = self.log.owner()?;
-                Some(Term { holder, rank: Rank::OWNER, permissions: Permissions::all() })
-            }
+        let holder = self.log.events[event].signer();
+        match self.is_owners(event) {
+            true => Some(Term { holder, rank: Rank::OWNER, permissions: Permissions::all() }),
+            false => self.term(self.grant_of(event)?),
         }
     }
 
@@ -181,10 +185,14 @@ impl<'a> Fold<'a> {
                 && self.is_authorised(grant)
                 && !self.endings(grant).iter().any(|&ending| self.log.in_past(ending, event))
         };
-        matches!(
-            self.log.action(event),
-            Action::Demote { .. } | Action::Kick { .. } | Action::Ban { .. }
-        ) && (Some(target) == self.log.owner() || self.naming(target).any(shields))
+        let can_be = match self.log.action(event) {
+            // Staff may put themselves out of a private channel.
+            Action::Kick { scope: Scope::Channel(_), .. } => {
+                self.log.events[event].signer() != target
+            }
+            action => matches!(action, Action::Demote { .. }) || removes(action, Scope::Community),
+        };
+        can_be && (Some(target) == self.log.owner() || self.naming(target).any(shields))
     }
 
     pub fn counts_against(&self, event: usize, target: MemberKey) -> bool {
