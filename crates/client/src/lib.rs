@@ -1,7 +1,33 @@
 //! Folkmoot's client for one community, as a state machine with no sockets, disk or clock.
 //!
 //! A driver calls `handle_*` with input and the time, then drains `poll_output` and sleeps until `poll_timeout`.
+//! Given the same seed and input, a client does exactly the same. `docs/architecture.md` has a map of the parts.
 
 mod api;
+mod audit;
+mod cargo;
+mod catch_up;
+mod chat;
+mod client;
+mod core;
+mod epochs;
+mod io;
+mod limits;
+mod log;
+mod membership;
+mod net;
+mod pieces;
+mod record;
+mod rules;
+mod shared;
+mod staff;
+mod start;
+mod steward;
+mod view;
 
 pub use api::*;
+pub use client::Client;
+pub use record::{is_work, keyring_record};
+pub use shared::Shared;
+pub use start::{Saved, Setup};
+pub use view::{Channel, InviteInfo, Member, Role, View};

@@ -13,5 +13,7 @@ pub mod keys;
 pub mod limits;
 pub mod message;
 pub mod pack;
+pub mod publish;
 pub mod request;
+pub mod text;
 pub mod wire;

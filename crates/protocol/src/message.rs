@@ -136,6 +136,12 @@ impl Sealing {
         crypto::hash("folkmoot/1/message", &[&community.0, &key.bytes(), &self.to_bytes()])
     }
 
+    /// The message as its readers will have it.
+    pub fn into_message(self, key: KeyRef) -> Message {
+        let Self { content, sent_ms, head } = self;
+        Message { id: content.id(), content, sent_ms, head, key }
+    }
+
     /// Signs and encrypts, giving an envelope's content.
     pub fn seal(
         &self,
@@ -172,8 +178,7 @@ impl Decrypted {
     pub fn verify(self, community: CommunityId) -> Result<Message, CryptoError> {
         let Self { sealing, key, signature } = self;
         sealing.content.author.verify(&sealing.digest(community, key), &signature)?;
-        let Sealing { content, sent_ms, head } = sealing;
-        Ok(Message { id: content.id(), content, sent_ms, head, key })
+        Ok(sealing.into_message(key))
     }
 }
 

@@ -44,13 +44,13 @@ pub enum Ask {
         epochs: Vec<EventId>,
         rubbish: bool,
     },
-    /// The asker holds these events, and they leave it unable to send.
+    /// The asker cannot go on because of these events: it lacks them, or they leave it unable to send.
     Stuck {
-        heads: Vec<EventId>,
+        events: Vec<EventId>,
     },
 }
 
-codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { heads } });
+codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events } });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
@@ -90,7 +90,7 @@ impl Request {
             Ask::Keys { epochs, .. } if epochs.len() > MAX_EPOCHS_ASKED => {
                 Err(DecodeError::TooLarge("the request"))
             }
-            Ask::Stuck { heads } if heads.len() > MAX_PARENTS => {
+            Ask::Stuck { events } if events.len() > MAX_PARENTS => {
                 Err(DecodeError::TooLarge("the request"))
             }
             _ => Ok(()),

@@ -31,6 +31,11 @@ pub enum Event {
     Status,
     /// Follows [`super::Command::Follow`] once a quorum of relays is sending the channel and its backlog is in.
     Following(ChannelId),
+    /// The client was away too long to fetch all that it missed. Followed channels may lack messages from this Unix
+    /// second and before, which history has.
+    Gap {
+        until: u64,
+    },
     Unread(ChannelId),
     Finished {
         task: Task,

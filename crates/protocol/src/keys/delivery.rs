@@ -3,7 +3,7 @@
 use rand::CryptoRng;
 
 use super::EpochSecret;
-use crate::authority::Authority;
+use crate::authority::{Audience, Authority};
 use crate::codec::{Codec, DecodeError};
 use crate::crypto::{CryptoError, SecretKey};
 use crate::ids::{CommunityId, EventId, MemberKey, Scope};
@@ -35,8 +35,7 @@ pub fn deliverable(
     let current = authority.epoch(scope);
     let allowed = |epoch: &EventId| {
         authority.audience(*epoch).is_some_and(|audience| {
-            !audience.left_out_by_removal(member)
-                && (history || Some(*epoch) == current || audience.contains(member))
+            may_deliver(&audience, member, history || Some(*epoch) == current)
         })
     };
     let mut epochs: Vec<_> = authority
@@ -47,6 +46,11 @@ pub fn deliverable(
         .collect();
     epochs.sort_by_key(|epoch| Some(*epoch) != current);
     epochs
+}
+
+/// Whether one epoch may go to a member of its scope. `as_outsider` allows one from before they joined.
+pub fn may_deliver(audience: &Audience<'_>, member: MemberKey, as_outsider: bool) -> bool {
+    !audience.left_out_by_removal(member) && (as_outsider || audience.contains(member))
 }
 
 /// Seals `secrets` to one member, in order, in as few payloads as fit. Each payload stands alone.

@@ -24,7 +24,7 @@ mod texts;
 mod wrap;
 
 pub use census::Comparison;
-pub use delivery::{DeliveryError, deliver, deliverable, open_delivery};
+pub use delivery::{DeliveryError, deliver, deliverable, may_deliver, open_delivery};
 pub use epoch::{EpochSecret, TextKey};
 pub use forest::Forest;
 pub use header::{Header, Link, SignedHeader};

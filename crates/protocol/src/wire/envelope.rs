@@ -140,6 +140,11 @@ impl<'a> Received<'a> {
         Ok(Self { id, pubkey, created_at, addresses, content, json, sig })
     }
 
+    /// The id that an event gives for itself, if that comes first. Cheap, and proof of nothing.
+    pub fn claimed_id(json: &str) -> Option<NostrId> {
+        json.strip_prefix("{\"id\":\"")?.get(..64)?.parse().ok()
+    }
+
     /// Checks the Nostr signature, which makes the event fit to pass on and shows that `pubkey` published it.
     pub fn authenticate(&self) -> Result<Envelope, EnvelopeError> {
         let mut signature = [0; 64];

@@ -29,6 +29,8 @@ pub enum Place<'a> {
     Route(&'a [u8]),
     /// Keys delivered to one member.
     Inbox(MemberKey),
+    /// Every pack, piece and delivery, for whoever refills a relay.
+    Archive,
     /// Requests to the stewards, and their word to each other.
     Desk,
 }
@@ -42,9 +44,11 @@ pub enum Parcel {
     Delivery(Box<[u8]>),
     /// A [`crate::request::Request`], sealed to the door.
     Request(Box<[u8]>),
-    /// The steward who signed the envelope is online. `rotating` asks the others not to start a rival rotation.
+    /// The steward who signed the envelope is online on this device. It asks the others not to start a rival
+    /// rotation for `claim_ms`.
     Presence {
-        rotating: bool,
+        device: [u8; 8],
+        claim_ms: u32,
     },
 }
 
@@ -54,7 +58,7 @@ codec_enum!(Parcel {
     2 => Piece(piece),
     3 => Delivery(keys),
     4 => Request(sealed),
-    5 => Presence { rotating },
+    5 => Presence { device, claim_ms },
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -76,6 +80,7 @@ impl ControlKey {
             Place::Route(route) => (5, route),
             Place::Inbox(member) => (6, &member.0),
             Place::Desk => (7, &[]),
+            Place::Archive => (8, &[]),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

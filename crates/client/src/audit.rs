@@ -1,0 +1,320 @@
+//! Checking that relays hold what they should, and putting back what they lack.
+//!
+//! Every client has each relay show the current rotation once a connection, and passes it on if it cannot. The first
+//! stewards in line also check for the rest of the log, and copy everything to a relay that has lost it.
+
+use std::time::Duration;
+
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
+
+use crate::cargo::Cargo;
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Found, Lane, Links, Search, SearchId};
+
+#[derive(Debug, Default, Clone)]
+struct Proof {
+    search: Option<SearchId>,
+    failures: u32,
+    due: Duration,
+    /// When to pass the rotation on, if nobody else has by then.
+    pass_on: Option<Duration>,
+}
+
+#[derive(Debug, Default, Clone)]
+struct Record {
+    /// Refills that have not made the relay pass an audit. A liar is not worth refilling again and again.
+    refills: u32,
+    spared_until: Duration,
+}
+
+#[derive(Debug)]
+enum Copying {
+    /// One event, which we put in a new envelope if no relay has it.
+    Rotation(EventId),
+    /// The log and the keys, and after them the chat if `chat` is set.
+    Log {
+        chat: bool,
+    },
+    Chat,
+}
+
+#[derive(Debug, Default)]
+pub struct Audit {
+    proofs: Vec<Proof>,
+    /// The epoch that we last thought of checking for on every relay, and when to do so.
+    checked: Option<EventId>,
+    check_at: Option<Duration>,
+    check: Option<(SearchId, EventId)>,
+    records: Vec<Record>,
+    /// A search for the genesis, and one for each of some recent events.
+    audit: Vec<SearchId>,
+    found: Vec<Found>,
+    audited: (Duration, Links),
+    copying: Option<(SearchId, Links, Copying)>,
+}
+
+fn look_for(core: &mut Core, id: EventId, links: Links) -> SearchId {
+    let search = Search::new(Lane::Unread, vec![core.at(Place::Event(id))]).counting().on(links);
+    core.net.search(search, &core.io)
+}
+
+impl Audit {
+    pub fn is_busy(&self) -> bool {
+        matches!(self.copying, Some((_, _, Copying::Log { .. } | Copying::Chat)))
+    }
+
+    /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
+    pub fn copy(&mut self, core: &mut Core, event: &Received<'_>) {
+        let Some((_, targets, copying)) = &self.copying else { return };
+        let ours =
+            matches!(copying, Copying::Chat) || core.address.control.open(&event.content).is_ok();
+        if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
+            core.net.post(envelope, *targets, core.io.now + CONTROL_LIFETIME);
+        }
+    }
+
+    /// `place_in_line` is set for a steward.
+    pub fn drive(&mut self, core: &mut Core, place_in_line: Option<u32>) {
+        if self.proofs.len() != core.net.count() {
+            self.proofs = vec![Proof::default(); core.net.count()];
+            self.records = vec![Record::default(); core.net.count()];
+        }
+        let Some(epoch) = core.authority.epoch(Scope::Community) else { return };
+        self.prove(core, epoch, place_in_line);
+        self.check_new_epoch(core, epoch);
+        if let Some(turn) = place_in_line.filter(|&turn| turn < 2) {
+            self.audit(core, epoch, turn);
+        }
+        self.finish_copying(core);
+        for (link, envelope) in std::mem::take(&mut core.net.refused) {
+            redate(core, link, &envelope);
+        }
+    }
+
+    fn prove(&mut self, core: &mut Core, epoch: EventId, place_in_line: Option<u32>) {
+        let (unproven, mut lacking) = (core.net.unproven(), Links::default());
+        for (link, proof) in self.proofs.iter_mut().enumerate() {
+            if let Some(found) = proof.search.and_then(|search| core.net.finished(search)) {
+                core.net.proved(found.holders);
+                core.net.stirred = true;
+                let due = core.io.now + core.io.backoff(PROVE_AGAIN, proof.failures);
+                *proof = Proof {
+                    search: None,
+                    failures: proof.failures + 1,
+                    due,
+                    pass_on: proof.pass_on,
+                };
+                if found.holders.is_empty()
+                    && found.answered.has(link)
+                    && core.is_as_informed_as_possible()
+                {
+                    let wait = if place_in_line.is_some() {
+                        Duration::ZERO
+                    } else {
+                        core.crowd_delay(SEARCH_AGAIN.1)
+                    };
+                    let pass_on = *proof.pass_on.get_or_insert(core.io.now + wait);
+                    if pass_on <= core.io.now {
+                        proof.pass_on = Some(
+                            core.io.now
+                                + core.io.backoff((SILENCE / 4, AUDIT.1), proof.failures / 4),
+                        );
+                        lacking.add(link);
+                    }
+                }
+            } else if !unproven.has(link) {
+                if proof.search.is_none() && proof.failures > 0 {
+                    *proof = Proof::default();
+                }
+            } else if proof.search.is_none() && core.io.due(proof.due) {
+                proof.search = Some(look_for(core, epoch, Links::only(link)));
+            }
+        }
+        self.pass_on(core, epoch, lacking);
+    }
+
+    /// A few members see to it that every relay has a new rotation, in case its signer could not.
+    fn check_new_epoch(&mut self, core: &mut Core, epoch: EventId) {
+        if self.checked.replace(epoch).is_some_and(|earlier| earlier != epoch) && core.settled {
+            let wait = core.crowd_delay(Duration::MAX);
+            self.check_at = (wait < ROTATION_CHECKERS).then_some(core.io.now + RUMOUR + wait * 10);
+        }
+        if self.check_at.is_some_and(|time| core.io.due(time)) && self.check.is_none() {
+            self.check_at = None;
+            self.check = Some((look_for(core, epoch, core.net.open()), epoch));
+        }
+        if let Some((search, epoch)) = self.check
+            && let Some(found) = core.net.finished(search)
+        {
+            self.check = None;
+            self.pass_on(core, epoch, found.answered.without(found.holders));
+        }
+    }
+
+    fn pass_on(&mut self, core: &mut Core, epoch: EventId, lacking: Links) {
+        if !lacking.is_empty() && self.copying.is_none() {
+            let search = Search::new(Lane::Copy, vec![core.at(Place::Event(epoch))]).sample(1);
+            self.start_copying(core, search, lacking, Copying::Rotation(epoch));
+        }
+    }
+
+    fn start_copying(&mut self, core: &mut Core, search: Search, targets: Links, copying: Copying) {
+        core.net.forget(Lane::Copy);
+        let sources = core.net.open().without(targets);
+        self.copying = Some((core.net.search(search.on(sources), &core.io), targets, copying));
+    }
+
+    fn audit(&mut self, core: &mut Core, epoch: EventId, turn: u32) {
+        if self.audit.is_empty() && self.found.is_empty() {
+            let open = core.net.open();
+            let newly_open = !open.without(self.audited.1).is_empty();
+            let wait = if newly_open { RUMOUR / 4 } else { AUDIT.0 } * (1 + 8 * turn);
+            self.audited.1 = self.audited.1.without(self.audited.1.without(open));
+            if self.copying.is_none() && core.io.due(self.audited.0 + wait) {
+                self.audited = (core.io.now, open);
+                // The very newest may still be on their way.
+                let settled = core
+                    .authority
+                    .events()
+                    .rev()
+                    .find(|event| event.at() + RUMOUR.as_secs() < core.io.unix_s());
+                let recent = settled.map(|event| event.id()).into_iter().chain([epoch]);
+                let ids: Vec<_> =
+                    [core.address.community.genesis()].into_iter().chain(recent).collect();
+                self.audit = ids.into_iter().rev().map(|id| look_for(core, id, open)).collect();
+            }
+            return;
+        }
+        while let Some(found) = self.audit.last().and_then(|&search| core.net.finished(search)) {
+            self.audit.pop();
+            self.found.push(found);
+        }
+        if !self.audit.is_empty() || self.copying.is_some() {
+            return;
+        }
+        let found = std::mem::take(&mut self.found);
+        let lacks = |found: &Found, link| found.answered.has(link) && !found.holders.has(link);
+        let (mut empty, mut behind) = (Links::default(), Links::default());
+        for (link, record) in self.records.iter_mut().enumerate() {
+            if !found.iter().any(|found| lacks(found, link)) {
+                record.refills = record.refills.saturating_sub(1);
+            } else if record.spared_until <= core.io.now
+                || (lacks(&found[0], link) && record.refills < 3)
+            {
+                record.spared_until =
+                    core.io.now + core.io.backoff((AUDIT.0 * 2, AUDIT.1), record.refills);
+                record.refills += 1;
+                if lacks(&found[0], link) { empty.add(link) } else { behind.add(link) }
+            }
+        }
+        let search =
+            Search::new(Lane::Copy, vec![core.at(Place::Control), core.at(Place::Archive)])
+                .by(core.authors.clone());
+        if !empty.is_empty() {
+            self.start_copying(core, search, empty, Copying::Log { chat: true });
+        } else if !behind.is_empty() {
+            self.start_copying(
+                core,
+                search.newest(REFILL_BEHIND),
+                behind,
+                Copying::Log { chat: false },
+            );
+        }
+    }
+
+    fn finish_copying(&mut self, core: &mut Core) {
+        let Some(found) = self.copying.as_ref().and_then(|(search, ..)| core.net.finished(*search))
+        else {
+            return;
+        };
+        let Some((_, targets, copying)) = self.copying.take() else { return };
+        core.net.stirred = true;
+        let authority = core.authority.clone();
+        let mut envelopes = Vec::new();
+        match copying {
+            Copying::Rotation(id) if found.holders.is_empty() => {
+                let event = authority.event(id).zip(authority.offset(id));
+                envelopes.extend(event.map(|(event, offset)| {
+                    core.anonymously(|publisher, rng| publisher.control(event, offset, rng))
+                }));
+            }
+            // No other relay can be counted on to have had it all, so the log also goes from our own disk.
+            Copying::Log { chat: true } => {
+                if found.holders.count() < core.saved_acks() {
+                    let mut events: Vec<_> = authority.events().cloned().collect();
+                    events.sort_by_key(|event| authority.offset(event.id()));
+                    let (publisher, rng) = core.as_staff();
+                    envelopes = publisher.packs(&events, &authority, rng);
+                    let loose = [authority.community().genesis()]
+                        .into_iter()
+                        .chain(authority.epoch(Scope::Community))
+                        .chain(authority.heads());
+                    let loose =
+                        loose.filter_map(|id| authority.event(id).zip(authority.offset(id)));
+                    envelopes
+                        .extend(loose.map(|(event, offset)| publisher.control(event, offset, rng)));
+                }
+                let search = Search::new(Lane::Copy, chat_addresses(core));
+                self.start_copying(core, search, targets, Copying::Chat);
+            }
+            _ => {}
+        }
+        envelopes
+            .into_iter()
+            .for_each(|envelope| core.net.post(envelope, targets, core.io.now + CONTROL_LIFETIME));
+    }
+}
+
+/// Every address that a channel we are in has ever had.
+fn chat_addresses(core: &Core) -> Vec<Tag> {
+    let mut tags = Vec::new();
+    for &scope in &core.scopes {
+        for (_, secret) in core.keyring.addresses(&core.authority, scope).iter().rev() {
+            tags.extend(core.authority.editions().filter_map(|(field, ..)| match field {
+                Field::ChannelName(channel) if channel.scope() == scope => {
+                    Some(Tag::channel(secret, channel))
+                }
+                _ => None,
+            }));
+        }
+    }
+    tags
+}
+
+/// Puts a copied parcel in an envelope of today, for a relay that takes no old dates. It goes only where it will be
+/// looked for, so that nobody takes it for news.
+fn redate(core: &mut Core, link: usize, envelope: &Envelope) {
+    let old = envelope.created_at + STALE_S < core.io.unix_s();
+    let Some(event) = Received::parse(envelope.json()).ok().filter(|_| old) else { return };
+    let live = match Cargo::open(&event.content, &core.address) {
+        Some(Cargo::Piece(_)) => {
+            event.addresses.last().copied().filter(|_| event.addresses.len() > 2)
+        }
+        Some(Cargo::Event(control)) if !core.authority.heads().any(|head| head == control.id()) => {
+            Some(core.at(Place::Control))
+        }
+        Some(_) => None,
+        None => return,
+    };
+    let addresses: Vec<_> =
+        event.addresses.iter().copied().filter(|&address| Some(address) != live).collect();
+    let is_staff = crate::rules::is_staff(&core.authority, core.key());
+    let redate = |publisher: folkmoot_protocol::publish::Publisher<'_>| {
+        Envelope::new(
+            publisher.key,
+            folkmoot_protocol::wire::KIND,
+            publisher.date,
+            &addresses,
+            &event.content,
+        )
+    };
+    let envelope = if is_staff {
+        redate(core.as_staff().0)
+    } else {
+        core.anonymously(|publisher, _| redate(publisher))
+    };
+    core.net.post(envelope, Links::only(link), core.io.now + CONTROL_LIFETIME);
+}

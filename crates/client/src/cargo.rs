@@ -1,0 +1,61 @@
+//! A parcel, opened and decoded.
+
+use std::collections::BTreeSet;
+
+use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::keys::Piece;
+use folkmoot_protocol::pack::unpack;
+use folkmoot_protocol::wire::Parcel;
+
+#[derive(Debug)]
+pub enum Cargo {
+    Event(Box<Unverified>),
+    /// `needs` are the parents that lie outside the pack.
+    Pack {
+        events: Vec<Unverified>,
+        needs: Vec<EventId>,
+    },
+    Piece(Piece),
+    Delivery(Box<[u8]>),
+    Request(Box<[u8]>),
+    Presence {
+        device: [u8; 8],
+        claim_ms: u32,
+    },
+}
+
+impl Cargo {
+    pub fn open(content: &[u8], address: &Address) -> Option<Self> {
+        Some(match address.control.open(content).ok()? {
+            Parcel::Control(event) => Self::Event(event),
+            Parcel::Pack(bytes) => {
+                let events = unpack(&bytes, address.community).ok()?;
+                let inside: BTreeSet<_> = events.iter().map(Unverified::id).collect();
+                let cited: BTreeSet<_> =
+                    events.iter().flat_map(Unverified::parents).copied().collect();
+                Self::Pack { needs: cited.difference(&inside).copied().collect(), events }
+            }
+            Parcel::Piece(bytes) => Self::Piece(Piece::new(&bytes)),
+            Parcel::Delivery(payload) => Self::Delivery(payload),
+            Parcel::Request(sealed) => Self::Request(sealed),
+            Parcel::Presence { device, claim_ms } => Self::Presence { device, claim_ms },
+        })
+    }
+
+    pub fn events(&self) -> &[Unverified] {
+        match self {
+            Self::Event(event) => std::slice::from_ref(event),
+            Self::Pack { events, .. } => events,
+            _ => &[],
+        }
+    }
+
+    pub fn needs(&self) -> &[EventId] {
+        match self {
+            Self::Pack { needs, .. } => needs,
+            _ => &[],
+        }
+    }
+}

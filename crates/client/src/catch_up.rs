@@ -1,0 +1,290 @@
+//! Finding the control events that we lack.
+//!
+//! The relays' newest events name their parents, so whatever is missing shows as a gap. A small gap is closed by id.
+//! A large one is climbed from our own newest event upwards: through the packs, and then the loose events after them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::limits::MAX_PARENTS;
+use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::log::Log;
+use crate::net::{Lane, Links, Search, SearchId};
+use crate::rules;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// One relay is asked for the missing parents.
+    Glance,
+    Packs,
+    Loose,
+    /// Every relay is asked for the missing parents.
+    Parents,
+}
+
+#[derive(Debug)]
+struct Pass {
+    phase: Phase,
+    search: SearchId,
+    /// The log's version and frontier when the pass began.
+    from: (u64, u64),
+}
+
+#[derive(Debug, Default)]
+pub struct CatchUp {
+    pass: Option<Pass>,
+    /// Passes in a row that found nothing.
+    fruitless: u32,
+    /// Passes since the gap opened.
+    passes: u32,
+    next_pass: Duration,
+    gap_since: Option<Duration>,
+    /// Signers whose events waited through a whole pass. They have had their one wait, until that past arrives.
+    waited_for: BTreeSet<MemberKey>,
+    /// Signers whose events hold sends up at the moment.
+    pub held_up_by: Vec<MemberKey>,
+    complain_at: Option<Duration>,
+    /// Events that only a message or a request has named, and when to look for them.
+    rumours: Vec<EventId>,
+    rumours_due: Duration,
+    rumour_search: Option<SearchId>,
+}
+
+impl CatchUp {
+    /// Whether a rotation may be hiding in what is being fetched.
+    pub fn is_behind(&self, core: &Core) -> bool {
+        !core.settled || !self.held_up_by.is_empty()
+    }
+
+    pub fn hear_of(&mut self, core: &mut Core, id: EventId) {
+        if self.rumours.len() < MAX_PARENTS
+            && !self.rumours.contains(&id)
+            && !core.authority.holds(id)
+        {
+            if self.rumours.is_empty() {
+                // Most are simply on their way.
+                self.rumours_due = self.rumours_due.max(core.io.now + RUMOUR / 2);
+                core.io.wake_at(self.rumours_due);
+            }
+            self.rumours.push(id);
+        }
+    }
+
+    pub fn drive(&mut self, core: &mut Core, log: &mut Log) {
+        let reached = core.net.read().count() >= core.quorum;
+        if !reached && core.settled {
+            core.settled = false;
+            self.waited_for.clear();
+        }
+        let gap = self.survey(core, log);
+        if !gap {
+            if let Some(pass) = self.pass.take() {
+                core.net.cancel(pass.search);
+                log.drop_stash(core);
+            }
+            (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
+        } else if self.gap_since.is_none() {
+            self.gap_since = Some(core.io.now);
+            self.next_pass = core.io.now + if core.settled { GAP_GRACE } else { Duration::ZERO };
+        }
+        if gap {
+            self.search(core, log);
+        }
+        if !core.settled
+            && core.authority.genesis().is_some()
+            && (!gap || self.fruitless > 0)
+            && reached
+        {
+            core.settled = true;
+            core.net.stirred = true;
+        }
+        self.complain(core);
+        self.follow_rumours(core);
+    }
+
+    /// Looks at what is waiting, and says whether any of it is worth searching for.
+    fn survey(&mut self, core: &mut Core, log: &Log) -> bool {
+        self.held_up_by.clear();
+        let authority = &core.authority;
+        if authority.waiting().next().is_none() {
+            self.waited_for.clear();
+            return authority.genesis().is_none() || (log.has_stash() && self.pass.is_some());
+        }
+        let old = self.gap_since.is_some_and(|since| core.io.due(since + GAP_HOLDS));
+        let mut by_staff = BTreeSet::new();
+        // Once we are caught up, anyone we do not know as staff is not staff.
+        for event in authority.waiting().filter(|event| rules::is_staff(authority, event.signer()))
+        {
+            by_staff.insert(event.signer());
+            let holds = old || matches!(event.action(), Action::Rotate { .. });
+            if holds
+                && !self.waited_for.contains(&event.signer())
+                && !self.held_up_by.contains(&event.signer())
+            {
+                self.held_up_by.push(event.signer());
+            }
+        }
+        self.waited_for.retain(|signer| by_staff.contains(signer));
+        if self.fruitless > 0 && by_staff.len() > self.waited_for.len() {
+            // Someone new is waiting, who should not suffer for the last one's gap.
+            self.next_pass = self.next_pass.min(core.io.now + GAP_GRACE);
+        }
+        !core.settled || !by_staff.is_empty()
+    }
+
+    fn search(&mut self, core: &mut Core, log: &mut Log) {
+        let Some(Pass { phase, search, from }) = self.pass else {
+            if !core.net.open().is_empty() && core.io.due(self.next_pass) {
+                if self.fruitless > 0 {
+                    core.net.forget(Lane::Bulk);
+                }
+                let phase =
+                    if core.settled && self.passes == 0 { Phase::Glance } else { Phase::Packs };
+                self.passes += 1;
+                self.begin(core, log, phase, (log.version, core.authority.frontier()));
+            }
+            return;
+        };
+        // Usually the first to answer have it all, and stragglers are not worth waiting for.
+        let enough = |found: &crate::net::Found| {
+            self.fruitless == 0
+                && phase != Phase::Parents
+                && found.answered.count() >= core.net.majority()
+        };
+        let Some(found) =
+            core.net.so_far(search).filter(enough).or_else(|| core.net.finished(search))
+        else {
+            return;
+        };
+        core.net.cancel(search);
+        let climbed = (core.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
+        match phase {
+            Phase::Glance => self.begin(core, log, Phase::Packs, from),
+            Phase::Packs if climbed > CLIMB_BUCKETS.0 * 3 / 4 => {
+                self.begin(core, log, Phase::Packs, (from.0, core.authority.frontier()))
+            }
+            Phase::Packs => self.begin(core, log, Phase::Loose, from),
+            Phase::Loose => self.begin(core, log, Phase::Parents, from),
+            Phase::Parents => {
+                self.pass = None;
+                core.net.stirred = true;
+                // Passes that keep finding something must still end, or a flood could hold sends for ever.
+                let progressed =
+                    log.version != from.0 && (climbed > 0 || self.passes < PATIENT_PASSES);
+                if progressed {
+                    self.next_pass = core.io.now;
+                } else if found.answered.count() < core.quorum && core.authority.genesis().is_some()
+                {
+                    self.next_pass = core.io.now + SEARCH_AGAIN.0;
+                } else {
+                    self.give_up(core, log);
+                }
+            }
+        }
+    }
+
+    fn give_up(&mut self, core: &mut Core, log: &mut Log) {
+        log.drop_stash(core);
+        let (staff, others): (Vec<_>, Vec<_>) = core
+            .authority
+            .waiting()
+            .map(|event| event.signer())
+            .partition(|&signer| rules::is_staff(&core.authority, signer));
+        self.waited_for.extend(staff);
+        others.into_iter().for_each(|signer| log.note_junk(core, signer));
+        self.next_pass = core.io.now + core.io.backoff(SEARCH_AGAIN, self.fruitless);
+        self.fruitless += u32::from(core.authority.genesis().is_some() || self.fruitless < 3);
+        if self.complain_at.is_none() {
+            let wait = core.io.backoff((GAP_GRACE, ASK_AGAIN.1), self.fruitless)
+                + core.crowd_delay(SEARCH_AGAIN.1);
+            self.complain_at = Some(core.io.now + wait);
+        }
+    }
+
+    fn begin(&mut self, core: &mut Core, log: &Log, phase: Phase, from: (u64, u64)) {
+        // A branch that was signed far from ours lies below our frontier, so each pass starts lower.
+        let reach =
+            if self.fruitless == 0 { (1 << self.passes.saturating_sub(1).min(8)) - 1 } else { 0 };
+        let bucket = core.authority.frontier() / OFFSET_BUCKET_BYTES;
+        let buckets = |place: fn(u64) -> Place<'static>, count: u64| -> Vec<Tag> {
+            (bucket.saturating_sub(reach)..bucket + count)
+                .map(|bucket| core.at(place(bucket)))
+                .collect()
+        };
+        let thrifty =
+            if self.passes > 2 { Links::ALL } else { core.net.thrifty(self.passes as usize) };
+        let search = match phase {
+            Phase::Packs => Search::new(Lane::Bulk, buckets(Place::Packs, CLIMB_BUCKETS.0))
+                .on(thrifty)
+                .by(core.authors.clone()),
+            Phase::Loose => Search::new(Lane::Control, buckets(Place::Loose, CLIMB_BUCKETS.1))
+                .by(core.authors.clone()),
+            Phase::Glance => by_id(core, self.missing(core, log)).directly().on(core
+                .net
+                .best(1)
+                .into_iter()
+                .collect()),
+            // Whoever signed a cited event may be staff no longer, so the authors can be narrowed only now and then.
+            Phase::Parents if self.passes.is_multiple_of(2) => {
+                by_id(core, self.missing(core, log)).by(core.authors.clone())
+            }
+            Phase::Parents => by_id(core, self.missing(core, log)),
+        };
+        self.pass = Some(Pass { phase, search: core.net.search(search, &core.io), from });
+    }
+
+    /// What staff events wait for comes first.
+    fn missing(&self, core: &Core, log: &Log) -> Vec<EventId> {
+        let authority = &core.authority;
+        let by_staff =
+            authority.waiting().filter(|event| rules::is_staff(authority, event.signer()));
+        let urgent =
+            by_staff.flat_map(|event| event.parents()).copied().filter(|&id| !authority.holds(id));
+        let genesis = Some(core.address.community.genesis()).filter(|&id| !authority.holds(id));
+        let mut seen = BTreeSet::new();
+        let all = genesis
+            .into_iter()
+            .chain(urgent)
+            .chain(log.stash_needs(authority))
+            .chain(authority.waiting_for());
+        all.filter(|&id| seen.insert(id)).take(FILTER_VALUES).collect()
+    }
+
+    /// Whoever cites an event answers for it, so the stewards are told what no relay has.
+    fn complain(&mut self, core: &mut Core) {
+        if self.complain_at.is_some_and(|at| core.io.due(at)) {
+            self.complain_at = None;
+            let events: Vec<_> =
+                self.missing(core, &Log::default()).into_iter().take(MAX_PARENTS).collect();
+            if core.is_member() && !self.waited_for.is_empty() {
+                core.ask(Ask::Stuck { events });
+            }
+        }
+    }
+
+    fn follow_rumours(&mut self, core: &mut Core) {
+        if self.rumour_search.is_some_and(|search| core.net.finished(search).is_some()) {
+            self.rumour_search = None;
+        }
+        if self.rumours.is_empty() || self.rumour_search.is_some() || !core.io.due(self.rumours_due)
+        {
+            return;
+        }
+        let mut rumours = std::mem::take(&mut self.rumours);
+        rumours.retain(|&id| !core.authority.holds(id));
+        if !rumours.is_empty() && core.settled {
+            self.rumours_due = core.io.now + RUMOUR;
+            self.rumour_search = Some(core.net.search(by_id(core, rumours), &core.io));
+        }
+    }
+}
+
+fn by_id(core: &Core, ids: Vec<EventId>) -> Search {
+    Search::new(Lane::Bulk, ids.into_iter().map(|id| core.at(Place::Event(id))).collect())
+}

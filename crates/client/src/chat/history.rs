@@ -1,0 +1,115 @@
+//! Paging back through a channel, across every address that it has had.
+
+use std::time::Duration;
+
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::wire::Tag;
+
+use super::Reader;
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::limits::*;
+use crate::net::{Found, Lane, Search, SearchId};
+use crate::{Event, Outcome, Refusal, Task};
+
+#[derive(Debug)]
+enum Stage {
+    Asked {
+        channel: ChannelId,
+        until: Option<u64>,
+        count: usize,
+    },
+    Searching(SearchId),
+    /// Waiting for the keys of what was found, since this many envelopes were locked.
+    Opening {
+        found: Found,
+        locked: usize,
+        since: Duration,
+    },
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    tasks: Vec<(Task, Stage)>,
+}
+
+impl History {
+    pub fn ask(&mut self, task: Task, channel: ChannelId, until: Option<u64>, count: usize) {
+        self.tasks.push((task, Stage::Asked { channel, until, count }));
+    }
+
+    pub fn drive(&mut self, core: &mut Core, reader: &mut Reader, epochs: &Epochs) {
+        if self.tasks.is_empty() {
+            return;
+        }
+        let mut running =
+            self.tasks.iter().filter(|(_, stage)| !matches!(stage, Stage::Asked { .. })).count();
+        self.tasks.retain_mut(|(task, stage)| {
+            if matches!(stage, Stage::Asked { .. }) {
+                if running >= HISTORIES_AT_ONCE {
+                    return true;
+                }
+                running += 1;
+            }
+            let Some(result) = advance(stage, core, reader, epochs) else { return true };
+            core.io.emit(Event::Finished { task: *task, result });
+            core.net.stirred = true;
+            false
+        });
+        if self.tasks.iter().all(|(_, stage)| matches!(stage, Stage::Asked { .. })) {
+            reader.drop_history();
+            core.net.forget(Lane::History);
+        }
+    }
+}
+
+fn advance(
+    stage: &mut Stage,
+    core: &mut Core,
+    reader: &Reader,
+    epochs: &Epochs,
+) -> Option<Result<Outcome, Refusal>> {
+    if let Stage::Asked { channel, until, count } = *stage {
+        let scope = channel.scope();
+        let secrets = core.keyring.addresses(&core.authority, scope);
+        let inside = core.scopes.contains(&scope);
+        // With too few relays for a quorum, whatever the rest hold must still be found.
+        let tried = core.is_as_informed_as_possible();
+        if tried && !inside && secrets.is_empty() && core.authority.genesis().is_some() {
+            return Some(Err(if core.is_member() {
+                Refusal::NotInChannel
+            } else {
+                Refusal::NotMember
+            }));
+        }
+        let has_key = core.authority.epoch(scope).is_none_or(|epoch| !epochs.is_coming(epoch));
+        if !tried || !has_key || (secrets.is_empty() && core.authority.epoch(scope).is_some()) {
+            return None;
+        }
+        let tags = secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
+        *stage = Stage::Searching(
+            core.net.search(Search::new(Lane::History, tags).until(until).newest(count), &core.io),
+        );
+    }
+    if let Stage::Searching(search) = *stage {
+        *stage = Stage::Opening {
+            found: core.net.finished(search)?,
+            locked: usize::MAX,
+            since: core.io.now,
+        };
+    }
+    let Stage::Opening { found, locked, since } = stage else { return None };
+    let (now_locked, coming) = reader.locked_history(core, epochs);
+    if now_locked < *locked {
+        (*locked, *since) = (now_locked, core.io.now);
+    }
+    if coming && !core.io.due(*since + HISTORY_KEY_WAIT) {
+        return None;
+    }
+    let unanswered = core.net.count().saturating_sub(found.answered.count());
+    Some(Ok(Outcome::History {
+        next: found.next,
+        locked: now_locked + reader.overflowed,
+        unanswered,
+    }))
+}

@@ -1,0 +1,13 @@
+//! Messages: following channels, reading, history and the outbox.
+
+mod following;
+mod history;
+mod outbox;
+mod reader;
+mod unread;
+
+pub use following::Following;
+pub use history::History;
+pub use outbox::{Outbox, refusal};
+pub use reader::Reader;
+pub use unread::Unread;

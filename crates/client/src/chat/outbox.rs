@@ -1,0 +1,346 @@
+//! The outbox holds what the member meant to say, not ciphertext: what is not yet saved is sealed afresh after a
+//! rotation, under the same id.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
+use folkmoot_protocol::message::{Content, KeyRef, Message, Sealing, epoch_ref};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::NostrId;
+
+use super::Following;
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::limits::*;
+use crate::net::Lane;
+use crate::record::Key;
+use crate::{Arrival, Event, Hold, Progress, Refusal, rules};
+
+#[derive(Debug)]
+struct Intent {
+    id: MessageId,
+    content: Content,
+    /// What the member was last told.
+    told: Option<Progress>,
+    /// How often its acknowledgements did not come in time, and how often it has been sealed since it was saved.
+    timeouts: u32,
+    reseals: u32,
+}
+
+#[derive(Debug)]
+struct Flight {
+    intent: Intent,
+    message: Arc<Message>,
+    envelope: NostrId,
+    sealed: Duration,
+    expires: Duration,
+    /// How many relays acknowledged it while its date still said when it arrived.
+    prompt_acks: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Outbox {
+    queued: VecDeque<Intent>,
+    flights: Vec<Flight>,
+    /// What every queued message has been told that it waits for.
+    hold: Option<Hold>,
+    last_sent_ms: u64,
+    /// Our last post in each channel in slow mode.
+    last_posts: BTreeMap<ChannelId, (MessageId, u64)>,
+    /// Signs envelopes. Each epoch gets another, and none is known to anyone else.
+    throwaway: Option<(EventId, SecretKey)>,
+}
+
+impl Intent {
+    fn acks(&self) -> Option<usize> {
+        match self.told {
+            Some(Progress::Saved { acks, .. }) => Some(acks),
+            _ => None,
+        }
+    }
+
+    /// Once saved, a message stays saved, whatever becomes of later copies.
+    fn tell(&mut self, core: &mut Core, progress: Progress) {
+        let news = self
+            .acks()
+            .is_none_or(|before| matches!(progress, Progress::Saved { acks, .. } if acks > before));
+        if news && self.told.as_ref() != Some(&progress) {
+            self.told = Some(progress.clone());
+            core.io.emit(Event::Outbox { id: self.id, channel: self.content.channel, progress });
+        }
+    }
+
+    fn refuse(mut self, core: &mut Core, refusal: Refusal) {
+        core.io.delete(Key::Outbox(self.id));
+        self.tell(core, Progress::Refused(refusal));
+    }
+}
+
+impl Outbox {
+    pub fn restore(&mut self, mut contents: Vec<Content>) {
+        contents.sort_by_key(|content| content.written_ms);
+        self.queued.extend(contents.into_iter().map(|content| Intent {
+            id: content.id(),
+            content,
+            told: None,
+            timeouts: 0,
+            reseals: 0,
+        }));
+    }
+
+    pub fn push(&mut self, core: &mut Core, content: Content) -> Result<MessageId, Refusal> {
+        if self.queued.len() >= OUTBOX {
+            return Err(Refusal::OutboxFull);
+        }
+        let id = content.id();
+        core.io.put(Key::Outbox(id), &content);
+        self.queued.push_back(Intent { id, content, told: None, timeouts: 0, reseals: 0 });
+        Ok(id)
+    }
+
+    pub fn cancel(&mut self, core: &mut Core, id: MessageId) -> Result<(), Refusal> {
+        if let Some(flight) = self
+            .flights
+            .extract_if(.., |flight| flight.intent.id == id && flight.intent.acks().is_none())
+            .next()
+        {
+            core.net.withdraw(&flight.envelope);
+            self.queued.push_front(flight.intent);
+        }
+        let place =
+            self.queued.iter().position(|intent| intent.id == id && intent.acks().is_none());
+        let intent = place.and_then(|place| self.queued.remove(place));
+        intent
+            .ok_or(Refusal::Invalid("that message is not waiting to be sent".into()))?
+            .refuse(core, Refusal::Cancelled);
+        Ok(())
+    }
+
+    fn intents(&self) -> impl Iterator<Item = &Intent> {
+        self.flights.iter().map(|flight| &flight.intent).chain(&self.queued)
+    }
+
+    pub fn unsaved(&self) -> impl Iterator<Item = (&Content, Progress)> {
+        let unsaved = self.intents().filter(|intent| intent.acks().is_none());
+        unsaved.map(|intent| {
+            (&intent.content, intent.told.clone().unwrap_or(Progress::Queued(Hold::CatchingUp)))
+        })
+    }
+
+    pub fn unsaved_count(&self) -> usize {
+        // Saved messages that wait to be sealed again are at the front.
+        let saved = self
+            .queued
+            .iter()
+            .take(OUTBOX_IN_FLIGHT)
+            .filter(|intent| intent.acks().is_some())
+            .count();
+        self.flights.iter().filter(|flight| flight.intent.acks().is_none()).count()
+            + self.queued.len()
+            - saved
+    }
+
+    /// `hold` is why nothing at all may be sealed, and `outside` why nothing ever will be.
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        parts: (&Epochs, &Following),
+        hold: Option<Hold>,
+        outside: Option<Refusal>,
+    ) {
+        if self.flights.is_empty() && self.queued.is_empty() {
+            return;
+        }
+        self.watch_flights(core, parts.0);
+        if !self.queued.is_empty() {
+            core.net.attend(&core.io);
+        }
+        if let Some(refusal) = outside {
+            return self.queued.drain(..).for_each(|intent| intent.refuse(core, refusal.clone()));
+        }
+        if let Some(hold) = hold {
+            let changed = self.hold.replace(hold) != Some(hold);
+            let untold =
+                self.queued.iter_mut().rev().take_while(|intent| changed || intent.told.is_none());
+            return untold
+                .collect::<Vec<_>>()
+                .into_iter()
+                .rev()
+                .for_each(|intent| intent.tell(core, Progress::Queued(hold)));
+        }
+        self.hold = None;
+        let mut waiting = Vec::new();
+        while self.flights.len() < OUTBOX_IN_FLIGHT
+            && let Some(mut intent) = self.queued.pop_front()
+        {
+            if let Some(refusal) = refusal(core, &intent.content) {
+                intent.refuse(core, refusal);
+            } else if let Some(hold) = self.channel_hold(core, parts.0, &intent) {
+                intent.tell(core, Progress::Queued(hold));
+                waiting.push(intent);
+            } else if let Err(intent) = self.seal(core, parts.1, intent) {
+                waiting.push(*intent);
+            }
+        }
+        waiting.into_iter().rev().for_each(|intent| self.queued.push_front(intent));
+    }
+
+    fn watch_flights(&mut self, core: &mut Core, epochs: &Epochs) {
+        let mut again = Vec::new();
+        for mut flight in std::mem::take(&mut self.flights) {
+            let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
+            if acks >= core.saved_acks() {
+                if flight.intent.acks().is_none() {
+                    let message = flight.message.clone();
+                    core.io.emit(Event::Message(Arrival {
+                        at_ms: message.sent_ms,
+                        message,
+                        live: true,
+                        hidden: None,
+                    }));
+                }
+                flight.intent.tell(core, Progress::Saved { acks, relays });
+            }
+            let scope = flight.intent.content.channel.scope();
+            let stale = core.news.in_fold()
+                && (current_key(core, scope) != Some(flight.message.key)
+                    || [Scope::Community, scope]
+                        .iter()
+                        .any(|&scope| epochs.hold(core, scope).is_some()));
+            if core.io.now <= flight.sealed + CHAT_LIFETIME * 2 {
+                flight.prompt_acks = acks;
+            }
+            if stale || core.io.due(flight.sealed + CHAT_LIFETIME) {
+                core.net.halt(&flight.envelope);
+            }
+            let saved = flight.intent.acks().is_some();
+            let expired = core.io.due(flight.expires);
+            let over = if saved { core.net.is_answered(&flight.envelope) } else { stale };
+            if !over && !expired {
+                self.flights.push(flight);
+                continue;
+            }
+            // The first three to acknowledge may all be liars, so a message is let go only at a majority, if one is in reach.
+            let reach = core.net.majority().min(core.net.open().count());
+            if saved
+                && (flight.prompt_acks >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED)
+            {
+                core.io.delete(Key::Outbox(flight.intent.id));
+                core.net.withdraw(&flight.envelope);
+            } else {
+                core.net.withdraw(&flight.envelope);
+                flight.intent.reseals += u32::from(saved);
+                flight.intent.timeouts += u32::from(expired && !saved);
+                again.push(flight.intent);
+            }
+        }
+        if !again.is_empty() {
+            self.hold = None;
+        }
+        again.into_iter().rev().for_each(|intent| self.queued.push_front(intent));
+    }
+
+    fn channel_hold(&mut self, core: &mut Core, epochs: &Epochs, intent: &Intent) -> Option<Hold> {
+        let channel = intent.content.channel;
+        if let Some(hold) = Some(channel.scope())
+            .filter(|_| channel.is_private())
+            .and_then(|scope| epochs.hold(core, scope))
+        {
+            return Some(hold);
+        }
+        let seconds = rules::slow_mode(&core.authority, &intent.content, core.io.unix_s())?;
+        let (_, last_ms) = self.last_posts.get(&channel).filter(|(last, _)| *last != intent.id)?;
+        let wait =
+            last_ms.saturating_add(seconds.saturating_mul(1000)).checked_sub(core.io.unix_ms())?;
+        core.io.wake_at(core.io.now + Duration::from_millis(wait + 1).min(ATTENTIVE));
+        Some(Hold::SlowMode)
+    }
+
+    /// The caller has checked every sending condition.
+    fn seal(
+        &mut self,
+        core: &mut Core,
+        following: &Following,
+        mut intent: Intent,
+    ) -> Result<(), Box<Intent>> {
+        let scope = intent.content.channel.scope();
+        let epoch = core.authority.epoch(Scope::Community);
+        let private = core.authority.epoch(scope).filter(|_| scope != Scope::Community);
+        let secret = epoch.and_then(|epoch| core.keyring.chat_key(epoch, private));
+        let (Some(epoch), Some(key), Some(secret), Some(address)) =
+            (epoch, current_key(core, scope), secret, following.address(scope))
+        else {
+            return Err(Box::new(intent));
+        };
+        // Strictly increasing, to keep the order of those sealed together; unless the clock has been set back.
+        let now_ms = core.io.unix_ms();
+        self.last_sent_ms = if (now_ms..now_ms + 1000).contains(&self.last_sent_ms) {
+            self.last_sent_ms + 1
+        } else {
+            now_ms
+        };
+        let head =
+            core.authority.heads().max_by_key(|&head| core.authority.offset(head)).unwrap_or(epoch);
+        let sealing = Sealing { content: intent.content.clone(), sent_ms: self.last_sent_ms, head };
+        let sealed = sealing.seal(
+            &core.me,
+            core.address.community,
+            &core.address.control,
+            (key, &secret),
+            &mut core.io.rng,
+        );
+
+        self.throwaway.take_if(|(of, _)| *of != epoch);
+        let (_, throwaway) =
+            self.throwaway.get_or_insert_with(|| (epoch, SecretKey::random(&mut core.io.rng)));
+        let publisher = Publisher {
+            control: &core.address.control,
+            key: throwaway,
+            date: sealing.sent_ms / 1000,
+        };
+        let envelope =
+            core.net.publish(Lane::Chat, publisher.message(&intent.content, &sealed, address));
+
+        if rules::slow_mode(&core.authority, &intent.content, core.io.unix_s()).is_some() {
+            self.last_posts.insert(intent.content.channel, (intent.id, sealing.sent_ms));
+        }
+        intent.tell(core, Progress::Sending { epoch });
+        // Relays that are slow because they are overloaded must not be sent ever more.
+        let (sealed, expires) =
+            (core.io.now, core.io.now + CHAT_LIFETIME * (1 << intent.timeouts.min(3)));
+        core.io.wake_at(sealed + CHAT_LIFETIME);
+        self.flights.push(Flight {
+            intent,
+            message: Arc::new(sealing.into_message(key)),
+            envelope,
+            sealed,
+            expires,
+            prompt_acks: 0,
+        });
+        Ok(())
+    }
+}
+
+fn current_key(core: &Core, scope: Scope) -> Option<KeyRef> {
+    let community = epoch_ref(core.authority.epoch(Scope::Community)?);
+    let channel = if scope == Scope::Community {
+        None
+    } else {
+        Some(epoch_ref(core.authority.epoch(scope)?))
+    };
+    Some(KeyRef { community, channel })
+}
+
+/// Why a member who is caught up may not send this.
+pub fn refusal(core: &Core, content: &Content) -> Option<Refusal> {
+    if !rules::channel_exists(&core.authority, content.channel) {
+        Some(Refusal::NoSuchChannel)
+    } else if !core.scopes.contains(&content.channel.scope()) {
+        Some(Refusal::NotInChannel)
+    } else {
+        rules::forbids(&core.authority, content, core.io.unix_s())
+    }
+}

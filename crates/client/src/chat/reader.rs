@@ -1,0 +1,314 @@
+//! Opening chat envelopes, and judging whether their messages are shown.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::crypto::Secret;
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message, epoch_ref};
+use folkmoot_protocol::wire::NostrId;
+
+use crate::catch_up::CatchUp;
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::io::{Map, Recent};
+use crate::limits::*;
+use crate::net::{Incoming, Lane};
+use crate::shared::once;
+use crate::{Arrival, Event, Hidden, Refusal, rules};
+
+/// How a message reached us.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Way {
+    Live,
+    /// It was sent while we were not listening.
+    Backlog,
+    History,
+}
+
+#[derive(Debug)]
+struct Locked {
+    id: NostrId,
+    content: Vec<u8>,
+    way: Way,
+}
+
+#[derive(Debug)]
+struct ChatKey {
+    secret: Secret,
+    /// The epoch of the scope whose messages this key seals.
+    epoch: EventId,
+    scope: Scope,
+}
+
+/// A message that is not shown yet, and may come to be.
+#[derive(Debug)]
+struct Held {
+    message: Arc<Message>,
+    way: Way,
+    since: Duration,
+}
+
+#[derive(Debug)]
+pub struct Reader {
+    keys: Map<KeyRef, ChatKey>,
+    /// Envelopes under keys that we lack.
+    locked: BTreeMap<(EpochRef, Option<EpochRef>), VecDeque<Locked>>,
+    locked_bytes: usize,
+    /// Envelopes of history that there was no room to keep.
+    pub overflowed: usize,
+    /// Messages whose authors' admissions have not arrived.
+    strangers: VecDeque<Held>,
+    /// Messages of the removed, with the removal, which may yet turn out void.
+    silenced: VecDeque<(Held, EventId)>,
+    /// Who posted in which turn of a channel in slow mode.
+    turns: Recent<(ChannelId, MemberKey, u64), MessageId>,
+    known_head: Option<EventId>,
+    /// Envelopes that were no use since addresses last moved.
+    pub junk: u64,
+}
+
+impl Reader {
+    pub fn new() -> Self {
+        Self {
+            keys: Map::default(),
+            locked: BTreeMap::new(),
+            locked_bytes: 0,
+            overflowed: 0,
+            strangers: VecDeque::new(),
+            silenced: VecDeque::new(),
+            turns: Recent::new(SLOW_MODE_POSTS),
+            known_head: None,
+            junk: 0,
+        }
+    }
+
+    pub fn receive(&mut self, core: &mut Core, catch_up: &mut CatchUp, incoming: Incoming<'_>) {
+        let way = match incoming {
+            Incoming { lane: Lane::History, .. } => Way::History,
+            Incoming { live: true, .. } => Way::Live,
+            Incoming { live: false, .. } => Way::Backlog,
+        };
+        let envelope = Locked { id: incoming.event.id, content: incoming.event.content, way };
+        let Ok(key) = KeyRef::of(&envelope.content, &core.address.control) else {
+            return self.junk += 1;
+        };
+        if self.keys.contains_key(&key) || self.find_key(core, key).is_ok() {
+            return self.open(core, catch_up, key, &envelope);
+        }
+        core.net.stirred |= !self.locked.contains_key(&(key.community, key.channel));
+        self.locked_bytes += envelope.content.len();
+        self.locked.entry((key.community, key.channel)).or_default().push_back(envelope);
+        self.make_room(core);
+    }
+
+    /// Drops envelopes under keys that name no rotation first, since anyone can make those.
+    fn make_room(&mut self, core: &mut Core) {
+        while self.locked_bytes > HELD.0 || self.locked.len() > HELD.1 {
+            let named = |epoch: &EpochRef| find_epoch(core, Scope::Community, *epoch).is_some();
+            let victim = self
+                .locked
+                .iter()
+                .take(16)
+                .min_by_key(|((epoch, _), _)| named(epoch))
+                .map(|(key, _)| *key);
+            let Some(envelopes) = victim.and_then(|key| self.locked.remove(&key)) else { return };
+            self.locked_bytes -=
+                envelopes.iter().map(|envelope| envelope.content.len()).sum::<usize>();
+            let history = envelopes.iter().filter(|envelope| envelope.way == Way::History).count();
+            self.overflowed += history;
+            self.junk += (envelopes.len() - history) as u64;
+            if history < envelopes.len() && victim.is_some_and(|(epoch, _)| named(&epoch)) {
+                core.io.emit(Event::Gap { until: core.io.unix_s() });
+            }
+        }
+    }
+
+    /// Makes the chat key, or says which epochs it takes if they are known.
+    fn find_key(&mut self, core: &Core, key: KeyRef) -> Result<(), Vec<EventId>> {
+        let community = find_epoch(core, Scope::Community, key.community).ok_or(Vec::new())?;
+        let in_channel = |wanted| {
+            core.scopes.iter().find_map(|&scope| Some((scope, find_epoch(core, scope, wanted)?)))
+        };
+        let private = key.channel.map(|wanted| in_channel(wanted).ok_or(Vec::new())).transpose()?;
+        let secret = core.keyring.chat_key(community, private.map(|(_, epoch)| epoch));
+        let secret = secret.ok_or_else(|| {
+            [community].into_iter().chain(private.map(|(_, epoch)| epoch)).collect::<Vec<_>>()
+        })?;
+        let (scope, epoch) = private.unwrap_or((Scope::Community, community));
+        self.keys.insert(key, ChatKey { secret, epoch, scope });
+        Ok(())
+    }
+
+    fn open(&mut self, core: &mut Core, catch_up: &mut CatchUp, key: KeyRef, envelope: &Locked) {
+        let Some(ChatKey { secret, scope, .. }) = self.keys.get(&key) else { return };
+        let opened = once(
+            &core.shared,
+            |memos| &memos.messages,
+            envelope.id,
+            || {
+                let decrypted = Decrypted::open(&envelope.content, (key, secret)).ok()?;
+                decrypted.verify(core.address.community).ok().map(Arc::new)
+            },
+        );
+        // Under any other key, those outside a private channel could post in it.
+        let Some(message) = opened.filter(|message| message.content.channel.scope() == *scope)
+        else {
+            return self.junk += 1;
+        };
+        if envelope.way != Way::History && self.known_head != Some(message.head) {
+            catch_up.hear_of(core, message.head);
+            self.known_head = Some(message.head);
+        }
+        self.judge(core, Held { message, way: envelope.way, since: core.io.now });
+    }
+
+    fn judge(&mut self, core: &mut Core, held: Held) {
+        let (message, authority) = (&held.message, &core.authority);
+        let (content, sent) = (&message.content, message.sent_ms / 1000);
+        let mut hidden = None;
+        if !authority.is_member(content.channel.scope(), content.author) {
+            let removals = authority.removals(content.channel.scope(), content.author);
+            let mut standing = removals
+                .iter()
+                .filter(|removal| removal.stands)
+                .map(|removal| removal.event)
+                .peekable();
+            if standing.peek().is_none() {
+                return push_bounded(&mut self.strangers, held);
+            }
+            let epoch = self.keys.get(&message.key).map(|key| key.epoch);
+            // Those who leave of their own accord do not take back what they had said.
+            let silences = |removal: &&Arc<folkmoot_protocol::control::ControlEvent>| {
+                !rules::is_leave(removal.action())
+                    || sent > removal.at().saturating_add(RESUME_SLACK_S)
+                    || epoch.is_none_or(|epoch| authority.in_past(removal.id(), epoch))
+            };
+            if let Some(removal) = standing.find(silences) {
+                if held.way != Way::History {
+                    self.junk += 1;
+                    let removal = removal.id();
+                    return push_bounded(&mut self.silenced, (held, removal));
+                }
+                hidden = Some(Hidden::AuthorRemoved);
+            }
+        }
+        // A live message is judged by our clock, or backdating would get round every rule.
+        let now = core.io.unix_ms();
+        let at = if held.way == Way::Live {
+            sent.max((now / 1000).saturating_sub(CHAT_LIFETIME.as_secs()))
+        } else {
+            sent
+        };
+        let hidden = rules::hides(authority, content.author, message.id)
+            .or(hidden)
+            .or_else(|| match rules::forbids(authority, content, at.min(now / 1000))? {
+                Refusal::TimedOut { .. } => Some(Hidden::TimedOut),
+                _ => Some(Hidden::StaffOnly),
+            })
+            .or_else(|| {
+                let at = at.min(now / 1000 + CHAT_LIFETIME.as_secs());
+                let turn = (
+                    content.channel,
+                    content.author,
+                    at / rules::slow_mode(authority, content, sent)?,
+                );
+                let taken = self.turns.get(&turn).is_some_and(|&first| first != message.id);
+                if !taken {
+                    self.turns.insert(turn, message.id);
+                }
+                taken.then_some(Hidden::TooFast)
+            });
+        let at_ms = message.sent_ms.min(now + CLOCK_TOLERANCE_MS as u64);
+        core.io.emit(Event::Message(Arrival {
+            message: held.message,
+            at_ms,
+            live: held.way != Way::History,
+            hidden,
+        }));
+    }
+
+    pub fn drive(&mut self, core: &mut Core, catch_up: &mut CatchUp, epochs: &mut Epochs) {
+        if !self.locked.is_empty() {
+            self.unlock(core, catch_up, epochs);
+        }
+        if core.news.revised {
+            let counts = |held: &Held, removal: &EventId| {
+                let content = &held.message.content;
+                core.authority
+                    .removals(content.channel.scope(), content.author)
+                    .iter()
+                    .any(|each| each.event.id() == *removal)
+            };
+            let (still, pardoned): (_, VecDeque<_>) =
+                self.silenced.drain(..).partition(|(held, removal)| counts(held, removal));
+            self.silenced = still;
+            pardoned.into_iter().for_each(|(held, _)| self.judge(core, held));
+        }
+        if !self.strangers.is_empty()
+            && core.news.has(|action| matches!(action, Action::Admit { .. } | Action::Grant { .. }))
+        {
+            let expired = core.io.now.saturating_sub(STRANGERS_WAIT);
+            let mut strangers = std::mem::take(&mut self.strangers);
+            strangers.retain(|held| held.since >= expired || !core.settled);
+            strangers.into_iter().for_each(|held| self.judge(core, held));
+        }
+    }
+
+    fn unlock(&mut self, core: &mut Core, catch_up: &mut CatchUp, epochs: &mut Epochs) {
+        for (community, channel) in self.locked.keys().copied().collect::<Vec<_>>() {
+            let key = KeyRef { community, channel };
+            match self.find_key(core, key) {
+                Ok(()) => {
+                    for envelope in self.locked.remove(&(community, channel)).unwrap_or_default() {
+                        self.locked_bytes -= envelope.content.len();
+                        self.open(core, catch_up, key, &envelope);
+                    }
+                }
+                Err(needed) => needed.into_iter().for_each(|epoch| _ = epochs.want(core, epoch)),
+            }
+        }
+    }
+
+    /// How many envelopes of history are under keys that we lack, and whether any of those keys is on its way.
+    pub fn locked_history(&self, core: &Core, epochs: &Epochs) -> (usize, bool) {
+        let (mut count, mut coming) = (0, false);
+        for (&(community, channel), envelopes) in &self.locked {
+            let history = envelopes.iter().filter(|envelope| envelope.way == Way::History).count();
+            let named = core.scopes.iter().flat_map(|&scope| {
+                [Some(community), channel].map(|named| find_epoch(core, scope, named?))
+            });
+            coming |= history > 0 && named.flatten().any(|epoch| epochs.is_coming(epoch));
+            count += history;
+        }
+        (count, coming)
+    }
+
+    /// Forgets the history that could not be opened. Asking for it again fetches it again.
+    pub fn drop_history(&mut self) {
+        self.locked
+            .values_mut()
+            .for_each(|envelopes| envelopes.retain(|envelope| envelope.way != Way::History));
+        self.locked.retain(|_, envelopes| !envelopes.is_empty());
+        self.locked_bytes =
+            self.locked.values().flatten().map(|envelope| envelope.content.len()).sum();
+        self.overflowed = 0;
+    }
+}
+
+fn find_epoch(core: &Core, scope: Scope, named: EpochRef) -> Option<EventId> {
+    core.authority
+        .rotations(scope)
+        .rev()
+        .map(|rotation| rotation.event.id())
+        .find(|&id| epoch_ref(id) == named)
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
+    if queue.len() >= HELD.1 {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

@@ -1,0 +1,98 @@
+//! Learning that channels have something new, without following them.
+//!
+//! One relay is asked for the newest few events of all the watched channels together. Each channel that shows up is
+//! settled and left out of the next question, so a busy channel costs one event and not its traffic.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::wire::{Received, Tag};
+
+use super::Following;
+use crate::Event;
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Lane, Search, SearchId};
+
+#[derive(Debug, Default)]
+pub struct Unread {
+    /// The Unix millisecond up to which each channel has been read.
+    watched: BTreeMap<ChannelId, u64>,
+    /// The addresses that this look has yet to settle.
+    open: BTreeMap<Tag, ChannelId>,
+    /// The search under way, and how many addresses it asked about.
+    search: Option<(SearchId, usize)>,
+    /// The dates of the last few looks. Each asked another relay, and one of them was honest.
+    looks: VecDeque<u64>,
+    turn: usize,
+    due: Duration,
+}
+
+impl Unread {
+    pub fn watch(&mut self, channels: Vec<(ChannelId, u64)>) {
+        if channels
+            .iter()
+            .any(|(channel, read)| self.watched.get(channel).is_none_or(|before| read < before))
+        {
+            self.looks.clear();
+            self.due = self.due.saturating_sub(UNREAD_EVERY * 4 / 5);
+        }
+        self.watched = channels.into_iter().collect();
+    }
+
+    pub fn receive(&mut self, core: &mut Core, event: &Received<'_>) {
+        let Some(channel) =
+            event.addresses.first().and_then(|address| self.open.get(address).copied())
+        else {
+            return;
+        };
+        self.open.retain(|_, other| *other != channel);
+        if self.watched.get(&channel).is_some_and(|read_ms| event.created_at > read_ms / 1000) {
+            self.watched.remove(&channel);
+            core.io.emit(Event::Unread(channel));
+        }
+    }
+
+    pub fn drive(&mut self, core: &mut Core, following: &Following) {
+        if let Some((search, asked)) = self.search {
+            if core.net.finished(search).is_none() {
+                return;
+            }
+            self.search = None;
+            if self.open.is_empty() || self.open.len() == asked {
+                self.looks.push_back(core.io.unix_s());
+                self.looks.drain(..self.looks.len().saturating_sub(PROMPT_RELAYS + 1));
+                (self.due, self.turn) = (core.io.now + UNREAD_EVERY, self.turn + 1);
+                core.io.wake_at(self.due);
+                return;
+            }
+        } else if !self.watched.is_empty() && core.settled && core.io.due(self.due) {
+            let tag = |&channel: &ChannelId| {
+                Some((Tag::channel(following.address(channel.scope())?, channel), channel))
+            };
+            self.open = self.watched.keys().filter_map(tag).collect();
+        } else {
+            return;
+        }
+        if self.open.is_empty() {
+            return;
+        }
+        let oldest_read = self
+            .open
+            .values()
+            .filter_map(|channel| self.watched.get(channel))
+            .min()
+            .map_or(0, |ms| ms / 1000);
+        let looked = self.looks.front().filter(|_| self.looks.len() > PROMPT_RELAYS);
+        let since = oldest_read.max(looked.map_or(0, |date| date.saturating_sub(RESUME_SLACK_S)));
+        let search = Search::new(Lane::Unread, self.open.keys().copied().collect())
+            .since(since)
+            .sample(UNREAD_SAMPLE);
+        core.net.forget(Lane::Unread);
+        let search = core
+            .net
+            .search(search.directly().on(core.net.best(self.turn).into_iter().collect()), &core.io);
+        self.search = Some((search, self.open.len()));
+    }
+}

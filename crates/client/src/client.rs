@@ -1,0 +1,406 @@
+//! The parts of the client, and the order in which they act.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::keys::routes;
+use folkmoot_protocol::limits::MAX_NAME_BYTES;
+use folkmoot_protocol::message::Content;
+use folkmoot_protocol::wire::Place;
+
+use crate::audit::Audit;
+use crate::cargo::Cargo;
+use crate::catch_up::CatchUp;
+use crate::chat::{self, Following, History, Outbox, Reader, Unread};
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::limits::*;
+use crate::log::Consignment;
+use crate::membership::Standing;
+use crate::net::{Incoming, Lane};
+use crate::pieces::PieceStore;
+use crate::shared::once;
+use crate::staff::{self, Signer, StaffQueue};
+use crate::steward::{Steward, Tools};
+use crate::view::listed_relays;
+use crate::*;
+
+/// One member's client for one community.
+#[derive(Debug)]
+pub struct Client {
+    pub(crate) core: Core,
+    pub(crate) signer: Signer,
+    pub(crate) catch_up: CatchUp,
+    pub(crate) pieces: PieceStore,
+    pub(crate) epochs: Epochs,
+    pub(crate) standing: Standing,
+    pub(crate) following: Following,
+    pub(crate) reader: Reader,
+    pub(crate) history: History,
+    pub(crate) unread: Unread,
+    pub(crate) outbox: Outbox,
+    pub(crate) staff: StaffQueue,
+    pub(crate) steward: Steward,
+    pub(crate) audit: Audit,
+    pub(crate) tasks: u64,
+    pub(crate) last_written_ms: u64,
+    /// What the control stream was last set up for.
+    pub(crate) listening: Option<(Vec<Scope>, Option<[u8; 32]>)>,
+    pub(crate) reported: Option<Summary>,
+}
+
+/// As much of the status as says whether it has changed.
+pub(crate) type Summary =
+    (Membership, Option<Hold>, Option<folkmoot_protocol::ids::EventId>, usize, u64, [bool; 3]);
+
+impl Client {
+    pub fn handle_connected(&mut self, now: Now, connection: Connection, info: RelayInfo) {
+        self.advance(now);
+        self.core.net.connected(connection, info, &mut self.core.io);
+    }
+
+    pub fn handle_disconnected(&mut self, now: Now, connection: Connection) {
+        self.advance(now);
+        self.core.net.disconnected(connection, &mut self.core.io);
+    }
+
+    /// Harmless when early.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.advance(now);
+        self.core.net.stirred = true;
+    }
+
+    pub fn handle_frame(&mut self, now: Now, connection: Connection, frame: &str) {
+        self.advance(now);
+        let core = &mut self.core;
+        let Some(incoming) = core.net.receive(connection, frame, &mut core.io) else { return };
+        match incoming.lane {
+            Lane::Chat | Lane::History => self.reader.receive(core, &mut self.catch_up, incoming),
+            Lane::Unread => self.unread.receive(core, &incoming.event),
+            Lane::Copy => self.audit.copy(core, &incoming.event),
+            Lane::Control | Lane::Bulk | Lane::Desk => self.receive_parcel(&incoming),
+        }
+    }
+
+    fn receive_parcel(&mut self, incoming: &Incoming<'_>) {
+        let (core, log) = (&mut self.core, &mut self.signer.log);
+        let (id, publisher) = (incoming.event.id, incoming.event.pubkey);
+        let open = || Cargo::open(&incoming.event.content, &core.address).map(Arc::new);
+        let cargo = once(&core.shared, |memos| &memos.parcels, id, open);
+        match (incoming.lane, cargo.as_deref()) {
+            (Lane::Desk, Some(cargo)) => {
+                self.steward.receive(core, &mut self.catch_up, incoming, cargo)
+            }
+            (Lane::Desk, None) => {}
+            (_, Some(Cargo::Event(_) | Cargo::Pack { .. })) => {
+                cargo
+                    .into_iter()
+                    .for_each(|cargo| log.receive(core, Consignment { id, publisher, cargo }));
+            }
+            (_, Some(Cargo::Piece(piece))) => {
+                if incoming.live && core.settled {
+                    log.note_junk(core, publisher);
+                }
+                self.pieces.insert(core, publisher, piece.clone());
+            }
+            (_, Some(Cargo::Delivery(payload))) if self.epochs.receive(core, payload) => {}
+            _ => log.note_junk(core, publisher),
+        }
+    }
+
+    pub fn handle_command(&mut self, now: Now, command: Command) -> Result<Accepted, Refusal> {
+        self.advance(now);
+        self.take_in_news();
+        let core = &mut self.core;
+        core.net.stirred = true;
+        let task = Task(self.tasks);
+        match command {
+            Command::Join(invite) => self.standing.join(core, &invite)?,
+            Command::Leave => self.standing.leave(core)?,
+            Command::Follow { channel, since_ms } => self.following.follow(channel, since_ms),
+            Command::Unfollow(channel) => self.following.unfollow(channel),
+            Command::WatchUnread(channels) => self.unread.watch(channels),
+            Command::Typing => core.net.attend(&core.io),
+            Command::Cancel(id) => self.outbox.cancel(core, id)?,
+            Command::Send { channel, body } => {
+                self.last_written_ms = core.io.unix_ms().max(self.last_written_ms + 1);
+                let (author, name, nonce) =
+                    (core.key(), core.name.clone(), crypto::random(&mut core.io.rng));
+                let content = Content {
+                    author,
+                    name,
+                    channel,
+                    written_ms: self.last_written_ms,
+                    nonce,
+                    body,
+                };
+                content.check().map_err(|error| Refusal::Invalid(error.to_string()))?;
+                // Until we are caught up, what we would refuse it for may no longer be so.
+                let refusal = self
+                    .standing
+                    .refusal()
+                    .or_else(|| chat::refusal(core, &content).filter(|_| core.is_member()));
+                if let Some(refusal) = refusal.filter(|_| core.settled) {
+                    return Err(refusal);
+                }
+                core.net.attend(&core.io);
+                return self.outbox.push(core, content).map(Accepted::Message);
+            }
+            Command::History { channel, until, count } => {
+                self.history.ask(task, channel, until, count);
+                self.tasks += 1;
+                return Ok(Accepted::Task(task));
+            }
+            Command::Staff(command) => {
+                // One that is still queued may be what makes this one possible.
+                if core.settled && self.staff.len() == 0 {
+                    staff::check(core, &command)?;
+                }
+                self.staff.push(core, task, command);
+                self.tasks += 1;
+                return Ok(Accepted::Task(task));
+            }
+        }
+        Ok(Accepted::Done)
+    }
+
+    /// The name that this member's messages carry from now on.
+    pub fn set_name(&mut self, name: &str) {
+        self.core.name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
+    }
+
+    /// The next thing to do. Give the client all the input at hand first: it reacts to it here, all at once.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        while self.core.net.stirred && !self.core.io.is_paused() {
+            self.drive();
+        }
+        let output = self.core.io.outputs.pop_front();
+        if output.is_none() {
+            self.core.io.outputs.shrink_to(64);
+        }
+        output
+    }
+
+    /// When to call `handle_timeout`, as a `Now::elapsed`. Meaningful once `poll_output` has given `None`.
+    pub fn poll_timeout(&self) -> Duration {
+        self.core.io.timeout()
+    }
+
+    fn advance(&mut self, now: Now) {
+        if self.core.io.advance(now) {
+            // After a sleep the connections are probably dead, and after any jump the relays' clocks must be read again.
+            self.core.net.hang_up(&mut self.core.io);
+        }
+    }
+
+    /// Brings up to date what is worked out from the fold, and that every part reads.
+    pub(crate) fn take_in_news(&mut self) {
+        let core = &mut self.core;
+        if core.news.has(|action| matches!(action, Action::Edit { .. })) {
+            core.update_quorum();
+        }
+        if core.news.in_fold() {
+            let (authority, me) = (&core.authority, core.me.public());
+            core.scopes.clear();
+            let scopes = [Scope::Community]
+                .into_iter()
+                .chain(authority.private_channels().map(Scope::Channel));
+            core.scopes.extend(scopes.filter(|&scope| authority.is_member(scope, me)));
+        }
+        let flooded = self.signer.log.is_flooded().then(|| core.authority.staff_version());
+        if self
+            .listening
+            .as_ref()
+            .is_none_or(|(scopes, was)| *scopes != core.scopes || *was != flooded)
+        {
+            self.listening = Some((core.scopes.clone(), flooded));
+            if flooded.is_some() {
+                let named = [core.address.owner]
+                    .into_iter()
+                    .chain(core.address.staff.iter().copied().filter(|_| !core.settled));
+                let staff = core.authority.staff().into_iter().map(|(key, _)| key).skip(1);
+                core.authors = named.chain(staff).take(FILTER_AUTHORS).collect();
+            }
+            let scopes = [Scope::Community]
+                .into_iter()
+                .chain(core.scopes.iter().copied().filter(|&scope| scope != Scope::Community));
+            let pushed = scopes.flat_map(|scope| {
+                routes(&core.key()).map(|route| core.address.control.route_address(scope, route))
+            });
+            let addresses = [core.at(Place::Control), core.at(Place::Inbox(core.key()))]
+                .into_iter()
+                .chain(pushed)
+                .collect();
+            core.net.listen(Lane::Control, addresses, core.authors.clone(), &core.io);
+        }
+    }
+
+    /// Moves to the relays that the owner has named, once the old ones have been told so and have told us all they know.
+    fn follow_relay_list(&mut self) {
+        let core = &mut self.core;
+        let edition =
+            core.authority.edition(folkmoot_protocol::control::Field::Relays).map(|(_, id)| id);
+        if edition == core.relays_from || !core.is_as_informed_as_possible() {
+            return;
+        }
+        let announced =
+            edition.is_some_and(|id| self.signer.is_saved(id)) && !core.net.is_publishing();
+        let since = *core.relays_changed.get_or_insert(core.io.now);
+        if !announced && !core.io.due(since + SILENCE / 4) {
+            return;
+        }
+        (core.relays_from, core.relays_changed) = (edition, None);
+        if let Some(relays) =
+            listed_relays(&core.authority).filter(|relays| *relays != core.address.relays)
+        {
+            core.net.set_relays(&relays, &mut core.io);
+            core.address.relays = relays;
+            core.update_quorum();
+            self.audit = Audit::default();
+            self.reported = None;
+        }
+    }
+
+    /// Lets every part act on what has happened. Whatever one does that another must see stirs the client again.
+    fn drive(&mut self) {
+        self.core.net.stirred = false;
+        self.core.io.reset_wake();
+        self.take_in_news();
+        self.core.net.drive(&mut self.core.io);
+        let was_settled = self.core.settled;
+        self.catch_up.drive(&mut self.core, &mut self.signer.log);
+
+        let core = &mut self.core;
+        self.epochs.drive(core, &mut self.pieces);
+        if core.news.in_fold() || core.settled != was_settled || self.standing.wish.is_some() {
+            self.standing.assess(core);
+        }
+        self.following.drive(core);
+        self.reader.drive(core, &mut self.catch_up, &mut self.epochs);
+        self.history.drive(core, &mut self.reader, &self.epochs);
+        self.unread.drive(core, &self.following);
+
+        let hold = self.hold();
+        let fresh = self.core.is_fresh();
+        let core = &mut self.core;
+        let outside = self.standing.refusal().filter(|_| core.settled);
+        self.outbox.drive(
+            core,
+            (&self.epochs, &self.following),
+            hold.or((!fresh).then_some(Hold::CatchingUp)),
+            outside,
+        );
+        self.standing.drive(core, hold == Some(Hold::AwaitingRotation));
+
+        // What is signed from here on is news for the next round.
+        let ready = fresh && !self.catch_up.is_behind(core);
+        let (signer, epochs, pieces, junk) =
+            (&mut self.signer, &mut self.epochs, &mut self.pieces, &mut self.reader.junk);
+        self.steward.drive(core, Tools { signer, epochs, pieces, junk, ready });
+        core.news = std::mem::take(&mut core.signed);
+        if !core.news.in_fold() {
+            self.staff.drive(core, &mut self.signer, &mut self.steward, ready);
+            core.news = std::mem::take(&mut core.signed);
+        }
+        core.net.stirred |= core.news.in_fold();
+        self.signer.drive(core);
+        self.pieces.drive(core);
+        self.audit.drive(core, self.steward.place_in_line(core));
+        self.follow_relay_list();
+        if self.core.io.is_paused() {
+            self.core.net.flush(&mut self.core.io);
+        } else if !self.core.net.stirred {
+            self.report(hold);
+        }
+    }
+
+    /// Why nothing may be sealed in public channels, short of asking the relays once more.
+    fn hold(&self) -> Option<Hold> {
+        let core = &self.core;
+        let reached = core.net.open().count();
+        if reached < core.quorum {
+            Some(Hold::Offline { reached, needed: core.quorum })
+        } else if self.catch_up.is_behind(core) || !core.has_read_since(Duration::ZERO) {
+            Some(Hold::CatchingUp)
+        } else if !core.is_member() {
+            Some(Hold::NotAdmitted)
+        } else {
+            self.epochs.hold(core, Scope::Community)
+        }
+    }
+
+    fn unsaved(&self) -> usize {
+        self.outbox.unsaved_count() + self.staff.len() + self.signer.unsaved()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.core.net.is_publishing() || self.steward.is_busy() || self.audit.is_busy()
+    }
+
+    fn report(&mut self, hold: Option<Hold>) {
+        let flags =
+            [self.catch_up.is_behind(&self.core), self.is_busy(), self.steward.has_company()];
+        let epoch = self.core.authority.epoch(Scope::Community);
+        let summary = Some((
+            self.standing.membership,
+            hold,
+            epoch,
+            self.unsaved(),
+            self.steward.desk_version(),
+            flags,
+        ));
+        if std::mem::replace(&mut self.reported, summary) != summary {
+            self.core.io.emit(Event::Status);
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        let authority = &self.core.authority;
+        let mut exposed: Vec<_> = authority
+            .pending_removals(Scope::Community)
+            .iter()
+            .map(|removal| removal.target)
+            .collect();
+        exposed.sort_unstable();
+        exposed.dedup();
+        Status {
+            membership: self.standing.membership,
+            caught_up: !self.catch_up.is_behind(&self.core),
+            hold: self.hold(),
+            epoch: authority.epoch(Scope::Community),
+            awaiting_lockout: exposed.len(),
+            held_up_by: self.catch_up.held_up_by.clone(),
+            unsaved: self.unsaved(),
+            busy: self.is_busy(),
+            steward_online: self.steward.has_company(),
+            relays: self.core.net.status(),
+        }
+    }
+
+    pub fn me(&self) -> MemberKey {
+        self.core.key()
+    }
+
+    /// With the current relays.
+    pub fn address(&self) -> Address {
+        self.view().address(&self.core.address)
+    }
+
+    pub fn view(&self) -> View {
+        View::of(&self.core)
+    }
+
+    /// Those waiting for approval, the first to ask first. Only staff can read their requests.
+    pub fn applicants(&self) -> Vec<Applicant> {
+        self.steward.applicants(&self.core)
+    }
+
+    /// The member's own messages that are not saved yet.
+    pub fn outbox(&self) -> Vec<(Content, Progress)> {
+        self.outbox.unsaved().map(|(content, progress)| (content.clone(), progress)).collect()
+    }
+}

@@ -1,0 +1,164 @@
+//! What every part of the client works on: who we are, the fold, the keys and the relays.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::keys::Keyring;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::request::{Ask, Request};
+use folkmoot_protocol::wire::{Envelope, Place, Tag};
+use rand_chacha::ChaCha20Rng;
+
+use crate::io::Io;
+use crate::limits::*;
+use crate::net::{Links, Net};
+use crate::{Shared, rules};
+
+#[derive(Debug)]
+pub struct Core {
+    pub io: Io,
+    pub net: Net,
+    pub me: SecretKey,
+    pub name: String,
+    pub address: Address,
+    pub authority: Arc<Authority>,
+    pub keyring: Arc<Keyring>,
+    pub shared: Option<Shared>,
+    /// What the fold has taken in since the parts last looked.
+    pub news: News,
+    /// What we have signed while they were looking, which is news for the next time.
+    pub signed: News,
+    /// A quorum of relays has been read, and what they showed has been placed or given up on.
+    pub settled: bool,
+    /// Whose envelopes to ask for. Empty, for anyone's, until the control addresses are flooded.
+    pub authors: Vec<MemberKey>,
+    /// The scopes that we are a member of.
+    pub scopes: Vec<Scope>,
+    /// How many relays a sender must be caught up with.
+    pub quorum: usize,
+    /// The edition that the relay list was last taken from, and since when another has been waiting.
+    pub relays_from: Option<EventId>,
+    pub relays_changed: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub struct News {
+    pub placed: Vec<Arc<ControlEvent>>,
+    /// Verdicts on earlier events may have changed, so nothing worked out from the fold can be relied on.
+    pub revised: bool,
+    /// The keyring has gained something.
+    pub keys: bool,
+}
+
+impl News {
+    /// Has every part work out afresh what it keeps from the fold.
+    pub fn everything() -> Self {
+        Self { placed: Vec::new(), revised: true, keys: true }
+    }
+
+    pub fn in_fold(&self) -> bool {
+        self.revised || !self.placed.is_empty()
+    }
+
+    /// Whether the fold may have changed in a way that `test` picks out.
+    pub fn has(&self, test: impl Fn(&Action) -> bool) -> bool {
+        self.revised || self.placed.iter().any(|event| test(event.action()))
+    }
+}
+
+impl Core {
+    pub fn key(&self) -> MemberKey {
+        self.me.public()
+    }
+
+    pub fn at(&self, place: Place<'_>) -> Tag {
+        self.address.control.address(place)
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.scopes.contains(&Scope::Community)
+    }
+
+    pub fn saved_acks(&self) -> usize {
+        SAVED_ACKS.min(self.net.majority())
+    }
+
+    pub fn update_quorum(&mut self) {
+        self.quorum = match rules::number(&self.authority, Field::SendQuorum) {
+            0 => self.net.majority(),
+            set => (set as usize).clamp(self.saved_acks(), self.net.count()),
+        };
+    }
+
+    /// Whether a quorum of relays has shown all the control events that it had at `time`.
+    pub fn has_read_since(&self, time: Duration) -> bool {
+        self.net.vouching_since(time).count() >= self.quorum
+    }
+
+    /// Whether we have everything that the relays in reach have shown, be they a quorum or not.
+    pub fn is_as_informed_as_possible(&mut self) -> bool {
+        let no_gap =
+            self.authority.genesis().is_some() && self.authority.waiting().next().is_none();
+        self.settled || (no_gap && !self.net.read().is_empty() && self.net.is_decided(&mut self.io))
+    }
+
+    /// Whether a quorum has done so lately enough to seal or sign something.
+    pub fn is_fresh(&self) -> bool {
+        self.has_read_since(self.io.now.saturating_sub(FRESH))
+    }
+
+    /// Makes envelopes as a member of staff.
+    pub fn as_staff(&mut self) -> (Publisher<'_>, &mut ChaCha20Rng) {
+        (
+            Publisher { control: &self.address.control, key: &self.me, date: self.io.unix_s() },
+            &mut self.io.rng,
+        )
+    }
+
+    /// Makes an envelope that nothing ties to this member.
+    pub fn anonymously(
+        &mut self,
+        make: impl FnOnce(Publisher<'_>, &mut ChaCha20Rng) -> Envelope,
+    ) -> Envelope {
+        let key = SecretKey::random(&mut self.io.rng);
+        make(
+            Publisher { control: &self.address.control, key: &key, date: self.io.unix_s() },
+            &mut self.io.rng,
+        )
+    }
+
+    /// Publishes to every relay, without waiting to hear how it went.
+    pub fn post(&mut self, envelope: Envelope) {
+        self.net.post(envelope, Links::ALL, self.io.now + CONTROL_LIFETIME);
+    }
+
+    pub fn door(&self) -> Option<PublicKey> {
+        match self.authority.genesis()?.action() {
+            Action::Genesis { door, .. } => Some(*door),
+            _ => None,
+        }
+    }
+
+    /// Sends the stewards a request. Whoever needs an answer asks again until they have one.
+    pub fn ask(&mut self, ask: Ask) {
+        let round = rules::round(&self.authority, self.key());
+        let request = Request { member: self.key(), round, at: self.io.unix_s(), ask };
+        let Some(door) = self.door() else { return };
+        // With a door that is no key, the owner has made a community that nobody can ask anything of.
+        if let Ok(sealed) = request.seal(&self.me, self.address.community, door, &mut self.io.rng) {
+            let envelope = self.anonymously(|publisher, rng| publisher.request(sealed, rng));
+            self.post(envelope);
+        }
+    }
+
+    /// A random wait that grows with the community, so that of many members who could do something, a few do.
+    pub fn crowd_delay(&mut self, most: Duration) -> Duration {
+        let members = self.authority.member_count(Scope::Community).min(1 << 20) as u32;
+        self.io.up_to((Duration::from_millis(5) * members).min(most))
+    }
+}

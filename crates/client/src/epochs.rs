@@ -1,0 +1,255 @@
+//! Getting the keys of epochs: through our own wraps, or failing that from a steward.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::{self, EpochSecret, Opening, PieceName};
+use folkmoot_protocol::limits::MAX_EPOCHS_ASKED;
+use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::wire::Place;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Lane, Search, SearchId};
+use crate::pieces::PieceStore;
+use crate::record::Key;
+use crate::{Event, Hold};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Attempt {
+    New,
+    Needs(PieceName),
+    /// No relay has had this piece so far.
+    Lacks(PieceName),
+    Refused(keys::Refusal),
+}
+
+impl Attempt {
+    pub fn has_failed(self) -> bool {
+        matches!(self, Self::Lacks(_) | Self::Refused(_))
+    }
+}
+
+#[derive(Debug)]
+struct Wanted {
+    attempt: Attempt,
+    /// How often the stewards have been asked, and when to ask next.
+    asks: u32,
+    ask_at: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub struct Epochs {
+    wanted: BTreeMap<EventId, Wanted>,
+    /// The version of the pieces at which `wanted` was last tried, or `None` if it has changed since.
+    tried: Option<u64>,
+    /// Delivered before their rotations arrived.
+    early: VecDeque<(EventId, EpochSecret)>,
+    inbox: Option<SearchId>,
+    inbox_read: Option<Duration>,
+    /// The epoch last reported as adopted.
+    current: BTreeMap<Scope, EventId>,
+    /// Every epoch ever adopted, less those in the past of others.
+    pub adopted: BTreeMap<Scope, Vec<EventId>>,
+}
+
+impl Epochs {
+    /// Sets about getting an epoch's key, and says how that stands if we lack it.
+    pub fn want(&mut self, core: &mut Core, epoch: EventId) -> Option<Attempt> {
+        if core.keyring.secret(epoch).is_some() {
+            return None;
+        }
+        let wanted = self.wanted.entry(epoch).or_insert_with(|| {
+            self.tried = None;
+            core.net.stirred = true;
+            Wanted { attempt: Attempt::New, asks: 0, ask_at: None }
+        });
+        Some(wanted.attempt)
+    }
+
+    /// Whether there is still reason to expect a key that we lack.
+    pub fn is_coming(&self, epoch: EventId) -> bool {
+        self.wanted
+            .get(&epoch)
+            .is_some_and(|wanted| !wanted.attempt.has_failed() || wanted.asks < 2)
+    }
+
+    pub fn receive(&mut self, core: &mut Core, payload: &[u8]) -> bool {
+        let Ok(secrets) = keys::open_delivery(core.address.community, &core.me, payload) else {
+            return false;
+        };
+        for (epoch, secret) in secrets {
+            if core.authority.is_placed(epoch) {
+                accept(core, epoch, &secret);
+            } else {
+                self.early.push_back((epoch, secret));
+            }
+        }
+        self.early.drain(..self.early.len().saturating_sub(EARLY_SECRETS));
+        core.net.stirred = true;
+        true
+    }
+
+    /// Why nothing may be sealed in `scope`, as far as its keys go.
+    pub fn hold(&self, core: &Core, scope: Scope) -> Option<Hold> {
+        let Some(epoch) = core.authority.epoch(scope) else { return Some(Hold::AwaitingRotation) };
+        let mut earlier =
+            self.adopted.get(&scope).into_iter().flatten().filter(|&&earlier| earlier != epoch);
+        // One that is not placed is from a log that this disk has lost, and is being fetched.
+        let behind = earlier.any(|&earlier| {
+            core.authority.is_placed(earlier) && !core.authority.covers(epoch, earlier)
+        });
+        if behind || core.authority.sendable(scope).is_err() {
+            Some(Hold::AwaitingRotation)
+        } else {
+            core.keyring.secret(epoch).is_none().then_some(Hold::NoKey)
+        }
+    }
+
+    pub fn drive(&mut self, core: &mut Core, pieces: &mut PieceStore) {
+        if core.news.has(|action| matches!(action, Action::Rotate { .. } | Action::Genesis { .. }))
+        {
+            let early = std::mem::take(&mut self.early).into_iter();
+            let (placed, early): (VecDeque<_>, _) =
+                early.partition(|(epoch, _)| core.authority.is_placed(*epoch));
+            placed.into_iter().for_each(|(epoch, secret)| accept(core, epoch, &secret));
+            self.early = early;
+        }
+        // While we catch up, one epoch after another is current for a moment.
+        let current: Vec<_> = core
+            .scopes
+            .iter()
+            .filter_map(|&scope| Some((scope, core.authority.epoch(scope)?)))
+            .collect();
+        if core.is_as_informed_as_possible() {
+            current.iter().for_each(|&(_, epoch)| _ = self.want(core, epoch));
+        }
+        if !self.wanted.is_empty() {
+            if self.tried != Some(pieces.version) {
+                self.tried = Some(pieces.version);
+                self.open(core, pieces, &current);
+            }
+            self.wanted.retain(|&epoch, _| core.keyring.secret(epoch).is_none());
+            self.ask(core, &current);
+        }
+        if core.news.keys {
+            for record in Arc::make_mut(&mut core.keyring).take_records() {
+                core.io.put(Key::Keyring(record.key().into()), &record);
+            }
+        }
+        current.into_iter().for_each(|(scope, epoch)| self.adopt(core, scope, epoch));
+    }
+
+    fn open(&mut self, core: &mut Core, pieces: &mut PieceStore, current: &[(Scope, EventId)]) {
+        let mut room = EPOCHS_AT_ONCE;
+        for (&epoch, wanted) in &mut self.wanted {
+            let is_current = current.iter().any(|&(_, current)| current == epoch);
+            let name = match wanted.attempt {
+                Attempt::Refused(_) => continue,
+                Attempt::New if room == 0 && !is_current => continue,
+                Attempt::Needs(name) | Attempt::Lacks(name) if !pieces.has(&name) => name,
+                _ => match Arc::make_mut(&mut core.keyring).open(
+                    &core.me,
+                    &core.authority,
+                    epoch,
+                    &pieces.cache,
+                ) {
+                    Opening::Needs(name) => name,
+                    Opening::Opened(_) => {
+                        core.news.keys = true;
+                        continue;
+                    }
+                    Opening::Refused(refusal) => {
+                        wanted.attempt = Attempt::Refused(refusal);
+                        continue;
+                    }
+                },
+            };
+            wanted.attempt =
+                if pieces.need(core, name) { Attempt::Lacks(name) } else { Attempt::Needs(name) };
+            room = room.saturating_sub(usize::from(!wanted.attempt.has_failed()));
+        }
+    }
+
+    /// Looks in the inbox for the keys that our wraps do not give, and then asks the stewards.
+    fn ask(&mut self, core: &mut Core, current: &[(Scope, EventId)]) {
+        if let Some(search) = self.inbox {
+            let enough = core
+                .net
+                .so_far(search)
+                .is_some_and(|found| found.answered.count() >= core.net.majority());
+            if !enough && core.net.finished(search).is_none() {
+                return;
+            }
+            core.net.cancel(search);
+            (self.inbox, self.inbox_read) = (None, Some(core.io.now));
+        }
+        if !core.is_member()
+            || !self.wanted.values().any(|wanted| wanted.attempt.has_failed())
+            || !core.is_as_informed_as_possible()
+        {
+            return;
+        }
+        let Some(inbox_read) = self.inbox_read else {
+            let search = Search::new(Lane::Bulk, vec![core.at(Place::Inbox(core.key()))])
+                .by(core.authors.clone());
+            self.inbox = Some(core.net.search(search, &core.io));
+            return;
+        };
+        let (mut epochs, mut rubbish) = (Vec::new(), false);
+        for (&epoch, wanted) in
+            self.wanted.iter_mut().filter(|(_, wanted)| wanted.attempt.has_failed())
+        {
+            let is_current = current.iter().any(|&(_, current)| current == epoch);
+            let wronged = matches!(wanted.attempt, Attempt::Refused(keys::Refusal::Rubbish { .. }));
+            let ask_at = *wanted.ask_at.get_or_insert_with(|| {
+                let just_admitted = is_current && !wronged && self.current.is_empty();
+                let grace = if just_admitted { DELIVERY_GRACE } else { Duration::ZERO };
+                core.io.now
+                    + grace
+                    + if wronged { core.crowd_delay(DELIVERY_GRACE) } else { Duration::ZERO }
+            });
+            // An earlier epoch that nobody hands over is one that we are not meant to have.
+            if (is_current || wanted.asks < 6)
+                && epochs.len() < MAX_EPOCHS_ASKED
+                && core.io.due(ask_at)
+            {
+                let longest = if is_current { ASK_AGAIN.1 / 10 } else { ASK_AGAIN.1 };
+                wanted.ask_at =
+                    Some(core.io.now + core.io.backoff((ASK_AGAIN.0, longest), wanted.asks / 2));
+                wanted.asks += 1;
+                rubbish |= wronged && is_current;
+                epochs.push(epoch);
+            }
+        }
+        if !epochs.is_empty() {
+            core.ask(Ask::Keys { epochs, rubbish });
+            // The answer may come while we are not connected.
+            self.inbox_read = Some(inbox_read).filter(|&read| core.io.now < read + ASK_AGAIN.0 / 2);
+        }
+    }
+
+    fn adopt(&mut self, core: &mut Core, scope: Scope, epoch: EventId) {
+        if self.current.get(&scope) == Some(&epoch) || core.keyring.secret(epoch).is_none() {
+            return;
+        }
+        self.current.insert(scope, epoch);
+        let adopted = self.adopted.entry(scope).or_default();
+        if !adopted.contains(&epoch) {
+            adopted.retain(|&earlier| !core.authority.in_past(earlier, epoch));
+            adopted.push(epoch);
+            core.io.put(Key::Adopted(scope), adopted);
+        }
+        core.io.emit(Event::Adopted { scope, epoch });
+    }
+}
+
+fn accept(core: &mut Core, epoch: EventId, secret: &EpochSecret) {
+    if core.keyring.secret(epoch).is_none() {
+        core.news.keys |=
+            Arc::make_mut(&mut core.keyring).accept(&core.authority, epoch, secret).is_ok();
+    }
+}

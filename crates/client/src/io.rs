@@ -1,0 +1,161 @@
+//! What every part of the client shares: the time, randomness and the queue of effects.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use folkmoot_protocol::codec::Codec;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::limits::CLOCK_JUMP_MS;
+use crate::record::Key;
+use crate::{Event, Now, Output, Write};
+
+/// For tables that are only looked into. Whatever is iterated is ordered, so that a seed replays a run exactly.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+
+#[derive(Debug)]
+pub struct Io {
+    /// Never goes back, and includes time spent asleep.
+    pub now: Duration,
+    pub rng: ChaCha20Rng,
+    pub outputs: VecDeque<Output>,
+    /// What to add to the local clock to agree with the relays.
+    pub correction_ms: i64,
+    given: Now,
+    slept: Duration,
+    wake: Duration,
+    paused: bool,
+}
+
+impl Io {
+    pub fn new(now: Now, seed: [u8; 32]) -> Self {
+        Self {
+            now: now.elapsed,
+            rng: ChaCha20Rng::from_seed(seed),
+            outputs: VecDeque::new(),
+            correction_ms: 0,
+            given: now,
+            slept: Duration::ZERO,
+            wake: now.elapsed,
+            paused: false,
+        }
+    }
+
+    /// Moves time on, and says whether the wall clock jumped.
+    pub fn advance(&mut self, now: Now) -> bool {
+        let passed = now.elapsed.saturating_sub(self.given.elapsed);
+        let jump_ms = now.unix_ms as i64 - self.given.unix_ms as i64 - passed.as_millis() as i64;
+        let jumped = jump_ms.abs() >= CLOCK_JUMP_MS;
+        if jumped {
+            self.slept += Duration::from_millis(jump_ms.max(0) as u64);
+        }
+        self.given = Now { elapsed: self.given.elapsed + passed, unix_ms: now.unix_ms };
+        self.now = self.given.elapsed + self.slept;
+        self.paused &= passed.is_zero();
+        jumped
+    }
+
+    pub fn local_ms(&self) -> u64 {
+        self.given.unix_ms
+    }
+
+    pub fn unix_ms(&self) -> u64 {
+        self.local_ms().saturating_add_signed(self.correction_ms)
+    }
+
+    pub fn unix_s(&self) -> u64 {
+        self.unix_ms() / 1000
+    }
+
+    /// Whether `time` has come. If not, the client will wake for it.
+    pub fn due(&mut self, time: Duration) -> bool {
+        if time > self.now {
+            self.wake = self.wake.min(time);
+        }
+        time <= self.now
+    }
+
+    pub fn wake_at(&mut self, time: Duration) {
+        self.wake = self.wake.min(time);
+    }
+
+    /// Does nothing more until the driver has carried out what is queued, because long work is about to start.
+    pub fn pause(&mut self) {
+        self.paused = true;
+        self.wake = self.wake.min(self.now + Duration::from_millis(1));
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused
+    }
+
+    /// Forgets the time to wake. Each part then says again what it is waiting for.
+    pub fn reset_wake(&mut self) {
+        self.wake = self.now + Duration::from_secs(3600);
+    }
+
+    /// The time to wake, on the driver's clock.
+    pub fn timeout(&self) -> Duration {
+        self.wake.saturating_sub(self.slept)
+    }
+
+    /// A wait that doubles with each attempt between two bounds, less a random part so that clients spread out.
+    pub fn backoff(&mut self, (first, longest): (Duration, Duration), attempts: u32) -> Duration {
+        first
+            .saturating_mul(1 << attempts.min(16))
+            .min(longest)
+            .mul_f64(self.rng.random_range(0.6..1.0))
+    }
+
+    pub fn up_to(&mut self, most: Duration) -> Duration {
+        most.mul_f64(self.rng.random())
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    pub fn put(&mut self, key: Key, value: &impl Codec) {
+        self.outputs
+            .push_back(Output::Store(Write::Put { key: key.to_bytes(), value: value.to_bytes() }));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.outputs.push_back(Output::Store(Write::Delete { key: key.to_bytes() }));
+    }
+}
+
+/// Remembers at least the last `size` keys, and at most twice as many.
+#[derive(Debug)]
+pub struct Recent<K, V = ()> {
+    new: Map<K, V>,
+    old: Map<K, V>,
+    size: usize,
+}
+
+impl<K: Eq + std::hash::Hash, V> Recent<K, V> {
+    pub fn new(size: usize) -> Self {
+        Self { new: Default::default(), old: Default::default(), size }
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.new.get(key).or_else(|| self.old.get(key))
+    }
+
+    pub fn contains(&self, key: &K) -> bool {
+        self.get(key).is_some()
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        if self.new.len() >= self.size {
+            std::mem::swap(&mut self.new, &mut self.old);
+            self.new.clear();
+        }
+        self.new.insert(key, value);
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.size);
+    }
+}

@@ -1,0 +1,227 @@
+//! Every limit and interval of the client, each with its reason.
+
+use std::time::Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+// Connections.
+
+/// The first and the longest wait before connecting again. The longest leaves time to adopt a rotation in 10 s.
+pub const RECONNECT: (Duration, Duration) = (ms(100), secs(4));
+/// A relay that owes an answer and says nothing at all for this long is taken for dead.
+pub const SILENCE: Duration = secs(10);
+/// A relay that talks but leaves a question unanswered for this long is asked again on a new connection.
+pub const STALLING: Duration = secs(45);
+/// The shortest and the usual time between probes of an idle connection. Relays close idle ones.
+pub const KEEPALIVE: (Duration, Duration) = (secs(3), secs(25));
+/// Clocks this close to the relays' are left alone: their `Date` headers count whole seconds.
+pub const CLOCK_TOLERANCE_MS: i64 = 2_000;
+/// The two clocks drifting apart by this much at once means a sleep, or that someone set the time.
+pub const CLOCK_JUMP_MS: i64 = 5_000;
+/// Results to ask of a relay that states no limit. A page shorter than this is believed to be the last.
+pub const UNSTATED_PAGE: usize = 100;
+/// The most results to ask for, whole and as ids.
+pub const PAGE: (usize, usize) = (500, 5_000);
+/// Subscriptions to use on a relay that states no limit.
+pub const UNSTATED_SUBSCRIPTIONS: usize = 16;
+/// Values in one list of a filter.
+pub const FILTER_VALUES: usize = 256;
+/// Filters in one request.
+pub const FILTERS: usize = 10;
+/// Authors in one filter, so that it fits 64 KB.
+pub const FILTER_AUTHORS: usize = 900;
+/// The first and the longest pause after a relay refuses something.
+pub const REFUSED_PAUSE: (Duration, Duration) = (ms(100), secs(5));
+
+// Listening.
+
+/// Relays that announce ids promptly beside the primary. With three liars, one of the four is honest.
+pub const PROMPT_RELAYS: usize = 3;
+/// How late prompt and other relays may announce chat. The first bounds what a lying primary can cost.
+pub const CHAT_HAVE_MS: (u64, u64) = (100, 1_000);
+/// The same for control events, which go to everyone: a ban must silence within a second.
+pub const CONTROL_HAVE_MS: (u64, u64) = (400, 3_000);
+/// How long the primary has to deliver what another relay has announced, on top of half a round trip.
+pub const PRIMARY_GRACE: Duration = ms(30);
+/// The primary is replaced once it is this many events behind...
+pub const PRIMARY_MISSES: u32 = 150;
+/// ...where each one that it withholds counts this much, and each one that it delivers earns one back.
+pub const MISS_WEIGHT: u32 = 50;
+/// A relay's standing recovers by half in this time, so that one bad minute is not held against it for ever.
+pub const FORGIVENESS: Duration = secs(600);
+/// Useless announcements that a relay may make before it is believed only when another agrees.
+pub const CREDIT: u32 = 32;
+/// It earns one back in this time.
+pub const CREDIT_EVERY: Duration = secs(2);
+/// An event this much older than now is no news. Senders seal afresh long before.
+pub const STALE_S: u64 = 120;
+/// How far back to look after a lost connection: an envelope's lifetime, and the error of two corrected clocks.
+pub const RESUME_SLACK_S: u64 = 15;
+/// Messages fetched after a lost connection. Beyond this the gap is reported, and left to history.
+pub const RESUME_EVENTS: usize = 100_000;
+/// Control events asked of each relay on connecting, and by each probe. Older ones are found through their parents.
+pub const NEWEST_CONTROL: (usize, usize) = (32, 2);
+/// Announced events waiting to be fetched, from one relay.
+pub const WANTS_PER_RELAY: usize = 30_000;
+/// Ids remembered in each of two generations, for chat and for the rest. A forgotten one costs a download.
+pub const SEEN: (usize, usize) = (28_000, 3_500);
+/// Large events in one fetch, so that a catch-up spreads over the relays.
+pub const BULK_FETCH: usize = 6;
+/// The least wait for a fetch before asking another relay, for small events and for large.
+pub const FETCH_PATIENCE: (Duration, Duration) = (ms(100), ms(1_000));
+/// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.
+pub const STRAGGLERS: (Duration, Duration) = (ms(1_000), secs(30));
+
+// Sending.
+
+/// Acknowledgements that make a message saved.
+pub const SAVED_ACKS: usize = 3;
+/// A relay counts toward the quorum if it has shown everything up to this long ago. The promise is 10 s.
+pub const FRESH: Duration = secs(8);
+/// A client that may send probes a relay that it has not heard from in this long.
+pub const REFRESH: Duration = secs(5);
+/// How long after typing or sending a client keeps itself ready to send.
+pub const ATTENTIVE: Duration = secs(60);
+/// An envelope of chat goes out within this time or is sealed afresh, so that its date says when it arrived.
+pub const CHAT_LIFETIME: Duration = secs(5);
+/// How long a saved control event or key is still offered to the relays that lack it.
+pub const CONTROL_LIFETIME: Duration = secs(60);
+/// How long a control event may go unsaved before it gets a new envelope.
+pub const CONTROL_RETRY: Duration = secs(20);
+/// Times that a saved message is sealed again to reach a majority, in case its first three relays lied.
+pub const RESEALS_AFTER_SAVED: u32 = 3;
+/// Events and bytes awaiting one relay's acknowledgement.
+pub const WINDOW: (usize, usize) = (256, 1 << 20);
+/// Unsaved messages.
+pub const OUTBOX: usize = 100_000;
+/// Messages on their way at once. More would outlive their envelopes in a queue.
+pub const OUTBOX_IN_FLIGHT: usize = 256;
+
+// The control log.
+
+/// How long a missing parent has to arrive by itself.
+pub const GAP_GRACE: Duration = ms(60);
+/// A gap this old holds sends until a search for it has ended, since a rotation may be hiding in it.
+pub const GAP_HOLDS: Duration = secs(1);
+/// The first and the longest wait before searching again for what no relay had.
+pub const SEARCH_AGAIN: (Duration, Duration) = (ms(250), secs(30));
+/// Passes through a gap that may find only a little before it counts as hopeless.
+pub const PATIENT_PASSES: u32 = 12;
+/// Buckets of packs and of loose events asked for at once.
+pub const CLIMB_BUCKETS: (u64, u64) = (512, 32);
+/// Packs kept until the ones before them arrive.
+pub const STASHED_PACKS: usize = 512;
+/// Envelopes from outside the staff after which a client asks for staff authors only.
+pub const JUNK: u32 = 8;
+/// Void events remembered in case something comes to cite them.
+pub const UNSTORED: usize = 4_096;
+/// The time between searches for a control event that only a message has named.
+pub const RUMOUR: Duration = secs(2);
+
+// Keys and reading.
+
+/// Bytes of key material at hand, and how long it is kept once no more comes.
+pub const PIECES: (usize, Duration) = (6 << 20, secs(30));
+/// Earlier epochs opened at once, so that their pieces fit.
+pub const EPOCHS_AT_ONCE: usize = 64;
+/// Delivered secrets kept until their rotations arrive.
+pub const EARLY_SECRETS: usize = 8_192;
+/// How long a newcomer waits for the key that should follow its admission, before asking.
+pub const DELIVERY_GRACE: Duration = ms(1_500);
+/// The first and the longest wait before repeating a request to the stewards.
+pub const ASK_AGAIN: (Duration, Duration) = (secs(3), secs(300));
+/// How long an unsendable epoch lasts before a client shows the stewards its newest events.
+pub const STUCK: Duration = secs(5);
+/// How many it shows.
+pub const SHOWN_WHEN_STUCK: usize = 8;
+/// Bytes of envelopes waiting for a key, and messages waiting for their author's admission or pardon.
+pub const HELD: (usize, usize) = (8 << 20, 4_096);
+/// How long a message waits for the admission of its author.
+pub const STRANGERS_WAIT: Duration = secs(120);
+/// Pages of history fetched at once. The rest wait their turn.
+pub const HISTORIES_AT_ONCE: usize = 8;
+/// How long history waits for the keys of its epochs.
+pub const HISTORY_KEY_WAIT: Duration = secs(5);
+/// How long the last addresses are still followed after a rotation moves to new ones.
+pub const OLD_ADDRESSES: Duration = secs(30);
+/// The time between looks for activity in channels that are not followed.
+pub const UNREAD_EVERY: Duration = secs(10);
+/// Events in each answer of such a look.
+pub const UNREAD_SAMPLE: usize = 32;
+/// Posts remembered for slow mode.
+pub const SLOW_MODE_POSTS: usize = 20_000;
+
+// Stewards.
+
+/// A steward says that it is online this often, and is believed for three times as long.
+pub const PRESENCE: Duration = secs(4);
+/// Stewards behind this many others keep quiet.
+pub const ANNOUNCED_STEWARDS: usize = 4;
+/// How long each steward leaves the work to the one before it.
+pub const TURN: Duration = ms(1_200);
+/// How long others hold off for a steward that says it is rotating: at least, and at most, for a full rebuild.
+pub const ROTATING_CLAIM: (Duration, Duration) = (secs(2), secs(12));
+/// What each wrap adds to that: making it, and sending it to eight relays over a home connection.
+pub const CLAIM_PER_WRAP: Duration = Duration::from_micros(350);
+/// How long a new steward listens before it acts, and how long it stays before it announces itself.
+pub const NEW_STEWARD: (Duration, Duration) = (ms(300), secs(2));
+/// How long the ending of a term is kept back so that it can go out with its rotation.
+pub const ENDING_WAITS: Duration = ms(1_500);
+/// How long saved key material has to reach the other relays, and so the members, before its rotation follows.
+pub const PIECES_HEAD_START: Duration = ms(150);
+/// The least time between rotations that members' requests bring about.
+pub const REPAIR_ROTATION: Duration = secs(3);
+/// Members reporting rubbish in one epoch at which it is replaced, and at which nothing of its maker's is kept.
+pub const COMPLAINTS: (usize, usize) = (16, 128);
+/// Epoch keys handed over with one batch of admissions. In a rush, newcomers ask for earlier ones as they need them.
+pub const HANDOVER: usize = 400;
+/// Removals that follow one another share a rotation in this time.
+pub const ROTATION_BATCH: Duration = secs(40);
+/// How long the first removal waits for those issued with it.
+pub const ROTATION_GATHER: Duration = ms(150);
+/// How long voluntary leaves wait for a rotation to ride along with.
+pub const LEAVE_ROTATION: Duration = secs(600);
+/// The time between batches of admissions, and of leaves. Every batch goes to every member.
+pub const DESK_BATCH: (Duration, Duration) = (ms(1_500), secs(8));
+/// How far back a steward reads the desk, in seconds and requests. Those who wait longer ask again.
+pub const DESK_BACKLOG: (u64, usize) = (7 * 24 * 3600, 2_000);
+/// Requests that a steward keeps.
+pub const DESK_REQUESTS: usize = 20_000;
+/// How long a rotation waits for the last epoch's cohorts before building without them.
+pub const FOREST_PATIENCE: Duration = secs(4);
+/// Epochs after which channels move to new addresses. History reads one address for each such span.
+pub const EPOCHS_PER_ADDRESS: usize = 64;
+/// Envelopes from removed accounts in one epoch that make the next rotation move to new addresses.
+pub const FLOOD: u64 = 10_000;
+/// Unpacked control events that are worth a pack, in number and in bytes.
+pub const PACK_AT: (usize, usize) = (128, 40_000);
+/// How long heads stay apart before a steward cites them together, so that nobody can miss one.
+pub const MERGE_AFTER: Duration = secs(5);
+/// The usual and the longest time between checks that a relay holds the log.
+pub const AUDIT: (Duration, Duration) = (secs(15), secs(600));
+/// Copied events awaiting the acknowledgement of a relay that is being refilled.
+pub const REFILL_WINDOW: usize = 1_000;
+
+// Staff.
+
+/// A name, topic or reason. Every member downloads every one ever written.
+pub const TEXT_BYTES: usize = 2_000;
+/// The edits in one event, leaving room for its parents.
+pub const EDITION_BYTES: usize = 40_000;
+/// Senior staff that a link names beside the owner.
+pub const STAFF_IN_LINKS: usize = 3;
+
+// Refilling.
+
+/// The first and the longest wait before asking a relay again to show the current rotation.
+pub const PROVE_AGAIN: (Duration, Duration) = (ms(50), secs(8));
+/// Members whose random delay falls within this check that every relay has a new rotation: about eight of them.
+pub const ROTATION_CHECKERS: Duration = ms(40);
+/// The newest events copied to a relay that has the start of the log and not its end.
+pub const REFILL_BEHIND: usize = 2_000;

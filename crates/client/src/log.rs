@@ -1,0 +1,238 @@
+//! Taking control events into the fold and onto the disk.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::{Authority, Verdict};
+use folkmoot_protocol::control::{ControlEvent, Unverified};
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::limits::MAX_PARENTS;
+use folkmoot_protocol::wire::NostrId;
+
+use crate::cargo::Cargo;
+use crate::core::Core;
+use crate::limits::*;
+use crate::shared::once;
+use crate::{Event, Output, Shared, Write, rules};
+
+/// What some events did to a fold.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// Each with whether it is authorised.
+    placed: Vec<(Arc<ControlEvent>, bool)>,
+    revised: bool,
+}
+
+impl Step {
+    fn take(
+        authority: &mut Arc<Authority>,
+        events: impl Iterator<Item = Arc<ControlEvent>>,
+    ) -> Self {
+        let (mut placed, mut revised) = (Vec::new(), false);
+        for event in events {
+            // What the fold turns away is fetched again if staff come to cite it.
+            if let Ok(inserted) = Arc::make_mut(authority).insert(event) {
+                placed.extend(inserted.placed);
+                revised |= inserted.revised;
+            }
+        }
+        let judged = |event: Arc<ControlEvent>| (is_authorised(authority, event.id()), event);
+        Self {
+            placed: placed
+                .into_iter()
+                .map(judged)
+                .map(|(authorised, event)| (event, authorised))
+                .collect(),
+            revised,
+        }
+    }
+}
+
+fn is_authorised(authority: &Authority, id: EventId) -> bool {
+    authority.verdict(id).is_some_and(Verdict::is_authorised)
+}
+
+/// An envelope of control events, and who published it.
+#[derive(Debug)]
+pub struct Consignment {
+    pub id: NostrId,
+    pub publisher: MemberKey,
+    pub cargo: Arc<Cargo>,
+}
+
+#[derive(Debug, Default)]
+pub struct Log {
+    /// Packs that came before those that they follow.
+    stash: Vec<Consignment>,
+    /// Void events go to disk only once something authorised cites them, or anyone could fill it.
+    unstored: BTreeSet<EventId>,
+    junk: u32,
+    /// Goes up whenever events are placed or begin to wait.
+    pub version: u64,
+}
+
+impl Log {
+    pub fn receive(&mut self, core: &mut Core, consignment: Consignment) {
+        if let Cargo::Event(event) = &*consignment.cargo {
+            if core.authority.holds(event.id()) {
+                return;
+            }
+            if is_nobodys(core, event) {
+                return self.note_junk(core, consignment.publisher);
+            }
+        }
+        if !is_ready(&consignment, &core.authority) {
+            if self.stash.len() >= STASHED_PACKS {
+                self.stash.remove(0);
+                self.note_junk(core, consignment.publisher);
+            }
+            return self.stash.push(consignment);
+        }
+        self.fold(core, &consignment);
+        while let Some(next) =
+            self.stash.iter().position(|stashed| is_ready(stashed, &core.authority))
+        {
+            let stashed = self.stash.remove(next);
+            self.fold(core, &stashed);
+        }
+    }
+
+    /// Takes in an event that we have signed.
+    pub fn insert(&mut self, core: &mut Core, event: Arc<ControlEvent>) {
+        let step = Step::take(&mut core.authority, [event].into_iter());
+        std::mem::swap(&mut core.news, &mut core.signed);
+        self.record(core, &step);
+        std::mem::swap(&mut core.news, &mut core.signed);
+    }
+
+    fn fold(&mut self, core: &mut Core, Consignment { id, publisher, cargo }: &Consignment) {
+        let step = match &core.shared {
+            None => Arc::new(fold(&mut core.authority, cargo, &None)),
+            shared => {
+                let (next, step) = once(
+                    shared,
+                    |memos| &memos.steps,
+                    (core.authority.held(), *id),
+                    || {
+                        let mut next = core.authority.clone();
+                        let step = fold(&mut next, cargo, shared);
+                        (next, Arc::new(step))
+                    },
+                );
+                core.authority = next;
+                step
+            }
+        };
+        let waits =
+            || cargo.events().first().is_some_and(|event| !core.authority.is_placed(event.id()));
+        if !step.placed.iter().any(|(_, authorised)| *authorised) && (core.settled || !waits()) {
+            self.note_junk(core, *publisher);
+        }
+        self.record(core, &step);
+    }
+
+    fn record(&mut self, core: &mut Core, step: &Step) {
+        for (event, authorised) in &step.placed {
+            if *authorised {
+                self.store(core, event.clone());
+            } else if self.unstored.len() < UNSTORED {
+                self.unstored.insert(event.id());
+            }
+            core.io.emit(Event::Control(event.clone()));
+            core.news.placed.push(event.clone());
+        }
+        if step.revised {
+            let revived = self.unstored.iter().filter(|&&id| is_authorised(&core.authority, id));
+            let revived: Vec<_> =
+                revived.filter_map(|&id| core.authority.event(id).cloned()).collect();
+            revived.into_iter().for_each(|event| self.store(core, event));
+        }
+        core.news.revised |= step.revised;
+        core.net.stirred = true;
+        self.version += 1;
+    }
+
+    /// Stores an event, after whatever in its past is not stored yet.
+    fn store(&mut self, core: &mut Core, event: Arc<ControlEvent>) {
+        let mut events = vec![event];
+        let mut next = 0;
+        while let Some(event) = events.get(next).filter(|_| !self.unstored.is_empty()).cloned() {
+            self.unstored.remove(&event.id());
+            let unstored = event.parents().iter().filter(|parent| self.unstored.remove(parent));
+            events.extend(unstored.filter_map(|&parent| core.authority.event(parent).cloned()));
+            next += 1;
+        }
+        if events.len() > 1 {
+            events.sort_by_key(|event| core.authority.offset(event.id()));
+        }
+        core.io
+            .outputs
+            .extend(events.into_iter().map(|event| Output::Store(Write::Control(event))));
+    }
+
+    /// Counts an envelope that was of no use. Enough from outside the staff mean that the address is being flooded.
+    pub fn note_junk(&mut self, core: &mut Core, publisher: MemberKey) {
+        if !self.is_flooded() && !rules::is_staff(&core.authority, publisher) {
+            self.junk += 1;
+            core.net.stirred = true;
+        }
+    }
+
+    pub fn is_flooded(&self) -> bool {
+        self.junk >= JUNK
+    }
+
+    /// What the stashed packs wait for, and none of them holds.
+    pub fn stash_needs(&self, authority: &Authority) -> Vec<EventId> {
+        let stashed: BTreeSet<_> =
+            self.stash.iter().flat_map(|pack| pack.cargo.events()).map(Unverified::id).collect();
+        let needs = self.stash.iter().flat_map(|pack| pack.cargo.needs()).copied();
+        needs
+            .filter(|id| !authority.holds(*id) && !stashed.contains(id))
+            .take(4 * MAX_PARENTS)
+            .collect()
+    }
+
+    pub fn has_stash(&self) -> bool {
+        !self.stash.is_empty()
+    }
+
+    pub fn drop_stash(&mut self, core: &mut Core) {
+        std::mem::take(&mut self.stash)
+            .into_iter()
+            .for_each(|pack| self.note_junk(core, pack.publisher));
+    }
+}
+
+fn is_ready(consignment: &Consignment, authority: &Authority) -> bool {
+    consignment.cargo.needs().iter().all(|&id| authority.is_placed(id))
+}
+
+/// Whether an event can be seen to have no authority behind it, and nothing waits for it.
+fn is_nobodys(core: &Core, event: &Unverified) -> bool {
+    let granted =
+        |grant| core.authority.event(grant).is_none_or(|grant| grants_to(grant, event.signer()));
+    event.signer() != core.address.owner
+        && !event.under().is_some_and(granted)
+        && !core.authority.waiting_for().any(|id| id == event.id())
+}
+
+fn grants_to(grant: &ControlEvent, holder: MemberKey) -> bool {
+    matches!(grant.action(), folkmoot_protocol::control::Action::Grant { to, .. } if *to == holder)
+}
+
+fn fold(authority: &mut Arc<Authority>, cargo: &Cargo, shared: &Option<Shared>) -> Step {
+    let community = authority.community();
+    let new: Vec<_> = cargo.events().iter().filter(|event| !authority.holds(event.id())).collect();
+    // A pack with one forged event is a forger's, and the rest of it is not worth checking.
+    let verified = new.into_iter().map_while(|event| {
+        let key = (event.id(), *event.signature());
+        once(
+            shared,
+            |memos| &memos.verified,
+            key,
+            || event.clone().verify(community).ok().map(Arc::new),
+        )
+    });
+    Step::take(authority, verified)
+}

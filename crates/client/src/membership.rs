@@ -1,0 +1,184 @@
+//! Joining and leaving, and showing the stewards when we are stuck.
+
+use std::time::Duration;
+
+use folkmoot_protocol::codec_enum;
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{InviteId, Scope};
+use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::request::{Ask, Endorsement};
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::record::Key;
+use crate::{Membership, Refusal, rules};
+
+#[derive(Debug, Clone)]
+pub enum Wish {
+    /// `at` is when the member asked, so that being declined once does not answer a later wish.
+    Join { invite: Box<Endorsement>, at: u64 },
+    /// `round` is that of the membership to be left, so that the wish does not outlive it.
+    Leave { round: u32 },
+}
+
+codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round } });
+
+#[derive(Debug)]
+pub struct Standing {
+    identity: SecretKey,
+    pub wish: Option<Wish>,
+    pub membership: Membership,
+    asks: u32,
+    ask_at: Duration,
+    /// The round that we last asked in.
+    round: Option<u32>,
+    stuck: Option<(Duration, u32)>,
+}
+
+impl Standing {
+    pub fn new(identity: SecretKey) -> Self {
+        Self {
+            identity,
+            wish: None,
+            membership: Membership::Unknown,
+            asks: 0,
+            ask_at: Duration::ZERO,
+            round: None,
+            stuck: None,
+        }
+    }
+
+    pub fn join(&mut self, core: &mut Core, invite: &Invite) -> Result<(), Refusal> {
+        if invite.address.community != core.address.community {
+            return Err(Refusal::Invalid("that invite is to another community".into()));
+        }
+        let invite = Box::new(Endorsement::new(&invite.key(), core.address.community, core.key()));
+        let declined =
+            rules::number(&core.authority, folkmoot_protocol::control::Field::Declined(core.key()));
+        self.set(core, Wish::Join { invite, at: core.io.unix_s().max(declined + 1) });
+        Ok(())
+    }
+
+    pub fn leave(&mut self, core: &mut Core) -> Result<(), Refusal> {
+        if core.address.owner == core.key() {
+            return Err(Refusal::OwnerStays);
+        }
+        self.set(core, Wish::Leave { round: rules::round(&core.authority, core.key()) });
+        Ok(())
+    }
+
+    fn set(&mut self, core: &mut Core, wish: Wish) {
+        core.io.put(Key::Wish, &wish);
+        (self.wish, self.asks, self.round) = (Some(wish), 0, None);
+        self.assess(core);
+    }
+
+    /// Why no message of ours will ever be sent, if that is so.
+    pub fn refusal(&self) -> Option<Refusal> {
+        match self.membership {
+            Membership::Banned => Some(Refusal::Banned),
+            Membership::Outside | Membership::Left | Membership::Kicked => Some(Refusal::NotMember),
+            Membership::Joining(joining) if !joining.is_waiting() => Some(Refusal::NotMember),
+            _ => None,
+        }
+    }
+
+    pub fn assess(&mut self, core: &mut Core) {
+        let (authority, me) = (&core.authority, core.key());
+        let inside = core.is_member();
+        let answered = match self.wish {
+            Some(Wish::Join { .. }) => inside || authority.is_banned(me),
+            Some(Wish::Leave { round }) => !inside || rules::round(authority, me) > round,
+            None => false,
+        };
+        if answered && core.settled {
+            self.wish = None;
+            core.io.delete(Key::Wish);
+        }
+        self.membership = match &self.wish {
+            Some(Wish::Leave { .. }) if inside => Membership::Leaving,
+            _ if inside => Membership::Member,
+            Some(_) if !core.settled => Membership::Unknown,
+            _ if authority.is_banned(me) => Membership::Banned,
+            Some(Wish::Join { invite, at }) => Membership::Joining(rules::joining(
+                authority,
+                me,
+                InviteId::of(invite.key),
+                *at,
+                core.io.unix_s(),
+            )),
+            _ if rules::was_kicked(authority, me) => Membership::Kicked,
+            _ if rules::round(authority, me) > 0 => Membership::Left,
+            _ if core.settled => Membership::Outside,
+            _ => Membership::Unknown,
+        };
+    }
+
+    /// `unsendable` says that a rotation is all that we are waiting for.
+    pub fn drive(&mut self, core: &mut Core, unsendable: bool) {
+        if self.wish.is_some() {
+            self.ask(core);
+        }
+        if !unsendable {
+            return self.stuck = None;
+        }
+        let (due, times) = *self
+            .stuck
+            .get_or_insert_with(|| (core.io.now + STUCK + core.crowd_delay(SEARCH_AGAIN.1), 0));
+        if core.io.due(due) {
+            self.stuck = Some((
+                core.io.now
+                    + core.io.backoff((STUCK * 2, ASK_AGAIN.1), times)
+                    + core.crowd_delay(ASK_AGAIN.1),
+                times + 1,
+            ));
+            show_newest(core);
+        }
+    }
+
+    fn ask(&mut self, core: &mut Core) {
+        // A newcomer asks as soon as it knows where to, and reads the rest of the log while it waits.
+        let hopeless =
+            matches!(self.membership, Membership::Joining(joining) if !joining.is_waiting());
+        if core.door().is_none() || core.net.open().is_empty() || hopeless {
+            return;
+        }
+        let round = rules::round(&core.authority, core.key());
+        let outdated = self.round.is_none_or(|asked| asked != round && core.settled);
+        if !outdated && !core.io.due(self.ask_at) {
+            return;
+        }
+        let ask = match &self.wish {
+            Some(Wish::Join { invite, .. }) if !core.is_member() => {
+                let identity =
+                    Box::new(Endorsement::new(&self.identity, core.address.community, core.key()));
+                Ask::Join { invite: invite.clone(), identity, name: core.name.clone() }
+            }
+            Some(Wish::Leave { .. }) if core.settled => Ask::Leave,
+            _ => return,
+        };
+        let patience = if ask == Ask::Leave { DESK_BATCH.1 } else { DESK_BATCH.0 };
+        core.ask(ask);
+        self.ask_at = core.io.now + patience + core.io.backoff(ASK_AGAIN, self.asks);
+        core.io.wake_at(self.ask_at);
+        (self.asks, self.round) = (self.asks + 1, Some(round));
+    }
+}
+
+/// We may be the only ones to whom a relay has shown what holds our sends.
+fn show_newest(core: &mut Core) {
+    let authority = core.authority.clone();
+    let epoch = authority.epoch(Scope::Community);
+    let matters = |action: &Action| !matches!(action, Action::Admit { .. } | Action::Edit { .. });
+    let newest = authority.events().rev().take(PACK_AT.0).filter(|event| matters(event.action()));
+    let newest: Vec<_> = newest
+        .filter(|event| epoch.is_none_or(|epoch| !authority.in_past(event.id(), epoch)))
+        .take(SHOWN_WHEN_STUCK)
+        .collect();
+    for event in &newest {
+        let envelope = core.anonymously(|publisher, rng| publisher.control_quietly(event, rng));
+        core.post(envelope);
+    }
+    core.ask(Ask::Stuck { events: newest.iter().map(|event| event.id()).collect() });
+}

@@ -1,0 +1,264 @@
+//! Fetching events that relays have announced by id: each from one relay, and from the next if that one fails.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use folkmoot_protocol::wire::{Filter, ShortId};
+
+use super::link::{Asker, Links, Subscription};
+use super::{Lane, Net};
+use crate::io::{Io, Map};
+use crate::limits::*;
+
+/// The same event may be wanted in two lanes, to be read and to be copied.
+pub type WantId = (Lane, ShortId);
+
+/// How an event came to be announced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// It has just happened, so the primary should deliver it.
+    Live,
+    Search,
+}
+
+#[derive(Debug)]
+pub struct Want {
+    pub cause: Cause,
+    holders: Links,
+    tried: Links,
+    /// The link whose allowance this takes up.
+    first: usize,
+    /// Every holder that has not failed is out of reach.
+    parked: bool,
+}
+
+#[derive(Debug)]
+struct Fetch {
+    lane: Lane,
+    ids: Vec<ShortId>,
+    /// When it was sent, or the relay last delivered something wanted.
+    progress: Duration,
+    /// Its ids have been given to other relays.
+    overdue: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Wants {
+    all: Map<WantId, Want>,
+    /// Live announcements, until the primary has had its chance.
+    graced: VecDeque<(Duration, WantId)>,
+    ready: VecDeque<WantId>,
+    parked: Vec<WantId>,
+    fetches: BTreeMap<(usize, Subscription), Fetch>,
+}
+
+impl Wants {
+    pub fn awaits(&self, id: &WantId) -> bool {
+        self.all.get(id).is_some_and(|want| !want.parked)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn unpark(&mut self) {
+        for id in self.parked.drain(..) {
+            if let Some(want) = self.all.get_mut(&id).filter(|want| want.parked) {
+                want.parked = false;
+                self.ready.push_back(id);
+            }
+        }
+    }
+}
+
+impl Net {
+    /// Notes that a relay holds an event. Says whether we are now waiting for it.
+    pub(super) fn announced(
+        &mut self,
+        index: usize,
+        id: WantId,
+        cause: Cause,
+        io: &mut Io,
+    ) -> bool {
+        if self.seen[id.0 as usize].contains(&id.1) {
+            return false;
+        }
+        if let Some(want) = self.wants.all.get_mut(&id) {
+            want.holders.add(index);
+            if std::mem::take(&mut want.parked) {
+                self.wants.ready.push_back(id);
+                self.stirred = true;
+            }
+            return true;
+        }
+        let link = &mut self.links[index];
+        if cause == Cause::Live && !link.has_credit(io.now) {
+            return false;
+        }
+        if link.wanted >= WANTS_PER_RELAY {
+            // Ask for the lot again once there is room, rather than lose it.
+            if cause == Cause::Live && (id.0 as usize) < super::stream::STREAMS {
+                self.rewind(id.0, 0, Links::only(index), io);
+            }
+            return false;
+        }
+        link.wanted += 1;
+        let want = Want {
+            cause,
+            holders: Links::only(index),
+            tried: Links::default(),
+            first: index,
+            parked: false,
+        };
+        self.wants.all.insert(id, want);
+        if cause == Cause::Live {
+            let due = io.now
+                + PRIMARY_GRACE
+                + link.round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
+            self.wants.graced.push_back((due, id));
+            io.wake_at(due);
+        } else {
+            self.wants.ready.push_back(id);
+            self.stirred = true;
+        }
+        true
+    }
+
+    /// Ends the wait for an event, if there was one.
+    pub(super) fn arrived(&mut self, id: &WantId) -> Option<Want> {
+        let want = self.wants.all.remove(id)?;
+        self.links[want.first].wanted -= 1;
+        Some(want)
+    }
+
+    pub(super) fn fetch_progressed(&mut self, index: usize, now: Duration) {
+        let of_link = (index, Subscription(0))..=(index, Subscription(u64::MAX));
+        self.wants.fetches.range_mut(of_link).for_each(|(_, fetch)| fetch.progress = now);
+    }
+
+    /// A fetch has ended. `answered` says that the relay claims to have sent all that it has.
+    pub(super) fn fetch_ended(
+        &mut self,
+        index: usize,
+        subscription: Subscription,
+        answered: bool,
+        io: &Io,
+    ) {
+        let Some(fetch) = self.wants.fetches.remove(&(index, subscription)) else { return };
+        let mut unserved = 0;
+        for id in fetch.ids.iter().map(|&id| (fetch.lane, id)) {
+            if let Some(want) = self.wants.all.get_mut(&id) {
+                if answered {
+                    want.tried.add(index);
+                    unserved += 1;
+                }
+                self.wants.ready.push_back(id);
+            }
+        }
+        self.links[index].charge(unserved, io.now);
+    }
+
+    pub(super) fn fetches_lost(&mut self, index: usize, io: &Io) {
+        let lost: Vec<_> =
+            self.wants.fetches.keys().filter(|key| key.0 == index).map(|key| key.1).collect();
+        lost.into_iter().for_each(|subscription| self.fetch_ended(index, subscription, false, io));
+    }
+
+    pub(super) fn drive_fetches(&mut self, io: &mut Io) {
+        while let Some(&(due, id)) = self.wants.graced.front() {
+            if self.wants.all.contains_key(&id) {
+                if !io.due(due) {
+                    break;
+                }
+                self.wants.ready.push_back(id);
+            }
+            self.wants.graced.pop_front();
+        }
+        self.hedge(io);
+        if !self.wants.ready.is_empty() {
+            self.assign(io);
+        }
+    }
+
+    /// Gives the ids of a slow fetch to other relays. It stays open, in case the slow one is the only honest one.
+    fn hedge(&mut self, io: &mut Io) {
+        let mut slow = Vec::new();
+        for (&(index, _), fetch) in
+            self.wants.fetches.iter_mut().filter(|(_, fetch)| !fetch.overdue)
+        {
+            let least = if fetch.lane == Lane::Bulk { FETCH_PATIENCE.1 } else { FETCH_PATIENCE.0 };
+            let patience =
+                least + self.links[index].round_trip.unwrap_or_default().min(FETCH_PATIENCE.1) * 3;
+            if io.due(fetch.progress + patience) {
+                fetch.overdue = true;
+                self.wants.ready.extend(fetch.ids.iter().map(|&id| (fetch.lane, id)));
+                slow.push(index);
+            }
+        }
+        slow.into_iter().for_each(|index| self.links[index].charge(1, io.now));
+    }
+
+    fn assign(&mut self, io: &mut Io) {
+        let open = self.links_where(|link| link.is_open());
+        let (mut under_way, mut stalled) = (vec![0; self.links.len()], Links::default());
+        for (&(index, _), fetch) in &self.wants.fetches {
+            under_way[index] += 1;
+            if fetch.overdue {
+                stalled.add(index);
+            }
+        }
+        // The primary has had its chance at what is live, and a relay in debt has wasted our time before.
+        let (mut order, primary) = (self.order.clone(), self.primary());
+        order.sort_by_key(|&index| (!self.links[index].has_credit(io.now), Some(index) == primary));
+        order.retain(|&index| {
+            !stalled.has(index) && under_way[index] < 2 && self.links[index].can_ask(0, io)
+        });
+
+        let mut batches: BTreeMap<(usize, Lane), Vec<ShortId>> = BTreeMap::new();
+        let mut later = VecDeque::new();
+        while !order.is_empty()
+            && let Some(id) = self.wants.ready.pop_front()
+        {
+            let Some(want) = self.wants.all.get_mut(&id) else { continue };
+            let untried = want.holders.without(want.tried);
+            if untried.is_empty() {
+                self.arrived(&id);
+                self.stirred = true;
+            } else if untried == untried.without(open) {
+                want.parked = true;
+                self.wants.parked.push(id);
+                self.stirred = true;
+            } else if let Some(index) = order.iter().copied().find(|&index| untried.has(index)) {
+                let batch = batches.entry((index, id.0)).or_default();
+                batch.push(id.1);
+                if batch.len()
+                    >= if id.0 == Lane::Bulk { BULK_FETCH } else { self.links[index].page(false) }
+                {
+                    order.retain(|&other| other != index);
+                    // Bulk goes two deep, to keep the connection full.
+                    self.stirred = true;
+                }
+            } else {
+                later.push_back(id);
+            }
+        }
+        later.into_iter().rev().for_each(|id| self.wants.ready.push_front(id));
+
+        for ((index, lane), mut ids) in batches {
+            if !self.links[index].can_ask(0, io) {
+                self.wants.ready.extend(ids.into_iter().map(|id| (lane, id)));
+                continue;
+            }
+            ids.sort_unstable();
+            ids.dedup();
+            let filter =
+                Filter { short_ids: ids.clone(), limit: Some(ids.len()), ..Filter::default() };
+            let subscription = self.links[index].ask(Asker::Fetch, lane, false, &[filter], io);
+            self.wants.fetches.insert(
+                (index, subscription),
+                Fetch { lane, ids, progress: io.now, overdue: false },
+            );
+            io.wake_at(io.now + FETCH_PATIENCE.0);
+        }
+    }
+}

@@ -1,0 +1,360 @@
+//! One relay: the connection to it, what it owes us, and how it has behaved.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::wire::{Filter, NostrId, close_frame, req_frame};
+use rand::Rng;
+
+use super::Lane;
+use super::stream::{Listening, STREAMS};
+use crate::io::Io;
+use crate::limits::*;
+use crate::{Connection, Output, RelayInfo, RelayStatus};
+
+/// A set of links, by their places in the relay list.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Links(u32);
+
+impl Links {
+    pub const ALL: Self = Self(u32::MAX);
+
+    pub fn only(link: usize) -> Self {
+        Self(1 << link)
+    }
+
+    pub fn has(self, link: usize) -> bool {
+        self.0 >> link & 1 == 1
+    }
+
+    pub fn add(&mut self, link: usize) {
+        self.0 |= 1 << link;
+    }
+
+    pub fn without(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl FromIterator<usize> for Links {
+    fn from_iter<I: IntoIterator<Item = usize>>(links: I) -> Self {
+        Self(links.into_iter().fold(0, |set, link| set | 1 << link))
+    }
+}
+
+/// A subscription's name says what it is for, so that frames still on their way after a `CLOSE` are not wasted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Subscription(pub u64);
+
+impl Subscription {
+    fn new(serial: u64, lane: Lane, live: bool) -> Self {
+        Self(serial * 16 + lane as u64 * 2 + u64::from(live))
+    }
+
+    pub fn lane(self) -> Option<Lane> {
+        Lane::ALL.get((self.0 % 16 / 2) as usize).copied()
+    }
+
+    pub fn is_live(self) -> bool {
+        self.0 % 2 == 1
+    }
+}
+
+/// Whose question a subscription is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Asker {
+    Stream,
+    Search(super::SearchId),
+    Fetch,
+}
+
+/// A subscription whose stored events have not all come.
+#[derive(Debug)]
+pub struct Question {
+    pub asker: Asker,
+    pub sent: Duration,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Waiting { until: Duration },
+    Connecting { connection: Connection, since: Duration },
+    Open { connection: Connection, since: Duration },
+}
+
+#[derive(Debug)]
+pub struct Link {
+    pub url: String,
+    pub state: State,
+    pub info: RelayInfo,
+    /// The relay's clock less ours.
+    pub clock_ms: Option<i64>,
+    failures: u32,
+    serial: u64,
+    pub round_trip: Option<Duration>,
+    pub last_heard: Duration,
+    pub last_sent: Duration,
+    pub keepalive: Duration,
+    /// The relay has answered something that we sent at this time. Frames alone prove less: they may have sat in a
+    /// buffer while we slept.
+    pub answered: Option<Duration>,
+    /// We hold the newest control events that the relay had at this time.
+    pub fresh: Option<Duration>,
+    /// On this connection, it has shown the newest rotation that we knew.
+    pub shown: bool,
+    pub probe: Option<super::SearchId>,
+    pub probe_soon: bool,
+    pub questions: BTreeMap<Subscription, Question>,
+    pub listening: [Listening; STREAMS],
+    pub unsent: VecDeque<NostrId>,
+    /// When each unacknowledged event was sent, and its size.
+    pub in_flight: BTreeMap<NostrId, (Duration, usize)>,
+    pub in_flight_bytes: usize,
+    /// How many may be in flight. Shrinks when the relay says that we are too fast.
+    pub window: usize,
+    /// No questions before this, and no events before that.
+    pub paused_until: Duration,
+    pub throttled_until: Duration,
+    refusals: u32,
+    throttles: u32,
+    pub refusal: Option<String>,
+    /// How many of its announcements are waiting to be fetched.
+    pub wanted: usize,
+    /// Orders relays of equal standing, differently for each client, to spread the readers.
+    pub luck: u32,
+    /// How often it has lately been caught out.
+    pub demerits: u32,
+    pub misses: u32,
+    /// It has credit while this is not too far in the future.
+    indebted_until: Duration,
+    pub withheld: u64,
+    pub damaged: u64,
+}
+
+impl Link {
+    pub fn new(url: String, io: &mut Io) -> Self {
+        Self {
+            url,
+            state: State::Waiting { until: io.now },
+            info: RelayInfo::default(),
+            clock_ms: None,
+            failures: 0,
+            serial: 0,
+            round_trip: None,
+            last_heard: io.now,
+            last_sent: io.now,
+            keepalive: KEEPALIVE.1.mul_f64(io.rng.random_range(0.8..1.0)),
+            answered: None,
+            fresh: None,
+            shown: false,
+            probe: None,
+            probe_soon: false,
+            questions: BTreeMap::new(),
+            listening: Default::default(),
+            unsent: VecDeque::new(),
+            in_flight: BTreeMap::new(),
+            in_flight_bytes: 0,
+            paused_until: Duration::ZERO,
+            window: WINDOW.0,
+            throttled_until: Duration::ZERO,
+            refusals: 0,
+            throttles: 0,
+            refusal: None,
+            wanted: 0,
+            luck: io.rng.random(),
+            demerits: 0,
+            misses: 0,
+            indebted_until: Duration::ZERO,
+            withheld: 0,
+            damaged: 0,
+        }
+    }
+
+    pub fn connection(&self) -> Option<Connection> {
+        match self.state {
+            State::Waiting { .. } => None,
+            State::Connecting { connection, .. } | State::Open { connection, .. } => {
+                Some(connection)
+            }
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open { .. })
+    }
+
+    /// Open, or with no reason yet to think that it will not be.
+    pub fn is_expected(&self) -> bool {
+        self.is_open() || self.failures == 0
+    }
+
+    pub fn announces(&self) -> bool {
+        self.info.max_have_limit.is_some()
+    }
+
+    /// How many results to ask for, as ids or whole.
+    pub fn page(&self, as_ids: bool) -> usize {
+        match self.info.max_have_limit.filter(|_| as_ids) {
+            Some(limit) => limit.clamp(1, PAGE.1),
+            None => self.info.max_limit.unwrap_or(UNSTATED_PAGE).clamp(1, PAGE.0),
+        }
+    }
+
+    /// Whether one more question fits, leaving `spare` for more urgent ones.
+    pub fn can_ask(&self, spare: usize, io: &mut Io) -> bool {
+        let asked =
+            self.questions.values().filter(|question| question.asker != Asker::Stream).count();
+        let streams =
+            self.listening.iter().filter(|listening| listening.subscription.is_some()).count();
+        // One more is needed for a moment whenever a stream is replaced.
+        let room = self
+            .info
+            .max_subscriptions
+            .unwrap_or(UNSTATED_SUBSCRIPTIONS)
+            .saturating_sub(streams + 1 + spare);
+        self.is_open() && asked < room.max(1) && io.due(self.paused_until)
+    }
+
+    /// The Unix second on the relay's own clock. No other relay can then make us ask it for the wrong times.
+    pub fn unix_s(&self, io: &Io) -> u64 {
+        io.local_ms().saturating_add_signed(self.clock_ms.unwrap_or(io.correction_ms)) / 1000
+    }
+
+    pub fn opened(&mut self, connection: Connection, info: RelayInfo, io: &Io) {
+        self.clock_ms = info
+            .unix_ms
+            .map(|ms| (ms.min(i64::MAX as u64) as i64).saturating_sub(io.local_ms() as i64));
+        self.info = info;
+        self.state = State::Open { connection, since: io.now };
+        self.last_heard = io.now;
+    }
+
+    pub fn closed(&mut self, io: &mut Io) {
+        if let State::Open { since, .. } = self.state {
+            if io.now - since > SILENCE {
+                self.failures = 0;
+            }
+            let idle = io.now - self.last_sent;
+            if self.questions.is_empty()
+                && idle > KEEPALIVE.0
+                && io.now - self.last_heard > idle / 2
+            {
+                self.keepalive = self.keepalive.min(idle.mul_f64(0.8)).max(KEEPALIVE.0);
+            }
+        }
+        self.state = State::Waiting { until: io.now + io.backoff(RECONNECT, self.failures) };
+        self.failures += 1;
+        for listening in &mut self.listening {
+            listening.interrupt(self.answered);
+        }
+        (self.answered, self.fresh, self.shown, self.probe) = (None, None, false, None);
+        self.questions.clear();
+        self.unsent.clear();
+        self.in_flight.clear();
+        self.in_flight_bytes = 0;
+    }
+
+    pub fn send(&mut self, frame: Arc<str>, io: &mut Io) {
+        if let State::Open { connection, .. } = self.state {
+            self.last_sent = io.now;
+            io.outputs.push_back(Output::Send { connection, frame });
+        }
+    }
+
+    pub fn ask(
+        &mut self,
+        asker: Asker,
+        lane: Lane,
+        live: bool,
+        filters: &[Filter],
+        io: &mut Io,
+    ) -> Subscription {
+        self.serial += 1;
+        let subscription = Subscription::new(self.serial, lane, live);
+        self.send(req_frame(subscription.0, filters).into(), io);
+        self.questions.insert(subscription, Question { asker, sent: io.now });
+        subscription
+    }
+
+    pub fn close(&mut self, subscription: Subscription, io: &mut Io) {
+        self.questions.remove(&subscription);
+        self.send(close_frame(subscription.0).into(), io);
+    }
+
+    /// Notes an answer to what was sent at `sent`.
+    pub fn heard_back(&mut self, sent: Duration, io: &Io) {
+        self.answered = self.answered.max(Some(sent));
+        self.refusals = 0;
+        // Falls at once and rises slowly, because many answers are long or wait for a disk.
+        let sample = io.now - sent;
+        self.round_trip =
+            Some(self.round_trip.map_or(sample, |usual| sample.min((usual * 7 + sample) / 8)));
+    }
+
+    /// When to give up on a relay that owes an answer: soon if it says nothing at all, and later if it only stalls.
+    pub fn deadline(&self) -> Option<Duration> {
+        let asked = self.questions.values().map(|question| question.sent);
+        let owed = asked.chain(self.in_flight.values().map(|(sent, _)| *sent).take(1)).min()?;
+        Some((owed.max(self.last_heard) + SILENCE).min(owed + STALLING))
+    }
+
+    pub fn note_refusal(&mut self, reason: &str) {
+        self.refusal = Some(reason.chars().filter(|c| !c.is_control()).take(200).collect());
+    }
+
+    /// The relay would not answer a question. One pause answers a whole burst of refusals.
+    pub fn refused(&mut self, reason: &str, io: &mut Io) {
+        self.note_refusal(reason);
+        if self.paused_until <= io.now {
+            self.paused_until = io.now + io.backoff(REFUSED_PAUSE, self.refusals);
+            self.refusals += 1;
+        }
+    }
+
+    /// The relay would not take an event just now.
+    pub fn throttled(&mut self, reason: &str, io: &mut Io) {
+        self.note_refusal(reason);
+        if self.throttled_until <= io.now {
+            self.throttled_until = io.now + io.backoff(REFUSED_PAUSE, self.throttles);
+            self.throttles += 1;
+            self.window = self.window.div_ceil(4);
+        }
+    }
+
+    pub fn accepted(&mut self) {
+        self.throttles = 0;
+        self.window = WINDOW.0.min(self.window + 1);
+    }
+
+    pub fn has_credit(&self, now: Duration) -> bool {
+        self.indebted_until < now + CREDIT_EVERY * CREDIT
+    }
+
+    /// Charges the relay for announcements that were useless.
+    pub fn charge(&mut self, count: u32, now: Duration) {
+        let debt = self.indebted_until.max(now) + CREDIT_EVERY * count.min(2 * CREDIT);
+        self.indebted_until = debt.min(now + CREDIT_EVERY * 2 * CREDIT);
+    }
+
+    pub fn status(&self, primary: bool) -> RelayStatus {
+        RelayStatus {
+            url: self.url.clone(),
+            connected: self.is_open(),
+            caught_up: self.fresh.is_some() && self.shown,
+            primary: self.is_open() && (primary || !self.announces()),
+            round_trip_ms: self.round_trip.map(|time| time.as_millis() as u64),
+            withheld: self.withheld,
+            damaged: self.damaged,
+            refusal: self.refusal.clone(),
+        }
+    }
+}

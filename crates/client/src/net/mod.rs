@@ -1,0 +1,467 @@
+//! The relays, as the rest of the client sees them: one place to listen, search and publish, where each event arrives
+//! once and undamaged however the relays behave. Knows nothing of what events mean.
+
+mod fetch;
+mod link;
+mod listing;
+mod publish;
+mod search;
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_protocol::wire::{
+    Envelope, EnvelopeError, FromRelay, NostrId, Received, ShortId, Tag,
+};
+
+use self::fetch::{Cause, Wants};
+pub use self::link::Links;
+use self::link::{Asker, Link, State, Subscription};
+use self::publish::Publication;
+use self::search::Running;
+pub use self::search::{Found, Search, SearchId};
+use self::stream::{STREAMS, Stream};
+use crate::io::{Io, Map, Recent};
+use crate::limits::*;
+use crate::{Connection, Output, RelayInfo, RelayStatus};
+
+/// What an event was asked for, which decides who gets it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Control events and keys.
+    Control,
+    Desk,
+    Chat,
+    /// Packs, and key material that was asked for by name.
+    Bulk,
+    History,
+    /// Signs of life in channels that are not followed.
+    Unread,
+    /// Events on their way to a relay that lacks them.
+    Copy,
+}
+
+impl Lane {
+    const ALL: [Self; 7] = [
+        Self::Control,
+        Self::Desk,
+        Self::Chat,
+        Self::Bulk,
+        Self::History,
+        Self::Unread,
+        Self::Copy,
+    ];
+}
+
+/// An event that has not been seen in its lane before.
+#[derive(Debug)]
+pub struct Incoming<'a> {
+    pub lane: Lane,
+    /// It came through a stream, and not from a search.
+    pub live: bool,
+    pub event: Received<'a>,
+}
+
+#[derive(Debug)]
+pub struct Net {
+    links: Vec<Link>,
+    /// The links, best first.
+    order: Vec<usize>,
+    control_address: Tag,
+    streams: [Stream; STREAMS],
+    seen: [Recent<ShortId>; Lane::ALL.len()],
+    wants: Wants,
+    last_fetched: Duration,
+    searches: BTreeMap<SearchId, Running>,
+    publications: Map<NostrId, Publication>,
+    expiries: BTreeSet<(Duration, NostrId)>,
+    /// Envelopes that a relay will never take, for whoever can make new ones.
+    pub refused: Vec<(usize, Envelope)>,
+    attentive_until: Duration,
+    forgiven: Duration,
+    serial: u64,
+    /// Something has happened that `drive`, or those who wait on us, may need to act on.
+    pub stirred: bool,
+}
+
+impl Net {
+    pub fn new(control_address: Tag) -> Self {
+        Self {
+            links: Vec::new(),
+            order: Vec::new(),
+            control_address,
+            streams: Default::default(),
+            seen: Lane::ALL.map(|lane| {
+                Recent::new(if matches!(lane, Lane::Chat | Lane::History | Lane::Copy) {
+                    SEEN.0
+                } else {
+                    SEEN.1
+                })
+            }),
+            wants: Wants::default(),
+            last_fetched: Duration::ZERO,
+            searches: BTreeMap::new(),
+            publications: Map::default(),
+            expiries: BTreeSet::new(),
+            refused: Vec::new(),
+            attentive_until: Duration::ZERO,
+            forgiven: Duration::ZERO,
+            serial: 0,
+            stirred: true,
+        }
+    }
+
+    /// Starts over on another list of relays. Rare enough that nothing is kept but what is being published.
+    pub fn set_relays(&mut self, urls: &[String], io: &mut Io) {
+        self.hang_up(io);
+        let missed = self.shortest_gaps(io);
+        self.links = urls.iter().map(|url| Link::new(url.clone(), io)).collect();
+        for (lane, seconds) in Lane::ALL.into_iter().zip(missed) {
+            self.rewind(lane, seconds, Links::ALL, io);
+        }
+        self.wants = Wants::default();
+        self.searches.clear();
+        self.refused.clear();
+        self.retarget_publications();
+        self.reorder();
+    }
+
+    /// Drops every connection, to make them afresh.
+    pub fn hang_up(&mut self, io: &mut Io) {
+        (0..self.links.len()).for_each(|index| self.drop_link(index, io));
+    }
+
+    pub fn count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn majority(&self) -> usize {
+        self.links.len() / 2 + 1
+    }
+
+    fn links_where(&self, test: impl Fn(&Link) -> bool) -> Links {
+        (0..self.links.len()).filter(|&index| test(&self.links[index])).collect()
+    }
+
+    pub fn open(&self) -> Links {
+        self.links_where(Link::is_open)
+    }
+
+    /// Whether every relay has either been read or failed to connect, or has had time enough.
+    pub fn is_decided(&self, io: &mut Io) -> bool {
+        self.links.iter().all(|link| match link.state {
+            State::Waiting { .. } => true,
+            State::Connecting { since, .. } => !link.is_expected() || io.due(since + STRAGGLERS.0),
+            State::Open { since, .. } => link.fresh.is_some() || io.due(since + STRAGGLERS.0),
+        })
+    }
+
+    /// The relays that have shown their newest control events on this connection.
+    pub fn read(&self) -> Links {
+        self.links_where(|link| link.fresh.is_some())
+    }
+
+    /// The relays that have shown the newest rotation we knew, and every control event that they had at `time`.
+    pub fn vouching_since(&self, time: Duration) -> Links {
+        self.links_where(|link| link.shown && link.fresh >= Some(time))
+    }
+
+    /// The relays that have yet to show the newest rotation on this connection.
+    pub fn unproven(&self) -> Links {
+        self.links_where(|link| link.is_open() && !link.shown)
+    }
+
+    pub fn proved(&mut self, links: Links) {
+        for (index, link) in self.links.iter_mut().enumerate() {
+            link.shown |= links.has(index) && link.is_open();
+        }
+    }
+
+    /// Keeps the relays' word fresh for a while, so that a send need not wait for it.
+    pub fn attend(&mut self, io: &Io) {
+        self.stirred |= self.attentive_until <= io.now;
+        self.attentive_until = io.now + ATTENTIVE;
+    }
+
+    /// Has every relay show its newest control events again.
+    pub fn probe_all(&mut self) {
+        self.links.iter_mut().for_each(|link| link.probe_soon = true);
+        self.stirred = true;
+    }
+
+    /// The `nth` best relay in reach, going round.
+    pub fn best(&self, nth: usize) -> Option<usize> {
+        let open = self.order.iter().copied().filter(|&index| self.links[index].is_open());
+        open.cycle().nth(nth % self.links.len().max(1))
+    }
+
+    /// Every relay that can list ids, and the `nth` best of the rest: enough for one copy of everything, usually.
+    pub fn thrifty(&self, nth: usize) -> Links {
+        let plain = self.links_where(|link| link.is_open() && !link.announces());
+        let chosen = self
+            .order
+            .iter()
+            .copied()
+            .filter(|&index| plain.has(index))
+            .nth(nth % plain.count().max(1));
+        Links::ALL.without(plain.without(chosen.into_iter().collect()))
+    }
+
+    /// Lets a lane deliver again what it has delivered before.
+    pub fn forget(&mut self, lane: Lane) {
+        self.seen[lane as usize].clear();
+    }
+
+    /// Spares us our own event coming back.
+    pub fn ignore(&mut self, lane: Lane, id: NostrId) {
+        self.seen[lane as usize].insert(id.short(), ());
+    }
+
+    /// To the nearest relay.
+    pub fn round_trip(&self) -> Duration {
+        self.links.iter().filter_map(|link| link.round_trip).min().unwrap_or_default()
+    }
+
+    pub fn status(&self) -> Vec<RelayStatus> {
+        let primary = self.primary();
+        self.links
+            .iter()
+            .enumerate()
+            .map(|(index, link)| link.status(primary == Some(index)))
+            .collect()
+    }
+
+    fn index_of(&self, connection: Connection) -> Option<usize> {
+        self.links.iter().position(|link| link.connection() == Some(connection))
+    }
+
+    pub fn connected(&mut self, connection: Connection, info: RelayInfo, io: &mut Io) {
+        let Some(index) = self.index_of(connection).filter(|&index| !self.links[index].is_open())
+        else {
+            return;
+        };
+        self.links[index].opened(connection, info, io);
+        self.republish(index);
+        self.wants.unpark();
+        self.stirred = true;
+
+        let mut clocks: Vec<i64> =
+            self.links.iter().filter_map(|link| link.clock_ms).chain([0]).collect();
+        clocks.sort_unstable();
+        // Of two middle clocks, the one nearer our own; but one relay alone is believed.
+        let middle = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
+        let middle = if self.links.len() == 1 {
+            middle[0] + middle[1]
+        } else {
+            middle[usize::from(middle[1].abs() < middle[0].abs())]
+        };
+        io.correction_ms =
+            if middle.abs() > CLOCK_TOLERANCE_MS { middle.saturating_add(500) } else { 0 };
+    }
+
+    pub fn disconnected(&mut self, connection: Connection, io: &mut Io) {
+        if let Some(index) = self.index_of(connection) {
+            self.lose_link(index, io);
+        }
+    }
+
+    fn drop_link(&mut self, index: usize, io: &mut Io) {
+        if let Some(connection) = self.links[index].connection() {
+            io.outputs.push_back(Output::Disconnect(connection));
+            self.lose_link(index, io);
+        }
+    }
+
+    fn lose_link(&mut self, index: usize, io: &mut Io) {
+        let link = &mut self.links[index];
+        let own =
+            link.listening.iter().filter_map(|listening| listening.resuming).chain(link.probe);
+        own.for_each(|search| _ = self.searches.remove(&search));
+        let was_open = link.is_open();
+        link.closed(io);
+        if was_open {
+            self.searches.values_mut().for_each(|running| running.link_lost(index));
+            self.fetches_lost(index, io);
+        }
+        self.stirred = true;
+    }
+
+    pub fn receive<'a>(
+        &mut self,
+        connection: Connection,
+        frame: &'a str,
+        io: &mut Io,
+    ) -> Option<Incoming<'a>> {
+        let index = self.index_of(connection).filter(|&index| self.links[index].is_open())?;
+        self.links[index].last_heard = io.now;
+        match FromRelay::parse(frame)? {
+            FromRelay::Event { subscription, json } => {
+                return self.event(index, Subscription(subscription), json, io);
+            }
+            FromRelay::Have { subscription, ids, oldest } => {
+                self.have(index, Subscription(subscription), &ids, oldest, io)
+            }
+            FromRelay::EndOfStored { subscription } => {
+                self.ended(index, Subscription(subscription), None, io)
+            }
+            FromRelay::Closed { subscription, reason } => {
+                self.ended(index, Subscription(subscription), Some(&reason), io)
+            }
+            FromRelay::Ok { id, accepted, reason } => {
+                self.acknowledged(index, id, accepted, &reason, io)
+            }
+        }
+        None
+    }
+
+    fn asker(&self, index: usize, subscription: Subscription) -> Option<Asker> {
+        self.links[index].questions.get(&subscription).map(|question| question.asker)
+    }
+
+    fn event<'a>(
+        &mut self,
+        index: usize,
+        subscription: Subscription,
+        json: &'a str,
+        io: &mut Io,
+    ) -> Option<Incoming<'a>> {
+        let (lane, live) = (subscription.lane()?, subscription.is_live());
+        let asker = if live { None } else { self.asker(index, subscription) };
+        // Copies are common and need not be parsed. A false id only makes the relay's own copy count for nothing.
+        if live
+            && Received::claimed_id(json)
+                .is_some_and(|id| self.seen[lane as usize].contains(&id.short()))
+        {
+            return None;
+        }
+        let parsed = Received::parse(json);
+        if let Some(Asker::Search(search)) = asker {
+            let date = parsed.as_ref().map_or(u64::MAX, |event| event.created_at);
+            self.listed((search, index, subscription), &[], date, io.now);
+        }
+        let event = match parsed {
+            Ok(event) => event,
+            Err(error) => {
+                self.links[index].damaged += u64::from(error == EnvelopeError::Damaged);
+                return None;
+            }
+        };
+        let id = event.id.short();
+        if self.seen[lane as usize].contains(&id) {
+            return None;
+        }
+        self.seen[lane as usize].insert(id, ());
+        let want = if self.wants.is_empty() { None } else { self.arrived(&(lane, id)) };
+        if live {
+            self.links[index].misses = self.links[index].misses.saturating_sub(1);
+        }
+        let announced_live = want.as_ref().is_some_and(|want| want.cause == Cause::Live);
+        if want.is_some() {
+            // A search may have been waiting for nothing else.
+            self.stirred |= live && !self.searches.is_empty();
+            if !live {
+                self.last_fetched = io.now;
+                self.fetch_progressed(index, io.now);
+            }
+            if announced_live && !live {
+                match event.created_at.saturating_add(STALE_S) < io.unix_s() {
+                    true => self.links[index].charge(1, io.now),
+                    false => self.missed(index),
+                }
+            }
+        }
+        Some(Incoming { lane, live: live || announced_live, event })
+    }
+
+    fn have(
+        &mut self,
+        index: usize,
+        subscription: Subscription,
+        ids: &[ShortId],
+        oldest: u64,
+        io: &mut Io,
+    ) {
+        let Some(lane) = subscription.lane().filter(|_| !ids.is_empty()) else { return };
+        if subscription.is_live() {
+            ids.iter().for_each(|&id| _ = self.announced(index, (lane, id), Cause::Live, io));
+        } else if let Some(Asker::Search(search)) = self.asker(index, subscription) {
+            self.listed((search, index, subscription), ids, oldest, io.now);
+        }
+    }
+
+    /// The stored events of a subscription have all come, or the relay has ended it with a `refusal`.
+    fn ended(
+        &mut self,
+        index: usize,
+        subscription: Subscription,
+        refusal: Option<&str>,
+        io: &mut Io,
+    ) {
+        let link = &mut self.links[index];
+        let question = link.questions.remove(&subscription);
+        let stream = link
+            .listening
+            .iter()
+            .position(|listening| listening.subscription == Some(subscription));
+        match (refusal, &question) {
+            (Some(reason), _) if question.is_some() || stream.is_some() => link.refused(reason, io),
+            (None, Some(question)) => link.heard_back(question.sent, io),
+            _ => return,
+        }
+        self.stirred = true;
+        if let Some(stream) = stream {
+            link.listening[stream].confirmed = true;
+            if refusal.is_some() {
+                link.listening[stream].interrupt(link.answered);
+                link.fresh = link.fresh.filter(|_| stream != Lane::Control as usize);
+            }
+            return;
+        }
+        if refusal.is_none() {
+            link.close(subscription, io);
+        }
+        match question.map(|question| question.asker) {
+            Some(Asker::Search(search)) => {
+                self.page_ended((search, index, subscription), refusal.is_none(), io)
+            }
+            Some(Asker::Fetch) => self.fetch_ended(index, subscription, refusal.is_none(), io),
+            Some(Asker::Stream) | None => {}
+        }
+    }
+
+    pub fn drive(&mut self, io: &mut Io) {
+        (0..self.links.len()).for_each(|index| self.drive_link(index, io));
+        if io.now >= self.forgiven + FORGIVENESS {
+            self.forgiven = io.now;
+            self.links.iter_mut().for_each(|link| link.demerits = link.demerits.div_ceil(2));
+        }
+        self.flush(io);
+        self.drive_streams(io);
+        self.drive_probes(io);
+        self.drive_fetches(io);
+        self.drive_searches(io);
+    }
+
+    fn drive_link(&mut self, index: usize, io: &mut Io) {
+        let link = &mut self.links[index];
+        let deadline = match link.state {
+            State::Waiting { until } => {
+                if io.due(until) {
+                    self.serial += 1;
+                    let connection = Connection(self.serial);
+                    link.state = State::Connecting { connection, since: io.now };
+                    io.outputs.push_back(Output::Connect { connection, url: link.url.clone() });
+                    io.wake_at(io.now + SILENCE);
+                }
+                return;
+            }
+            State::Connecting { since, .. } => Some(since + SILENCE),
+            State::Open { .. } => link.deadline(),
+        };
+        if deadline.is_some_and(|deadline| io.due(deadline)) {
+            self.drop_link(index, io);
+            self.demote(index);
+        }
+    }
+}

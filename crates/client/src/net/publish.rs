@@ -1,0 +1,201 @@
+//! Publishing: every envelope goes to every relay, as fast as each will take it.
+
+use std::time::Duration;
+
+use folkmoot_protocol::wire::{Envelope, NostrId};
+
+use super::link::Links;
+use super::{Lane, Net};
+use crate::io::Io;
+use crate::limits::*;
+
+#[derive(Debug)]
+pub struct Publication {
+    envelope: Envelope,
+    /// The relays that have yet to take it.
+    targets: Links,
+    acks: Links,
+    refused: Links,
+    /// When to stop offering it. `None` while someone is waiting for its acknowledgements.
+    expires: Option<Duration>,
+}
+
+impl Net {
+    /// Publishes to every relay, until `release`.
+    pub fn publish(&mut self, lane: Lane, envelope: Envelope) -> NostrId {
+        self.ignore(lane, envelope.id);
+        self.offer(envelope, Links::ALL, None)
+    }
+
+    /// Publishes to `links` without waiting to hear how it went.
+    pub fn post(&mut self, envelope: Envelope, links: Links, expires: Duration) {
+        self.offer(envelope, links, Some(expires));
+    }
+
+    fn offer(&mut self, envelope: Envelope, links: Links, expires: Option<Duration>) -> NostrId {
+        let (id, none) = (envelope.id, Links::default());
+        let publication = self.publications.entry(id).or_insert(Publication {
+            envelope,
+            targets: none,
+            acks: none,
+            refused: none,
+            expires,
+        });
+        for (index, link) in self.links.iter_mut().enumerate() {
+            if links.has(index) && !publication.targets.has(index) {
+                publication.targets.add(index);
+                if link.is_open() {
+                    link.unsent.push_back(id);
+                }
+            }
+        }
+        if let Some(expires) = expires {
+            self.expiries.insert((expires, id));
+        }
+        self.stirred = true;
+        id
+    }
+
+    /// How many different relays have acknowledged.
+    pub fn acks(&self, id: &NostrId) -> usize {
+        self.publications.get(id).map_or(0, |publication| publication.acks.count())
+    }
+
+    /// Whether every relay in reach has answered, one way or the other.
+    pub fn is_answered(&self, id: &NostrId) -> bool {
+        let open = self.links_where(|link| link.is_open());
+        self.publications
+            .get(id)
+            .is_none_or(|publication| publication.targets == publication.targets.without(open))
+    }
+
+    /// Goes on offering an envelope to the relays that lack it until `expires`, and then forgets it.
+    pub fn release(&mut self, id: NostrId, expires: Duration) {
+        if let Some(publication) = self.publications.get_mut(&id) {
+            publication.expires = Some(expires);
+            if publication.targets.is_empty() {
+                self.publications.remove(&id);
+            } else {
+                self.expiries.insert((expires, id));
+            }
+        }
+    }
+
+    /// Sends no more copies of an envelope, but still counts the acknowledgements of those that have gone.
+    pub fn halt(&mut self, id: &NostrId) {
+        if let Some(publication) = self.publications.get_mut(id) {
+            let sent =
+                self.links.iter().enumerate().filter(|(_, link)| link.in_flight.contains_key(id));
+            publication.targets = sent.map(|(index, _)| index).collect();
+            publication.refused = Links::ALL;
+        }
+    }
+
+    pub fn withdraw(&mut self, id: &NostrId) {
+        self.publications.remove(id);
+    }
+
+    /// Whether anything is on its way to a relay that is connected.
+    pub fn is_publishing(&self) -> bool {
+        self.links.iter().any(|link| !link.in_flight.is_empty() || !link.unsent.is_empty())
+    }
+
+    pub(super) fn republish(&mut self, index: usize) {
+        let lacking = self
+            .publications
+            .iter()
+            .filter(|(_, each)| each.targets.has(index) && !each.refused.has(index));
+        let mut lacking: Vec<_> =
+            lacking.map(|(id, publication)| (publication.envelope.created_at, *id)).collect();
+        lacking.sort_unstable();
+        self.links[index].unsent = lacking.into_iter().map(|(_, id)| id).collect();
+    }
+
+    /// Starts every publication afresh, on a new list of relays.
+    pub(super) fn retarget_publications(&mut self) {
+        let all = self.links_where(|_| true);
+        for publication in
+            self.publications.values_mut().filter(|publication| publication.refused != Links::ALL)
+        {
+            (publication.targets, publication.acks, publication.refused) =
+                (all, Links::default(), Links::default());
+        }
+    }
+
+    pub(super) fn acknowledged(
+        &mut self,
+        index: usize,
+        id: NostrId,
+        accepted: bool,
+        reason: &str,
+        io: &mut Io,
+    ) {
+        let link = &mut self.links[index];
+        let Some((sent, size)) = link.in_flight.remove(&id) else { return };
+        link.in_flight_bytes -= size;
+        let accepted = accepted || reason.starts_with("duplicate:");
+        if accepted {
+            link.heard_back(sent, io);
+            link.accepted();
+            // By now the relay has announced whatever it held one interval before it got this.
+            let lag = Duration::from_millis(if link.announces() { CONTROL_HAVE_MS.1 } else { 0 });
+            if link.fresh.is_some() && link.wanted == 0 {
+                link.fresh = link.fresh.max(sent.checked_sub(lag));
+            }
+        }
+        self.stirred = true;
+        let Some(publication) = self.publications.get_mut(&id) else { return };
+        if accepted {
+            publication.acks.add(index);
+        } else if reason.starts_with("rate-limited:") || reason.starts_with("error:") {
+            link.throttled(reason, io);
+            if !publication.refused.has(index) {
+                link.unsent.push_front(id);
+                return;
+            }
+        } else {
+            link.note_refusal(reason);
+            publication.refused.add(index);
+            if self.refused.len() < REFILL_WINDOW {
+                self.refused.push((index, publication.envelope.clone()));
+            }
+        }
+        publication.targets = publication.targets.without(Links::only(index));
+        if publication.targets.is_empty() && publication.expires.is_some() {
+            self.publications.remove(&id);
+        }
+    }
+
+    pub fn flush(&mut self, io: &mut Io) {
+        while let Some(&(expires, id)) = self.expiries.first() {
+            if self.publications.contains_key(&id) && !io.due(expires) {
+                break;
+            }
+            self.expiries.pop_first();
+            if self.publications.get(&id).is_some_and(|publication| publication.expires.is_some()) {
+                self.publications.remove(&id);
+            }
+        }
+        for (index, link) in self.links.iter_mut().enumerate() {
+            while let Some(&id) = link.unsent.front() {
+                let wanted = self
+                    .publications
+                    .get(&id)
+                    .filter(|each| each.targets.has(index) && !each.refused.has(index));
+                if let Some(publication) = wanted.filter(|_| !link.in_flight.contains_key(&id)) {
+                    if link.in_flight.len() >= link.window
+                        || link.in_flight_bytes >= WINDOW.1
+                        || !io.due(link.throttled_until)
+                    {
+                        break;
+                    }
+                    let frame = publication.envelope.frame.clone();
+                    link.in_flight.insert(id, (io.now, frame.len()));
+                    link.in_flight_bytes += frame.len();
+                    link.send(frame, io);
+                }
+                link.unsent.pop_front();
+            }
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! Listening: whole events from one relay, ids from the others, and no gap across lost connections.
+
+use std::time::Duration;
+
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::wire::{Filter, Tag};
+
+use super::link::{Asker, Links, Subscription};
+use super::{Lane, Net, Search, SearchId};
+use crate::Event;
+use crate::io::Io;
+use crate::limits::*;
+
+/// The first lanes are also streams.
+pub const STREAMS: usize = 3;
+
+/// What the client listens to in one lane.
+#[derive(Debug, Default)]
+pub struct Stream {
+    pub addresses: Vec<Tag>,
+    pub authors: Vec<MemberKey>,
+    version: u64,
+}
+
+/// How one stream stands on one link.
+#[derive(Debug, Default)]
+pub struct Listening {
+    pub subscription: Option<Subscription>,
+    /// The stream's version and the `have` interval that the subscription was made with.
+    terms: (u64, Option<u64>),
+    /// The relay has confirmed the subscription.
+    pub confirmed: bool,
+    /// What the relay received from this moment on has yet to be asked for.
+    gap: Option<Gap>,
+    pub resuming: Option<SearchId>,
+}
+
+/// So many seconds before a time on the client's clock, which itself starts too late to name last week.
+#[derive(Debug, Clone, Copy)]
+struct Gap {
+    at: Duration,
+    before_s: u64,
+}
+
+impl Gap {
+    fn age_s(self, now: Duration) -> u64 {
+        (now - self.at).as_secs() + self.before_s
+    }
+}
+
+impl Listening {
+    /// The subscription has ended, and nothing is known of what came after `answered`.
+    pub fn interrupt(&mut self, answered: Option<Duration>) {
+        if self.subscription.take().is_some() && self.gap.is_none() {
+            self.gap = answered.map(|at| Gap { at, before_s: 0 });
+        }
+        (self.confirmed, self.resuming) = (false, None);
+    }
+
+    fn widen(&mut self, gap: Gap, now: Duration) {
+        self.gap = self.gap.into_iter().chain([gap]).max_by_key(|gap| gap.age_s(now));
+    }
+}
+
+/// A filter for each slice of `addresses` that fits one.
+pub fn filters(base: &Filter, addresses: &[Tag]) -> Vec<Filter> {
+    let size = if base.authors.is_empty() { FILTER_VALUES } else { usize::MAX };
+    let size = size.max(addresses.len().div_ceil(FILTERS));
+    addresses
+        .chunks(size)
+        .map(|chunk| Filter { addresses: chunk.to_vec(), ..base.clone() })
+        .collect()
+}
+
+impl Net {
+    pub fn listen(&mut self, lane: Lane, addresses: Vec<Tag>, authors: Vec<MemberKey>, io: &Io) {
+        let stream = &mut self.streams[lane as usize];
+        if stream.addresses == addresses && stream.authors == authors {
+            return;
+        }
+        // Another set of authors may have written what we have not asked for.
+        let reread = stream.authors != authors;
+        *stream = Stream { addresses, authors, version: stream.version + 1 };
+        self.stirred = true;
+        for link in &mut self.links {
+            if link.listening[lane as usize].subscription.is_none() {
+                link.listening[lane as usize].widen(Gap { at: io.now, before_s: 0 }, io.now);
+            }
+            if reread {
+                link.probe_soon = true;
+            }
+        }
+    }
+
+    /// How many seconds of each stream the best informed relay has yet to be asked for.
+    pub(super) fn shortest_gaps(&self, io: &Io) -> [u64; STREAMS] {
+        let gap =
+            |link: &super::Link, lane: usize| link.listening[lane].gap.map(|gap| gap.age_s(io.now));
+        std::array::from_fn(|lane| {
+            self.links.iter().filter_map(|link| gap(link, lane)).min().unwrap_or(0)
+        })
+    }
+
+    /// Has each of `links` fetch the last `seconds` of a stream, now or when it is next connected.
+    pub fn rewind(&mut self, lane: Lane, seconds: u64, links: Links, io: &Io) {
+        self.stirred = true;
+        for (_, link) in self.links.iter_mut().enumerate().filter(|(index, _)| links.has(*index)) {
+            let listening = &mut link.listening[lane as usize];
+            listening.widen(Gap { at: io.now, before_s: seconds }, io.now);
+            if let Some(search) = listening.resuming.take() {
+                self.searches.remove(&search);
+            }
+        }
+    }
+
+    /// The links that are sending a stream live, whatever backlog they have yet to fetch.
+    pub fn subscribed(&self, lane: Lane) -> Links {
+        self.links_where(|link| link.listening[lane as usize].confirmed)
+    }
+
+    /// The links on which the stream, as it now is, has been confirmed and has no gap.
+    pub fn hearing(&self, lane: Lane) -> Links {
+        let version = self.streams[lane as usize].version;
+        self.links_where(|link| {
+            let listening = &link.listening[lane as usize];
+            listening.confirmed && listening.terms.0 == version && listening.gap.is_none()
+        })
+    }
+
+    pub(super) fn drive_streams(&mut self, io: &mut Io) {
+        let mut announcers = 0;
+        for place in 0..self.order.len() {
+            let index = self.order[place];
+            if !self.links[index].is_open() {
+                continue;
+            }
+            let tier = self.links[index].announces().then_some(announcers).filter(|&tier| tier > 0);
+            announcers += usize::from(self.links[index].announces());
+            for lane in [Lane::Control, Lane::Desk, Lane::Chat] {
+                let (prompt, other) =
+                    if lane == Lane::Chat { CHAT_HAVE_MS } else { CONTROL_HAVE_MS };
+                let have = tier.map(|tier| if tier <= PROMPT_RELAYS { prompt } else { other });
+                self.subscribe(index, lane, have, io);
+                self.resume(index, lane, io);
+            }
+        }
+    }
+
+    fn subscribe(&mut self, index: usize, lane: Lane, have: Option<u64>, io: &mut Io) {
+        let (link, stream) = (&mut self.links[index], &self.streams[lane as usize]);
+        let listening = &mut link.listening[lane as usize];
+        let (old, terms) = (listening.subscription, (stream.version, have));
+        if stream.addresses.is_empty() {
+            *listening = Listening::default();
+        } else if (old.is_some() && listening.terms == terms) || !io.due(link.paused_until) {
+            return;
+        } else {
+            listening.confirmed &= listening.terms.0 == stream.version;
+            listening.terms = terms;
+            let base = Filter {
+                authors: stream.authors.clone(),
+                // Old events that are copied to the relay are no news.
+                since: Some(link.unix_s(io).saturating_sub(5 * STALE_S)),
+                limit: Some(0),
+                ephemeral_too: lane == Lane::Desk,
+                have,
+                ..Filter::default()
+            };
+            let new = link.ask(Asker::Stream, lane, true, &filters(&base, &stream.addresses), io);
+            link.listening[lane as usize].subscription = Some(new);
+        }
+        // Only now, so that nothing falls between the two.
+        if let Some(old) = old {
+            link.close(old, io);
+        }
+    }
+
+    fn resume(&mut self, index: usize, lane: Lane, io: &mut Io) {
+        let listening = &self.links[index].listening[lane as usize];
+        let (Some(gap), Some(_)) = (listening.gap, listening.subscription) else { return };
+        let resuming = match listening.resuming {
+            // The control log needs no dates: a probe finds its newest events, and those name the rest.
+            _ if lane == Lane::Control => None,
+            None => {
+                let since =
+                    self.links[index].unix_s(io).saturating_sub(gap.age_s(io.now) + RESUME_SLACK_S);
+                let count = if lane == Lane::Chat { RESUME_EVENTS } else { DESK_BACKLOG.1 };
+                let search = Search::new(lane, self.streams[lane as usize].addresses.clone());
+                Some(self.search(
+                    search.since(since).newest(count).on(Links::only(index)).patiently(),
+                    io,
+                ))
+            }
+            Some(search) => {
+                let Some(found) = self.finished(search) else { return };
+                if found.answered.is_empty() {
+                    self.links[index].listening[lane as usize].resuming = None;
+                    return io.wake_at(io.now + REFUSED_PAUSE.0);
+                }
+                if let (Lane::Chat, Some(until)) = (lane, found.next) {
+                    io.emit(Event::Gap { until });
+                }
+                None
+            }
+        };
+        let listening = &mut self.links[index].listening[lane as usize];
+        (listening.resuming, listening.gap) = (resuming, resuming.map(|_| gap));
+        self.stirred = true;
+    }
+
+    /// Asks each relay for its newest control events, on connecting and whenever we need to know that we are not behind.
+    pub(super) fn drive_probes(&mut self, io: &mut Io) {
+        let attentive = io.now < self.attentive_until;
+        for index in 0..self.links.len() {
+            let link = &self.links[index];
+            if !link.is_open() || link.listening[Lane::Control as usize].subscription.is_none() {
+                continue;
+            }
+            if let Some(probe) = link.probe {
+                let Some(found) = self.finished(probe) else { continue };
+                let link = &mut self.links[index];
+                link.probe = None;
+                match found.answered.is_empty() {
+                    true => link.refused("it would not show its newest control events", io),
+                    false => link.fresh = link.fresh.max(Some(found.began)),
+                }
+                self.stirred = true;
+            }
+            let link = &mut self.links[index];
+            let (due, count) = match link.fresh {
+                Some(fresh) if !link.probe_soon => (
+                    fresh + if attentive { REFRESH.min(link.keepalive) } else { link.keepalive },
+                    NEWEST_CONTROL.1,
+                ),
+                _ => (io.now, NEWEST_CONTROL.0),
+            };
+            if io.due(due.max(link.paused_until)) {
+                link.probe_soon = false;
+                let search = Search::new(Lane::Control, vec![self.control_address])
+                    .by(self.streams[Lane::Control as usize].authors.clone());
+                let probe =
+                    self.search(search.sample(count).on(Links::only(index)).patiently(), io);
+                self.links[index].probe = Some(probe);
+            }
+        }
+    }
+
+    /// Notes that the primary did not deliver something that another relay did, and replaces it if that is a habit.
+    pub(super) fn missed(&mut self, supplier: usize) {
+        let Some(primary) = self.primary().filter(|&primary| primary != supplier) else { return };
+        let link = &mut self.links[primary];
+        link.withheld += 1;
+        link.misses += MISS_WEIGHT;
+        if link.misses >= PRIMARY_MISSES {
+            self.demote(primary);
+        }
+    }
+
+    /// Sends a relay to the back of the order.
+    pub(super) fn demote(&mut self, index: usize) {
+        let link = &mut self.links[index];
+        (link.misses, link.demerits) = (0, link.demerits + 1);
+        self.reorder();
+    }
+
+    pub(super) fn reorder(&mut self) {
+        let links = &self.links;
+        self.order = (0..links.len()).collect();
+        self.order.sort_by_key(|&index| (links[index].demerits, links[index].luck));
+        self.stirred = true;
+    }
+
+    /// The relay that sends whole events, among those that could send ids instead.
+    pub(super) fn primary(&self) -> Option<usize> {
+        self.order
+            .iter()
+            .copied()
+            .find(|&index| self.links[index].is_open() && self.links[index].announces())
+    }
+}

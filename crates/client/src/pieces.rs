@@ -1,0 +1,125 @@
+//! Key material: what was pushed to us, and fetching by name what was not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::keys::{Piece, PieceCache, PieceName, Pieces};
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Lane, Search, SearchId};
+
+#[derive(Debug, Default)]
+struct Need {
+    attempts: u32,
+    due: Duration,
+    searching: bool,
+}
+
+#[derive(Debug)]
+pub struct PieceStore {
+    pub cache: PieceCache,
+    needs: BTreeMap<PieceName, Need>,
+    searches: Vec<(SearchId, Vec<PieceName>)>,
+    last_used: Duration,
+    /// Goes up whenever a piece arrives or a search for one ends.
+    pub version: u64,
+}
+
+impl PieceStore {
+    pub fn new() -> Self {
+        let cache = PieceCache::new(PIECES.0);
+        Self {
+            cache,
+            needs: BTreeMap::new(),
+            searches: Vec::new(),
+            last_used: Duration::ZERO,
+            version: 0,
+        }
+    }
+
+    pub fn insert(&mut self, core: &mut Core, pusher: MemberKey, piece: Piece) {
+        let needed = self.needs.remove(&piece.name()).is_some();
+        self.cache.insert(Some(pusher).filter(|_| !needed), piece);
+        self.last_used = core.io.now;
+        self.version += 1;
+        core.net.stirred |= needed;
+    }
+
+    pub fn has(&self, name: &PieceName) -> bool {
+        self.cache.piece(name).is_some()
+    }
+
+    /// Asks for a piece, and says whether every relay has already been asked in vain.
+    pub fn need(&mut self, core: &mut Core, name: PieceName) -> bool {
+        self.last_used = core.io.now;
+        let need = self.needs.entry(name).or_insert_with(|| {
+            core.net.stirred = true;
+            Need::default()
+        });
+        need.attempts > 1
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        let ended: Vec<_> = self
+            .searches
+            .extract_if(.., |(search, _)| core.net.finished(*search).is_some())
+            .collect();
+        for (_, names) in ended {
+            for name in names {
+                let Some(need) = self.needs.get_mut(&name) else { continue };
+                let wait = if need.attempts == 0 {
+                    Duration::ZERO
+                } else {
+                    core.io.backoff(SEARCH_AGAIN, need.attempts)
+                };
+                *need =
+                    Need { attempts: need.attempts + 1, due: core.io.now + wait, searching: false };
+                self.version += 1;
+                core.net.stirred = true;
+            }
+        }
+        if self.cache.used() + self.needs.len() > 0 && core.io.due(self.last_used + PIECES.1) {
+            // Whoever still needs something says so again.
+            *self = Self {
+                version: self.version + 1,
+                searches: std::mem::take(&mut self.searches),
+                ..Self::new()
+            };
+            core.net.forget(Lane::Bulk);
+            core.net.stirred = true;
+        }
+        if self.needs.is_empty() || core.net.open().is_empty() {
+            return;
+        }
+        let (mut first, mut again) = (Vec::new(), Vec::new());
+        for (name, need) in
+            self.needs.iter_mut().filter(|(_, need)| !need.searching && core.io.due(need.due))
+        {
+            need.searching = true;
+            if need.attempts == 0 {
+                first.push(*name)
+            } else {
+                again.push(*name)
+            }
+            if need.attempts > 1 {
+                core.net.forget(Lane::Bulk);
+            }
+        }
+        for (names, retry) in
+            [(first, false), (again, true)].into_iter().filter(|(names, _)| !names.is_empty())
+        {
+            let search = Search::new(
+                Lane::Bulk,
+                names.iter().map(|&name| core.address.control.piece_address(name)).collect(),
+            );
+            let search = if retry {
+                search
+            } else {
+                search.directly().on(core.net.best(0).into_iter().collect())
+            };
+            self.searches.push((core.net.search(search, &core.io), names));
+        }
+    }
+}

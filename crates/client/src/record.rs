@@ -1,0 +1,41 @@
+//! What the client keeps on disk beside the control log.
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::codec_enum;
+use folkmoot_protocol::ids::{EventId, MessageId, Scope};
+use folkmoot_protocol::keys;
+
+/// The name of a record. No two devices of one member make the same name for different work.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Key {
+    Keyring(Box<[u8]>),
+    /// The epochs of a scope that this client has adopted, less those in the past of others.
+    Adopted(Scope),
+    /// A wish to join or to leave.
+    Wish,
+    Outbox(MessageId),
+    /// A staff command that has not been signed yet.
+    Staff([u8; 16]),
+    /// A control event of ours that is not yet saved.
+    Unsaved(EventId),
+}
+
+codec_enum!(Key {
+    0 => Keyring(name),
+    1 => Adopted(scope),
+    2 => Wish,
+    3 => Outbox(message),
+    4 => Staff(name),
+    5 => Unsaved(event),
+});
+
+/// Whether a record is unfinished work, which only one running client should take up. The others may be shared.
+pub fn is_work(key: &[u8]) -> bool {
+    matches!(Key::from_bytes(key), Ok(Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_)))
+}
+
+/// The secrets in a record, if it is one of the keyring's.
+pub fn keyring_record(key: &[u8], value: &[u8]) -> Option<keys::Record> {
+    matches!(Key::from_bytes(key), Ok(Key::Keyring(_)))
+        .then(|| keys::Record::from_bytes(value).ok())?
+}

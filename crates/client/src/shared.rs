@@ -1,0 +1,89 @@
+//! Work that many clients of one community would all do alike, done once.
+
+use std::hash::{BuildHasher, Hash};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::crypto::Signature;
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::message::Message;
+use folkmoot_protocol::wire::NostrId;
+
+use crate::cargo::Cargo;
+use crate::io::Recent;
+use crate::log::Step;
+
+const SHARDS: usize = 64;
+
+type Folded = (Arc<Authority>, Arc<Step>);
+
+/// Remembers the results of pure functions for the clients in one process, as a bridge or a load test has many.
+/// Each client still receives everything itself, and gets from here only what its own keys would open.
+#[derive(Debug, Clone)]
+pub struct Shared(pub(crate) Arc<Memos>);
+
+#[derive(Debug)]
+pub(crate) struct Memos {
+    pub parcels: Memo<NostrId, Option<Arc<Cargo>>>,
+    pub verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
+    /// What an envelope does to a fold that holds certain events.
+    pub steps: Memo<([u8; 32], NostrId), Folded>,
+    pub messages: Memo<NostrId, Option<Arc<Message>>>,
+}
+
+impl Default for Shared {
+    fn default() -> Self {
+        let (parcels, verified) = (Memo::new(8_192), Memo::new(32_768));
+        Self(Arc::new(Memos {
+            parcels,
+            verified,
+            steps: Memo::new(8_192),
+            messages: Memo::new(32_768),
+        }))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Memo<K, V> {
+    shards: Vec<Mutex<Recent<K, Arc<OnceLock<V>>>>>,
+    hasher: foldhash::fast::RandomState,
+}
+
+impl<K: Eq + Hash, V: Clone> Memo<K, V> {
+    fn new(size: usize) -> Self {
+        let shards = (0..SHARDS).map(|_| Mutex::new(Recent::new(size / SHARDS))).collect();
+        Self { shards, hasher: Default::default() }
+    }
+
+    fn get_or(&self, key: K, work: impl FnOnce() -> V) -> V {
+        let shard = &self.shards[self.hasher.hash_one(&key) as usize % SHARDS];
+        let mut shard = shard.lock().unwrap_or_else(PoisonError::into_inner);
+        let cell = match shard.get(&key) {
+            Some(cell) => match cell.get() {
+                Some(value) => return value.clone(),
+                None => cell.clone(),
+            },
+            None => {
+                let cell = Arc::new(OnceLock::new());
+                shard.insert(key, cell.clone());
+                cell
+            }
+        };
+        drop(shard);
+        cell.get_or_init(work).clone()
+    }
+}
+
+/// Does `work`, unless another client that shares with this one has done it.
+pub(crate) fn once<K: Eq + Hash, V: Clone>(
+    shared: &Option<Shared>,
+    memo: fn(&Memos) -> &Memo<K, V>,
+    key: K,
+    work: impl FnOnce() -> V,
+) -> V {
+    match shared {
+        Some(shared) => memo(&shared.0).get_or(key, work),
+        None => work(),
+    }
+}

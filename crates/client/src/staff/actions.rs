@@ -1,0 +1,292 @@
+//! Turning a staff command into the actions that carry it out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::{
+    Action, Admission, Edit, Field, Permissions, Rank, SealedText, Value,
+};
+use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
+use folkmoot_protocol::invite::check_relays;
+use folkmoot_protocol::keys::TextError;
+use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES};
+use folkmoot_protocol::request::Door;
+use folkmoot_protocol::text;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::{InviteTerms, Refusal, Setting, StaffCommand, rules};
+
+/// Whether the fold, as we have it, lets us do this.
+pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
+    let (authority, me) = (&core.authority, core.key());
+    let permitted =
+        |needed| rules::may(authority, me, needed).then_some(()).ok_or(Refusal::NotPermitted);
+    let above = |target: &MemberKey| {
+        (authority.rank(*target) < authority.rank(me))
+            .then_some(())
+            .ok_or(Refusal::Outranked(*target))
+    };
+    let invalid = |why: &str| Err(Refusal::Invalid(why.into()));
+    match command {
+        StaffCommand::Kick { targets, .. }
+        | StaffCommand::Ban { targets, .. }
+        | StaffCommand::Unban(targets)
+        | StaffCommand::AddToChannel { members: targets, .. }
+            if targets.is_empty() =>
+        {
+            invalid("nobody was named")
+        }
+        StaffCommand::Kick { reason, .. } | StaffCommand::Ban { reason, .. }
+            if reason.len() > TEXT_BYTES =>
+        {
+            invalid("the reason is too long")
+        }
+        StaffCommand::Grant { rank: Rank::MEMBER, .. } => {
+            invalid("a role's rank must be at least 1")
+        }
+        StaffCommand::Grant { to, .. } if !to.is_on_curve() => {
+            invalid("that is not a member's key")
+        }
+        StaffCommand::Grant { to, rank, permissions, role } => {
+            let grant = Action::Grant {
+                to: *to,
+                rank: *rank,
+                permissions: *permissions,
+                role: *role,
+                door: [].into(),
+            };
+            authority.term_for(me, &grant).map_err(|_| Refusal::NotPermitted)?;
+            above(to)?;
+            if is_lowering(core, *to, *rank, *permissions) {
+                permitted(Permissions::DEMOTE)
+            } else {
+                Ok(())
+            }
+        }
+        StaffCommand::Demote(target) if !rules::is_staff(authority, *target) => {
+            invalid("that member has no role")
+        }
+        StaffCommand::Demote(target) => permitted(Permissions::DEMOTE).and_then(|()| above(target)),
+        StaffCommand::Kick { scope: Scope::Community, targets, .. } => {
+            permitted(Permissions::KICK).and_then(|()| targets.iter().try_for_each(above))
+        }
+        StaffCommand::Kick { scope: Scope::Channel(channel), .. }
+        | StaffCommand::AddToChannel { channel, .. }
+        | StaffCommand::Rotate(Scope::Channel(channel))
+            if !channel.is_private() =>
+        {
+            invalid("that channel is not private")
+        }
+        StaffCommand::Kick { targets, .. } => permitted(Permissions::CHANNELS)
+            .and_then(|()| targets.iter().filter(|&&target| target != me).try_for_each(above)),
+        StaffCommand::Ban { targets, .. } => {
+            permitted(Permissions::BAN).and_then(|()| targets.iter().try_for_each(above))
+        }
+        StaffCommand::Unban(targets) => {
+            permitted(Permissions::UNBAN).or_else(|_| permitted(Permissions::GRANT))?;
+            let senior = |target: &MemberKey| {
+                let bans = authority.removals(Scope::Community, *target);
+                let mut bans = bans
+                    .iter()
+                    .filter(|ban| ban.stands && matches!(ban.event.action(), Action::Ban { .. }));
+                authority.is_banned(*target)
+                    && bans
+                        .any(|ban| authority.event_rank(ban.event.id()) > Some(authority.rank(me)))
+            };
+            if targets.iter().any(senior) {
+                invalid("only someone who ranks as high as whoever banned them can lift that ban")
+            } else {
+                Ok(())
+            }
+        }
+        StaffCommand::Rotate(Scope::Community) => permitted(Permissions::ROTATE),
+        StaffCommand::Rotate(scope) if !authority.is_member(*scope, me) => {
+            Err(Refusal::NotInChannel)
+        }
+        StaffCommand::Rotate(_) => permitted(Permissions::ROTATE | Permissions::CHANNELS),
+        StaffCommand::Resign if authority.terms(me).is_empty() => {
+            invalid("you have no role to resign from")
+        }
+        StaffCommand::Resign => Ok(()),
+        StaffCommand::Edit(edits) if edits.is_empty() => invalid("nothing was changed"),
+        StaffCommand::Edit(edits) => edits.iter().try_for_each(|(field, setting)| {
+            match field.permission() {
+                Some(needed) => permitted(needed)?,
+                None if authority.owner() == Some(me) => {}
+                None => return Err(Refusal::NotPermitted),
+            }
+            match (field, setting) {
+                (Field::Timeout(member) | Field::MessageRemoved(member, _), _) => above(member),
+                (Field::Relays, Setting::Text(list)) => {
+                    Ok(check_relays(&list.lines().map(str::to_owned).collect::<Vec<_>>())?)
+                }
+                (Field::OwnerName, Setting::Text(name)) if name.len() > MAX_NAME_BYTES => {
+                    invalid("the name is too long")
+                }
+                (_, Setting::Text(text)) if text.len() > TEXT_BYTES => {
+                    invalid("the text is too long")
+                }
+                _ => Ok(()),
+            }
+        }),
+        StaffCommand::AddToChannel { members, .. }
+            if members.iter().any(|&member| !authority.is_member(Scope::Community, member)) =>
+        {
+            invalid("only members of the community can be added to a channel")
+        }
+        StaffCommand::AddToChannel { .. } => permitted(Permissions::CHANNELS),
+        StaffCommand::Invite(_) => permitted(Permissions::INVITES),
+        StaffCommand::Approve(_) | StaffCommand::Decline(_) => permitted(Permissions::ADMIT),
+    }
+}
+
+/// A grant ends nothing, so one that gives less than the holder has must follow a demotion.
+fn is_lowering(core: &Core, holder: MemberKey, rank: Rank, permissions: Permissions) -> bool {
+    core.authority
+        .terms(holder)
+        .iter()
+        .any(|term| term.rank > rank || !permissions.contains(term.permissions))
+}
+
+/// Whether the command would end a term, and so must be signed only after reading a quorum afresh.
+pub fn ends_term(core: &Core, command: &StaffCommand) -> bool {
+    match command {
+        StaffCommand::Demote(_) => true,
+        StaffCommand::Grant { to, rank, permissions, .. } => {
+            is_lowering(core, *to, *rank, *permissions)
+        }
+        StaffCommand::Kick { scope: Scope::Community, targets, .. }
+        | StaffCommand::Ban { targets, .. } => {
+            targets.iter().any(|&target| rules::is_staff(&core.authority, target))
+        }
+        _ => false,
+    }
+}
+
+/// Seals under the newest text key that we hold. A ban must not wait for a better one.
+pub fn seal_text(core: &mut Core, context: &[u8], text: &[u8]) -> Result<SealedText, TextError> {
+    let counting = core
+        .authority
+        .rotations(Scope::Community)
+        .rev()
+        .filter(|rotation| rotation.verdict.counts());
+    let mut epochs = core
+        .authority
+        .epoch(Scope::Community)
+        .into_iter()
+        .chain(counting.map(|rotation| rotation.event.id()));
+    let epoch =
+        epochs.find(|&epoch| core.keyring.text_key(epoch).is_some()).ok_or(TextError::NoKey)?;
+    core.keyring.seal_text(epoch, context, text, &mut core.io.rng)
+}
+
+fn batches(accounts: &[MemberKey]) -> Vec<Vec<MemberKey>> {
+    let sorted: Vec<_> = accounts.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
+    sorted.chunks(MAX_BATCH).map(<[_]>::to_vec).collect()
+}
+
+/// The actions of a command that has passed `check`, but for rotations and approvals, which are steward's work.
+pub fn actions(
+    core: &mut Core,
+    door: Option<&Door>,
+    command: &StaffCommand,
+) -> Result<Vec<Action>, TextError> {
+    let mut seal_reason = |reason: &str| {
+        (!reason.is_empty()).then(|| seal_text(core, text::REASON, reason.as_bytes())).transpose()
+    };
+    Ok(match *command {
+        StaffCommand::Kick { scope, ref targets, ref reason } => {
+            let reason = seal_reason(reason)?;
+            batches(targets)
+                .into_iter()
+                .map(|targets| Action::Kick { scope, targets, left: false, reason: reason.clone() })
+                .collect()
+        }
+        StaffCommand::Ban { ref targets, purge, ref reason } => {
+            let reason = seal_reason(reason)?;
+            batches(targets)
+                .into_iter()
+                .map(|targets| Action::Ban { targets, purge, reason: reason.clone() })
+                .collect()
+        }
+        StaffCommand::Grant { to, rank, permissions, role } => {
+            // Without the door the holder can do everything but answer requests.
+            let door = door
+                .and_then(|door| door.for_grant(to, core.address.community, &mut core.io.rng).ok())
+                .unwrap_or_default();
+            let demotion =
+                is_lowering(core, to, rank, permissions).then_some(Action::Demote { target: to });
+            demotion
+                .into_iter()
+                .chain([Action::Grant { to, rank, permissions, role, door }])
+                .collect()
+        }
+        StaffCommand::Demote(target) => vec![Action::Demote { target }],
+        StaffCommand::Unban(ref targets) => {
+            batches(targets).into_iter().map(|targets| Action::Unban { targets }).collect()
+        }
+        StaffCommand::Resign => vec![Action::Resign],
+        StaffCommand::Edit(ref edits) => editions(core, edits.iter().cloned())?,
+        StaffCommand::Decline(ref members) => {
+            let now = Setting::Number(core.io.unix_s() + RESUME_SLACK_S);
+            editions(core, members.iter().map(|&member| (Field::Declined(member), now.clone())))?
+        }
+        StaffCommand::AddToChannel { channel, ref members } => {
+            let admit = |batch: Vec<MemberKey>| {
+                let members =
+                    batch.into_iter().map(|member| Admission { member, identity: None }).collect();
+                Action::Admit { scope: channel.scope(), invite: None, members, names: None }
+            };
+            batches(members).into_iter().map(admit).collect()
+        }
+        StaffCommand::Rotate(_) | StaffCommand::Invite(_) | StaffCommand::Approve(_) => Vec::new(),
+    })
+}
+
+pub fn invite_edits(invite: InviteId, terms: InviteTerms, now: u64) -> Vec<(Field, Setting)> {
+    let expiry = terms.valid_for_s.map_or(0, |seconds| now.saturating_add(seconds));
+    let optional = [
+        terms.max_uses.map(|uses| (Field::InviteMaxUses(invite), Setting::Number(uses))),
+        terms.needs_approval.then_some((Field::InviteNeedsApproval(invite), Setting::Flag(true))),
+        terms
+            .withholds_history
+            .then_some((Field::InviteWithholdsHistory(invite), Setting::Flag(true))),
+    ];
+    [(Field::InviteExpiry(invite), Setting::Number(expiry))]
+        .into_iter()
+        .chain(optional.into_iter().flatten())
+        .collect()
+}
+
+/// Editions that each fit an event, and each need only one permission, since an event acts under one term.
+pub fn editions(
+    core: &mut Core,
+    settings: impl Iterator<Item = (Field, Setting)>,
+) -> Result<Vec<Action>, TextError> {
+    let mut events: Vec<(Option<Permissions>, usize, Vec<Edit>)> = Vec::new();
+    for (field, setting) in settings.collect::<BTreeMap<_, _>>() {
+        let value = match setting {
+            Setting::Flag(flag) => Value::Flag(flag),
+            Setting::Number(number) => Value::Number(number),
+            // Newcomers and returners must find the relays before they have any key.
+            Setting::Text(relays) if field == Field::Relays => Value::Plain(relays),
+            Setting::Text(text) => {
+                Value::Text(seal_text(core, &text::of_field(field), text.as_bytes())?)
+            }
+        };
+        let edit = Edit { field, value };
+        let size = edit.to_bytes().len();
+        let needs = field.permission().filter(|_| core.authority.owner() != Some(core.key()));
+        match events.iter_mut().find(|event| {
+            event.0 == needs && event.1 + size <= EDITION_BYTES && event.2.len() < MAX_EDITS
+        }) {
+            Some((_, bytes, edits)) => {
+                *bytes += size;
+                edits.push(edit);
+            }
+            None => events.push((needs, size, vec![edit])),
+        }
+    }
+    Ok(events.into_iter().map(|(_, _, edits)| Action::Edit { edits }).collect())
+}

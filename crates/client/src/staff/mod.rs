@@ -1,0 +1,9 @@
+//! What staff ask for: checking it, signing it, and seeing it saved.
+
+mod actions;
+mod queue;
+mod signer;
+
+pub use actions::{check, editions, seal_text};
+pub use queue::StaffQueue;
+pub use signer::Signer;

@@ -1,0 +1,128 @@
+//! Signing control events, and answering for them until a majority of the relays has them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, ControlEvent, Draft};
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::limits::MAX_PARENTS;
+use folkmoot_protocol::wire::NostrId;
+
+use crate::Refusal;
+use crate::core::Core;
+use crate::limits::*;
+use crate::log::Log;
+use crate::net::Lane;
+use crate::record::Key;
+
+#[derive(Debug)]
+struct Unsaved {
+    event: Arc<ControlEvent>,
+    /// Its envelope, and when to make another.
+    sent: Option<(NostrId, Duration)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Signer {
+    pub log: Log,
+    unsaved: Vec<Unsaved>,
+    /// Nothing new goes out before this, while the ending of a term waits for its rotation.
+    pub withheld_until: Duration,
+}
+
+impl Signer {
+    /// The parents for an event signed now. If there are too many, merges join them first.
+    pub fn parents(&mut self, core: &mut Core) -> Result<Vec<EventId>, Refusal> {
+        loop {
+            let heads: Vec<_> = core.authority.heads().take(MAX_PARENTS + 1).collect();
+            if heads.len() <= MAX_PARENTS {
+                return Ok(heads);
+            }
+            // A merge must have the grant that it acts under in its past, which not every head need have.
+            let grant = core
+                .authority
+                .term_for(core.key(), &Action::Resign)
+                .map_err(|_| Refusal::NotPermitted)?;
+            let mut parents: Vec<_> =
+                heads.into_iter().take(MAX_PARENTS - 1).chain(grant).collect();
+            parents.sort_unstable();
+            parents.dedup();
+            let merge = self.sign_after(core, parents, Action::Merge { packed: false })?;
+            if !core.authority.heads().any(|head| head == merge) {
+                return Err(Refusal::NotPermitted);
+            }
+        }
+    }
+
+    pub fn sign(&mut self, core: &mut Core, action: Action) -> Result<EventId, Refusal> {
+        let parents = self.parents(core)?;
+        self.sign_after(core, parents, action)
+    }
+
+    pub fn sign_after(
+        &mut self,
+        core: &mut Core,
+        parents: Vec<EventId>,
+        action: Action,
+    ) -> Result<EventId, Refusal> {
+        let under =
+            core.authority.term_for(core.key(), &action).map_err(|_| Refusal::NotPermitted)?;
+        let draft = Draft {
+            community: Some(core.address.community),
+            under,
+            parents,
+            at: core.io.unix_s(),
+            action,
+        };
+        let event = draft.sign(&core.me).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        Ok(self.adopt(core, Arc::new(event)))
+    }
+
+    /// Takes on an event of ours, new or from before a restart.
+    pub fn adopt(&mut self, core: &mut Core, event: Arc<ControlEvent>) -> EventId {
+        let id = event.id();
+        // Before the log has it: an event that we might cite must never be one that only we hold.
+        core.io.put(Key::Unsaved(id), &**event);
+        self.log.insert(core, event.clone());
+        self.unsaved.push(Unsaved { event, sent: None });
+        id
+    }
+
+    pub fn is_saved(&self, id: EventId) -> bool {
+        self.unsaved.iter().all(|unsaved| unsaved.event.id() != id)
+    }
+
+    pub fn unsaved(&self) -> usize {
+        self.unsaved.len()
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        if self.unsaved.is_empty() {
+            return;
+        }
+        let may_publish = core.io.due(self.withheld_until) && !core.net.open().is_empty();
+        self.unsaved.retain_mut(|Unsaved { event, sent }| {
+            if let Some((envelope, retry)) = *sent {
+                if core.net.acks(&envelope) >= core.net.majority() {
+                    core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
+                    core.io.delete(Key::Unsaved(event.id()));
+                    core.net.stirred = true;
+                    return false;
+                }
+                if !core.io.due(retry) {
+                    return true;
+                }
+                core.net.withdraw(&envelope);
+                *sent = None;
+            }
+            if may_publish {
+                let offset = core.authority.offset(event.id()).unwrap_or(0);
+                let (publisher, rng) = core.as_staff();
+                let envelope = publisher.control(event, offset, rng);
+                *sent =
+                    Some((core.net.publish(Lane::Control, envelope), core.io.now + CONTROL_RETRY));
+            }
+            true
+        });
+    }
+}

@@ -1,0 +1,184 @@
+//! Starting a client: for a new community, or from what an earlier one stored.
+
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::codec::{Codec, DecodeError};
+use folkmoot_protocol::control::{Action, Draft, Field, Unverified};
+use folkmoot_protocol::crypto::{Secret, SecretKey};
+use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use folkmoot_protocol::invite::{Address, check_relays};
+use folkmoot_protocol::keys::{self, Keyring};
+use folkmoot_protocol::request::Door;
+use folkmoot_protocol::wire::{ControlKey, Place};
+
+use crate::chat::Reader;
+use crate::core::{Core, News};
+use crate::io::Io;
+use crate::membership::Standing;
+use crate::net::Net;
+use crate::pieces::PieceStore;
+use crate::record::Key;
+use crate::steward::Steward;
+use crate::{Client, Now, Refusal, Setting, Shared, StaffCommand, staff};
+
+#[derive(Debug, Clone)]
+pub struct Setup {
+    pub identity: SecretKey,
+    /// The name that the member goes by.
+    pub name: String,
+    /// Fresh randomness, at every start.
+    pub seed: [u8; 32],
+    /// Whether to admit, rotate, repair and refill unasked, whenever this member's term allows.
+    pub steward: bool,
+    /// Only ever give one to clients of the same community.
+    pub shared: Option<Shared>,
+}
+
+/// What a client's [`crate::Write`]s have left on disk.
+#[derive(Debug, Clone)]
+pub struct Saved {
+    pub log: Arc<Authority>,
+    pub records: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl Saved {
+    pub fn empty(community: CommunityId) -> Self {
+        Self { log: Arc::new(Authority::new(community)), records: Vec::new() }
+    }
+}
+
+impl Client {
+    /// Founds a community with one channel, #general. It exists once `status().unsaved` is 0.
+    pub fn found(now: Now, setup: Setup, name: &str, relays: Vec<String>) -> Result<Self, Refusal> {
+        check_relays(&relays)?;
+        let mut io = Io::new(now, setup.seed);
+        let control = ControlKey(Secret::random(&mut io.rng));
+        let owner = setup.identity.owner_key(&control.salt());
+        let epoch = keys::genesis(&owner, &mut io.rng);
+        let action = Action::Genesis {
+            salt: control.salt(),
+            door: Door::of_owner(&owner).public(),
+            keys: epoch.keys(),
+        };
+        let draft =
+            Draft { community: None, under: None, parents: Vec::new(), at: io.unix_s(), action };
+        let genesis =
+            Arc::new(draft.sign(&owner).map_err(|error| Refusal::Invalid(error.to_string()))?);
+        let community = genesis.community();
+        let general = ChannelId::random(false, &mut io.rng);
+
+        let address = Address {
+            community,
+            control,
+            owner: owner.public(),
+            staff: Vec::new(),
+            relays: relays.clone(),
+        };
+        let mut client = Self::new(io, setup, address, Saved::empty(community).log);
+        let core = &mut client.core;
+        client.signer.adopt(core, genesis);
+        let accepted = Arc::make_mut(&mut core.keyring).accept(
+            &core.authority,
+            community.genesis(),
+            &epoch.secret,
+        );
+        accepted.map_err(|error| Refusal::Invalid(error.to_string()))?;
+
+        let texts = [
+            (Field::Name, name.to_owned()),
+            (Field::OwnerName, core.name.clone()),
+            (Field::Relays, relays.join("\n")),
+            (Field::ChannelName(general), "general".to_owned()),
+        ];
+        let settings = texts.map(|(field, text)| (field, Setting::Text(text)));
+        staff::check(core, &StaffCommand::Edit(settings.to_vec()))?;
+        for edition in staff::editions(core, settings.into_iter())
+            .map_err(|error| Refusal::Invalid(error.to_string()))?
+        {
+            client.signer.sign(core, edition)?;
+        }
+        Ok(client)
+    }
+
+    /// Starts from what is stored, which for a newcomer or after a lost disk is nothing.
+    pub fn open(
+        now: Now,
+        setup: Setup,
+        address: Address,
+        saved: Saved,
+    ) -> Result<Self, DecodeError> {
+        if saved.log.community() != address.community {
+            return Err(DecodeError::Invalid("the log of another community"));
+        }
+        check_relays(&address.relays).map_err(|_| DecodeError::Invalid("the list of relays"))?;
+        let mut client = Self::new(Io::new(now, setup.seed), setup, address, saved.log);
+        let (mut keyring, mut outbox, mut unsaved) = (Vec::new(), Vec::new(), Vec::new());
+        for (key, value) in &saved.records {
+            match Key::from_bytes(key)? {
+                Key::Keyring(_) => keyring.push(Codec::from_bytes(value)?),
+                Key::Adopted(scope) => {
+                    _ = client.epochs.adopted.insert(scope, Codec::from_bytes(value)?)
+                }
+                Key::Wish => client.standing.wish = Some(Codec::from_bytes(value)?),
+                Key::Outbox(_) => outbox.push(Codec::from_bytes(value)?),
+                Key::Staff(name) => client.staff.restore(name, value)?,
+                Key::Unsaved(_) => {
+                    unsaved.push(Arc::new(Unverified::from_bytes(value)?.checked_before()))
+                }
+            }
+        }
+        unsaved.sort_by_key(|event| client.core.authority.offset(event.id()).unwrap_or(u64::MAX));
+        unsaved.into_iter().for_each(|event| _ = client.signer.adopt(&mut client.core, event));
+        client.core.keyring = Arc::new(Keyring::restore(keyring, &client.core.authority));
+        client.outbox.restore(outbox);
+        client.take_in_news();
+        client.standing.assess(&mut client.core);
+        Ok(client)
+    }
+
+    fn new(mut io: Io, setup: Setup, address: Address, authority: Arc<Authority>) -> Self {
+        let mut net = Net::new(address.control.address(Place::Control));
+        net.set_relays(&address.relays, &mut io);
+        let mut core = Core {
+            quorum: net.majority(),
+            io,
+            net,
+            me: address.member_key(&setup.identity),
+            name: String::new(),
+            address,
+            authority,
+            keyring: Arc::default(),
+            shared: setup.shared,
+            news: News::everything(),
+            signed: News::default(),
+            settled: false,
+            authors: Vec::new(),
+            scopes: Vec::new(),
+            relays_from: None,
+            relays_changed: None,
+        };
+        let mut client = Self {
+            steward: Steward::new(&mut core, setup.steward),
+            core,
+            signer: Default::default(),
+            catch_up: Default::default(),
+            pieces: PieceStore::new(),
+            epochs: Default::default(),
+            standing: Standing::new(setup.identity),
+            following: Default::default(),
+            reader: Reader::new(),
+            history: Default::default(),
+            unread: Default::default(),
+            outbox: Default::default(),
+            staff: Default::default(),
+            audit: Default::default(),
+            tasks: 0,
+            last_written_ms: 0,
+            listening: None,
+            reported: None,
+        };
+        client.set_name(&setup.name);
+        client
+    }
+}

@@ -1,0 +1,285 @@
+//! Requests to join and to leave, answered in batches and each only once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::{Action, Admission, Permissions};
+use folkmoot_protocol::ids::{EventId, IdentityTag, InviteId, MemberKey, Scope};
+use folkmoot_protocol::limits::MAX_BATCH;
+use folkmoot_protocol::request::{Ask, Door, Request};
+use folkmoot_protocol::text;
+
+use super::Tools;
+use super::handover::Handover;
+use super::presence::Presence;
+use crate::core::Core;
+use crate::io::Recent;
+use crate::limits::*;
+use crate::staff::{Signer, seal_text};
+use crate::{Applicant, Joining, Refusal, rules};
+
+#[derive(Debug)]
+struct Join {
+    invite: InviteId,
+    identity: IdentityTag,
+    name: String,
+    round: u32,
+    at: u64,
+    seen: Duration,
+}
+
+/// A request's date and hash.
+type Stamp = (u64, [u8; 8]);
+
+#[derive(Debug, Default)]
+pub struct Desk {
+    joins: BTreeMap<MemberKey, Join>,
+    /// The round of each request to leave, and when it came.
+    leaves: BTreeMap<MemberKey, (u32, Duration)>,
+    /// The date of each member's last request of another kind, so that a replay is not answered again.
+    last_asked: Option<Recent<(MemberKey, bool), Stamp>>,
+    admitted_at: Option<Duration>,
+    let_go_at: Option<Duration>,
+    /// When to look through the requests again.
+    due: Option<Duration>,
+    pub version: u64,
+}
+
+impl Desk {
+    pub fn receive(
+        &mut self,
+        core: &mut Core,
+        door: &Door,
+        Request { member, round, at, ask }: Request,
+    ) {
+        let seen = core.io.now;
+        match ask {
+            Ask::Join { invite, identity, name } => {
+                let (invite, identity) =
+                    (InviteId::of(invite.key), door.identity_tag(identity.key));
+                let join = Join { invite, identity, name, round, at, seen };
+                let replayed = self
+                    .joins
+                    .get(&member)
+                    .is_some_and(|known| (known.round, known.at) >= (round, at));
+                // When the desk is full, those who find no room ask again.
+                let room = self.joins.len() < DESK_REQUESTS;
+                if !replayed && room && (!core.settled || judge(core, member, &join).is_some()) {
+                    let seen = self
+                        .joins
+                        .get(&member)
+                        .filter(|known| known.round == round)
+                        .map_or(seen, |known| known.seen);
+                    self.joins.insert(member, Join { seen, ..join });
+                    self.version += 1;
+                }
+            }
+            _ if self.leaves.len() < DESK_REQUESTS
+                && core.authority.is_member(Scope::Community, member) =>
+            {
+                let leave = self.leaves.entry(member).or_insert((round, seen));
+                leave.0 = leave.0.max(round);
+            }
+            _ => {}
+        }
+        self.due = Some(seen);
+    }
+
+    /// Whether a request for keys or for help is from a member, is recent, and has not been seen before.
+    pub fn is_new(&mut self, core: &Core, request: &Request) -> bool {
+        let last_asked = self.last_asked.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
+        let asker = (request.member, matches!(request.ask, Ask::Keys { .. }));
+        let this = (
+            request.at,
+            folkmoot_protocol::crypto::hash("folkmoot/1/asked", &[&request.to_bytes()]),
+        );
+        let new = last_asked.get(&asker).is_none_or(|last| last.0 <= this.0 && *last != this)
+            && request.at.saturating_add(STALE_S * 5) >= core.io.unix_s()
+            && core.authority.is_member(Scope::Community, request.member);
+        if new {
+            last_asked.insert(asker, this);
+        }
+        new
+    }
+
+    pub fn can_approve(&self, core: &Core, member: MemberKey) -> bool {
+        self.joins.get(&member).and_then(|join| judge(core, member, join)).is_some()
+    }
+
+    pub fn applicants(&self, core: &Core) -> Vec<Applicant> {
+        let waiting = self.joins.iter().filter(|(member, join)| {
+            judge(core, **member, join) == Some(Joining::AwaitingApproval)
+        });
+        let applicant = |(&member, join): (&MemberKey, &Join)| Applicant {
+            member,
+            name: join.name.clone(),
+            invite: join.invite,
+            asked_at: join.at,
+            was_kicked: accounts(core, member, join)
+                .any(|account| rules::was_kicked(&core.authority, account)),
+        };
+        let mut applicants: Vec<_> = waiting.map(applicant).collect();
+        applicants.sort_by_key(|applicant| applicant.asked_at);
+        applicants
+    }
+
+    /// Admits those of `members` who have asked. `None` if that has to wait for a key.
+    pub fn admit(
+        &mut self,
+        core: &mut Core,
+        signer: &mut Signer,
+        handover: &mut Handover,
+        members: BTreeSet<MemberKey>,
+    ) -> Option<Result<Vec<EventId>, Refusal>> {
+        let mut by_invite: BTreeMap<InviteId, Vec<(MemberKey, &Join)>> = BTreeMap::new();
+        for (member, join) in members.iter().filter_map(|member| self.joins.get_key_value(member)) {
+            by_invite.entry(join.invite).or_default().push((*member, join));
+        }
+        let mut actions = Vec::new();
+        for (&invite, joins) in &by_invite {
+            for batch in joins.chunks(MAX_BATCH) {
+                let names: Vec<String> = batch.iter().map(|(_, join)| join.name.clone()).collect();
+                let names = Some(seal_text(core, text::NAMES, &names.to_bytes()).ok()?);
+                let members = batch
+                    .iter()
+                    .map(|&(member, join)| Admission { member, identity: Some(join.identity) })
+                    .collect();
+                actions.push(Action::Admit {
+                    scope: Scope::Community,
+                    invite: Some(invite),
+                    members,
+                    names,
+                });
+            }
+        }
+        let events = actions.into_iter().map(|action| signer.sign(core, action)).collect();
+        self.joins.retain(|member, _| !members.contains(member));
+        self.version += 1;
+        handover.welcome(Scope::Community, members.into_iter().collect());
+        Some(events)
+    }
+
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        tools: &mut Tools<'_>,
+        presence: &Presence,
+        handover: &mut Handover,
+        rotating: bool,
+    ) {
+        if self.joins.is_empty() && self.leaves.is_empty() {
+            return;
+        }
+        if core.news.has(|action| {
+            matches!(action, Action::Admit { .. } | Action::Edit { .. } | Action::Unban { .. })
+        }) {
+            self.due = Some(core.io.now);
+            self.version += 1;
+        }
+        if !self.due.is_some_and(|due| core.io.due(due)) || !core.settled {
+            return;
+        }
+        self.joins.retain(|&member, join| judge(core, member, join).is_some());
+        self.leaves.retain(|&member, (round, _)| {
+            core.authority.is_member(Scope::Community, member)
+                && *round >= rules::round(&core.authority, member)
+        });
+        // Nothing is forgotten by looking again now and then, whoever's turn it has become.
+        let mut next = core.io.now + TURN;
+        let mut is_due =
+            |core: &mut Core, needed, oldest: Option<Duration>, last: Option<Duration>, spacing| {
+                let (Some(oldest), Some(turn)) =
+                    (oldest, presence.turn(core, Scope::Community, needed))
+                else {
+                    return false;
+                };
+                let due = match turn {
+                    0 => last.map_or(oldest, |last| last + spacing),
+                    turn => oldest + spacing + TURN * turn,
+                };
+                if due <= core.io.now + TURN {
+                    core.net.attend(&core.io);
+                }
+                next = next.min(due);
+                due <= core.io.now && tools.ready && !rotating
+            };
+        let joiners = self.joiners(core);
+        let oldest = joiners.iter().filter_map(|member| Some(self.joins.get(member)?.seen)).min();
+        let admit = is_due(core, Permissions::ADMIT, oldest, self.admitted_at, DESK_BATCH.0);
+        let leavers = self.leavers(core);
+        let oldest = leavers.iter().filter_map(|member| Some(self.leaves.get(member)?.1)).min();
+        let let_go = is_due(core, Permissions::KICK, oldest, self.let_go_at, DESK_BATCH.1);
+        self.due = Some(next);
+        core.io.due(next);
+        if admit && self.admit(core, tools.signer, handover, joiners).is_some() {
+            self.admitted_at = Some(core.io.now);
+        }
+        if let_go {
+            for targets in leavers.chunks(MAX_BATCH) {
+                let kick = Action::Kick {
+                    scope: Scope::Community,
+                    targets: targets.to_vec(),
+                    left: true,
+                    reason: None,
+                };
+                _ = tools.signer.sign(core, kick);
+            }
+            self.let_go_at = Some(core.io.now);
+        }
+    }
+
+    /// Those who need no approval, as many as their invites have uses left, the first to ask first.
+    fn joiners(&self, core: &Core) -> BTreeSet<MemberKey> {
+        let mut free: Vec<_> = self
+            .joins
+            .iter()
+            .filter(|(member, join)| judge(core, **member, join) == Some(Joining::AwaitingSteward))
+            .collect();
+        free.sort_by_key(|(_, join)| join.seen);
+        let mut uses: BTreeMap<InviteId, u64> = BTreeMap::new();
+        free.retain(|(_, join)| {
+            let used =
+                uses.entry(join.invite).or_insert_with(|| core.authority.invite_uses(join.invite));
+            *used += 1;
+            !(1..*used).contains(&rules::number(
+                &core.authority,
+                folkmoot_protocol::control::Field::InviteMaxUses(join.invite),
+            ))
+        });
+        free.into_iter().map(|(member, _)| *member).collect()
+    }
+
+    /// Staff who leave are let go by a senior.
+    fn leavers(&self, core: &Core) -> Vec<MemberKey> {
+        let (authority, rank) = (&core.authority, core.authority.rank(core.key()));
+        let due = self.leaves.iter().filter(|(member, (round, _))| {
+            *round == rules::round(authority, **member) && authority.rank(**member) < rank
+        });
+        due.map(|(member, _)| *member).collect()
+    }
+}
+
+/// The applicant's account, and any others of the same identity.
+fn accounts(core: &Core, member: MemberKey, join: &Join) -> impl Iterator<Item = MemberKey> {
+    core.authority.accounts_of(join.identity).into_iter().chain([member])
+}
+
+/// What a request to join is waiting for, or `None` if it will never be granted.
+fn judge(core: &Core, member: MemberKey, join: &Join) -> Option<Joining> {
+    let authority = &core.authority;
+    let answered = authority.is_member(Scope::Community, member)
+        || join.round != rules::round(authority, member);
+    if answered || accounts(core, member, join).any(|account| authority.is_banned(account)) {
+        return None;
+    }
+    match rules::joining(authority, member, join.invite, join.at, core.io.unix_s()) {
+        Joining::AwaitingSteward
+            if accounts(core, member, join)
+                .any(|account| rules::was_kicked(authority, account)) =>
+        {
+            Some(Joining::AwaitingApproval)
+        }
+        waiting => Some(waiting).filter(|waiting| waiting.is_waiting()),
+    }
+}

@@ -1,0 +1,191 @@
+//! Handing keys to those whose wraps do not give them: newcomers, and members whom a rotation failed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, Field, Permissions};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::keys;
+
+use super::Tools;
+use super::presence::Presence;
+use crate::core::Core;
+use crate::io::Recent;
+use crate::limits::*;
+use crate::rules;
+
+#[derive(Debug)]
+struct Asked {
+    epochs: BTreeSet<EventId>,
+    /// How often the member has asked for the first of them. Each time, one more steward answers.
+    times: u32,
+    until: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Handover {
+    /// Those whom we have just admitted.
+    welcomed: BTreeMap<Scope, Vec<MemberKey>>,
+    asked: BTreeMap<MemberKey, Asked>,
+    times: Option<Recent<(MemberKey, EventId), u32>>,
+    /// Something has been asked since we last looked.
+    news: bool,
+    /// We have set about opening every earlier epoch, to have them for newcomers.
+    stocked: bool,
+}
+
+impl Handover {
+    pub fn is_busy(&self) -> bool {
+        !self.welcomed.is_empty()
+    }
+
+    pub fn welcome(&mut self, scope: Scope, members: Vec<MemberKey>) {
+        self.welcomed.entry(scope).or_default().extend(members);
+    }
+
+    pub fn asked(&mut self, core: &Core, member: MemberKey, epochs: Vec<EventId>) {
+        let Some(&first) = epochs.first().filter(|_| self.asked.len() < DESK_REQUESTS) else {
+            return;
+        };
+        let counts = self.times.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
+        let times = counts.get(&(member, first)).map_or(1, |times| times + 1);
+        counts.insert((member, first), times);
+        self.asked.insert(
+            member,
+            Asked { epochs: epochs.into_iter().collect(), times, until: core.io.now + SILENCE },
+        );
+        self.news = true;
+    }
+
+    /// Returns the scopes in which a member can be given the current key only by a new rotation.
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        tools: &mut Tools<'_>,
+        presence: &Presence,
+    ) -> BTreeSet<Scope> {
+        let mut left_out = BTreeSet::new();
+        if !core.settled {
+            return left_out;
+        }
+        let has_key = |core: &Core, scope| {
+            core.authority.epoch(scope).is_some_and(|epoch| core.keyring.secret(epoch).is_some())
+        };
+        if !self.stocked
+            && has_key(core, Scope::Community)
+            && presence
+                .turn(core, Scope::Community, Permissions::ADMIT)
+                .is_some_and(|turn| turn < 2)
+        {
+            self.stocked = true;
+            let earlier = core
+                .authority
+                .rotations(Scope::Community)
+                .rev()
+                .filter(|rotation| rotation.verdict.counts());
+            for epoch in
+                earlier.take(HANDOVER).map(|rotation| rotation.event.id()).collect::<Vec<_>>()
+            {
+                tools.epochs.want(core, epoch);
+            }
+        }
+        for (scope, members) in std::mem::take(&mut self.welcomed) {
+            // Without the key we cannot help. A private channel's first rotation will include them anyway.
+            if has_key(core, scope) {
+                let share = (HANDOVER / members.len().max(1)).max(4);
+                let newest = core
+                    .authority
+                    .rotations(scope)
+                    .rev()
+                    .take(share)
+                    .map(|rotation| rotation.event.id());
+                let epochs: BTreeSet<_> = newest.chain(core.authority.epoch(scope)).collect();
+                if !deliver(core, scope, &members, &epochs) {
+                    left_out.insert(scope);
+                }
+            }
+        }
+        if !std::mem::take(&mut self.news) && !core.news.keys || self.asked.is_empty() {
+            return left_out;
+        }
+        for (member, mut asked) in std::mem::take(&mut self.asked) {
+            let mut waiting = BTreeSet::new();
+            for scope in core.scopes.clone() {
+                let Some(turn) = presence.turn(core, scope, Permissions::empty()) else {
+                    waiting.clone_from(&asked.epochs);
+                    self.news = true;
+                    break;
+                };
+                let mut epochs: BTreeSet<_> = asked
+                    .epochs
+                    .extract_if(.., |&epoch| scope_of(core, epoch) == Some(scope))
+                    .collect();
+                if turn >= asked.times || !core.authority.is_member(scope, member) {
+                    continue;
+                }
+                waiting.extend(
+                    epochs.extract_if(.., |&epoch| tools.epochs.want(core, epoch).is_some()),
+                );
+                if !deliver(core, scope, &[member], &epochs) {
+                    left_out.insert(scope);
+                }
+            }
+            if !waiting.is_empty() && core.io.now < asked.until {
+                self.asked.insert(member, Asked { epochs: waiting, ..asked });
+            }
+        }
+        left_out
+    }
+}
+
+fn scope_of(core: &Core, epoch: EventId) -> Option<Scope> {
+    match core.authority.event(epoch).filter(|_| core.authority.is_placed(epoch))?.action() {
+        Action::Genesis { .. } => Some(Scope::Community),
+        Action::Rotate { scope, .. } => Some(*scope),
+        _ => None,
+    }
+}
+
+/// Whether a member is handed the keys of epochs from before they joined.
+fn gets_history(core: &Core, member: MemberKey) -> bool {
+    let first =
+        core.authority.admissions(Scope::Community, member).first().map(|event| event.action());
+    let withheld = matches!(first, Some(Action::Admit { invite: Some(invite), .. }) if rules::flag(&core.authority, Field::InviteWithholdsHistory(*invite)));
+    !withheld && !rules::flag(&core.authority, Field::WithholdHistory)
+}
+
+/// Delivers those of `epochs` that we hold and each member may have. False if the current one is refused to anyone.
+fn deliver(
+    core: &mut Core,
+    scope: Scope,
+    members: &[MemberKey],
+    epochs: &BTreeSet<EventId>,
+) -> bool {
+    let authority = core.authority.clone();
+    let held = epochs.iter().filter_map(|&epoch| {
+        Some((epoch, core.keyring.secret(epoch)?.clone(), authority.audience(epoch)?))
+    });
+    let held: Vec<_> = held.collect();
+    let current = authority.epoch(scope);
+    let mut all_served = true;
+    for &member in members.iter().filter(|&&member| authority.is_member(scope, member)) {
+        let history = gets_history(core, member);
+        let mut secrets = Vec::new();
+        for (epoch, secret, audience) in &held {
+            if keys::may_deliver(audience, member, history || Some(*epoch) == current) {
+                secrets.push((*epoch, secret.clone()));
+            } else {
+                all_served &= Some(*epoch) != current;
+            }
+        }
+        // A key that is not on the curve was admitted by hostile staff, and is nobody's.
+        for payload in keys::deliver(core.address.community, &member, &secrets, &mut core.io.rng)
+            .unwrap_or_default()
+        {
+            let (publisher, rng) = core.as_staff();
+            let envelope = publisher.delivery(member, payload, rng);
+            core.post(envelope);
+        }
+    }
+    all_served
+}

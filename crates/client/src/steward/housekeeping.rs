@@ -1,0 +1,149 @@
+//! Keeping the log easy to fetch: packing it, joining its heads, and answering for what it cites.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, Permissions};
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::wire::NostrId;
+
+use super::Tools;
+use super::presence::Presence;
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::Lane;
+
+#[derive(Debug)]
+struct Packing {
+    parents: Vec<EventId>,
+    envelopes: Vec<NostrId>,
+    expires: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Housekeeping {
+    packing: Option<Packing>,
+    /// Since when there has been enough to pack.
+    packable: Option<Duration>,
+    /// When the log last grew.
+    grew: Duration,
+    /// Events that members could not find, when they said so, and whether we have published them again.
+    asked_for: BTreeMap<EventId, (Duration, bool)>,
+}
+
+impl Housekeeping {
+    pub fn is_busy(&self) -> bool {
+        self.packing.is_some()
+    }
+
+    pub fn abandon(&mut self, core: &mut Core) {
+        self.packing
+            .take()
+            .into_iter()
+            .flat_map(|packing| packing.envelopes)
+            .for_each(|id| core.net.withdraw(&id));
+    }
+
+    pub fn asked_for(&mut self, core: &Core, events: Vec<EventId>) {
+        for id in events.into_iter().filter(|&id| core.authority.is_placed(id)) {
+            if self.asked_for.len() < FILTER_VALUES {
+                self.asked_for.entry(id).or_insert((core.io.now, false));
+            }
+        }
+    }
+
+    pub fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, presence: &Presence) {
+        if core.news.in_fold() {
+            self.grew = core.io.now;
+        }
+        let Some(turn) = presence.turn(core, Scope::Community, Permissions::empty()) else {
+            return;
+        };
+        self.answer_for(core, turn);
+        self.pack(core, tools, turn);
+        let has_turn = |core: &mut Core, time| {
+            let due = core.io.due(time);
+            if due {
+                core.net.attend(&core.io);
+            }
+            due && tools.ready
+        };
+        if core.authority.heads().len() > 1 && has_turn(core, self.grew + MERGE_AFTER + TURN * turn)
+        {
+            _ = tools.signer.sign(core, Action::Merge { packed: false });
+            self.grew = core.io.now;
+        }
+        let rank = core.authority.rank(core.key());
+        let resigned = core
+            .authority
+            .pending_resignations()
+            .into_iter()
+            .find(|&holder| core.authority.rank(holder) < rank);
+        if let Some((target, turn)) =
+            resigned.zip(presence.turn(core, Scope::Community, Permissions::DEMOTE))
+            && has_turn(core, self.grew.min(core.io.now.saturating_sub(TURN)) + TURN * turn.min(1))
+        {
+            _ = tools.signer.sign(core, Action::Demote { target });
+        }
+    }
+
+    /// Publishes again what members have asked for.
+    fn answer_for(&mut self, core: &mut Core, turn: u32) {
+        self.asked_for.retain(|_, (since, _)| core.io.now < *since + CONTROL_RETRY);
+        for (&id, (since, done)) in self.asked_for.iter_mut().filter(|(_, (_, done))| !done) {
+            let authority = core.authority.clone();
+            let ours = authority
+                .events()
+                .rev()
+                .take(PACK_AT.0)
+                .any(|event| event.signer() == core.key() && event.parents().contains(&id));
+            *done = core.io.due(*since + TURN * if ours { 0 } else { turn });
+            if let Some((event, offset)) = authority
+                .event(id)
+                .zip(authority.offset(id))
+                .filter(|_| *done && (ours || turn < 2))
+            {
+                let (publisher, rng) = core.as_staff();
+                let envelope = publisher.control(event, offset, rng);
+                core.post(envelope);
+            }
+        }
+    }
+
+    fn pack(&mut self, core: &mut Core, tools: &mut Tools<'_>, turn: u32) {
+        if let Some(packing) = &self.packing {
+            if packing.envelopes.iter().all(|id| core.net.acks(id) >= core.quorum) {
+                packing
+                    .envelopes
+                    .iter()
+                    .for_each(|&id| core.net.release(id, core.io.now + CONTROL_LIFETIME));
+                _ = tools.signer.sign_after(
+                    core,
+                    packing.parents.clone(),
+                    Action::Merge { packed: true },
+                );
+                (self.packing, self.packable) = (None, None);
+            } else if core.io.due(packing.expires) {
+                self.abandon(core);
+            }
+            return;
+        }
+        if core.authority.unpacked_count() < PACK_AT.0
+            && core.authority.unpacked_bytes() < PACK_AT.1
+        {
+            return self.packable = None;
+        }
+        let since = *self.packable.get_or_insert(core.io.now);
+        if !core.io.due(since + TURN * 4 * turn) || core.io.now < tools.signer.withheld_until {
+            return;
+        }
+        let Ok(parents) = tools.signer.parents(core) else { return };
+        let authority = core.authority.clone();
+        let (publisher, rng) = core.as_staff();
+        let envelopes = publisher.packs(&authority.unpacked(), &authority, rng);
+        let envelopes =
+            envelopes.into_iter().map(|envelope| core.net.publish(Lane::Bulk, envelope)).collect();
+        self.packing =
+            Some(Packing { parents, envelopes, expires: core.io.now + CONTROL_LIFETIME });
+    }
+}

@@ -1,0 +1,179 @@
+//! Which other stewards are online, and so whose turn it is.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_protocol::control::Permissions;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::wire::{Parcel, Place};
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Incoming, Lane, Links};
+use crate::rules;
+
+type Device = (MemberKey, [u8; 8]);
+
+/// Devices of one member that are believed. More could push every other steward's turn far back.
+const DEVICES: usize = 2;
+
+#[derive(Debug)]
+pub struct Presence {
+    device: [u8; 8],
+    /// When each was last heard.
+    others: BTreeMap<Device, Duration>,
+    /// When we began to hear the desk, and whether that is long enough ago to know who is there.
+    listening_since: Option<Duration>,
+    informed: bool,
+    announce_at: Duration,
+    announced: Duration,
+    /// Who says that they are rotating, and until when.
+    claims: BTreeMap<Device, Duration>,
+}
+
+impl Presence {
+    pub fn new(core: &mut Core) -> Self {
+        Self {
+            device: crypto::random(&mut core.io.rng),
+            others: BTreeMap::new(),
+            listening_since: None,
+            informed: false,
+            announce_at: Duration::ZERO,
+            announced: Duration::ZERO,
+            claims: BTreeMap::new(),
+        }
+    }
+
+    pub fn has_company(&self) -> bool {
+        !self.others.is_empty()
+    }
+
+    fn is_before(core: &Core, a: Device, b: Device) -> bool {
+        (Reverse(core.authority.rank(a.0)), a) < (Reverse(core.authority.rank(b.0)), b)
+    }
+
+    fn ahead(&self, core: &Core, able: impl Fn(MemberKey) -> bool) -> usize {
+        let me = (core.key(), self.device);
+        self.others
+            .keys()
+            .filter(|&&other| Self::is_before(core, other, me) && able(other.0))
+            .count()
+    }
+
+    /// How many stewards should get to do something in `scope` that takes `needed` before we do. `None` if we may
+    /// not, or do not yet know who is online.
+    pub fn turn(&self, core: &Core, scope: Scope, needed: Permissions) -> Option<u32> {
+        let able =
+            |key| rules::may(&core.authority, key, needed) && core.authority.is_member(scope, key);
+        if !self.informed || !able(core.key()) {
+            return None;
+        }
+        // Those who keep quiet do not know of each other, so they spread out by chance.
+        let quiet = self.ahead(core, |_| true) >= ANNOUNCED_STEWARDS;
+        Some(
+            self.ahead(core, able).min(ANNOUNCED_STEWARDS) as u32
+                + if quiet { u32::from(self.device[0] % 4) } else { 0 },
+        )
+    }
+
+    /// Until when another steward has asked us not to rotate. Of two that claim at once, the senior goes on.
+    pub fn claimed_until(&self, core: &Core, seniors_only: bool) -> Duration {
+        let me = (core.key(), self.device);
+        let heeded = |other: Device| {
+            rules::is_staff(&core.authority, other.0)
+                && (!seniors_only || Self::is_before(core, other, me))
+        };
+        self.claims
+            .iter()
+            .filter(|(other, _)| heeded(**other))
+            .map(|(_, until)| *until)
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// A rotation by `signer` has arrived.
+    pub fn fulfilled(&mut self, signer: MemberKey) {
+        self.claims.retain(|other, _| other.0 != signer);
+    }
+
+    pub fn receive(
+        &mut self,
+        core: &mut Core,
+        incoming: &Incoming<'_>,
+        device: [u8; 8],
+        claim_ms: u32,
+    ) {
+        let other = (incoming.event.pubkey, device);
+        let recent = incoming.event.created_at.saturating_add(RESUME_SLACK_S) >= core.io.unix_s();
+        let believed = recent
+            && rules::is_staff(&core.authority, other.0)
+            && incoming.event.authenticate().is_ok();
+        if !believed || other == (core.key(), self.device) {
+            return;
+        }
+        if device == ROLL_CALL {
+            // A steward has just come online, and would otherwise think itself the first in line.
+            self.announce_at = self.announce_at.min(self.announced + PRESENCE / 8);
+            return;
+        }
+        let devices = self
+            .others
+            .keys()
+            .chain(self.claims.keys())
+            .filter(|known| known.0 == other.0 && **known != other)
+            .count();
+        if claim_ms > 0 && devices <= 2 * DEVICES {
+            self.claims.insert(
+                other,
+                core.io.now + Duration::from_millis(claim_ms.into()).min(ROTATING_CLAIM.1),
+            );
+        } else if devices < DEVICES {
+            self.others.insert(other, core.io.now);
+        }
+    }
+
+    /// Asks the others to leave the next rotation to us.
+    pub fn claim(&self, core: &mut Core, time: Duration) {
+        say(core, self.device, time.min(ROTATING_CLAIM.1).as_millis() as u32);
+    }
+
+    pub fn drive(&mut self, core: &mut Core, unattended: bool) {
+        self.others.retain(|_, heard| !core.io.due(*heard + PRESENCE * 3));
+        self.claims.retain(|_, until| !core.io.due(*until));
+        if !core.settled {
+            (self.listening_since, self.informed) = (None, false);
+            return;
+        }
+        let since = match self.listening_since {
+            Some(since) => since,
+            None if core.net.subscribed(Lane::Desk).count() >= core.quorum => {
+                say(core, ROLL_CALL, 0);
+                *self.listening_since.insert(core.io.now)
+            }
+            None => return,
+        };
+        self.informed =
+            self.informed || core.io.due(since + NEW_STEWARD.0 + core.net.round_trip() * 3);
+        // A command that runs for a moment should not have the others waiting for it after it has gone.
+        if unattended && core.io.due(self.announce_at.max(since + NEW_STEWARD.1)) {
+            self.announce_at = core.io.now + PRESENCE;
+            core.io.wake_at(self.announce_at);
+            if self.ahead(core, |_| true) < ANNOUNCED_STEWARDS {
+                self.announced = core.io.now;
+                say(core, self.device, 0);
+            }
+        }
+    }
+}
+
+/// Stands in for a device, to ask who is online.
+const ROLL_CALL: [u8; 8] = [0; 8];
+
+fn say(core: &mut Core, device: [u8; 8], claim_ms: u32) {
+    let (publisher, rng) = core.as_staff();
+    let envelope = publisher.parcel(&Parcel::Presence { device, claim_ms }, &[Place::Desk], rng);
+    core.net.ignore(Lane::Desk, envelope.id);
+    core.net.post(envelope, Links::ALL, core.io.now + PRESENCE / 2);
+}

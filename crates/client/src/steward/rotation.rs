@@ -1,0 +1,382 @@
+//! Carrying out the rotations of one scope: claim the work, read the relays, deal the keys, save them, and only then
+//! sign.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, KeyHeader, Permissions};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::keys::{Forest, Refusal, Repairs, ScopeRoster};
+use folkmoot_protocol::wire::NostrId;
+
+use super::Tools;
+use super::presence::Presence;
+use super::schedule::Schedule;
+use crate::Hold;
+use crate::core::Core;
+use crate::epochs::Attempt;
+use crate::limits::*;
+use crate::net::Lane;
+
+pub fn permissions(scope: Scope) -> Permissions {
+    match scope {
+        Scope::Community => Permissions::ROTATE,
+        Scope::Channel(_) => Permissions::ROTATE | Permissions::CHANNELS,
+    }
+}
+
+#[derive(Debug, Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// Reading the relays afresh and loading the cohorts.
+    Preparing {
+        since: Duration,
+        claimed_in_full: bool,
+    },
+    Dealing(Deal),
+}
+
+#[derive(Debug)]
+struct Deal {
+    began: Duration,
+    /// The newest events when the keys were dealt. A removal that came later must not be in the rotation's past.
+    parents: Vec<EventId>,
+    /// The epoch that was current then.
+    after: Option<EventId>,
+    keys: KeyHeader,
+    pieces: Vec<NostrId>,
+    saved: Option<Duration>,
+}
+
+/// A rotation that a person asked for.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Demand {
+    #[default]
+    None,
+    Asked,
+    Dealt,
+    Signed(EventId),
+}
+
+#[derive(Debug, Default)]
+pub struct Rotor {
+    stage: Stage,
+    schedule: Schedule,
+    forest: Forest,
+    /// The epoch and the version of the pieces for which the forest was last loaded, and whether more may come.
+    loaded: Option<(EventId, u64)>,
+    loading: bool,
+    /// The epoch whose cohorts have been compared with the roster.
+    compared: Option<EventId>,
+    /// The epoch that the fields below are about.
+    epoch: Option<EventId>,
+    /// Since when something has been wrong that only a rotation mends.
+    urgent: Option<Duration>,
+    complaints: BTreeSet<MemberKey>,
+    distrusted: BTreeSet<MemberKey>,
+    stuck: bool,
+    /// We have ended a term ourselves, so there is no turn to wait for.
+    own: bool,
+    demand: Demand,
+    /// No rotation but those that hold sends or were asked for before this.
+    rest_until: Duration,
+}
+
+impl Rotor {
+    pub fn is_busy(&self) -> bool {
+        !matches!(self.stage, Stage::Idle) || self.urgent.is_some() || self.own
+    }
+
+    pub fn is_dealing(&self) -> bool {
+        matches!(self.stage, Stage::Dealing(_))
+    }
+
+    pub fn demand(&mut self, core: &mut Core) -> Option<EventId> {
+        match self.demand {
+            Demand::Signed(id) => {
+                self.demand = Demand::None;
+                return Some(id);
+            }
+            Demand::None => (self.demand, core.net.stirred) = (Demand::Asked, true),
+            Demand::Asked | Demand::Dealt => {}
+        }
+        None
+    }
+
+    pub fn follow_ending(&mut self) -> bool {
+        self.own = true;
+        !self.loading
+    }
+
+    pub fn complaint(&mut self, core: &Core, scope: Scope, member: MemberKey) {
+        if self.complaints.len() < DESK_REQUESTS && core.authority.is_member(scope, member) {
+            self.complaints.insert(member);
+        }
+        if self.complaints.len() >= COMPLAINTS.0 {
+            self.someone_is_left_out(core);
+        }
+    }
+
+    pub fn someone_is_left_out(&mut self, core: &Core) {
+        self.urgent.get_or_insert(core.io.now.max(self.rest_until));
+    }
+
+    pub fn someone_is_stuck(&mut self) {
+        self.stuck = true;
+    }
+
+    pub fn abandon(&mut self, core: &mut Core) {
+        if let Stage::Dealing(deal) = std::mem::take(&mut self.stage) {
+            deal.pieces.iter().for_each(|piece| core.net.withdraw(piece));
+            if self.demand == Demand::Dealt {
+                self.demand = Demand::Asked;
+            }
+        }
+    }
+
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        tools: &mut Tools<'_>,
+        presence: &mut Presence,
+        scope: Scope,
+        unattended: bool,
+    ) {
+        if !core.settled {
+            self.schedule = Schedule::default();
+            return self.abandon(core);
+        }
+        self.survey(core, tools, presence, scope);
+        let turn = presence.turn(core, scope, permissions(scope));
+        let may_end_terms = crate::rules::may(&core.authority, core.key(), Permissions::DEMOTE);
+        if !matches!(self.stage, Stage::Idle)
+            || (unattended && (may_end_terms || turn.is_some_and(|turn| turn < 2)))
+        {
+            self.load(core, tools, scope);
+        }
+        let ours = self.own || matches!(self.demand, Demand::Asked | Demand::Dealt);
+        let due = self.urgent.into_iter().chain(self.schedule.due()).min().filter(|_| unattended);
+        // However others claim the work, it is done within a bounded time.
+        let deferred = |core: &Core, seniors_only| {
+            presence
+                .claimed_until(core, seniors_only)
+                .min(due.unwrap_or_default() + ROTATING_CLAIM.1)
+        };
+        match self.stage {
+            Stage::Idle => {
+                let our_turn =
+                    due.zip(turn).map(|(due, turn)| due.max(deferred(core, false)) + TURN * turn);
+                if ours || our_turn.is_some_and(|time| core.io.due(time)) {
+                    presence.claim(
+                        core,
+                        ROTATING_CLAIM.0
+                            + if self.loading { FOREST_PATIENCE } else { Duration::ZERO },
+                    );
+                    core.net.probe_all();
+                    self.stage = Stage::Preparing { since: core.io.now, claimed_in_full: false };
+                }
+            }
+            Stage::Preparing { .. }
+                if !ours
+                    && (due.is_none_or(|due| due > core.io.now)
+                        || deferred(core, true) > core.io.now) =>
+            {
+                self.stage = Stage::Idle;
+                core.net.stirred = true;
+            }
+            Stage::Preparing { since, claimed_in_full } => {
+                core.net.attend(&core.io);
+                if !tools.ready
+                    || !core.has_read_since(since)
+                    || (self.loading && !core.io.due(since + FOREST_PATIENCE))
+                {
+                    return;
+                }
+                let wraps = self
+                    .forest
+                    .estimate(&ScopeRoster(&core.authority, scope), &self.repairs())
+                    .wraps as u32;
+                if !claimed_in_full && CLAIM_PER_WRAP * wraps > ROTATING_CLAIM.0 / 4 {
+                    // Dealing will keep us busy, so the claim and any ending must go out first.
+                    presence.claim(core, ROTATING_CLAIM.0 + CLAIM_PER_WRAP * wraps);
+                    if CLAIM_PER_WRAP * wraps > ROTATING_CLAIM.0 * 2 {
+                        tools.signer.withheld_until = Duration::ZERO;
+                    }
+                    self.stage = Stage::Preparing { since, claimed_in_full: true };
+                    return core.io.pause();
+                }
+                self.deal(core, tools, scope);
+            }
+            Stage::Dealing(_) => self.finish(core, tools, scope, ours),
+        }
+    }
+
+    /// Notes what is wrong with the current epoch.
+    fn survey(
+        &mut self,
+        core: &mut Core,
+        tools: &mut Tools<'_>,
+        presence: &mut Presence,
+        scope: Scope,
+    ) {
+        self.schedule.update(core, scope);
+        for event in
+            core.news.placed.iter().filter(|event| matches!(event.action(), Action::Rotate { .. }))
+        {
+            presence.fulfilled(event.signer());
+        }
+        let epoch = core.authority.epoch(scope);
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            (self.urgent, self.stuck) = (None, false);
+            self.complaints.clear();
+            self.rest_until = core.io.now + REPAIR_ROTATION;
+        }
+        let held = tools.epochs.hold(core, scope) == Some(Hold::AwaitingRotation);
+        self.own &= held;
+        if held {
+            self.urgent = self.urgent.min(Some(core.io.now)).or(Some(core.io.now));
+        }
+        if std::mem::take(&mut self.stuck) && self.schedule.forced {
+            self.someone_is_left_out(core);
+        }
+        let Some(epoch) = epoch else { return };
+        let wronged = match tools.epochs.want(core, epoch) {
+            Some(Attempt::Refused(Refusal::Rubbish { maker })) => {
+                self.distrusted.insert(maker);
+                true
+            }
+            // Someone admitted since the rotation is simply waiting for a delivery.
+            Some(attempt) if attempt.has_failed() => {
+                core.authority.in_audience(epoch, core.key()) || !tools.epochs.is_coming(epoch)
+            }
+            _ => false,
+        };
+        if wronged {
+            self.complaints.insert(core.key());
+            self.urgent.get_or_insert(core.io.now);
+        }
+        if self.complaints.len() >= COMPLAINTS.1 {
+            self.distrusted.extend(core.authority.event(epoch).map(|rotation| rotation.signer()));
+        }
+    }
+
+    fn load(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope) {
+        let authority = core.authority.clone();
+        let Some(rotation) = self.epoch.and_then(|epoch| authority.event(epoch)) else { return };
+        let same_epoch = self.loaded.is_some_and(|(epoch, _)| epoch == rotation.id());
+        if same_epoch
+            && (!self.loading || self.loaded == Some((rotation.id(), tools.pieces.version)))
+        {
+            return;
+        }
+        self.loaded = Some((rotation.id(), tools.pieces.version));
+        let roster = ScopeRoster(&authority, scope);
+        let needed = self.forest.load(rotation, &roster, &tools.pieces.cache);
+        self.loading =
+            needed.into_iter().filter(|&name| !tools.pieces.need(core, name)).count() > 0;
+        if !same_epoch {
+            // A rotation links to the texts of rival epochs only if its signer has opened them.
+            for rival in core.keyring.unlinked(&authority, scope).into_iter().take(EPOCHS_AT_ONCE) {
+                tools.epochs.want(core, rival);
+            }
+        }
+        if !self.loading
+            && self.compared.replace(rotation.id()) != Some(rotation.id())
+            && rotation.signer() != core.key()
+        {
+            let included = self.forest.compare(&roster).included;
+            // An honest rotation includes nobody who was outside its audience.
+            if included.iter().any(|&account| !authority.in_audience(rotation.id(), account)) {
+                self.distrusted.insert(rotation.signer());
+                self.urgent.get_or_insert(core.io.now);
+            }
+        }
+    }
+
+    fn repairs(&self) -> Repairs {
+        Repairs {
+            failed: self.complaints.iter().copied().collect(),
+            distrusted: self.distrusted.iter().copied().collect(),
+        }
+    }
+
+    fn deal(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope) {
+        self.stage = Stage::Idle;
+        let Ok(parents) = tools.signer.parents(core) else { return };
+        let authority = core.authority.clone();
+        let addresses = core.keyring.addresses(&authority, scope);
+        let age = addresses.last().and_then(|(first, _)| {
+            Some(authority.height(self.epoch?)?.saturating_sub(authority.height(*first)?))
+        });
+        let flooded = scope == Scope::Community && std::mem::take(tools.junk) >= FLOOD;
+        let renew = self.demand == Demand::Asked
+            || flooded
+            || age.is_some_and(|age| age as usize + 1 >= EPOCHS_PER_ADDRESS);
+        let inheritance = core.keyring.inheritance(&authority, scope, renew);
+        let roster = ScopeRoster(&authority, scope);
+        let Ok(new) =
+            self.forest.rotate(&roster, &core.me, &self.repairs(), &inheritance, &mut core.io.rng)
+        else {
+            return;
+        };
+        let keys = new.keys();
+        let publish = |(route, piece)| {
+            let (publisher, rng) = core.as_staff();
+            let envelope = publisher.piece(&piece, Some((scope, route)), rng);
+            tools.pieces.insert(core, core.key(), piece);
+            core.net.publish(Lane::Control, envelope)
+        };
+        let pieces = new.pieces.into_iter().map(publish).collect();
+        if self.demand == Demand::Asked {
+            self.demand = Demand::Dealt;
+        }
+        self.stage = Stage::Dealing(Deal {
+            began: core.io.now,
+            parents,
+            after: self.epoch,
+            keys,
+            pieces,
+            saved: None,
+        });
+    }
+
+    fn finish(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope, ours: bool) {
+        let Stage::Dealing(deal) = &mut self.stage else { return };
+        // Another's rotation has come meanwhile, and ours would only be its rival.
+        if deal.after != self.epoch || core.io.due(deal.began + CONTROL_LIFETIME) {
+            core.net.stirred = true;
+            return self.abandon(core);
+        }
+        if deal.saved.is_none()
+            && deal.pieces.iter().all(|piece| core.net.acks(piece) >= core.quorum)
+        {
+            deal.saved = Some(core.io.now);
+        }
+        let everywhere = |core: &Core| deal.pieces.iter().all(|piece| core.net.is_answered(piece));
+        if !deal
+            .saved
+            .is_some_and(|saved| everywhere(core) || core.io.due(saved + PIECES_HEAD_START))
+        {
+            return;
+        }
+        let Stage::Dealing(Deal { began, parents, keys, pieces, .. }) =
+            std::mem::take(&mut self.stage)
+        else {
+            return;
+        };
+        pieces
+            .into_iter()
+            .for_each(|piece| core.net.release(piece, core.io.now + CONTROL_LIFETIME));
+        if let Ok(id) = tools.signer.sign_after(core, parents, Action::Rotate { scope, keys }) {
+            self.schedule.rotated_from(began);
+            self.distrusted.clear();
+            if self.demand == Demand::Dealt {
+                self.demand = Demand::Signed(id);
+            }
+        }
+        if ours {
+            tools.signer.withheld_until = Duration::ZERO;
+        }
+    }
+}

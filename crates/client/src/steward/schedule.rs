@@ -1,0 +1,111 @@
+//! When a scope's key should next change.
+
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, ControlEvent};
+use folkmoot_protocol::ids::Scope;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::rules;
+
+/// Times here are signed milliseconds on the client's clock, since the log goes back to before it started.
+#[derive(Debug, Default)]
+pub struct Schedule {
+    last_rotation: Option<i64>,
+    last_removal: Option<i64>,
+    /// When the removals that no rotation has answered yet should have one.
+    due: Option<i64>,
+    /// Whether any of those is a kick or a ban, and not a leave.
+    pub forced: bool,
+    started: bool,
+}
+
+fn ms(time: Duration) -> i64 {
+    time.as_millis() as i64
+}
+
+impl Schedule {
+    pub fn due(&self) -> Option<Duration> {
+        self.due.map(|due| Duration::from_millis(due.max(0) as u64))
+    }
+
+    /// Our own rotation took in everything up to `time`, so the next batch is counted from then.
+    pub fn rotated_from(&mut self, time: Duration) {
+        self.last_rotation = Some(ms(time));
+    }
+
+    pub fn update(&mut self, core: &Core, scope: Scope) {
+        let now = ms(core.io.now);
+        let claimed = |event: &ControlEvent| {
+            now - 1000 * core.io.unix_s().saturating_sub(event.at()).min(24 * 3600) as i64
+        };
+        if !std::mem::replace(&mut self.started, true) {
+            self.last_rotation = core
+                .authority
+                .epoch(scope)
+                .and_then(|id| core.authority.event(id))
+                .map(|event| claimed(event));
+            let pending = core.authority.pending_removals(scope);
+            let answered = |event: &&std::sync::Arc<ControlEvent>| {
+                pending.iter().all(|removal| removal.event.id() != event.id())
+            };
+            let mut earlier = core
+                .authority
+                .events()
+                .rev()
+                .take(PACK_AT.0)
+                .filter(|event| is_forced(event.action()));
+            self.last_removal = earlier.find(answered).map(|event| claimed(event));
+            return self.reconsider(core, scope, |event| claimed(event));
+        }
+        let rotated = |event: &ControlEvent| matches!(event.action(), Action::Rotate { scope: rotated, .. } if *rotated == scope);
+        if let Some(rotation) = core.news.placed.iter().rfind(|event| rotated(event)) {
+            if rotation.signer() != core.key()
+                || self.last_rotation.is_none_or(|last| now - last > ms(ROTATING_CLAIM.1))
+            {
+                self.last_rotation = Some(now);
+            }
+            (self.due, self.forced) = (None, false);
+        }
+        if core.news.has(|action| {
+            matches!(action, Action::Kick { .. } | Action::Ban { .. } | Action::Rotate { .. })
+        }) {
+            if !self.forced || core.news.revised {
+                self.reconsider(core, scope, |_| now);
+            }
+            if self.forced && core.news.placed.iter().any(|event| is_forced(event.action())) {
+                self.last_removal = Some(now);
+            }
+        }
+    }
+
+    fn reconsider(&mut self, core: &Core, scope: Scope, seen: impl Fn(&ControlEvent) -> i64) {
+        let pending = core.authority.pending_removals(scope);
+        let forced = pending
+            .iter()
+            .find(|removal| is_forced(removal.event.action()))
+            .map(|removal| seen(removal.event));
+        let due = match (forced, pending.first()) {
+            // A lone removal rotates at once. Those that follow others share one rotation.
+            (Some(seen), _)
+                if self
+                    .last_removal
+                    .is_none_or(|last| seen - last >= ms(ROTATION_BATCH - TURN)) =>
+            {
+                seen + ms(ROTATION_GATHER)
+            }
+            (Some(seen), _) => (self.last_rotation.unwrap_or(i64::MIN / 2) + ms(ROTATION_BATCH))
+                .max(seen + ms(ROTATION_GATHER)),
+            (None, Some(leave)) => seen(leave.event) + ms(LEAVE_ROTATION),
+            (None, None) => return (self.due, self.forced) = (None, false),
+        };
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+        self.forced = forced.is_some();
+        self.last_removal = self.last_removal.max(forced);
+    }
+}
+
+fn is_forced(action: &Action) -> bool {
+    matches!(action, Action::Kick { .. } | Action::Ban { .. }) && !rules::is_leave(action)
+}

@@ -1,0 +1,310 @@
+//! The fold with its texts opened: what a screen shows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Permissions, Rank, Value};
+use folkmoot_protocol::ids::{ChannelId, EventId, InviteId, MemberKey, MessageId, RoleId, Scope};
+use folkmoot_protocol::invite::{Address, check_relays};
+use folkmoot_protocol::keys::Keyring;
+use folkmoot_protocol::text;
+
+use crate::core::Core;
+use crate::limits::STAFF_IN_LINKS;
+use crate::{Hidden, Setting, rules};
+
+/// A snapshot, cheap to take and to keep for a moment.
+#[derive(Debug, Clone)]
+pub struct View {
+    authority: Arc<Authority>,
+    keyring: Arc<Keyring>,
+    me: MemberKey,
+    relays: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Channel {
+    pub id: ChannelId,
+    pub name: String,
+    pub topic: String,
+    pub category: String,
+    pub position: u64,
+    pub announcement_only: bool,
+    pub slow_mode_s: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Role {
+    pub id: RoleId,
+    pub name: String,
+    pub rank: Rank,
+    pub permissions: Permissions,
+    pub colour: Option<u32>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct InviteInfo {
+    pub id: InviteId,
+    pub by: MemberKey,
+    pub created_at: u64,
+    pub expires_at: Option<u64>,
+    pub max_uses: Option<u64>,
+    pub uses: u64,
+    pub needs_approval: bool,
+    pub withholds_history: bool,
+    pub revoked: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Member {
+    pub key: MemberKey,
+    /// The name that they joined under, or empty if that cannot be read. Their messages carry the current one.
+    pub name: String,
+    pub rank: Rank,
+    pub role: Option<RoleId>,
+    /// The Unix time of their latest admission.
+    pub joined_at: u64,
+    pub invite: Option<InviteId>,
+    /// May be in the past.
+    pub timed_out_until: Option<u64>,
+}
+
+/// The relays that the owner has named, if they make a sound list.
+pub(crate) fn listed_relays(authority: &Authority) -> Option<Vec<String>> {
+    let (Value::Plain(list), _) = authority.edition(Field::Relays)? else { return None };
+    Some(list.lines().map(str::to_owned).collect::<Vec<_>>())
+        .filter(|relays| check_relays(relays).is_ok())
+}
+
+impl View {
+    pub(crate) fn of(core: &Core) -> Self {
+        let (authority, keyring) = (core.authority.clone(), core.keyring.clone());
+        Self { authority, keyring, me: core.key(), relays: core.address.relays.clone() }
+    }
+
+    /// `address` with the present relays and senior staff.
+    pub(crate) fn address(&self, address: &Address) -> Address {
+        let staff = self
+            .authority
+            .staff()
+            .into_iter()
+            .skip(1)
+            .take(STAFF_IN_LINKS)
+            .map(|(key, _)| key)
+            .collect();
+        Address { staff, relays: self.relays(), ..address.clone() }
+    }
+
+    pub fn authority(&self) -> &Arc<Authority> {
+        &self.authority
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
+    pub fn me(&self) -> MemberKey {
+        self.me
+    }
+
+    /// Opens the reason of a kick or a ban.
+    pub fn text(&self, sealed: &[u8]) -> Option<String> {
+        String::from_utf8(self.keyring.open_text(text::REASON, sealed).ok()?).ok()
+    }
+
+    /// Opens the value that some edition gave a field.
+    pub fn open(&self, field: Field, value: &Value) -> Option<Setting> {
+        Some(match value {
+            Value::Flag(flag) => Setting::Flag(*flag),
+            Value::Number(number) => Setting::Number(*number),
+            Value::Plain(text) => Setting::Text(text.clone()),
+            Value::Text(sealed) => Setting::Text(
+                String::from_utf8(self.keyring.open_text(&text::of_field(field), sealed).ok()?)
+                    .ok()?,
+            ),
+        })
+    }
+
+    pub fn setting(&self, field: Field) -> Option<Setting> {
+        self.open(field, self.authority.edition(field)?.0)
+    }
+
+    fn words(&self, field: Field) -> String {
+        match self.setting(field) {
+            Some(Setting::Text(text)) => text,
+            _ => String::new(),
+        }
+    }
+
+    fn number(&self, field: Field) -> Option<u64> {
+        Some(rules::number(&self.authority, field)).filter(|&number| number > 0)
+    }
+
+    /// Empty until we have a key.
+    pub fn name(&self) -> String {
+        self.words(Field::Name)
+    }
+
+    pub fn relays(&self) -> Vec<String> {
+        self.relays.clone()
+    }
+
+    /// Whether one of this member's terms has all of `needed`.
+    pub fn may(&self, needed: Permissions) -> bool {
+        rules::may(&self.authority, self.me, needed)
+    }
+
+    /// In the order of their positions and then their names. Private ones only if we are in them or may manage them.
+    pub fn channels(&self) -> Vec<Channel> {
+        let all = self.authority.editions_in(
+            Field::ChannelName(ChannelId([0; 16]))..=Field::ChannelName(ChannelId([0xff; 16])),
+        );
+        let mut channels: Vec<_> =
+            all.filter_map(|(field, ..)| {
+                if let Field::ChannelName(id) = field { self.channel(id) } else { None }
+            })
+            .collect();
+        channels.sort_by(|a, b| (a.position, &a.name, a.id).cmp(&(b.position, &b.name, b.id)));
+        channels
+    }
+
+    pub fn channel(&self, id: ChannelId) -> Option<Channel> {
+        let visible = !id.is_private()
+            || self.authority.is_member(id.scope(), self.me)
+            || self.may(Permissions::CHANNELS);
+        (visible && rules::channel_exists(&self.authority, id)).then(|| Channel {
+            id,
+            name: self.words(Field::ChannelName(id)),
+            topic: self.words(Field::ChannelTopic(id)),
+            category: self.words(Field::ChannelCategory(id)),
+            position: self.number(Field::ChannelPosition(id)).unwrap_or(0),
+            announcement_only: self.number(Field::ChannelAnnouncementOnly(id)).is_some(),
+            slow_mode_s: self.number(Field::ChannelSlowMode(id)).unwrap_or(0),
+        })
+    }
+
+    /// The community's own roles, seniors first. Admin and moderator are presets, and are not listed.
+    pub fn roles(&self) -> Vec<Role> {
+        let all = self
+            .authority
+            .editions_in(Field::RoleName(RoleId([0; 16]))..=Field::RoleName(RoleId([0xff; 16])));
+        let role = |(field, ..): (Field, &Value, EventId)| match field {
+            Field::RoleName(id) if !rules::flag(&self.authority, Field::RoleDeleted(id)) => {
+                Some(Role {
+                    id,
+                    name: self.words(field),
+                    rank: Rank(
+                        self.number(Field::RoleRank(id))
+                            .unwrap_or(1)
+                            .min(u64::from(Rank::OWNER.0 - 1)) as u8,
+                    ),
+                    permissions: Permissions::from_bits_truncate(
+                        self.number(Field::RolePermissions(id)).unwrap_or(0) as u32,
+                    ),
+                    colour: self
+                        .number(Field::RoleColour(id))
+                        .map(|colour| colour as u32 & 0xff_ffff),
+                })
+            }
+            _ => None,
+        };
+        let mut roles: Vec<_> = all.filter_map(role).collect();
+        roles.sort_by_key(|role| std::cmp::Reverse(role.rank));
+        roles
+    }
+
+    /// The newest first.
+    pub fn invites(&self) -> Vec<InviteInfo> {
+        let all = self.authority.editions_in(
+            Field::InviteExpiry(InviteId([0; 16]))..=Field::InviteExpiry(InviteId([0xff; 16])),
+        );
+        let invite = |(field, _, edition)| {
+            let (Field::InviteExpiry(id), Some(edition)) = (field, self.authority.event(edition))
+            else {
+                return None;
+            };
+            Some(InviteInfo {
+                id,
+                by: edition.signer(),
+                created_at: edition.at(),
+                expires_at: self.number(field),
+                max_uses: self.number(Field::InviteMaxUses(id)),
+                uses: self.authority.invite_uses(id),
+                needs_approval: rules::flag(&self.authority, Field::InviteNeedsApproval(id)),
+                withholds_history: rules::flag(&self.authority, Field::InviteWithholdsHistory(id)),
+                revoked: rules::flag(&self.authority, Field::InviteRevoked(id)),
+            })
+        };
+        let mut invites: Vec<_> = all.filter_map(invite).collect();
+        invites.sort_by_key(|invite| std::cmp::Reverse(invite.created_at));
+        invites
+    }
+
+    /// Anyone who is or ever was a member.
+    pub fn member(&self, key: MemberKey) -> Option<Member> {
+        self.describe(key, &mut BTreeMap::new())
+    }
+
+    /// In the order of their keys.
+    pub fn members(&self) -> Vec<Member> {
+        let mut names = BTreeMap::new();
+        self.authority
+            .members(Scope::Community)
+            .filter_map(|key| self.describe(key, &mut names))
+            .collect()
+    }
+
+    /// `names` keeps the admissions opened so far.
+    fn describe(
+        &self,
+        key: MemberKey,
+        names: &mut BTreeMap<EventId, Vec<String>>,
+    ) -> Option<Member> {
+        let mut member = Member {
+            key,
+            name: String::new(),
+            rank: self.authority.rank(key),
+            role: self.authority.terms(key).first().and_then(|term| term.role),
+            joined_at: 0,
+            invite: None,
+            timed_out_until: rules::timeout(&self.authority, key)
+                .map(|(_, until)| until)
+                .filter(|&until| until > 0),
+        };
+        if self.authority.owner() == Some(key) {
+            return Some(Member {
+                name: self.words(Field::OwnerName),
+                joined_at: self.authority.genesis()?.at(),
+                ..member
+            });
+        }
+        let admissions = self.authority.admissions(Scope::Community, key);
+        member.joined_at = admissions.first()?.at();
+        for event in admissions {
+            let Action::Admit { invite, members, .. } = event.action() else { continue };
+            (member.joined_at, member.invite) = (event.at(), *invite);
+            let names = names.entry(event.id()).or_insert_with(|| self.names(event));
+            let place = members.binary_search_by_key(&key, |admission| admission.member).ok();
+            member.name = place.and_then(|place| names.get(place).cloned()).unwrap_or(member.name);
+        }
+        Some(member)
+    }
+
+    fn names(&self, admission: &ControlEvent) -> Vec<String> {
+        let Action::Admit { names: Some(sealed), .. } = admission.action() else {
+            return Vec::new();
+        };
+        self.keyring
+            .open_text(text::NAMES, sealed)
+            .ok()
+            .and_then(|bytes| Vec::from_bytes(&bytes).ok())
+            .unwrap_or_default()
+    }
+
+    /// Whether staff have hidden a message since it was stored. Apply it whenever one is drawn.
+    pub fn hides(&self, author: MemberKey, id: MessageId) -> Option<Hidden> {
+        rules::hides(&self.authority, author, id)
+    }
+}

@@ -1,0 +1,105 @@
+//! What goes at which addresses.
+
+use std::sync::Arc;
+
+use rand::CryptoRng;
+
+use crate::authority::Authority;
+use crate::codec::Codec;
+use crate::control::{ControlEvent, Unverified};
+use crate::crypto::{Secret, SecretKey};
+use crate::ids::{MemberKey, Scope};
+use crate::keys::{Piece, PieceName, Prefix};
+use crate::message::Content;
+use crate::pack::pack;
+use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Parcel, Place, Tag};
+
+/// Makes envelopes of one date, signed by one key.
+#[derive(Debug, Clone, Copy)]
+pub struct Publisher<'a> {
+    pub control: &'a ControlKey,
+    /// Staff use their member key, so that a flooded client can ask for theirs alone. Others use a throwaway.
+    pub key: &'a SecretKey,
+    pub date: u64,
+}
+
+impl Publisher<'_> {
+    pub fn parcel(
+        &self,
+        parcel: &Parcel,
+        places: &[Place<'_>],
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        self.control.seal(parcel, places, self.key, self.date, rng)
+    }
+
+    /// A control event with this offset, for everyone to see at once.
+    pub fn control(&self, event: &Unverified, offset: u64, rng: &mut impl CryptoRng) -> Envelope {
+        let places =
+            [Place::Control, Place::Event(event.id()), Place::Loose(offset / OFFSET_BUCKET_BYTES)];
+        self.parcel(&Parcel::Control(Box::new(event.clone())), &places, rng)
+    }
+
+    /// A control event that only those who look for it will find.
+    pub fn control_quietly(&self, event: &Unverified, rng: &mut impl CryptoRng) -> Envelope {
+        self.parcel(&Parcel::Control(Box::new(event.clone())), &[Place::Event(event.id())], rng)
+    }
+
+    /// `events` are placed in `authority`, and in the order of their offsets.
+    pub fn packs(
+        &self,
+        events: &[Arc<ControlEvent>],
+        authority: &Authority,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Envelope> {
+        let envelope = |piece: crate::pack::Piece| {
+            let offset =
+                events[piece.events].iter().filter_map(|event| authority.offset(event.id())).max();
+            let places = [Place::Packs(offset.unwrap_or(0) / OFFSET_BUCKET_BYTES), Place::Archive];
+            self.parcel(&Parcel::Pack(piece.bytes.into()), &places, rng)
+        };
+        pack(events).into_iter().map(envelope).collect()
+    }
+
+    /// Key material, pushed to the members on `route` if there is one.
+    pub fn piece(
+        &self,
+        piece: &Piece,
+        route: Option<(Scope, Prefix)>,
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        let (name, route) = (piece.name(), route.map(|route| route.to_bytes()));
+        let places: Vec<_> = [Place::Piece(&name.0), Place::Archive]
+            .into_iter()
+            .chain(route.as_deref().map(Place::Route))
+            .collect();
+        self.parcel(&Parcel::Piece(piece.bytes().into()), &places, rng)
+    }
+
+    pub fn delivery(&self, to: MemberKey, payload: Vec<u8>, rng: &mut impl CryptoRng) -> Envelope {
+        self.parcel(&Parcel::Delivery(payload.into()), &[Place::Inbox(to), Place::Archive], rng)
+    }
+
+    pub fn request(&self, sealed: Box<[u8]>, rng: &mut impl CryptoRng) -> Envelope {
+        self.parcel(&Parcel::Request(sealed), &[Place::Desk], rng)
+    }
+
+    /// `sealed` is a sealing of `content`, and `address_secret` that of its channel's scope.
+    pub fn message(&self, content: &Content, sealed: &[u8], address_secret: &Secret) -> Envelope {
+        let mentioned =
+            content.body.mentions().iter().map(|&member| Tag::mentions(address_secret, member));
+        let addresses: Vec<_> =
+            [Tag::channel(address_secret, content.channel)].into_iter().chain(mentioned).collect();
+        Envelope::new(self.key, KIND, self.date, &addresses, sealed)
+    }
+}
+
+impl ControlKey {
+    pub fn piece_address(&self, name: PieceName) -> Tag {
+        self.address(Place::Piece(&name.0))
+    }
+
+    pub fn route_address(&self, scope: Scope, route: Prefix) -> Tag {
+        self.address(Place::Route(&(scope, route).to_bytes()))
+    }
+}
