@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::cast::*;
+use crate::openings::OPENINGS;
 
 pub const KEYS: [MemberKey; 6] = [OWNER, ANN, ART, MEG, XAN, YUL];
 pub const SCOPES: [Scope; 3] = [ALL, VAULT, ATTIC];
@@ -37,10 +38,12 @@ pub fn history(seed: u64) -> Log {
         rng,
     };
     let mut log = Log::new();
-    if generator.rng.random_bool(0.3) {
-        generator.race(&mut log);
+    match generator.rng.random_range(0..10) {
+        0..3 => generator.race(&mut log),
+        3..5 => generator.pick(&OPENINGS)(&mut log),
+        _ => {}
     }
-    for _ in 0..generator.rng.random_range(8..40) {
+    for _ in 0..generator.rng.random_range(2..40) {
         generator.step(&mut log);
     }
     log

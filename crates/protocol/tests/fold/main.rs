@@ -7,6 +7,8 @@ mod cast;
 mod decoders;
 mod floods;
 mod generator;
+mod openings;
 mod packs;
 mod random;
 mod reference;
+mod vectors;
