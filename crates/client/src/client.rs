@@ -190,7 +190,7 @@ impl Client {
         self.core.io.timeout()
     }
 
-    fn advance(&mut self, now: Now) {
+    pub(crate) fn advance(&mut self, now: Now) {
         if self.core.io.advance(now) {
             // After a sleep the connections are probably dead, and after any jump the relays' clocks must be read again.
             self.core.net.hang_up(&mut self.core.io);

@@ -113,7 +113,7 @@ impl Client {
         }
         check_relays(&address.relays).map_err(|_| DecodeError::Invalid("the list of relays"))?;
         let mut client = Self::new(Io::new(now, setup.seed), setup, address, saved.log);
-        let (mut keyring, mut outbox, mut unsaved) = (Vec::new(), Vec::new(), Vec::new());
+        let mut keyring = Vec::new();
         for (key, value) in &saved.records {
             match Key::from_bytes(key)? {
                 Key::Keyring(_) => keyring.push(Codec::from_bytes(value)?),
@@ -121,20 +121,33 @@ impl Client {
                     _ = client.epochs.adopted.insert(scope, Codec::from_bytes(value)?)
                 }
                 Key::Wish => client.standing.wish = Some(Codec::from_bytes(value)?),
-                Key::Outbox(_) => outbox.push(Codec::from_bytes(value)?),
-                Key::Staff(name) => client.staff.restore(name, value)?,
-                Key::Unsaved(_) => {
-                    unsaved.push(Arc::new(Unverified::from_bytes(value)?.checked_before()))
-                }
+                Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_) => {}
             }
         }
-        unsaved.sort_by_key(|event| client.core.authority.offset(event.id()).unwrap_or(u64::MAX));
-        unsaved.into_iter().for_each(|event| _ = client.signer.adopt(&mut client.core, event));
+        client.resume(now, &saved.records)?;
         client.core.keyring = Arc::new(Keyring::restore(keyring, &client.core.authority));
-        client.outbox.restore(outbox);
         client.take_in_news();
         client.standing.assess(&mut client.core);
         Ok(client)
+    }
+
+    /// Takes up the [work](crate::is_work) among the records of a client of this member that has stopped.
+    pub fn resume(&mut self, now: Now, records: &[(Vec<u8>, Vec<u8>)]) -> Result<(), DecodeError> {
+        self.advance(now);
+        let (mut outbox, mut unsaved) = (Vec::new(), Vec::new());
+        for (key, value) in records {
+            match Key::from_bytes(key)? {
+                Key::Outbox(_) => outbox.push(Codec::from_bytes(value)?),
+                Key::Staff(name) => self.staff.restore(name, value)?,
+                Key::Unsaved(_) => unsaved.push(Unverified::from_bytes(value)?.checked_before()),
+                _ => continue,
+            }
+            self.core.net.stirred = true;
+        }
+        unsaved.sort_by_key(|event| self.core.authority.offset(event.id()).unwrap_or(u64::MAX));
+        unsaved.into_iter().for_each(|event| _ = self.signer.adopt(&mut self.core, event.into()));
+        self.outbox.restore(outbox);
+        Ok(())
     }
 
     fn new(mut io: Io, setup: Setup, address: Address, authority: Arc<Authority>) -> Self {
