@@ -1,4 +1,63 @@
-//! Drives the Folkmoot client with tokio and SQLite.
+//! Drives the Folkmoot client with tokio and SQLite. This is the API for bots, and all that `moot` itself uses.
+//!
+//! A [`Home`] is a folder with one identity and its communities. Each opens as a [`Community`], which stays
+//! connected in the background. `docs/bots.md` is the guide.
+//!
+//! ```no_run
+//! use folkmoot_runtime::protocol::message::Body;
+//! use folkmoot_runtime::{Duty, Home, Identity, Update, names};
+//!
+//! # async fn run(link: &str) -> Result<(), folkmoot_runtime::Error> {
+//! let home = Home::create("bot-home", "echo", Identity::generate(), None)?;
+//! let community = home.join(link.parse()?, Duty::Member).await?;
+//! let mut updates = community.updates();
+//! community.until(|status| status.hold.is_none()).await?;
+//!
+//! let general = names::channel(&community.view().await?, "general")?.id;
+//! community.follow(general).await?;
+//! while let Some(update) = updates.next().await {
+//!     if let Update::Posted { post, .. } = update
+//!         && post.author != community.me()
+//!     {
+//!         community.send(post.channel, Body::text(&post.text)).await?;
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
 
+mod community;
 pub mod driver;
+mod error;
+mod home;
+mod identity;
 mod limits;
+mod ops;
+mod store;
+
+pub use community::{Community, Duty, Fetched, Sent, Update, Updates};
+pub use error::Error;
+pub use folkmoot_client as client;
+pub use folkmoot_protocol as protocol;
+pub use home::{Home, Listing};
+pub use identity::Identity;
+pub use ops::{audit, names, staff};
+pub use store::{Acks, Cursor, Mark, Page, Post, Reaction, Sqlite};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// No lock here guards anything that a panic could leave half changed.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+/// Runs disk work off the asynchronous threads.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(driver::Stopped.into()),
+    }
+}

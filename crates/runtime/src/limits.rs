@@ -22,3 +22,46 @@ pub const RELAY_INFO_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How long a NIP-11 document is reused, so that a storm of reconnections is not twice the size.
 pub const RELAY_INFO_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Frames taken from one relay, or calls from the handle, before the others get their turn.
+pub const TURN: usize = 256;
+
+/// How long a write waits for another process on the same home, which holds the lock for milliseconds.
+pub const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The pause before a write that failed is tried again.
+pub const DISK_RETRY: Duration = Duration::from_secs(1);
+
+/// The least time between two commits of messages. A commit costs as much as many messages, and this is under
+/// one frame of a screen. A message after a quiet spell does not wait.
+pub const COMMIT_GAP: Duration = Duration::from_millis(10);
+
+/// Commits of messages between checkpoints: about 20 MB of write-ahead log.
+pub const COMMITS_PER_CHECKPOINT: u32 = 300;
+
+/// Bytes of messages that may wait for the disk. Later ones are dropped, and fetched again at the next start.
+pub const MAX_UNSTORED_BYTES: usize = 64 << 20;
+
+/// Updates that a subscriber may fall behind by: over ten seconds of the busiest channel.
+pub const UPDATE_BACKLOG: usize = 8_192;
+
+/// Unread messages counted in one channel. Beyond this the number tells a member nothing more.
+pub const MAX_UNREAD_COUNTED: usize = 100;
+
+/// How often a community notes how far it has followed, and looks for work left by a process that has ended.
+pub const CHORE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How far before its last moment a follow resumes, for messages that were then still on their way.
+pub const FOLLOW_OVERLAP_MS: u64 = 30_000;
+
+/// How often a wait looks again at the parts of the status that change without notice.
+pub const STATUS_POLL: Duration = Duration::from_millis(25);
+
+/// The scrypt cost of a passphrase, as a power of two: 64 MB and about 0.1 s, paid by every command.
+pub const PASSPHRASE_COST: u8 = 16;
+
+/// The name of a channel or role, in bytes. It has to fit a sidebar.
+pub const MAX_LABEL_BYTES: usize = 100;
+
+/// Posts that are added to the search index together. A search first adds the rest.
+pub const POSTS_PER_INDEXING: u64 = 256;

@@ -1,7 +1,7 @@
 //! Reaching a relay: TCP, TLS, the WebSocket handshake, and beside it the relay's NIP-11 document.
 
 use std::io;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -27,6 +27,7 @@ use super::ports::unix_ms;
 use super::websocket::Stream;
 use super::{Connector, WebSocket};
 use crate::limits::{MAX_RELAY_INFO_BYTES, RELAY_INFO_LIFETIME, RELAY_INFO_PATIENCE};
+use crate::lock;
 
 type DialError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -78,7 +79,7 @@ impl Connector for WebSockets {
 
 impl Known {
     fn inquiry(&self, url: &Uri) -> Arc<Inquiry> {
-        let mut inquiries = self.inquiries.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut inquiries = lock(&self.inquiries);
         inquiries.retain(|_, inquiry| inquiry.is_fresh());
         let begin = || {
             Arc::new(Inquiry {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use folkmoot_client::{Arrival, Now, RelayInfo, Write};
+use folkmoot_client::{Arrival, Client, Event, Now, RelayInfo, Write};
 use futures_util::future::BoxFuture;
 use tokio::time::Instant;
 
@@ -53,7 +53,7 @@ impl Clock for SystemClock {
     }
 }
 
-pub(crate) fn unix_ms(time: SystemTime) -> u64 {
+pub(super) fn unix_ms(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
 }
 
@@ -67,4 +67,15 @@ pub trait Storage: Send + Unpin + 'static {
 
     /// Ends a batch of writes, which must become durable together.
     fn commit(&mut self) {}
+}
+
+/// Hears the client's events. Called on the driver's task, so it must not block.
+pub trait Sink: Send + Unpin + 'static {
+    fn event(&mut self, client: &Client, event: Event);
+}
+
+impl<F: FnMut(&Client, Event) + Send + Unpin + 'static> Sink for F {
+    fn event(&mut self, client: &Client, event: Event) {
+        self(client, event);
+    }
 }

@@ -1,0 +1,131 @@
+//! Takes the client's events to the databases, and to whoever is waiting for them.
+
+use std::sync::{Arc, Mutex};
+
+use foldhash::HashMap;
+use folkmoot_client::{Client, Event, Hold, Outcome, Progress, Task};
+use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
+use tokio::sync::{Notify, broadcast, oneshot, watch};
+
+use crate::driver::Sink;
+use crate::store::{Card, Job};
+use crate::{Acks, Result, Sqlite, Update, lock};
+
+pub(super) struct Dispatch {
+    pub store: Sqlite,
+    pub updates: broadcast::Sender<Update>,
+    pub status_changed: Notify,
+    pub card: Mutex<Card>,
+    pub waiting: Mutex<Waiting>,
+}
+
+#[derive(Default)]
+pub(super) struct Waiting {
+    tasks: HashMap<Task, oneshot::Sender<Result<Outcome>>>,
+    messages: HashMap<MessageId, watch::Sender<Progress>>,
+    /// The followed channels, and whether each one's backlog is in.
+    pub follows: HashMap<ChannelId, bool>,
+}
+
+impl Dispatch {
+    pub fn await_task(&self, task: Task) -> oneshot::Receiver<Result<Outcome>> {
+        let (reply, answer) = oneshot::channel();
+        lock(&self.waiting).tasks.insert(task, reply);
+        answer
+    }
+
+    pub fn track(&self, id: MessageId) -> watch::Receiver<Progress> {
+        let (tell, progress) = watch::channel(Progress::Queued(Hold::CatchingUp));
+        lock(&self.waiting).messages.insert(id, tell);
+        progress
+    }
+
+    /// Stores what the next start needs beside the client's records: the card, and how far each follow has got.
+    pub fn take_notes(&self, client: &Client, unix_ms: u64) {
+        self.refresh_card(client);
+        let waiting = lock(&self.waiting);
+        if !waiting.follows.is_empty() && client.status().hold.is_none() {
+            let complete = waiting.follows.iter().filter(|(_, complete)| **complete);
+            complete.for_each(|(&channel, _)| {
+                self.store.archivist.send(Job::Followed(channel, unix_ms))
+            });
+        }
+    }
+
+    fn refresh_card(&self, client: &Client) {
+        let (mut card, name) = (lock(&self.card), client.view().name());
+        let name = if name.is_empty() { card.name.clone() } else { name };
+        let current = Card { address: client.address(), name };
+        if *card != current {
+            *card = current.clone();
+            self.store.scribe.set_card(current);
+        }
+    }
+
+    fn progress(&self, id: MessageId, channel: ChannelId, progress: Progress) {
+        let mut waiting = lock(&self.waiting);
+        if let Some(tell) = waiting.messages.get(&id) {
+            tell.send_replace(progress.clone());
+        }
+        if matches!(progress, Progress::Saved { .. } | Progress::Refused(_)) {
+            waiting.messages.remove(&id);
+        }
+        if let Progress::Saved { acks, relays } = progress {
+            self.store.archivist.send(Job::Saved(id, Acks { acks, relays }));
+        }
+        // "Queued" is a promise that the message will not be lost, and the later news must not overtake it.
+        let updates = self.updates.clone();
+        self.store.scribe.then(move |durable| {
+            if durable.is_ok() || !matches!(progress, Progress::Queued(_)) {
+                _ = updates.send(Update::Outbox { id, channel, progress });
+            }
+        });
+    }
+
+    fn finish(&self, task: Task, result: Result<Outcome>) {
+        let Some(reply) = lock(&self.waiting).tasks.remove(&task) else { return };
+        match result {
+            Ok(Outcome::History { .. }) => {
+                self.store.archivist.then(|stored| _ = reply.send(stored.and(result)))
+            }
+            _ => _ = reply.send(result),
+        }
+    }
+}
+
+impl Sink for Arc<Dispatch> {
+    fn event(&mut self, client: &Client, event: Event) {
+        let update = match event {
+            Event::Message(_) => return,
+            Event::Outbox { id, channel, progress } => return self.progress(id, channel, progress),
+            Event::Finished { task, result } => {
+                return self.finish(task, result.map_err(Into::into));
+            }
+            Event::Following(channel) => {
+                lock(&self.waiting).follows.entry(channel).and_modify(|complete| *complete = true);
+                let updates = self.updates.clone();
+                return self
+                    .store
+                    .archivist
+                    .then(move |_| _ = updates.send(Update::Following(channel)));
+            }
+            Event::Control(event) => {
+                self.store.set_view(client.view());
+                Update::Control(event)
+            }
+            Event::Adopted { scope, epoch } => {
+                if scope == Scope::Community {
+                    self.refresh_card(client);
+                }
+                Update::Adopted { scope, epoch }
+            }
+            Event::Status => {
+                self.status_changed.notify_waiters();
+                Update::Status
+            }
+            Event::Gap { until } => Update::Gap { until },
+            Event::Unread(channel) => Update::Unread(channel),
+        };
+        _ = self.updates.send(update);
+    }
+}

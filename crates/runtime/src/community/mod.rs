@@ -1,0 +1,208 @@
+//! An open community: a driver, its two databases, and the ways to ask things of them.
+
+mod dispatch;
+mod start;
+mod timeline;
+mod update;
+
+use std::sync::{Arc, Mutex};
+
+use folkmoot_client::{
+    Accepted, Applicant, Client, Command, Outcome, Progress, StaffCommand, Status, View,
+};
+use folkmoot_protocol::ids::{ChannelId, CommunityId, MemberKey, MessageId};
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::message::{Body, Content};
+use tokio::sync::{broadcast, oneshot, watch};
+use tokio::time::timeout;
+
+use self::dispatch::Dispatch;
+pub use self::start::Duty;
+pub(crate) use self::start::Origin;
+pub use self::timeline::Fetched;
+pub use self::update::{Sent, Update, Updates};
+use crate::driver::{Handle, Stopped};
+use crate::limits::STATUS_POLL;
+use crate::store::Reader;
+use crate::{Result, lock};
+
+/// A community that stays connected until it is closed or its last clone is dropped.
+#[derive(Clone)]
+pub struct Community(Arc<Inner>);
+
+struct Inner {
+    id: CommunityId,
+    me: MemberKey,
+    stewarded_here: bool,
+    handle: Handle,
+    dispatch: Arc<Dispatch>,
+    reader: Mutex<Reader>,
+    /// Subscribed before the first connection, so the first subscriber misses nothing.
+    first_updates: Mutex<Option<broadcast::Receiver<Update>>>,
+    closed: watch::Receiver<Option<Result<()>>>,
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.handle.stop();
+    }
+}
+
+impl Community {
+    pub fn id(&self) -> CommunityId {
+        self.0.id
+    }
+
+    /// This identity's member key here.
+    pub fn me(&self) -> MemberKey {
+        self.0.me
+    }
+
+    /// Whether, on opening, this or another process on the home meant to stay online as a steward.
+    pub fn has_resident_steward(&self) -> bool {
+        self.0.stewarded_here
+    }
+
+    /// What happens from now on. The first call also gets what has happened since the community was opened.
+    pub fn updates(&self) -> Updates {
+        let receiver = lock(&self.0.first_updates).take();
+        Updates::new(
+            receiver.unwrap_or_else(|| self.0.dispatch.updates.subscribe()),
+            self.0.closed.clone(),
+        )
+    }
+
+    async fn ask<T: Send + 'static>(&self, question: fn(&Client) -> T) -> Result<T> {
+        Ok(self.0.handle.call(move |client, _| question(client)).await?)
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        self.ask(Client::status).await
+    }
+
+    /// A snapshot of the roster, roles, channels and settings.
+    pub async fn view(&self) -> Result<View> {
+        self.ask(Client::view).await
+    }
+
+    /// With the identity, this is all that another device needs.
+    pub async fn address(&self) -> Result<Address> {
+        self.ask(Client::address).await
+    }
+
+    /// The approval queue. Only staff can read it.
+    pub async fn applicants(&self) -> Result<Vec<Applicant>> {
+        self.ask(Client::applicants).await
+    }
+
+    /// The messages that this process has yet to see saved.
+    pub async fn outbox(&self) -> Result<Vec<(Content, Progress)>> {
+        self.ask(Client::outbox).await
+    }
+
+    /// How many messages and staff actions are not yet saved, counting those of other processes on the home.
+    pub async fn unsent(&self) -> Result<usize> {
+        self.0.dispatch.store.scribe.ask(|ledger, _| ledger.unsent()).await
+    }
+
+    /// The name on this member's messages from now on.
+    pub async fn set_name(&self, name: &str) -> Result<()> {
+        let name = name.to_owned();
+        Ok(self.0.handle.call(move |client, _| client.set_name(&name)).await?)
+    }
+
+    /// Waits, without limit, for a status that `wanted` accepts.
+    pub async fn until(&self, mut wanted: impl FnMut(&Status) -> bool) -> Result<Status> {
+        loop {
+            let changed = self.0.dispatch.status_changed.notified();
+            let status = self.status().await?;
+            if wanted(&status) {
+                return Ok(status);
+            }
+            _ = timeout(STATUS_POLL, changed).await;
+        }
+    }
+
+    /// Gives the client any command, and waits until whatever it has to remember of it is on the disk.
+    pub async fn command(&self, command: Command) -> Result<Accepted> {
+        self.submit(command, |accepted, _| accepted).await
+    }
+
+    /// `register` runs before any event that the command causes.
+    async fn submit<T: Send + 'static>(
+        &self,
+        command: Command,
+        register: impl FnOnce(Accepted, &Dispatch) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (dispatch, handle) = (self.0.dispatch.clone(), self.0.handle.clone());
+        let must_last = matches!(
+            command,
+            Command::Join(_)
+                | Command::Leave
+                | Command::Send { .. }
+                | Command::Cancel(_)
+                | Command::Staff(_)
+        );
+        let (reply, answer) = oneshot::channel();
+        self.0.handle.post(move |client, now| match client.handle_command(now, command) {
+            Err(refusal) => _ = reply.send(Err(refusal.into())),
+            Ok(accepted) if !must_last => _ = reply.send(Ok(register(accepted, &dispatch))),
+            Ok(accepted) => {
+                let registered = register(accepted, &dispatch);
+                dispatch.store.scribe.then(move |durable| {
+                    // Someone who is told that a send failed will send it again.
+                    if let (Err(_), Accepted::Message(id)) = (&durable, accepted) {
+                        _ = handle.post(move |client, now| {
+                            _ = client.handle_command(now, Command::Cancel(id))
+                        });
+                    }
+                    _ = reply.send(durable.map(|()| registered));
+                });
+            }
+        })?;
+        answer.await.map_err(|_| Stopped)?
+    }
+
+    /// Queues a message, and returns once it would survive a power cut. [`Update::Outbox`] tells the rest.
+    pub async fn send(&self, channel: ChannelId, body: Body) -> Result<MessageId> {
+        Ok(self.send_tracked(channel, body).await?.id)
+    }
+
+    /// Like [`Self::send`], for a caller that wants to wait until the relays have saved it.
+    pub async fn send_tracked(&self, channel: ChannelId, body: Body) -> Result<Sent> {
+        let track = |accepted, dispatch: &Dispatch| match accepted {
+            Accepted::Message(id) => Sent::new(id, dispatch.track(id)),
+            _ => unreachable!("a send gives a message id"),
+        };
+        self.submit(Command::Send { channel, body }, track).await
+    }
+
+    /// Returns once a majority of the relays hold the action. If the caller stops waiting, the work goes on.
+    pub async fn staff(&self, command: StaffCommand) -> Result<Outcome> {
+        self.task(Command::Staff(command)).await
+    }
+
+    async fn task(&self, command: Command) -> Result<Outcome> {
+        let wait = |accepted, dispatch: &Dispatch| match accepted {
+            Accepted::Task(task) => dispatch.await_task(task),
+            _ => unreachable!("staff work and history are tasks"),
+        };
+        self.submit(command, wait).await?.await.map_err(|_| Stopped)?
+    }
+
+    /// Disconnects, and returns once everything is on the disk. Unsent work goes on at the next opening.
+    pub async fn close(&self) -> Result<()> {
+        let dispatch = self.0.dispatch.clone();
+        _ = self.0.handle.post(move |client, now| dispatch.take_notes(client, now.unix_ms));
+        self.0.handle.stop();
+        let mut closed = self.0.closed.clone();
+        let outcome = closed.wait_for(Option::is_some).await.map_err(|_| Stopped)?;
+        outcome.clone().unwrap_or(Ok(()))
+    }
+}
+
+impl std::fmt::Debug for Community {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Community").field(&self.0.id).finish()
+    }
+}

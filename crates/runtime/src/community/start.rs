@@ -1,0 +1,162 @@
+//! Opening a community, keeping house while it runs, and closing it.
+
+use std::sync::{Arc, Mutex};
+
+use folkmoot_client::{Client, Now, Setup};
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::CommunityId;
+use tokio::sync::{Notify, broadcast, oneshot, watch};
+use tokio::time::sleep;
+
+use super::dispatch::{Dispatch, Waiting};
+use super::{Community, Inner};
+use crate::driver::{Clock, Driver, Handle, Stopped, SystemClock};
+use crate::limits::{CHORE_INTERVAL, UPDATE_BACKLOG};
+use crate::store::{Archive, Card, Ledger, Reader, Stewardship};
+use crate::{Error, Home, Result, Sqlite, blocking, lock};
+
+/// Whether to admit, rotate and repair on the community's behalf, as far as the member's role allows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Duty {
+    /// Yes, and this process means to stay online.
+    Steward,
+    /// Only if no steward is running on this home. For short commands.
+    StandIn,
+    /// No.
+    Member,
+}
+
+pub(crate) enum Origin {
+    Found {
+        name: String,
+        relays: Vec<String>,
+    },
+    /// The home may or may not have files for it.
+    Card(Card),
+    Stored(CommunityId),
+}
+
+impl Origin {
+    /// The card to start from, and the client if it had to be made to know that.
+    fn resolve(self, home: &Home, duty: Duty, now: Now) -> Result<(Card, Option<Client>)> {
+        Ok(match self {
+            Self::Found { name, relays } => {
+                let client = Client::found(now, setup(home, duty != Duty::Member), &name, relays)?;
+                (Card { address: client.address(), name }, Some(client))
+            }
+            Self::Card(given) => match home.card(given.address.community)? {
+                None => (given, None),
+                // A link may know of newer relays, but nothing else about a community can change.
+                Some(mut stored) => {
+                    if stored.address.control == given.address.control {
+                        stored.address.relays = given.address.relays;
+                    }
+                    (stored, None)
+                }
+            },
+            Self::Stored(id) => {
+                let unknown = || Error::Unknown { what: "community", name: id.to_string() };
+                (home.card(id)?.ok_or_else(unknown)?, None)
+            }
+        })
+    }
+}
+
+fn setup(home: &Home, steward: bool) -> Setup {
+    let (identity, seed) = (home.identity().key().clone(), crypto::random(&mut rand::rng()));
+    Setup { identity, name: home.name(), seed, steward, shared: None }
+}
+
+impl Community {
+    pub(crate) async fn start(home: Home, origin: Origin, duty: Duty) -> Result<Self> {
+        let is_new = !matches!(origin, Origin::Stored(_));
+        let community = blocking(move || Self::launch(&home, origin, duty)).await?;
+        if is_new {
+            let (dispatch, (reply, durable)) = (community.0.dispatch.clone(), oneshot::channel());
+            community.0.handle.post(move |_, _| {
+                dispatch.store.scribe.set_card(lock(&dispatch.card).clone());
+                dispatch.store.scribe.then(|result| _ = reply.send(result));
+            })?;
+            durable.await.map_err(|_| Stopped)??;
+        }
+        Ok(community)
+    }
+
+    fn launch(home: &Home, origin: Origin, duty: Duty) -> Result<Self> {
+        let clock = SystemClock::default();
+        let (card, founder) = origin.resolve(home, duty, clock.now())?;
+        let (id, address) = (card.address.community, card.address.clone());
+        let folder = home.folder_of(id);
+
+        let (updates, first_updates) = broadcast::channel(UPDATE_BACKLOG);
+        let news = updates.clone();
+        let announce = move |update| _ = news.send(update);
+        let (store, saved) = Sqlite::open(&folder, home.identity().key(), &address, announce)?;
+        let stewardship =
+            (duty == Duty::Steward).then(|| Stewardship::claim(&folder)).transpose()?;
+        let stewarded_here = Stewardship::is_claimed(&folder)?;
+        let steward = duty == Duty::Steward || duty == Duty::StandIn && !stewarded_here;
+        let client = match founder {
+            Some(client) => client,
+            None => Client::open(clock.now(), setup(home, steward), address, saved)?,
+        };
+        let me = client.me();
+        store.set_view(client.view());
+        let reader = Reader { archive: Archive::open(&folder, me)?, hides: store.hides.clone() };
+
+        let dispatch = Arc::new(Dispatch {
+            store: store.clone(),
+            updates,
+            status_changed: Notify::new(),
+            card: Mutex::new(card),
+            waiting: Mutex::default(),
+        });
+        let (driver, handle) = Driver::new(client, home.sockets(), clock, store, dispatch.clone());
+        let (tell_closed, closed) = watch::channel(None);
+        let running = run(driver, handle.clone(), dispatch.clone());
+        tokio::spawn(async move {
+            let outcome = running.await;
+            drop(stewardship);
+            tell_closed.send_replace(Some(outcome));
+        });
+        let (reader, first_updates) = (Mutex::new(reader), Mutex::new(Some(first_updates)));
+        Ok(Self(Arc::new(Inner {
+            id,
+            me,
+            stewarded_here,
+            handle,
+            dispatch,
+            reader,
+            first_updates,
+            closed,
+        })))
+    }
+}
+
+async fn run(
+    driver: impl Future<Output = ()>,
+    handle: Handle,
+    dispatch: Arc<Dispatch>,
+) -> Result<()> {
+    tokio::select! {
+        () = driver => {}
+        _ = chores(&handle, &dispatch) => {}
+    }
+    *lock(&dispatch.waiting) = Waiting::default();
+    blocking(move || dispatch.store.close()).await
+}
+
+async fn chores(handle: &Handle, dispatch: &Arc<Dispatch>) -> Result<(), Stopped> {
+    loop {
+        sleep(CHORE_INTERVAL).await;
+        // If the disk refuses, the work stays where it is until the next round.
+        let work = dispatch.store.scribe.ask(Ledger::inherit).await.unwrap_or_default();
+        let dispatch = dispatch.clone();
+        handle.post(move |client, now| {
+            dispatch.take_notes(client, now.unix_ms);
+            if let Err(error) = client.resume(now, &work) {
+                tracing::warn!("cannot take over unsent work: {error}");
+            }
+        })?;
+    }
+}

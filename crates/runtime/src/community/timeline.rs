@@ -1,0 +1,152 @@
+//! Getting a channel's messages from the relays, and reading them from the disk.
+
+use folkmoot_client::{Command, Member, Outcome};
+use folkmoot_protocol::ids::{ChannelId, MessageId};
+
+use super::Community;
+use super::dispatch::Dispatch;
+use crate::limits::FOLLOW_OVERLAP_MS;
+use crate::store::{Job, Reader};
+use crate::{Mark, Page, Post, Result, blocking, lock, names};
+
+/// How a fetch of history went. The messages themselves are in the store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
+pub struct Fetched {
+    /// The `until` for the next fetch, or nothing at the start of the channel.
+    pub next: Option<u64>,
+    /// Messages under keys that this member does not have.
+    pub locked: usize,
+    /// Relays that did not answer in full. Messages that only they hold are missing.
+    pub unanswered: usize,
+}
+
+impl Community {
+    async fn read<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Reader) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let inner = self.0.clone();
+        blocking(move || query(&lock(&inner.reader))).await
+    }
+
+    /// Receives a channel's messages: those since this home last followed it, if it ever did, and all new ones.
+    pub async fn follow(&self, channel: ChannelId) -> Result<()> {
+        let last = self.read(move |reader| reader.followed_ms(channel)).await?;
+        let since_ms = last.map(|last| last.saturating_sub(FOLLOW_OVERLAP_MS));
+        let note = move |_, dispatch: &Dispatch| {
+            _ = lock(&dispatch.waiting).follows.entry(channel).or_default()
+        };
+        self.submit(Command::Follow { channel, since_ms }, note).await
+    }
+
+    pub async fn unfollow(&self, channel: ChannelId) -> Result<()> {
+        let note =
+            move |_, dispatch: &Dispatch| _ = lock(&dispatch.waiting).follows.remove(&channel);
+        self.submit(Command::Unfollow(channel), note).await
+    }
+
+    /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.
+    pub async fn fetch_history(
+        &self,
+        channel: ChannelId,
+        until: Option<u64>,
+        count: usize,
+    ) -> Result<Fetched> {
+        match self.task(Command::History { channel, until, count }).await? {
+            Outcome::History { next, locked, unanswered } => {
+                Ok(Fetched { next, locked, unanswered })
+            }
+            _ => unreachable!("history ends in its own outcome"),
+        }
+    }
+
+    /// Stored posts, oldest first. Fewer than `limit` means that the store has no more in that direction.
+    pub async fn page(&self, channel: ChannelId, page: Page, limit: usize) -> Result<Vec<Post>> {
+        self.read(move |reader| reader.page(channel, page, limit)).await
+    }
+
+    pub async fn post(&self, id: MessageId) -> Result<Option<Post>> {
+        self.read(move |reader| reader.post(id)).await
+    }
+
+    /// Those of these posts that are stored and not hidden.
+    pub async fn posts(&self, ids: Vec<MessageId>) -> Result<Vec<Post>> {
+        self.read(move |reader| ids.iter().filter_map(|&id| reader.post(id).transpose()).collect())
+            .await
+    }
+
+    /// The one stored post whose id starts with these hex digits.
+    pub async fn find_post(&self, prefix: &str) -> Result<Post> {
+        let bounds =
+            format!("{prefix:0<32}").parse().ok().zip(format!("{prefix:f<32}").parse().ok());
+        let found = match bounds {
+            Some((low, high)) => self.read(move |reader| reader.between(low, high, 2)).await?,
+            None => Vec::new(),
+        };
+        names::only("message", prefix, found, |post| post.id.to_string())
+    }
+
+    /// Posts of all channels in the order in which this home stored them, after the one with this [`Post::serial`].
+    /// A bot that remembers the last serial it dealt with misses nothing, whatever lags or crashes.
+    pub async fn stored_after(&self, serial: u64, limit: usize) -> Result<Vec<Post>> {
+        self.read(move |reader| reader.stored_after(serial, limit)).await
+    }
+
+    /// The serial of the last post stored, or 0.
+    pub async fn last_serial(&self) -> Result<u64> {
+        self.read(|reader| Ok(reader.last_serials()?.0)).await
+    }
+
+    /// The newest stored posts that hold every word of `text`. The last word may be unfinished.
+    pub async fn search(
+        &self,
+        text: &str,
+        channel: Option<ChannelId>,
+        limit: usize,
+    ) -> Result<Vec<Post>> {
+        self.0.dispatch.store.archivist.store(Job::UpdateIndex).await?;
+        let text = text.to_owned();
+        self.read(move |reader| reader.search(&text, channel, limit)).await
+    }
+
+    /// A mark never moves back.
+    pub async fn mark_read(&self, channel: ChannelId, at_ms: u64) -> Result<()> {
+        self.0.dispatch.store.archivist.store(Job::Read(channel, at_ms)).await
+    }
+
+    /// One for each channel that has been read, followed or heard from.
+    pub async fn marks(&self) -> Result<Vec<Mark>> {
+        self.read(Reader::marks).await
+    }
+
+    /// The roster, with the name on each member's latest stored message in place of the one they joined with.
+    pub async fn members(&self) -> Result<Vec<Member>> {
+        let view = self.view().await?;
+        self.with_latest_names(move || view.members()).await
+    }
+
+    /// The banned accounts, named in the same way.
+    pub async fn banned(&self) -> Result<Vec<Member>> {
+        let view = self.view().await?;
+        self.with_latest_names(move || {
+            view.authority().banned().map(|key| names::account(&view, key)).collect()
+        })
+        .await
+    }
+
+    async fn with_latest_names(
+        &self,
+        list: impl FnOnce() -> Vec<Member> + Send + 'static,
+    ) -> Result<Vec<Member>> {
+        self.read(|reader| {
+            let (mut members, mut names) = (list(), reader.names()?);
+            for member in &mut members {
+                if let Some(name) = names.remove(&member.key).filter(|name| !name.is_empty()) {
+                    member.name = name;
+                }
+            }
+            Ok(members)
+        })
+        .await
+    }
+}

@@ -1,0 +1,143 @@
+//! The loop: feed the client everything that is ready, then do all that it asks.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use folkmoot_client::{Client, Event, Output};
+use futures_util::task::AtomicWaker;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::handle::Call;
+use super::link::Link;
+use super::{Clock, Connector, Handle, Sink, Storage};
+use crate::limits::TURN;
+
+/// A client with no deadline is still woken this often, which keeps every instant within range.
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+/// Drives one client, all on one task. Dropping it is as abrupt as a crash.
+pub struct Driver<C: Connector, T, S, K> {
+    client: Box<Client>,
+    connector: C,
+    clock: T,
+    storage: S,
+    sink: K,
+    calls: mpsc::UnboundedReceiver<Call>,
+    links: Vec<Link<C::Transport>>,
+    waker: Arc<AtomicWaker>,
+    /// When the client next wants `handle_timeout`.
+    deadline: Duration,
+    /// The timer and the time that it is set for, which is never after the deadline.
+    alarm: Option<(Pin<Box<Sleep>>, Duration)>,
+}
+
+impl<C: Connector, T: Clock, S: Storage, K: Sink> Driver<C, T, S, K> {
+    pub fn new(client: Client, connector: C, clock: T, storage: S, sink: K) -> (Self, Handle) {
+        let (handle, calls) = mpsc::unbounded_channel();
+        let driver = Self {
+            client: Box::new(client),
+            connector,
+            clock,
+            storage,
+            sink,
+            calls,
+            links: Vec::new(),
+            waker: Arc::default(),
+            deadline: Duration::ZERO,
+            alarm: None,
+        };
+        (driver, Handle(handle))
+    }
+
+    /// Closes the connections.
+    pub fn into_parts(self) -> (Client, S, K) {
+        (*self.client, self.storage, self.sink)
+    }
+
+    /// Ready when the driver is to stop.
+    fn run_calls(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        for _ in 0..TURN {
+            match std::task::ready!(self.calls.poll_recv(cx)) {
+                Some(Call::Run(work)) => work(&mut self.client, self.clock.now()),
+                Some(Call::Stop) | None => return Poll::Ready(()),
+            }
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn drain(&mut self) {
+        while let Some(output) = self.client.poll_output() {
+            match output {
+                Output::Connect { connection, url } => {
+                    let dial = self.connector.connect(&url);
+                    self.links.push(Link::new(connection, url, dial, self.waker.clone()));
+                }
+                Output::Disconnect(gone) => self.links.retain(|link| link.connection != gone),
+                Output::Send { connection, frame } => {
+                    let link = self.links.iter_mut().find(|link| link.connection == connection);
+                    if let Some(link) = link {
+                        link.send(frame);
+                    }
+                }
+                Output::Store(write) => self.storage.write(write),
+                Output::Event(Event::Message(arrival)) => {
+                    if let Some(new) = self.storage.keep(arrival) {
+                        self.sink.event(&self.client, Event::Message(new));
+                    }
+                }
+                Output::Event(event) => self.sink.event(&self.client, event),
+            }
+        }
+        self.storage.commit();
+        self.links.iter_mut().for_each(Link::flush);
+    }
+
+    /// Most frames push the deadline back. Waking early once costs less than moving the timer each time.
+    fn set_alarm(&mut self, cx: &mut Context<'_>) {
+        self.deadline = self.client.poll_timeout();
+        let (timer, set_for) =
+            self.alarm.get_or_insert_with(|| (Box::pin(sleep(LONGEST_SLEEP)), Duration::MAX));
+        if self.deadline < *set_for || timer.is_elapsed() {
+            let wait = self.deadline.saturating_sub(self.clock.now().elapsed);
+            timer.as_mut().reset(Instant::now() + wait.min(LONGEST_SLEEP));
+            *set_for = self.deadline;
+        }
+        if timer.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+    }
+}
+
+impl<C: Connector, T: Clock, S: Storage, K: Sink> Future for Driver<C, T, S, K> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let this = self.get_mut();
+        this.waker.register(cx.waker());
+        // Calls come first because tokio rations a task's polls, and busy sockets could use them all.
+        let stopped = this.run_calls(cx);
+        this.links.retain_mut(|link| link.feed(&mut this.client, &this.clock));
+        // For the same reason, no relay is always read last.
+        if !this.links.is_empty() && !tokio::task::coop::has_budget_remaining() {
+            this.links.rotate_left(1);
+        }
+        let now = this.clock.now();
+        if now.elapsed >= this.deadline {
+            this.client.handle_timeout(now);
+        }
+        this.drain();
+        this.set_alarm(cx);
+        stopped
+    }
+}
+
+impl<C: Connector, T, S, K> fmt::Debug for Driver<C, T, S, K> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Driver").field("member", &self.client.me()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,86 @@
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use folkmoot_client::Refusal;
+use folkmoot_protocol::codec::DecodeError;
+use folkmoot_protocol::invite::LinkError;
+use folkmoot_protocol::limits::MAX_NAME_BYTES;
+use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_WRITE};
+
+use crate::driver::Stopped;
+
+/// What can go wrong, in words fit for the member.
+#[derive(Debug, Clone, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    #[error("there is no identity here yet")]
+    NoIdentity,
+    #[error("{0} already holds an identity")]
+    IdentityExists(PathBuf),
+    #[error("the key is protected by a passphrase")]
+    Locked,
+    #[error("the passphrase is wrong")]
+    WrongPassphrase,
+    #[error("this is not a Nostr secret key: expected nsec1…, ncryptsec1… or 64 hex digits")]
+    BadKey,
+    #[error("a name takes 1 to {MAX_NAME_BYTES} bytes, and no control characters")]
+    BadName,
+    #[error("there is no {what} called {name:?}")]
+    Unknown { what: &'static str, name: String },
+    #[error("{name:?} could be more than one {what}: {}", candidates.join(", "))]
+    Ambiguous { what: &'static str, name: String, candidates: Vec<String> },
+    #[error("there is already a {what} called {name:?}")]
+    Taken { what: &'static str, name: String },
+    #[error("the community is open in another program; close that first")]
+    InUse,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+    #[error("the disk is full, or will take no more; nothing already saved or queued is lost")]
+    DiskFull,
+    #[error("these files were written by a newer version of Folkmoot")]
+    NewerFormat,
+    #[error("the stored {0} is damaged, or belongs to another identity")]
+    Damaged(&'static str),
+    #[error("cannot use {path}: {error}")]
+    File { path: PathBuf, error: Arc<io::Error> },
+    #[error("the database failed: {0}")]
+    Database(Arc<rusqlite::Error>),
+}
+
+impl Error {
+    /// For `map_err`, naming the file concerned.
+    pub(crate) fn at(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        |error| match error.kind() {
+            io::ErrorKind::StorageFull
+            | io::ErrorKind::QuotaExceeded
+            | io::ErrorKind::FileTooLarge => Self::DiskFull,
+            _ => Self::File { path: path.into(), error: Arc::new(error) },
+        }
+    }
+
+    pub(crate) fn invalid(reason: impl Into<String>) -> Self {
+        Refusal::Invalid(reason.into()).into()
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        // On a full disk, growing the shared memory file is often what fails first.
+        let full = [SQLITE_FULL, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_WRITE];
+        match error.sqlite_error() {
+            Some(failure) if full.contains(&failure.extended_code) => Self::DiskFull,
+            _ => Self::Database(Arc::new(error)),
+        }
+    }
+}
+
+impl From<DecodeError> for Error {
+    fn from(_: DecodeError) -> Self {
+        Self::Damaged("state")
+    }
+}

@@ -1,0 +1,232 @@
+//! A folder with one identity and its communities.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::{env, fs, io};
+
+use folkmoot_client::Command;
+use folkmoot_protocol::ids::CommunityId;
+use folkmoot_protocol::invite::{Address, Invite};
+use folkmoot_protocol::limits::MAX_NAME_BYTES;
+use serde::{Deserialize, Serialize};
+
+use crate::community::Origin;
+use crate::driver::WebSockets;
+use crate::store::{Card, Ledger, Seat, create_folder, write_file};
+use crate::{Community, Duty, Error, Identity, Result, blocking, lock};
+
+const PROFILE: &str = "profile.json";
+const COMMUNITIES: &str = "communities";
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Profile {
+    name: String,
+    /// An `nsec`, or with a passphrase an `ncryptsec`.
+    key: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    current: Option<CommunityId>,
+}
+
+impl Profile {
+    fn read(folder: &Path) -> Result<Self> {
+        match fs::read(folder.join(PROFILE)) {
+            Ok(json) => serde_json::from_slice(&json).map_err(|_| Error::Damaged(PROFILE)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Error::NoIdentity),
+            Err(error) => Err(Error::at(folder.join(PROFILE))(error)),
+        }
+    }
+
+    fn write(&self, folder: &Path, replace: bool) -> Result<()> {
+        let json = serde_json::to_vec_pretty(self).expect("strings are valid JSON");
+        write_file(&folder.join(PROFILE), &json, replace).map_err(|error| match error.kind() {
+            io::ErrorKind::AlreadyExists => Error::IdentityExists(folder.into()),
+            _ => Error::at(folder.join(PROFILE))(error),
+        })
+    }
+}
+
+fn checked_name(name: &str) -> Result<String> {
+    let name = name.trim();
+    let valid = (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control);
+    valid.then(|| name.into()).ok_or(Error::BadName)
+}
+
+fn stored_key(identity: &Identity, passphrase: Option<&str>) -> String {
+    passphrase.map_or_else(|| identity.nsec(), |passphrase| identity.ncryptsec(passphrase))
+}
+
+/// A community that a home has files for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Listing {
+    pub id: CommunityId,
+    /// Empty while it is not known.
+    pub name: String,
+}
+
+/// One identity and its communities. Any number of processes may use a home at once.
+///
+/// The methods that are not `async` touch the disk briefly, or take a moment over a passphrase.
+#[derive(Clone)]
+pub struct Home(Arc<Inner>);
+
+struct Inner {
+    folder: PathBuf,
+    identity: Identity,
+    profile: Mutex<Profile>,
+    sockets: WebSockets,
+}
+
+impl Home {
+    /// `$XDG_DATA_HOME/folkmoot`, which is normally `~/.local/share/folkmoot`.
+    pub fn default_dir() -> PathBuf {
+        let data = env::var_os("XDG_DATA_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+        data.unwrap_or_else(|| env::home_dir().unwrap_or_default().join(".local/share"))
+            .join("folkmoot")
+    }
+
+    /// Never overwrites an identity.
+    pub fn create(
+        folder: impl AsRef<Path>,
+        name: &str,
+        identity: Identity,
+        passphrase: Option<&str>,
+    ) -> Result<Self> {
+        let folder = folder.as_ref();
+        let profile = Profile {
+            name: checked_name(name)?,
+            key: stored_key(&identity, passphrase),
+            current: None,
+        };
+        create_folder(folder)?;
+        profile.write(folder, false)?;
+        Ok(Self::new(folder, identity, profile))
+    }
+
+    /// Fails with [`Error::NoIdentity`] in a new folder, and [`Error::Locked`] if it needs a passphrase.
+    pub fn open(folder: impl AsRef<Path>, passphrase: Option<&str>) -> Result<Self> {
+        let profile = Profile::read(folder.as_ref())?;
+        Ok(Self::new(folder.as_ref(), Identity::import(&profile.key, passphrase)?, profile))
+    }
+
+    fn new(folder: &Path, identity: Identity, profile: Profile) -> Self {
+        let (folder, profile) = (folder.into(), Mutex::new(profile));
+        Self(Arc::new(Inner { folder, identity, profile, sockets: WebSockets::default() }))
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.0.folder
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    pub fn name(&self) -> String {
+        lock(&self.0.profile).name.clone()
+    }
+
+    /// For communities opened from now on. [`Community::set_name`] changes it in an open one.
+    pub fn set_name(&self, name: &str) -> Result<()> {
+        let name = checked_name(name)?;
+        self.change_profile(|profile| profile.name = name)
+    }
+
+    /// The community that the member last chose to work in.
+    pub fn current(&self) -> Option<CommunityId> {
+        lock(&self.0.profile).current
+    }
+
+    pub fn set_current(&self, id: CommunityId) -> Result<()> {
+        self.change_profile(|profile| profile.current = Some(id))
+    }
+
+    pub fn is_protected(&self) -> bool {
+        Identity::is_encrypted(&lock(&self.0.profile).key)
+    }
+
+    /// Protects the identity, and with it every stored key and unsent message, but not the messages already read.
+    pub fn set_passphrase(&self, passphrase: Option<&str>) -> Result<()> {
+        let key = stored_key(self.identity(), passphrase);
+        self.change_profile(|profile| profile.key = key)
+    }
+
+    /// Starts from the file, so that it never undoes what another process has set since.
+    fn change_profile(&self, change: impl FnOnce(&mut Profile)) -> Result<()> {
+        let mut current = lock(&self.0.profile);
+        let mut profile = Profile::read(self.dir())?;
+        change(&mut profile);
+        profile.write(self.dir(), true)?;
+        *current = profile;
+        Ok(())
+    }
+
+    /// In the order of their names.
+    pub fn communities(&self) -> Result<Vec<Listing>> {
+        let folder = self.dir().join(COMMUNITIES);
+        let entries = match fs::read_dir(&folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries.and_then(Iterator::collect::<io::Result<Vec<_>>>),
+        };
+        let mut listings = Vec::new();
+        for entry in entries.map_err(Error::at(folder))? {
+            if let Ok(id) = entry.file_name().to_string_lossy().parse()
+                && let Some(Card { name, .. }) = self.card(id)?
+            {
+                listings.push(Listing { id, name });
+            }
+        }
+        listings.sort_by(|a, b| (&a.name, a.id).cmp(&(&b.name, b.id)));
+        Ok(listings)
+    }
+
+    /// Makes a community with a #general. The relays have it once `status.unsaved` is 0.
+    pub async fn found(&self, name: &str, relays: Vec<String>, duty: Duty) -> Result<Community> {
+        Community::start(self.clone(), Origin::Found { name: name.into(), relays }, duty).await
+    }
+
+    /// Asks to join, and goes on asking after a restart. `status.membership` says how it stands.
+    pub async fn join(&self, invite: Invite, duty: Duty) -> Result<Community> {
+        let card = Card { address: invite.address.clone(), name: invite.name.clone() };
+        let community = Community::start(self.clone(), Origin::Card(card), duty).await?;
+        community.command(Command::Join(Box::new(invite))).await?;
+        Ok(community)
+    }
+
+    /// Gets a community back from its relays, for an identity that is already a member.
+    pub async fn recover(&self, address: Address, duty: Duty) -> Result<Community> {
+        Community::start(self.clone(), Origin::Card(Card { address, name: String::new() }), duty)
+            .await
+    }
+
+    /// Opens one of [`Self::communities`].
+    pub async fn connect(&self, id: CommunityId, duty: Duty) -> Result<Community> {
+        Community::start(self.clone(), Origin::Stored(id), duty).await
+    }
+
+    /// Deletes a community's files without leaving it. It must be closed everywhere.
+    pub async fn forget(&self, id: CommunityId) -> Result<()> {
+        let folder = self.folder_of(id);
+        blocking(move || Seat::remove_all(&folder)).await
+    }
+
+    pub(crate) fn card(&self, id: CommunityId) -> Result<Option<Card>> {
+        match self.folder_of(id) {
+            folder if folder.exists() => Ledger::open(&folder, id, self.identity().key())?.card(),
+            _ => Ok(None),
+        }
+    }
+
+    pub(crate) fn folder_of(&self, id: CommunityId) -> PathBuf {
+        self.dir().join(COMMUNITIES).join(id.to_string())
+    }
+
+    pub(crate) fn sockets(&self) -> WebSockets {
+        self.0.sockets.clone()
+    }
+}
+
+impl std::fmt::Debug for Home {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Home").field(&self.0.folder).finish()
+    }
+}

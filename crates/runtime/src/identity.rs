@@ -1,0 +1,88 @@
+//! A member's Nostr key, and the standard ways to write it down (NIP-19 and NIP-49).
+
+use folkmoot_protocol::crypto::{Secret, SecretKey};
+use nostr::nips::nip19::{FromBech32, ToBech32};
+use nostr::nips::nip49::{EncryptedSecretKey, KeySecurity};
+
+use crate::limits::PASSPHRASE_COST;
+use crate::{Error, Result};
+
+/// The one secret from which every community's member key derives.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Identity(SecretKey);
+
+impl Identity {
+    pub fn generate() -> Self {
+        Self(SecretKey::random(&mut rand::rng()))
+    }
+
+    /// Reads an `nsec`, 64 hex digits, or an `ncryptsec`, which needs its passphrase and takes a moment.
+    pub fn import(text: &str, passphrase: Option<&str>) -> Result<Self> {
+        let text = text.trim();
+        let key = if Self::is_encrypted(text) {
+            let sealed = EncryptedSecretKey::from_bech32(text).map_err(|_| Error::BadKey)?;
+            sealed.decrypt(passphrase.ok_or(Error::Locked)?).map_err(|_| Error::WrongPassphrase)?
+        } else {
+            nostr::SecretKey::parse(text).map_err(|_| Error::BadKey)?
+        };
+        SecretKey::from_secret(&Secret(key.to_secret_bytes())).map(Self).map_err(|_| Error::BadKey)
+    }
+
+    pub(crate) fn is_encrypted(text: &str) -> bool {
+        text.starts_with("ncryptsec1")
+    }
+
+    pub fn key(&self) -> &SecretKey {
+        &self.0
+    }
+
+    pub fn npub(&self) -> String {
+        let Ok(text) = nostr::PublicKey::from_byte_array(self.0.public().0).to_bech32();
+        text
+    }
+
+    pub fn nsec(&self) -> String {
+        let Ok(text) = self.nostr_key().to_bech32();
+        text
+    }
+
+    /// The key under a passphrase. Takes a moment.
+    pub fn ncryptsec(&self, passphrase: &str) -> String {
+        let key = self.nostr_key();
+        let sealed =
+            EncryptedSecretKey::new(&key, passphrase, PASSPHRASE_COST, KeySecurity::Unknown);
+        sealed.expect("the cost is valid").to_bech32().expect("its length is fixed")
+    }
+
+    fn nostr_key(&self) -> nostr::SecretKey {
+        nostr::SecretKey::from_slice(&self.0.secret().0).expect("both are secp256k1 keys")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_and_writes_the_vector_of_nip_19() {
+        let nsec = "nsec1vl029mgpspedva04g90vltkh6fvh240zqtv9k0t9af8935ke9laqsnlfe5";
+        let hex = "67dea2ed018072d675f5415ecfaed7d2597555e202d85b3d65ea4e58d2d92ffa";
+        let identity = Identity::import(hex, None).unwrap();
+        assert_eq!(identity.nsec(), nsec);
+        assert_eq!(
+            identity.npub(),
+            "npub10elfcs4fr0l0r8af98jlmgdh9c8tcxjvz9qkw038js35mp4dma8qzvjptg"
+        );
+        assert_eq!(Identity::import(nsec, None).unwrap(), identity);
+        assert!(matches!(Identity::import(&identity.npub(), None), Err(Error::BadKey)));
+    }
+
+    #[test]
+    fn an_encrypted_key_opens_only_with_its_passphrase() {
+        let identity = Identity::generate();
+        let text = identity.ncryptsec("tide");
+        assert!(matches!(Identity::import(&text, None), Err(Error::Locked)));
+        assert!(matches!(Identity::import(&text, Some("ebb")), Err(Error::WrongPassphrase)));
+        assert_eq!(Identity::import(&text, Some("tide")).unwrap(), identity);
+    }
+}

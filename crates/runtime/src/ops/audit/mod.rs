@@ -1,0 +1,114 @@
+//! The audit log: who did what under which grant, and whether it counted.
+
+mod repair;
+mod words;
+
+use folkmoot_client::{Role, View};
+use folkmoot_protocol::authority::Verdict;
+use folkmoot_protocol::control::{Action, ControlEvent, Rank};
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use serde::Serialize;
+
+pub use self::repair::{Undo, reissue, undo};
+use super::{names, staff};
+
+/// The verdict of an entry that counts in full.
+pub const COUNTS: &str = "counts";
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Entry {
+    pub id: EventId,
+    /// The Unix time that the signer claims.
+    pub at: u64,
+    pub by: MemberKey,
+    pub by_name: String,
+    /// The grant that the signer acted under. The owner needs none.
+    pub under: Option<EventId>,
+    /// The rank that it counted with. Nothing if it is void.
+    pub rank: Option<Rank>,
+    /// `genesis`, `grant`, `demote`, `admit`, `kick`, `leave`, `ban`, `unban`, `rotate`, `resign`, `edit` or `merge`.
+    pub kind: &'static str,
+    /// Follows the signer's name: "banned ana#1a2b3c4d and 12 others".
+    pub summary: String,
+    pub targets: Vec<MemberKey>,
+    pub reason: Option<String>,
+    pub counts: bool,
+    /// [`COUNTS`], or why it does not, or not in full.
+    pub verdict: String,
+    /// It is void, and of a kind that [`reissue`] can do again.
+    pub reissuable: bool,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Filter {
+    pub by: Option<MemberKey>,
+    /// A Unix time, compared with the one that each signer claims.
+    pub since: Option<u64>,
+    /// Only what does not count.
+    pub void_only: bool,
+    /// Also the merges, which change nothing.
+    pub routine: bool,
+}
+
+impl Filter {
+    fn accepts(&self, view: &View, event: &ControlEvent) -> bool {
+        self.by.is_none_or(|by| event.signer() == by)
+            && self.since.is_none_or(|since| event.at() >= since)
+            && (self.routine || !matches!(event.action(), Action::Merge { .. }))
+            && !(self.void_only && counts(view, event))
+    }
+}
+
+fn counts(view: &View, event: &ControlEvent) -> bool {
+    view.authority().verdict(event.id()).is_some_and(Verdict::counts)
+}
+
+/// Newest first: no entry comes before one that its signer had seen.
+pub fn entries(view: &View, filter: &Filter, skip: usize, limit: usize) -> Vec<Entry> {
+    let roles = staff::roles(view);
+    let events = view.authority().events().rev().filter(|event| filter.accepts(view, event));
+    events.skip(skip).take(limit).map(|event| entry(view, &roles, event)).collect()
+}
+
+/// The entries that came after the log held `held` events, oldest first and without the routine ones.
+pub fn after(view: &View, held: usize) -> Vec<Entry> {
+    let (roles, events) = (staff::roles(view), view.authority().events());
+    let new: Vec<_> =
+        events.rev().take(view.authority().events().len().saturating_sub(held)).collect();
+    let new = new.into_iter().rev().filter(|event| Filter::default().accepts(view, event));
+    new.map(|event| entry(view, &roles, event)).collect()
+}
+
+fn entry(view: &View, roles: &[Role], event: &ControlEvent) -> Entry {
+    let (kind, summary) = words::summary(view, roles, event.action());
+    let reason = match event.action() {
+        Action::Kick { reason, .. } | Action::Ban { reason, .. } => reason.as_deref(),
+        _ => None,
+    };
+    Entry {
+        id: event.id(),
+        at: event.at(),
+        by: event.signer(),
+        by_name: names::account(view, event.signer()).name,
+        under: event.under(),
+        rank: view.authority().event_rank(event.id()),
+        kind,
+        summary,
+        targets: targets(event.action()),
+        reason: reason.and_then(|sealed| view.text(sealed)).filter(|reason| !reason.is_empty()),
+        counts: counts(view, event),
+        verdict: words::verdict(view, event),
+        reissuable: reissue(view, event.id()).is_ok(),
+    }
+}
+
+fn targets(action: &Action) -> Vec<MemberKey> {
+    match action {
+        Action::Grant { to: target, .. } | Action::Demote { target } => vec![*target],
+        Action::Admit { members, .. } => members.iter().map(|new| new.member).collect(),
+        Action::Kick { targets, .. } | Action::Ban { targets, .. } | Action::Unban { targets } => {
+            targets.clone()
+        }
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,199 @@
+//! Putting the log right: doing again what was void, and reversing what should not have counted.
+//!
+//! Both only add events, under the rank of whoever asks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_client::{Setting, StaffCommand, View};
+use folkmoot_protocol::authority::Verdict;
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Rank, SealedText, Value};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+
+use super::{Entry, Filter, counts, entry, targets, words};
+use crate::{Error, Result, staff};
+
+/// The command that does what a void event meant to.
+pub fn reissue(view: &View, id: EventId) -> Result<StaffCommand> {
+    let log = view.authority();
+    let event = log.event(id).filter(|_| matches!(log.verdict(id), Some(Verdict::Void(_))));
+    let event = event.ok_or_else(|| Error::invalid("only a void action can be reissued"))?;
+    let text = |sealed: &Option<SealedText>| {
+        sealed.as_ref().and_then(|sealed| view.text(sealed)).unwrap_or_default()
+    };
+    let targets = targets(event.action());
+    Ok(match event.action() {
+        &Action::Grant { to, rank, permissions, role, .. } => {
+            StaffCommand::Grant { to, rank, permissions, role }
+        }
+        &Action::Demote { target } => StaffCommand::Demote(target),
+        &Action::Admit { scope: Scope::Channel(channel), .. } => {
+            StaffCommand::AddToChannel { channel, members: targets }
+        }
+        Action::Kick { scope, reason, .. } => {
+            StaffCommand::Kick { scope: *scope, targets, reason: text(reason) }
+        }
+        Action::Ban { purge, reason, .. } => {
+            StaffCommand::Ban { targets, purge: *purge, reason: text(reason) }
+        }
+        Action::Unban { .. } => StaffCommand::Unban(targets),
+        Action::Edit { edits } => {
+            let edits =
+                edits.iter().map(|edit| Some((edit.field, view.open(edit.field, &edit.value)?)));
+            let edits = edits.collect::<Option<_>>();
+            StaffCommand::Edit(edits.ok_or_else(|| Error::invalid("its text cannot be read"))?)
+        }
+        _ => return Err(Error::invalid("stewards do this again by themselves if it is needed")),
+    })
+}
+
+/// How to reverse what one member of staff did.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Undo {
+    /// To be given in this order.
+    pub commands: Vec<StaffCommand>,
+    /// A sentence for each command.
+    pub steps: Vec<String>,
+    /// What no command reverses: the kicked have to ask to join again, and a demotion needs a fresh decision.
+    pub left: Vec<Entry>,
+}
+
+/// Reverses what `by` did from the Unix time `since` on, as far as it is still in force and is their doing alone.
+///
+/// Lifts their bans, demotes those they promoted, bans again those they unbanned, takes out those they let into
+/// private channels, and restores the settings that they changed. Those whom they admitted to the community stay,
+/// since any steward would have admitted them, but the invites that they made are revoked.
+pub fn undo(view: &View, by: MemberKey, since: u64) -> Undo {
+    let log = view.authority();
+    let filter = Filter { by: Some(by), since: Some(since), ..Filter::default() };
+    // Signers choose their own dates, so whatever follows one of these is included whatever date it claims.
+    let theirs = log.events().filter(|event| event.signer() == by && counts(view, event));
+    let theirs: Vec<&ControlEvent> =
+        theirs.skip_while(|event| !filter.accepts(view, event)).map(AsRef::as_ref).collect();
+    let ids: BTreeSet<EventId> = theirs.iter().map(|event| event.id()).collect();
+    let roles = staff::roles(view);
+
+    let (mut unban, mut ban, mut demote) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut expel, mut left) = (BTreeMap::<Scope, BTreeSet<MemberKey>>::new(), Vec::new());
+    // The counting bans of an account by anyone else, or from before.
+    let other_bans = |key| {
+        let removals = log.removals(Scope::Community, key).into_iter();
+        removals.filter(|removal| {
+            !ids.contains(&removal.event.id())
+                && matches!(removal.event.action(), Action::Ban { .. })
+        })
+    };
+    for event in &theirs {
+        let targets = targets(event.action()).into_iter();
+        match event.action() {
+            Action::Ban { .. } => {
+                unban.extend(
+                    targets.filter(|&key| {
+                        log.is_banned(key) && !other_bans(key).any(|ban| ban.stands)
+                    }),
+                );
+            }
+            Action::Unban { .. } => ban.extend(targets.filter(|&key| {
+                other_bans(key).any(|ban| !lifted_by_another(view, ban.event.id(), key, &ids))
+            })),
+            Action::Grant { .. } => {
+                demote.extend(
+                    targets
+                        .filter(|&key| log.terms(key).iter().any(|term| term.grant == event.id())),
+                );
+            }
+            Action::Admit { scope: scope @ Scope::Channel(_), .. } => {
+                let only_theirs = |key| {
+                    log.admissions(*scope, key).last().is_some_and(|last| ids.contains(&last.id()))
+                };
+                for key in targets.filter(|&key| log.is_member(*scope, key) && only_theirs(key)) {
+                    expel.entry(*scope).or_default().insert(key);
+                }
+            }
+            Action::Kick { left: false, .. } | Action::Demote { .. } => {
+                left.push(entry(view, &roles, event))
+            }
+            _ => {}
+        }
+    }
+
+    let reason = || format!("undoing {by:.8}");
+    ban.retain(|&key| log.rank(key) == Rank::MEMBER || demote.contains(&key));
+    let mut undo = Undo { left, ..Undo::default() };
+    for key in demote {
+        undo.step(view, "Demote", &[key], StaffCommand::Demote(key));
+    }
+    let (unban, ban) = (Vec::from_iter(unban.difference(&ban).copied()), Vec::from_iter(ban));
+    let again = StaffCommand::Ban { targets: ban.clone(), purge: false, reason: reason() };
+    undo.step(view, "Ban again", &ban, again);
+    undo.step(view, "Unban", &unban, StaffCommand::Unban(unban.clone()));
+    for (scope, keys) in expel {
+        let keys = Vec::from_iter(keys);
+        let kick = StaffCommand::Kick { scope, targets: keys.clone(), reason: reason() };
+        undo.step(view, "Take out of a private channel", &keys, kick);
+    }
+    let edits = restored_settings(view, &ids);
+    if !edits.is_empty() {
+        undo.steps.push(format!(
+            "Restore {} of the settings, timeouts, invites and messages.",
+            edits.len()
+        ));
+        undo.commands.push(StaffCommand::Edit(edits));
+    }
+    undo
+}
+
+impl Undo {
+    fn step(&mut self, view: &View, verb: &str, keys: &[MemberKey], command: StaffCommand) {
+        if !keys.is_empty() {
+            self.steps.push(format!("{verb}: {}.", words::accounts(view, keys)));
+            self.commands.push(command);
+        }
+    }
+}
+
+fn lifted_by_another(
+    view: &View,
+    ban: EventId,
+    key: MemberKey,
+    undone: &BTreeSet<EventId>,
+) -> bool {
+    let log = view.authority();
+    log.events().any(|event| {
+        matches!(event.action(), Action::Unban { targets } if targets.binary_search(&key).is_ok())
+            && !undone.contains(&event.id())
+            && counts(view, event)
+            && log.in_past(ban, event.id())
+    })
+}
+
+/// For each field whose present value is one of `undone`, the last value that anything else gave it.
+fn restored_settings(view: &View, undone: &BTreeSet<EventId>) -> Vec<(Field, Setting)> {
+    let log = view.authority();
+    let touched = log.editions().filter(|(.., by)| undone.contains(by));
+    let mut earlier: BTreeMap<Field, (&Value, Option<&Value>)> =
+        touched.map(|(field, now, _)| (field, (now, None))).collect();
+    for event in log.events().filter(|event| !undone.contains(&event.id()) && counts(view, event)) {
+        let Action::Edit { edits } = event.action() else { continue };
+        for edit in edits {
+            earlier.entry(edit.field).and_modify(|(_, before)| *before = Some(&edit.value));
+        }
+    }
+    let mut settings = BTreeMap::new();
+    for (field, (now, before)) in earlier {
+        // What they made is withdrawn as a whole, rather than left with its limits taken off.
+        let withdraw = |flag| Some((flag, Setting::Flag(true)));
+        let restored = match (before, field, now) {
+            (Some(before), ..) => view.open(field, before).map(|before| (field, before)),
+            (None, Field::ChannelName(id), _) => withdraw(Field::ChannelDeleted(id)),
+            (None, Field::RoleName(id), _) => withdraw(Field::RoleDeleted(id)),
+            (None, Field::InviteExpiry(id), _) => withdraw(Field::InviteRevoked(id)),
+            (None, _, Value::Flag(_)) => Some((field, Setting::Flag(false))),
+            (None, _, Value::Number(_)) => Some((field, Setting::Number(0))),
+            (None, ..) => Some((field, Setting::Text(String::new()))),
+        };
+        if let Some((field, setting)) = restored {
+            settings.entry(field).or_insert(setting);
+        }
+    }
+    settings.into_iter().collect()
+}

@@ -1,0 +1,151 @@
+//! Control events and their verdicts in a member's words.
+
+use folkmoot_client::{Role, Setting, View};
+use folkmoot_protocol::authority::{Shield, Verdict, Void};
+use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
+
+use super::{COUNTS, targets};
+use crate::names::describe;
+use crate::staff::title;
+
+/// Items named in a summary before the rest are only counted.
+const NAMED: usize = 3;
+
+fn list<T>(items: &[T], word: impl Fn(&T) -> String) -> String {
+    let named = items.iter().take(NAMED).map(word).collect::<Vec<_>>().join(", ");
+    match items.len().saturating_sub(NAMED) {
+        0 => named,
+        rest => format!("{named} and {rest} more"),
+    }
+}
+
+pub(super) fn accounts(view: &View, keys: &[MemberKey]) -> String {
+    list(keys, |key| describe(view, *key))
+}
+
+fn text(view: &View, field: Field) -> Option<String> {
+    match view.setting(field)? {
+        Setting::Text(text) => Some(text),
+        _ => None,
+    }
+}
+
+fn channel(view: &View, id: ChannelId) -> String {
+    let name = text(view, Field::ChannelName(id))
+        .filter(|_| !id.is_private() || view.channel(id).is_some());
+    name.map_or("a private or unknown channel".into(), |name| format!("#{name}"))
+}
+
+fn role(view: &View, id: RoleId) -> String {
+    text(view, Field::RoleName(id)).map_or("a role".into(), |name| format!("the role {name}"))
+}
+
+pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static str, String) {
+    let who = accounts(view, &targets(action));
+    let place = |word: &str, scope: &Scope| match scope {
+        Scope::Community => String::new(),
+        Scope::Channel(id) => format!(" {word} {}", channel(view, *id)),
+    };
+    match action {
+        Action::Genesis { .. } => ("genesis", "created the community".into()),
+        Action::Grant { rank, role, .. } => {
+            ("grant", format!("made {who} {}", title(roles, *rank, *role)))
+        }
+        Action::Demote { .. } => ("demote", format!("demoted {who}")),
+        Action::Admit { scope, .. } => ("admit", format!("admitted {who}{}", place("to", scope))),
+        Action::Kick { scope, left: true, .. } => {
+            ("leave", format!("confirmed that {who} left{}", place("from", scope)))
+        }
+        Action::Kick { scope, .. } => ("kick", format!("kicked {who}{}", place("from", scope))),
+        Action::Ban { purge: true, .. } => ("ban", format!("banned {who}, hiding their messages")),
+        Action::Ban { .. } => ("ban", format!("banned {who}")),
+        Action::Unban { .. } => ("unban", format!("unbanned {who}")),
+        Action::Rotate { scope, .. } => {
+            ("rotate", format!("rotated the key{}", place("of", scope)))
+        }
+        Action::Resign => ("resign", "resigned".into()),
+        Action::Merge { packed: true } => ("merge", "packed the log for newcomers".into()),
+        Action::Merge { .. } => ("merge", "joined branches of the log".into()),
+        Action::Edit { edits } => {
+            let mut changes: Vec<_> = edits.iter().map(|edit| change(view, edit)).collect();
+            changes.dedup();
+            ("edit", list(&changes, String::clone))
+        }
+    }
+}
+
+fn change(view: &View, Edit { field, value }: &Edit) -> String {
+    use Field::*;
+    let on = !matches!(value, Value::Flag(false) | Value::Number(0));
+    let either =
+        |yes: &str, no: &str, what: String| format!("{} {what}", if on { yes } else { no });
+    let number = if let Value::Number(number) = value { *number } else { 0 };
+    let member = |key: &MemberKey| describe(view, *key);
+    match field {
+        Name => "named the community".into(),
+        Description => "described the community".into(),
+        Relays => "set the relays".into(),
+        SendQuorum if on => format!("let members send with {number} relays in reach"),
+        SendQuorum => "made sending need a majority of the relays".into(),
+        WithholdHistory => either("closed", "opened", "earlier history to newcomers".into()),
+        Lockdown => either("began", "ended", "a lockdown".into()),
+        OwnerName => "set the owner's name".into(),
+        ChannelName(id) => format!("named {}", channel(view, *id)),
+        ChannelTopic(id) => format!("set the topic of {}", channel(view, *id)),
+        ChannelCategory(id) | ChannelPosition(id) => format!("placed {}", channel(view, *id)),
+        ChannelDeleted(id) => either("deleted", "restored", channel(view, *id)),
+        ChannelAnnouncementOnly(id) => {
+            either("let only staff post in", "let everyone post in", channel(view, *id))
+        }
+        ChannelSlowMode(id) => either(
+            &format!("set {number} s slow mode in"),
+            "ended slow mode in",
+            channel(view, *id),
+        ),
+        RoleName(id) | RoleRank(id) | RolePermissions(id) | RoleColour(id) => {
+            format!("defined {}", role(view, *id))
+        }
+        RoleDeleted(id) => either("deleted", "restored", role(view, *id)),
+        InviteExpiry(id)
+        | InviteMaxUses(id)
+        | InviteNeedsApproval(id)
+        | InviteWithholdsHistory(id) => {
+            format!("made invite {id:.8}")
+        }
+        InviteRevoked(id) => either("revoked", "restored", format!("invite {id:.8}")),
+        Timeout(key) => either("timed out", "ended the timeout of", member(key)),
+        MessageRemoved(author, _) => {
+            either("removed", "restored", format!("a message by {}", member(author)))
+        }
+        Declined(key) => {
+            either("declined", "reopened", format!("the request of {} to join", member(key)))
+        }
+    }
+}
+
+pub(super) fn verdict(view: &View, event: &ControlEvent) -> String {
+    let log = view.authority();
+    match log.verdict(event.id()) {
+        None => "waiting for earlier entries".into(),
+        Some(Verdict::Counts) => {
+            let mut spared = targets(event.action());
+            spared.retain(|target| log.shield(event.id(), *target).is_some());
+            match accounts(view, &spared) {
+                _ if spared.is_empty() => COUNTS.into(),
+                spared => format!("counts, except against {spared}, of equal or higher rank"),
+            }
+        }
+        Some(Verdict::Shielded(Shield::Owner)) => "no effect: the target is the owner".into(),
+        Some(Verdict::Shielded(Shield::Term(_))) => {
+            "no effect: the target had an equal or higher rank".into()
+        }
+        Some(Verdict::Void(Void::TermEnded(ending))) => {
+            let by = log
+                .event(ending)
+                .map_or("a senior".into(), |ending| describe(view, ending.signer()));
+            format!("void: {by} took the signer's role away without having seen this ({ending:.8})")
+        }
+        Some(Verdict::Void(void)) => format!("void: {void}"),
+    }
+}

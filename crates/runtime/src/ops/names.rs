@@ -1,0 +1,139 @@
+//! From what a person typed to the one thing that they meant.
+
+use folkmoot_client::{Channel, InviteInfo, Member, Role, View};
+use folkmoot_protocol::control::Rank;
+use folkmoot_protocol::ids::{EventId, MemberKey};
+
+use super::staff;
+use crate::{Error, Listing, Result};
+
+/// Shorter prefixes of an id are too easily ordinary words.
+const MIN_PREFIX: usize = 4;
+
+/// Tells apart two members of the same name. [`member`] reads it back.
+pub fn label(name: &str, key: MemberKey) -> String {
+    format!("{name}#{key:.8}")
+}
+
+/// What is known of an account, which may never have been a member.
+pub fn account(view: &View, key: MemberKey) -> Member {
+    view.member(key).unwrap_or(Member {
+        key,
+        name: String::new(),
+        rank: Rank::MEMBER,
+        role: None,
+        joined_at: 0,
+        invite: None,
+        timed_out_until: None,
+    })
+}
+
+/// An account's label as the control log knows it.
+pub fn describe(view: &View, key: MemberKey) -> String {
+    label(&account(view, key).name, key)
+}
+
+pub(crate) fn only<T>(
+    what: &'static str,
+    name: &str,
+    mut found: Vec<T>,
+    describe: impl Fn(&T) -> String,
+) -> Result<T> {
+    if found.len() > 1 {
+        let candidates = found.iter().map(describe).collect();
+        return Err(Error::Ambiguous { what, name: name.into(), candidates });
+    }
+    found.pop().ok_or_else(|| Error::Unknown { what, name: name.into() })
+}
+
+/// Matches a name in any case, the start of an id, or `name#start-of-id`.
+///
+/// All forms compete equally, so nobody captures a command meant for another by taking their key as a name.
+fn pick<T>(
+    what: &'static str,
+    text: &str,
+    all: impl IntoIterator<Item = T>,
+    name_and_id: impl Fn(&T) -> (&str, String),
+) -> Result<T> {
+    let wanted = text.to_lowercase();
+    let labelled = wanted.rsplit_once('#').filter(|(_, prefix)| !prefix.is_empty());
+    let matches = |item: &T| {
+        let (name, id) = name_and_id(item);
+        let name = name.to_lowercase();
+        name == wanted
+            || wanted.len() >= MIN_PREFIX && id.starts_with(&wanted)
+            || labelled.is_some_and(|(label, prefix)| label == name && id.starts_with(prefix))
+    };
+    only(what, text, all.into_iter().filter(matches).collect(), |item| match name_and_id(item) {
+        ("", id) => id,
+        (name, id) => format!("{name}#{id:.12}"),
+    })
+}
+
+/// One of `accounts`, each a name and a key. A whole key needs no list, and always means itself.
+pub fn key<'a>(
+    what: &'static str,
+    accounts: impl IntoIterator<Item = (&'a str, MemberKey)>,
+    text: &str,
+) -> Result<MemberKey> {
+    let text = text.strip_prefix('@').unwrap_or(text);
+    let picked = || Ok(pick(what, text, accounts, |(name, key)| (name, key.to_string()))?.1);
+    text.parse().or_else(|_| picked())
+}
+
+pub fn member(members: &[Member], text: &str) -> Result<MemberKey> {
+    key("member", members.iter().map(|member| (member.name.as_str(), member.key)), text)
+}
+
+pub fn channel(view: &View, text: &str) -> Result<Channel> {
+    let text = text.strip_prefix('#').unwrap_or(text);
+    pick("channel", text, view.channels(), |channel| (&channel.name, channel.id.to_string()))
+}
+
+/// Presets included; `mod` is short for `moderator`.
+pub fn role(view: &View, text: &str) -> Result<Role> {
+    let find =
+        |text| pick("role", text, staff::roles(view), |role| (&role.name, role.id.to_string()));
+    find(text).or_else(|error| if text == "mod" { find("moderator") } else { Err(error) })
+}
+
+/// By its link, or the start of its id.
+pub fn invite(view: &View, text: &str) -> Result<InviteInfo> {
+    let linked =
+        text.parse::<folkmoot_protocol::invite::Invite>().map(|invite| invite.id().to_string());
+    pick("invite", linked.as_deref().unwrap_or(text), view.invites(), |invite| {
+        ("", invite.id.to_string())
+    })
+}
+
+/// By the start of its id.
+pub fn event(view: &View, text: &str) -> Result<EventId> {
+    let ids = view.authority().events().map(|event| event.id());
+    pick("log entry", text, ids, |id| ("", id.to_string()))
+}
+
+pub fn community(listings: Vec<Listing>, text: &str) -> Result<Listing> {
+    pick("community", text, listings, |listing| (&listing.name, listing.id.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use folkmoot_protocol::ids::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn a_name_counts_only_when_it_is_unambiguous() {
+        let [ana, bo, other_bo, impostor] =
+            [0xaa, 0xbb, 0xcc, 0xdd].map(|byte| PublicKey([byte; 32]));
+        let all = [("Ana", ana), ("bo", bo), ("Bo", other_bo), ("aaaa", impostor)];
+        let find = |text: &str| key("member", all, text);
+        assert_eq!(find("@ana").unwrap(), ana);
+        assert_eq!(find(&label("bo", other_bo)).unwrap(), other_bo);
+        assert_eq!(find("bbbb").unwrap(), bo);
+        assert_eq!(find(&ana.to_string()).unwrap(), ana);
+        assert!(matches!(find("bo"), Err(Error::Ambiguous { .. })));
+        assert!(matches!(find("aaaa"), Err(Error::Ambiguous { .. })));
+        assert!(matches!(find("bb"), Err(Error::Unknown { .. })));
+    }
+}

@@ -1,0 +1,171 @@
+//! Writing `messages.db`.
+//!
+//! Edits, deletions and reactions are kept as *amendments*, whether or not their post has come. A post's text is
+//! worked out again from all of them whenever either arrives, so the order of arrival cannot matter.
+
+use std::path::{Path, PathBuf};
+
+use folkmoot_client::Arrival;
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_protocol::message::Body;
+use rusqlite::{Connection, Params, params};
+
+use super::Acks;
+use super::files::open_database;
+use crate::Result;
+
+const SCHEMA: &str = "
+    CREATE TABLE posts (
+        serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, channel BLOB NOT NULL, author BLOB NOT NULL,
+        name TEXT NOT NULL, at_ms INTEGER NOT NULL, live INTEGER NOT NULL, reply_to BLOB, mentions BLOB NOT NULL,
+        mentions_me INTEGER NOT NULL, edited INTEGER NOT NULL DEFAULT 0, deleted INTEGER NOT NULL DEFAULT 0,
+        text TEXT NOT NULL
+    );
+    CREATE INDEX timeline ON posts (channel, at_ms, id);
+    CREATE INDEX mentions ON posts (channel, at_ms) WHERE mentions_me;
+    CREATE TABLE amendments (
+        serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, target BLOB NOT NULL, channel BLOB NOT NULL,
+        author BLOB NOT NULL, written_ms INTEGER NOT NULL, kind TEXT NOT NULL, text TEXT NOT NULL
+    );
+    CREATE INDEX amendments_of ON amendments (target, channel, author);
+    CREATE TABLE names (member BLOB PRIMARY KEY, name TEXT NOT NULL, at_ms INTEGER NOT NULL) WITHOUT ROWID;
+    CREATE TABLE saved (id BLOB PRIMARY KEY, acks INTEGER NOT NULL, relays INTEGER NOT NULL) WITHOUT ROWID;
+    CREATE TABLE marks (
+        channel BLOB PRIMARY KEY, read_ms INTEGER NOT NULL DEFAULT 0, followed_ms INTEGER
+    ) WITHOUT ROWID;
+
+    -- The index covers the posts up to `indexed`. It is brought up to date in large steps, which cost far less.
+    CREATE VIRTUAL TABLE search USING fts5 (
+        text, content = posts, content_rowid = serial, columnsize = 0, tokenize = 'unicode61 remove_diacritics 2'
+    );
+    CREATE TABLE indexed (serial INTEGER NOT NULL);
+    INSERT INTO indexed VALUES (0);
+    CREATE TRIGGER reindex AFTER UPDATE OF text ON posts WHEN old.serial <= (SELECT serial FROM indexed) BEGIN
+        INSERT INTO search (search, rowid, text) VALUES ('delete', old.serial, old.text);
+        INSERT INTO search (rowid, text) VALUES (new.serial, new.text);
+    END;
+";
+
+/// The amendments of the row `posts` that only its author may make.
+macro_rules! by_its_author {
+    () => {
+        "FROM amendments AS a WHERE (a.target, a.channel, a.author) = (posts.id, posts.channel, posts.author)"
+    };
+}
+
+/// SQLite's integers are signed, and a member may claim any time.
+pub(super) fn time(ms: u64) -> i64 {
+    i64::try_from(ms).unwrap_or(i64::MAX)
+}
+
+#[derive(Debug)]
+pub(crate) struct Archive {
+    pub(super) database: Connection,
+    pub(super) folder: PathBuf,
+    pub(super) me: MemberKey,
+}
+
+impl Archive {
+    pub fn open(folder: &Path, me: MemberKey) -> Result<Self> {
+        let database = open_database(&folder.join("messages.db"), SCHEMA, "NORMAL")?;
+        // A backstop: `checkpoint` normally runs long before, on another thread.
+        database.pragma_update(None, "wal_autocheckpoint", 16_000)?;
+        database.pragma_update(None, "journal_size_limit", 32 << 20)?;
+        Ok(Self { database, folder: folder.into(), me })
+    }
+
+    fn run(&self, sql: &str, values: impl Params) -> Result<bool> {
+        Ok(self.database.prepare_cached(sql)?.execute(values)? > 0)
+    }
+
+    pub(super) fn keep(&self, arrival: &Arrival) -> Result<()> {
+        let (id, content) = (arrival.message.id.0, &arrival.message.content);
+        let (channel, author, at_ms) = (content.channel.0, content.author.0, time(arrival.at_ms));
+        let amend = |target: &MessageId, kind: &str, text: &str| {
+            let values =
+                params![id, target.0, channel, author, time(content.written_ms), kind, text];
+            self.run("INSERT OR IGNORE INTO amendments VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", values)
+        };
+        let (new, post) = match &content.body {
+            Body::Post { text, reply_to, mentions } => {
+                let insert =
+                    "INSERT OR IGNORE INTO posts VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?)";
+                let (reply_to, me) = (reply_to.map(|id| id.0), mentions.contains(&self.me));
+                let (name, live, mentions) = (&content.name, arrival.live, mentions.to_bytes());
+                let values =
+                    params![id, channel, author, name, at_ms, live, reply_to, mentions, me, text];
+                (self.run(insert, values)?, Some(arrival.message.id))
+            }
+            Body::React { to, emoji, on } => {
+                (amend(to, if *on { "on" } else { "off" }, emoji)?, None)
+            }
+            Body::Edit { of, text } => (amend(of, "edit", text)?, Some(*of)),
+            Body::Delete { of } => (amend(of, "delete", "")?, Some(*of)),
+        };
+        if !new {
+            return Ok(());
+        }
+        let rename = "INSERT INTO names VALUES (?1, ?2, ?3)
+            ON CONFLICT DO UPDATE SET name = ?2, at_ms = ?3 WHERE (?3, ?2) > (at_ms, name)";
+        self.run(rename, params![author, content.name, at_ms])?;
+        self.run("INSERT OR IGNORE INTO marks (channel) VALUES (?)", [channel])?;
+        post.map_or(Ok(()), |post| self.settle(post))
+    }
+
+    fn settle(&self, post: MessageId) -> Result<()> {
+        if !self
+            .database
+            .prepare_cached("SELECT 1 FROM amendments WHERE target = ?")?
+            .exists([post.0])?
+        {
+            return Ok(());
+        }
+        let delete = concat!(
+            "UPDATE posts SET deleted = 1, edited = 0, mentions_me = 0, text = ''
+            WHERE id = ? AND EXISTS (SELECT 1 ",
+            by_its_author!(),
+            " AND kind = 'delete')"
+        );
+        let erase_edits = "UPDATE amendments SET text = '' WHERE target = ? AND kind = 'edit'";
+        let edit = concat!(
+            "UPDATE posts SET edited = 1, text = (SELECT a.text ",
+            by_its_author!(),
+            " AND kind = 'edit' ORDER BY written_ms DESC, a.id DESC LIMIT 1)
+            WHERE id = ? AND EXISTS (SELECT 1 ",
+            by_its_author!(),
+            " AND kind = 'edit')"
+        );
+        self.run(if self.run(delete, [post.0])? { erase_edits } else { edit }, [post.0]).map(drop)
+    }
+
+    pub(super) fn note_saved(&self, id: MessageId, Acks { acks, relays }: Acks) -> Result<()> {
+        self.run("REPLACE INTO saved VALUES (?, ?, ?)", params![id.0, acks, relays]).map(drop)
+    }
+
+    pub(super) fn note_read(&self, channel: ChannelId, at_ms: u64) -> Result<()> {
+        let mark = "INSERT INTO marks (channel, read_ms) VALUES (?1, ?2)
+            ON CONFLICT DO UPDATE SET read_ms = max(read_ms, ?2)";
+        self.run(mark, params![channel.0, time(at_ms)]).map(drop)
+    }
+
+    pub(super) fn note_followed(&self, channel: ChannelId, until_ms: u64) -> Result<()> {
+        let mark = "INSERT INTO marks (channel, followed_ms) VALUES (?1, ?2)
+            ON CONFLICT DO UPDATE SET followed_ms = ?2";
+        self.run(mark, params![channel.0, time(until_ms)]).map(drop)
+    }
+
+    pub(super) fn update_index(&self) -> Result<()> {
+        let add = "INSERT INTO search (rowid, text)
+            SELECT serial, text FROM posts WHERE serial > (SELECT serial FROM indexed)";
+        if self.run(add, [])? {
+            self.run("UPDATE indexed SET serial = (SELECT max(serial) FROM posts)", [])?;
+        }
+        Ok(())
+    }
+
+    /// Copies the write-ahead log into the database. This syncs, but blocks no writer.
+    pub(super) fn checkpoint(&self) -> Result<()> {
+        Ok(self.database.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |_| Ok(()))?)
+    }
+}

@@ -1,0 +1,198 @@
+//! The thread that writes the archive, and announces what is new in it.
+//!
+//! It announces by reading back, so each process on a home tells of each post once, whichever of them stored it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use folkmoot_client::Arrival;
+use folkmoot_protocol::ids::{ChannelId, MessageId};
+use folkmoot_protocol::message::Body;
+use tokio::sync::oneshot;
+
+use super::{Acks, Archive, Callback, Reader};
+use crate::driver::Stopped;
+use crate::limits::{
+    COMMIT_GAP, COMMITS_PER_CHECKPOINT, DISK_RETRY, MAX_UNSTORED_BYTES, POSTS_PER_INDEXING,
+};
+use crate::{Result, Update};
+
+pub(crate) enum Job {
+    Keep(Arrival),
+    Saved(MessageId, Acks),
+    Read(ChannelId, u64),
+    /// All of this channel's messages up to this time have been queued before.
+    Followed(ChannelId, u64),
+    UpdateIndex,
+    Then(Callback),
+    Finish,
+}
+
+impl Job {
+    /// Roughly the memory that it holds.
+    fn weight(&self) -> usize {
+        let Self::Keep(arrival) = self else { return size_of::<Self>() };
+        match &arrival.message.content.body {
+            Body::Post { text, .. } | Body::Edit { text, .. } => 400 + text.len(),
+            _ => 400,
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Backlog {
+    bytes: AtomicUsize,
+    overflowed: AtomicBool,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Archivist {
+    jobs: Sender<Job>,
+    backlog: Arc<Backlog>,
+}
+
+impl Archivist {
+    pub fn start(
+        reader: Reader,
+        announce: impl Fn(Update) + Send + 'static,
+    ) -> Result<(Self, JoinHandle<Result<()>>)> {
+        let (jobs, queue) = mpsc::channel();
+        let backlog = Arc::<Backlog>::default();
+        let announced = reader.last_serials()?;
+        let desk = Desk {
+            reader,
+            announce,
+            announced,
+            indexed: announced.0,
+            commits: 0,
+            checkpoint: None,
+        };
+        let this = Self { jobs, backlog: backlog.clone() };
+        Ok((this, thread::spawn(move || desk.work(&queue, &backlog))))
+    }
+
+    pub fn send(&self, job: Job) {
+        let full = self.backlog.bytes.load(Relaxed) > MAX_UNSTORED_BYTES;
+        match job {
+            Job::Keep(_) if full => return self.backlog.overflowed.store(true, Relaxed),
+            // After a gap the marks stay where they were, so that the next start fetches what was dropped.
+            Job::Followed(..) if full || self.backlog.overflowed.load(Relaxed) => return,
+            _ => self.backlog.bytes.fetch_add(job.weight(), Relaxed),
+        };
+        _ = self.jobs.send(job);
+    }
+
+    pub fn then(&self, callback: impl FnOnce(Result<()>) + Send + 'static) {
+        self.send(Job::Then(Box::new(callback)));
+    }
+
+    /// Waits until `job`, and all before it, is stored.
+    pub async fn store(&self, job: Job) -> Result<()> {
+        let (reply, answer) = oneshot::channel();
+        self.send(job);
+        self.then(|result| _ = reply.send(result));
+        answer.await.map_err(|_| Stopped)?
+    }
+}
+
+struct Desk<F> {
+    reader: Reader,
+    announce: F,
+    /// The serials of the last post and amendment announced.
+    announced: (u64, u64),
+    indexed: u64,
+    commits: u32,
+    checkpoint: Option<JoinHandle<Result<()>>>,
+}
+
+impl<F: Fn(Update)> Desk<F> {
+    fn work(mut self, queue: &Receiver<Job>, backlog: &Backlog) -> Result<()> {
+        let (mut unstored, mut next_commit, mut outcome) = (Vec::new(), Instant::now(), Ok(()));
+        loop {
+            let first = match queue.recv_timeout(DISK_RETRY) {
+                Err(RecvTimeoutError::Disconnected) => return outcome,
+                job => job.ok(),
+            };
+            thread::sleep(next_commit.saturating_duration_since(Instant::now()));
+            let (mut callbacks, mut finished) = (Vec::new(), false);
+            for job in first.into_iter().chain(queue.try_iter()) {
+                let weight = job.weight();
+                match job {
+                    Job::Then(callback) => callbacks.push(callback),
+                    Job::Finish => finished = true,
+                    job => {
+                        unstored.push(job);
+                        continue;
+                    }
+                }
+                backlog.bytes.fetch_sub(weight, Relaxed);
+            }
+            let was_failing = outcome.is_err();
+            outcome = if unstored.is_empty() { Ok(()) } else { self.commit(&unstored) };
+            if outcome.is_ok() && !unstored.is_empty() {
+                backlog.bytes.fetch_sub(unstored.drain(..).map(|job| job.weight()).sum(), Relaxed);
+                next_commit = Instant::now() + COMMIT_GAP;
+            }
+            outcome = outcome.and_then(|()| self.announce_news());
+            if outcome.is_err() != was_failing {
+                (self.announce)(Update::Disk(outcome.as_ref().err().map(ToString::to_string)));
+            }
+            callbacks.into_iter().for_each(|callback| callback(outcome.clone()));
+            if finished {
+                self.checkpoint.take().map(JoinHandle::join);
+                return outcome;
+            }
+            if outcome.is_err() {
+                next_commit = Instant::now() + DISK_RETRY;
+            }
+        }
+    }
+
+    fn commit(&mut self, jobs: &[Job]) -> Result<()> {
+        let archive = &self.reader.archive;
+        let transaction = archive.database.unchecked_transaction()?;
+        let mut index = self.announced.0 >= self.indexed + POSTS_PER_INDEXING;
+        for job in jobs {
+            match *job {
+                Job::Keep(ref arrival) => archive.keep(arrival)?,
+                Job::Saved(id, acks) => archive.note_saved(id, acks)?,
+                Job::Read(channel, at_ms) => archive.note_read(channel, at_ms)?,
+                Job::Followed(channel, until_ms) => archive.note_followed(channel, until_ms)?,
+                Job::UpdateIndex => index = true,
+                Job::Then(_) | Job::Finish => {}
+            }
+        }
+        if index {
+            archive.update_index()?;
+            self.indexed = self.announced.0;
+        }
+        transaction.commit()?;
+        self.commits += 1;
+        if self.commits >= COMMITS_PER_CHECKPOINT
+            && self.checkpoint.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let (folder, me) = (archive.folder.clone(), archive.me);
+            self.checkpoint = Some(thread::spawn(move || Archive::open(&folder, me)?.checkpoint()));
+            self.commits = 0;
+        }
+        Ok(())
+    }
+
+    fn announce_news(&mut self) -> Result<()> {
+        let (posts, amendments) = self.reader.last_serials()?;
+        let mut changed = self.reader.amended(self.announced.1, amendments)?;
+        // A post that has yet to be announced will come with its amendments.
+        changed.retain(|post| post.serial <= self.announced.0);
+        let mut new = self.reader.stored_after(self.announced.0, usize::MAX)?;
+        new.retain(|post| post.serial <= posts);
+        self.announced = (posts, amendments);
+        for post in new {
+            (self.announce)(Update::Posted { live: post.live, post: Arc::new(post) });
+        }
+        changed.into_iter().for_each(|post| (self.announce)(Update::Changed(Arc::new(post))));
+        Ok(())
+    }
+}

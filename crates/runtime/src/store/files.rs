@@ -1,0 +1,70 @@
+//! Files and databases that only their owner can read.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use rusqlite::{Connection, TransactionBehavior};
+
+use crate::limits::LOCK_PATIENCE;
+use crate::{Error, Result};
+
+const FORMAT: u32 = 1;
+
+pub(crate) fn create_folder(path: &Path) -> Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))?;
+    sync_name(path).map_err(Error::at(path))
+}
+
+pub(super) fn open_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn sync_name(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Writes all of a file or none of it. Without `replace`, fails if it exists.
+pub(crate) fn write_file(path: &Path, contents: &[u8], replace: bool) -> io::Result<()> {
+    let draft = path.with_extension(format!("{:x}.new", rand::random::<u64>()));
+    let written = open_file(&draft).and_then(|mut file| {
+        file.write_all(contents)?;
+        file.sync_all()?;
+        if replace { fs::rename(&draft, path) } else { fs::hard_link(&draft, path) }
+    });
+    _ = fs::remove_file(&draft);
+    written.and_then(|()| sync_name(path))
+}
+
+/// Opens a database, giving a new one `schema`.
+pub(super) fn open_database(path: &Path, schema: &str, synchronous: &str) -> Result<Connection> {
+    // Two processes that switch a new database to WAL at once can fail without waiting for each other.
+    let turn = path.with_file_name("opening.lock");
+    let _turn =
+        open_file(&turn).and_then(|file| file.lock().map(|()| file)).map_err(Error::at(turn))?;
+    // SQLite copies these permissions to its logs. An existing file must not be opened here: closing it would drop
+    // this process's locks on it.
+    if !path.exists() {
+        open_file(path).and_then(|_| sync_name(path)).map_err(Error::at(path))?;
+    }
+    let mut database = Connection::open(path)?;
+    database.busy_timeout(LOCK_PATIENCE)?;
+    database.set_transaction_behavior(TransactionBehavior::Immediate);
+    database.set_prepared_statement_cache_capacity(32);
+    database.pragma_update(None, "synchronous", synchronous)?;
+    database.pragma_update(None, "secure_delete", "FAST")?;
+    match database.pragma_query_value(None, "user_version", |row| row.get(0))? {
+        FORMAT => {}
+        0 => {
+            database.pragma_update(None, "journal_mode", "WAL")?;
+            let transaction = database.transaction()?;
+            transaction.execute_batch(schema)?;
+            transaction.pragma_update(None, "user_version", FORMAT)?;
+            transaction.commit()?;
+        }
+        _ => return Err(Error::NewerFormat),
+    }
+    Ok(database)
+}

@@ -1,0 +1,177 @@
+//! `state.db`: the control log and the client's records.
+//!
+//! Records are always encrypted under a key that derives from the identity, so a passphrase on the identity
+//! protects them too, and changing it rewrites nothing here.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use folkmoot_client::{Saved, Write, is_work};
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::control::{ControlEvent, Unverified};
+use folkmoot_protocol::crypto::{Secret, SecretKey};
+use folkmoot_protocol::ids::CommunityId;
+use folkmoot_protocol::invite::Address;
+use rusqlite::{Connection, OptionalExtension, Params, params};
+
+use super::Seat;
+use super::files::open_database;
+use crate::{Error, Result};
+
+const SCHEMA: &str = "
+    CREATE TABLE control (serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, event BLOB NOT NULL);
+    -- Unsent work has the seat of the process that is doing it. All processes share the other records.
+    CREATE TABLE records (tag BLOB NOT NULL UNIQUE, seat INTEGER, sealed BLOB NOT NULL);
+    CREATE INDEX work ON records (seat) WHERE seat IS NOT NULL;
+    CREATE TABLE card (only INTEGER PRIMARY KEY CHECK (only = 0), sealed BLOB NOT NULL);
+";
+
+pub(crate) type Record = (Vec<u8>, Vec<u8>);
+
+/// What it takes to list and open a community.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Card {
+    pub address: Address,
+    pub name: String,
+}
+
+codec_struct!(Card { address, name });
+
+/// Writes that become durable together. While the disk is full, it grows no faster than the client's own state.
+#[derive(Debug, Default)]
+pub(super) struct Changes {
+    control: Vec<Arc<ControlEvent>>,
+    records: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    pub card: Option<Card>,
+}
+
+impl Changes {
+    pub fn add(&mut self, write: Write) {
+        match write {
+            Write::Control(event) => self.control.push(event),
+            Write::Put { key, value } => _ = self.records.insert(key, Some(value)),
+            Write::Delete { key } => _ = self.records.insert(key, None),
+        }
+    }
+
+    pub fn append(&mut self, later: Self) {
+        self.control.extend(later.control);
+        self.records.extend(later.records);
+        self.card = later.card.or(self.card.take());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.control.is_empty() && self.records.is_empty() && self.card.is_none()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Ledger {
+    pub(super) database: Connection,
+    folder: PathBuf,
+    community: CommunityId,
+    key: Secret,
+}
+
+impl Ledger {
+    pub fn open(folder: &Path, community: CommunityId, identity: &SecretKey) -> Result<Self> {
+        Ok(Self {
+            database: open_database(&folder.join("state.db"), SCHEMA, "FULL")?,
+            folder: folder.into(),
+            community,
+            key: identity.secret().derive("folkmoot/1/storage", &[&community.0]),
+        })
+    }
+
+    /// Nothing if the community's first write never finished.
+    pub fn card(&self) -> Result<Option<Card>> {
+        let sealed = self.database.query_row("SELECT sealed FROM card", [], |row| row.get(0));
+        sealed.optional()?.map(|sealed: Vec<u8>| self.unseal(&sealed)).transpose()
+    }
+
+    /// The log, the shared records, and the work that `seat` inherits.
+    pub fn load(&self, seat: &Seat) -> Result<Saved> {
+        self.inherit(seat)?;
+        // One snapshot, so that no record speaks of an event that the log lacks.
+        self.database.execute_batch("BEGIN DEFERRED")?;
+        let mine = "SELECT sealed FROM records WHERE seat IS NULL OR seat = ?";
+        let mut records = self.records(mine, [seat.number])?;
+        records.sort();
+        let mut log = Authority::new(self.community);
+        let mut events = self.database.prepare("SELECT event FROM control ORDER BY serial")?;
+        for bytes in events.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+            // The fold turns away only void events that it has no room for, and fetches those again if need be.
+            _ = log.insert(Arc::new(Unverified::from_bytes(&bytes?)?.checked_before()));
+        }
+        self.database.execute_batch("COMMIT")?;
+        Ok(Saved { log: Arc::new(log), records })
+    }
+
+    /// Takes over the unsent work of processes that have ended.
+    pub fn inherit(&self, heir: &Seat) -> Result<Vec<Record>> {
+        let others = "SELECT DISTINCT seat FROM records WHERE seat IS NOT NULL AND seat != ?";
+        let mut others = self.database.prepare_cached(others)?;
+        let others: Vec<u32> =
+            others.query_map([heir.number], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        let mut work = Vec::new();
+        for number in others {
+            if let Some(_vacant) = Seat::if_vacant(&self.folder, number)? {
+                let transaction = self.database.unchecked_transaction()?;
+                let moving = "UPDATE records SET seat = ? WHERE seat = ? RETURNING sealed";
+                let moved = self.records(moving, [heir.number, number])?;
+                transaction.commit()?;
+                work.extend(moved);
+            }
+        }
+        work.sort();
+        Ok(work)
+    }
+
+    /// How much unsent work all processes have between them.
+    pub fn unsent(&self) -> Result<usize> {
+        let count = "SELECT count(*) FROM records WHERE seat IS NOT NULL";
+        Ok(self.database.query_row(count, [], |row| row.get(0))?)
+    }
+
+    pub(super) fn commit(&self, changes: &Changes, seat: &Seat) -> Result<()> {
+        let transaction = self.database.unchecked_transaction()?;
+        let run =
+            |sql, values: &[&dyn rusqlite::ToSql]| transaction.prepare_cached(sql)?.execute(values);
+        for event in &changes.control {
+            let add = "INSERT OR IGNORE INTO control (id, event) VALUES (?, ?)";
+            run(add, params![event.id().0, event.to_bytes()])?;
+        }
+        for (key, value) in &changes.records {
+            let tag: [u8; 16] = self.key.tag("folkmoot/1/record", &[key]);
+            match value {
+                Some(value) => {
+                    let sealed = self.seal(&(key.clone(), value.clone()));
+                    let seat = is_work(key).then_some(seat.number);
+                    run("REPLACE INTO records VALUES (?, ?, ?)", params![tag, seat, sealed])?
+                }
+                None => run("DELETE FROM records WHERE tag = ?", params![tag])?,
+            };
+        }
+        if let Some(card) = &changes.card {
+            run("REPLACE INTO card VALUES (0, ?)", params![self.seal(card)])?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    fn records(&self, sql: &str, values: impl Params) -> Result<Vec<Record>> {
+        let mut statement = self.database.prepare_cached(sql)?;
+        let rows = statement.query_map(values, |row| row.get::<_, Vec<u8>>(0))?;
+        rows.map(|sealed| self.unseal(&sealed?)).collect()
+    }
+
+    fn seal(&self, value: &impl Codec) -> Vec<u8> {
+        self.key.seal(&value.to_bytes(), &[], &mut rand::rng())
+    }
+
+    fn unseal<T: Codec>(&self, sealed: &[u8]) -> Result<T> {
+        Ok(T::from_bytes(&self.key.open(sealed, &[]).map_err(|_| Error::Damaged("state"))?)?)
+    }
+}

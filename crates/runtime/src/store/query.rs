@@ -1,0 +1,212 @@
+//! Reading `messages.db`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
+use rusqlite::{OptionalExtension, Params, Row, params};
+
+use super::archive::time;
+use super::{Acks, Archive, Mark, Page, Post, Reaction};
+use crate::Result;
+use crate::limits::MAX_UNREAD_COUNTED;
+
+/// Whether staff have since hidden this author's message. Asked at every reading, because a ban can turn out void.
+pub(crate) type Hides = Arc<dyn Fn(MemberKey, MessageId) -> bool + Send + Sync>;
+
+macro_rules! select_posts {
+    ($rest:literal) => {
+        concat!(
+            "SELECT serial, id, channel, author, name, at_ms, live, reply_to, mentions, edited, deleted,
+            posts.text, acks, relays FROM ",
+            $rest
+        )
+    };
+}
+
+pub(crate) struct Reader {
+    pub archive: Archive,
+    pub hides: Hides,
+}
+
+impl Reader {
+    /// Oldest first.
+    pub fn page(&self, channel: ChannelId, page: Page, limit: usize) -> Result<Vec<Post>> {
+        let before = select_posts!(
+            "posts LEFT JOIN saved USING (id)
+            WHERE channel = ? AND (at_ms, id) < (?, ?) ORDER BY at_ms DESC, id DESC"
+        );
+        let after = select_posts!(
+            "posts LEFT JOIN saved USING (id) WHERE channel = ? AND (at_ms, id) > (?, ?) ORDER BY at_ms, id"
+        );
+        let (sql, at_ms, id) = match page {
+            Page::Newest => (before, u64::MAX, [u8::MAX; 16]),
+            Page::Before(cursor) => (before, cursor.at_ms, cursor.id.0),
+            Page::After(cursor) => (after, cursor.at_ms, cursor.id.0),
+        };
+        let mut posts = self.posts(sql, params![channel.0, time(at_ms), id], limit)?;
+        posts.sort_by_key(Post::cursor);
+        Ok(posts)
+    }
+
+    pub fn post(&self, id: MessageId) -> Result<Option<Post>> {
+        let sql = select_posts!("posts LEFT JOIN saved USING (id) WHERE id = ?");
+        Ok(self.posts(sql, [id.0], 1)?.pop())
+    }
+
+    /// The posts whose ids lie between these two.
+    pub fn between(&self, low: MessageId, high: MessageId, limit: usize) -> Result<Vec<Post>> {
+        let sql = select_posts!("posts LEFT JOIN saved USING (id) WHERE id BETWEEN ? AND ?");
+        self.posts(sql, [low.0, high.0], limit)
+    }
+
+    pub fn stored_after(&self, serial: u64, limit: usize) -> Result<Vec<Post>> {
+        let sql =
+            select_posts!("posts LEFT JOIN saved USING (id) WHERE serial > ? ORDER BY serial");
+        self.posts(sql, [time(serial)], limit)
+    }
+
+    /// The newest posts that hold every word, the last of which may be unfinished.
+    pub fn search(
+        &self,
+        text: &str,
+        channel: Option<ChannelId>,
+        limit: usize,
+    ) -> Result<Vec<Post>> {
+        // Quoted, so that nothing a member types is taken for FTS5's query language.
+        let words = text.split(|c: char| c.is_whitespace() || c == '"' || c == '\0');
+        let words: Vec<_> =
+            words.filter(|word| !word.is_empty()).map(|word| format!("\"{word}\"")).collect();
+        if words.is_empty() {
+            return Ok(Vec::new());
+        }
+        let sql = select_posts!(
+            "search JOIN posts ON serial = search.rowid LEFT JOIN saved USING (id)
+            WHERE search MATCH ?1 AND (?2 IS NULL OR channel = ?2) ORDER BY at_ms DESC, id DESC"
+        );
+        self.posts(sql, params![words.join(" ") + "*", channel.map(|channel| channel.0)], limit)
+    }
+
+    pub fn marks(&self) -> Result<Vec<Mark>> {
+        let unread = "SELECT author, id FROM posts WHERE channel = ? AND at_ms > ? AND NOT deleted";
+        let mentions =
+            "SELECT author, id FROM posts WHERE channel = ? AND at_ms > ? AND mentions_me";
+        let marks = self
+            .rows("SELECT channel, read_ms FROM marks", [], |row| Ok((row.get(0)?, row.get(1)?)))?;
+        let mark = |(channel, read_ms)| {
+            let [unread, mentions] =
+                [unread, mentions].map(|sql| self.count(sql, params![channel, read_ms]));
+            Ok(Mark { channel: ChannelId(channel), read_ms, unread: unread?, mentions: mentions? })
+        };
+        marks.into_iter().map(mark).collect()
+    }
+
+    pub fn followed_ms(&self, channel: ChannelId) -> Result<Option<u64>> {
+        let sql = "SELECT followed_ms FROM marks WHERE channel = ?";
+        Ok(self
+            .archive
+            .database
+            .query_row(sql, [channel.0], |row| row.get(0))
+            .optional()?
+            .flatten())
+    }
+
+    /// The name on each author's latest message.
+    pub fn names(&self) -> Result<HashMap<MemberKey, String>> {
+        let name = |row: &Row<'_>| Ok((PublicKey(row.get(0)?), row.get(1)?));
+        Ok(self.rows("SELECT member, name FROM names", [], name)?.into_iter().collect())
+    }
+
+    /// The serials of the last post and the last amendment stored.
+    pub fn last_serials(&self) -> Result<(u64, u64)> {
+        let sql = "SELECT (SELECT ifnull(max(serial), 0) FROM posts), (SELECT ifnull(max(serial), 0) FROM amendments)";
+        Ok(self.archive.database.prepare_cached(sql)?.query_row([], |row| row.try_into())?)
+    }
+
+    /// The posts that were amended after one serial and up to another.
+    pub(super) fn amended(&self, after: u64, until: u64) -> Result<Vec<Post>> {
+        let sql = select_posts!(
+            "posts LEFT JOIN saved USING (id)
+            WHERE id IN (SELECT target FROM amendments WHERE serial > ? AND serial <= ?)"
+        );
+        self.posts(sql, [after, until], usize::MAX)
+    }
+
+    fn rows<T>(
+        &self,
+        sql: &str,
+        values: impl Params,
+        read: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
+    ) -> Result<Vec<T>> {
+        let mut statement = self.archive.database.prepare_cached(sql)?;
+        Ok(statement.query_map(values, read)?.collect::<Result<_, _>>()?)
+    }
+
+    fn count(&self, sql: &str, values: impl Params) -> Result<usize> {
+        let mut statement = self.archive.database.prepare_cached(sql)?;
+        let (mut rows, mut count) = (statement.query(values)?, 0);
+        while count < MAX_UNREAD_COUNTED
+            && let Some(row) = rows.next()?
+        {
+            let (author, id) = (PublicKey(row.get(0)?), MessageId(row.get(1)?));
+            count += usize::from(author != self.archive.me && !(self.hides)(author, id));
+        }
+        Ok(count)
+    }
+
+    /// Counts toward the limit only what is shown, so a short page always means the end.
+    fn posts(&self, sql: &str, values: impl Params, limit: usize) -> Result<Vec<Post>> {
+        let mut statement = self.archive.database.prepare_cached(sql)?;
+        let (mut rows, mut posts) = (statement.query(values)?, Vec::new());
+        while posts.len() < limit
+            && let Some(row) = rows.next()?
+        {
+            let mut post = read_post(row)?;
+            if !(self.hides)(post.author, post.id) {
+                post.reactions = if post.deleted { Vec::new() } else { self.reactions(&post)? };
+                posts.push(post);
+            }
+        }
+        Ok(posts)
+    }
+
+    fn reactions(&self, post: &Post) -> Result<Vec<Reaction>> {
+        let sql = "SELECT text, author, kind = 'on' FROM amendments
+            WHERE target = ? AND channel = ? AND kind IN ('on', 'off') ORDER BY written_ms, id";
+        let toggle = |row: &Row<'_>| Ok(((row.get(0)?, PublicKey(row.get(1)?)), row.get(2)?));
+        let mut latest = BTreeMap::<(String, MemberKey), bool>::new();
+        latest.extend(self.rows::<(_, bool)>(sql, [post.id.0, post.channel.0], toggle)?);
+        let mut reactions: Vec<Reaction> = Vec::new();
+        for ((emoji, by), _) in
+            latest.into_iter().filter(|((_, by), on)| *on && !(self.hides)(*by, post.id))
+        {
+            match reactions.last_mut() {
+                Some(last) if last.emoji == emoji => last.by.push(by),
+                _ => reactions.push(Reaction { emoji, by: vec![by] }),
+            }
+        }
+        Ok(reactions)
+    }
+}
+
+fn read_post(row: &Row<'_>) -> Result<Post> {
+    let saved = row.get::<_, Option<usize>>(12)?.zip(row.get(13)?);
+    Ok(Post {
+        serial: row.get(0)?,
+        id: MessageId(row.get(1)?),
+        channel: ChannelId(row.get(2)?),
+        author: PublicKey(row.get(3)?),
+        name: row.get(4)?,
+        at_ms: row.get(5)?,
+        live: row.get(6)?,
+        reply_to: row.get::<_, Option<_>>(7)?.map(MessageId),
+        mentions: Codec::from_bytes(&row.get::<_, Vec<u8>>(8)?)?,
+        edited: row.get(9)?,
+        deleted: row.get(10)?,
+        text: row.get(11)?,
+        reactions: Vec::new(),
+        saved: saved.map(|(acks, relays)| Acks { acks, relays }),
+    })
+}

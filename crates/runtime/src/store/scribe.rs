@@ -1,0 +1,125 @@
+//! The thread that writes the ledger. One sync covers all that arrived during the last.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+
+use folkmoot_client::Write;
+use tokio::sync::oneshot;
+
+use super::ledger::Changes;
+use super::{Callback, Card, Ledger, Seat};
+use crate::driver::Stopped;
+use crate::limits::DISK_RETRY;
+use crate::{Error, Result, lock};
+
+#[derive(Default)]
+struct Batch {
+    changes: Changes,
+    callbacks: Vec<Callback>,
+}
+
+type Errand = Box<dyn FnOnce(&Ledger, &Seat) + Send>;
+
+enum Job {
+    Commit(Box<Batch>),
+    Run(Errand),
+    Finish,
+}
+
+/// Gathers writes until `commit`, so that the thread never sees half of the client's reaction to something.
+#[derive(Clone)]
+pub(crate) struct Scribe {
+    staged: Arc<Mutex<Batch>>,
+    jobs: Sender<Job>,
+}
+
+impl Scribe {
+    /// `health` hears when writes begin to fail, and when they work again.
+    pub fn start(
+        ledger: Ledger,
+        seat: Seat,
+        health: impl Fn(Option<&Error>) + Send + 'static,
+    ) -> (Self, JoinHandle<Result<()>>) {
+        let (jobs, queue) = mpsc::channel();
+        let thread = thread::spawn(move || {
+            let result = work(&ledger, &seat, &queue, health);
+            // The seat is held until the files are closed, for whoever waits to delete them.
+            drop(ledger);
+            result
+        });
+        (Self { staged: Arc::default(), jobs }, thread)
+    }
+
+    pub fn write(&self, write: Write) {
+        lock(&self.staged).changes.add(write);
+    }
+
+    pub fn set_card(&self, card: Card) {
+        lock(&self.staged).changes.card = Some(card);
+    }
+
+    /// Calls back once the batch now being gathered is durable.
+    pub fn then(&self, callback: impl FnOnce(Result<()>) + Send + 'static) {
+        lock(&self.staged).callbacks.push(Box::new(callback));
+    }
+
+    pub fn commit(&self) {
+        let mut staged = lock(&self.staged);
+        if !staged.changes.is_empty() || !staged.callbacks.is_empty() {
+            _ = self.jobs.send(Job::Commit(Box::new(std::mem::take(&mut staged))));
+        }
+    }
+
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        errand: impl FnOnce(&Ledger, &Seat) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, answer) = oneshot::channel();
+        _ = self.jobs.send(Job::Run(Box::new(|ledger, seat| _ = reply.send(errand(ledger, seat)))));
+        answer.await.map_err(|_| Stopped)?
+    }
+
+    /// Ends the thread after one last try at whatever is unwritten.
+    pub fn finish(&self) {
+        _ = self.jobs.send(Job::Finish);
+    }
+}
+
+fn work(
+    ledger: &Ledger,
+    seat: &Seat,
+    queue: &Receiver<Job>,
+    health: impl Fn(Option<&Error>),
+) -> Result<()> {
+    let (mut unwritten, mut failing) = (Changes::default(), false);
+    loop {
+        let first = match queue.recv_timeout(DISK_RETRY) {
+            Err(RecvTimeoutError::Disconnected) => Some(Job::Finish),
+            job => job.ok(),
+        };
+        let (mut callbacks, mut errands, mut finished) = (Vec::new(), Vec::new(), false);
+        for job in first.into_iter().chain(queue.try_iter()) {
+            match job {
+                Job::Commit(batch) => {
+                    unwritten.append(batch.changes);
+                    callbacks.extend(batch.callbacks);
+                }
+                Job::Run(errand) => errands.push(errand),
+                Job::Finish => finished = true,
+            }
+        }
+        let result = if unwritten.is_empty() { Ok(()) } else { ledger.commit(&unwritten, seat) };
+        if result.is_ok() {
+            unwritten = Changes::default();
+        }
+        if std::mem::replace(&mut failing, result.is_err()) != failing {
+            health(result.as_ref().err());
+        }
+        callbacks.into_iter().for_each(|callback| callback(result.clone()));
+        errands.into_iter().for_each(|errand| errand(ledger, seat));
+        if finished {
+            return result;
+        }
+    }
+}

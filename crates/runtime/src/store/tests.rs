@@ -1,0 +1,288 @@
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use folkmoot_client::{Arrival, Client, Command, Hidden, Output, Saved, Setup, Write, is_work};
+use folkmoot_protocol::crypto::{Secret, SecretKey};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, PublicKey};
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use tempfile::tempdir;
+
+use super::*;
+use crate::driver::{Clock, Storage, SystemClock};
+use crate::{Result, Update};
+
+const ANA: MemberKey = PublicKey([1; 32]);
+const BO: MemberKey = PublicKey([2; 32]);
+const HALL: ChannelId = ChannelId([1; 16]);
+const YARD: ChannelId = ChannelId([2; 16]);
+
+fn identity() -> SecretKey {
+    SecretKey::from_seed(&Secret([7; 32]))
+}
+
+/// A new community's address, and its founder's writes with one message in the outbox.
+static FOUNDED: LazyLock<(Address, Vec<Write>)> = LazyLock::new(|| {
+    let setup = Setup {
+        identity: identity(),
+        name: "me".into(),
+        seed: [0; 32],
+        steward: false,
+        shared: None,
+    };
+    let now = SystemClock::default().now();
+    let mut client = Client::found(now, setup, "Commons", vec!["ws://relay".into()]).unwrap();
+    let channel = client.view().channels()[0].id;
+    client
+        .handle_command(now, Command::Send { channel, body: Body::text("a secret plan") })
+        .unwrap();
+    let outputs = Vec::from_iter(std::iter::from_fn(|| client.poll_output()));
+    let write = |output| if let Output::Store(write) = output { Some(write) } else { None };
+    (client.address(), outputs.into_iter().filter_map(write).collect())
+});
+
+struct Process {
+    store: Sqlite,
+    saved: Saved,
+    updates: Receiver<Update>,
+    reader: Reader,
+}
+
+impl Process {
+    fn open(folder: &Path) -> Self {
+        let (tell, updates) = channel();
+        let (store, saved) =
+            Sqlite::open(folder, &identity(), &FOUNDED.0, move |update| _ = tell.send(update))
+                .unwrap();
+        let archive = Archive::open(folder, FOUNDED.0.owner).unwrap();
+        Self { store, saved, updates, reader: Reader { archive, hides: Arc::new(|_, _| false) } }
+    }
+
+    /// Stores messages, and gives the texts of the posts that this announces.
+    async fn keep(&mut self, arrivals: impl IntoIterator<Item = Arrival>) -> Vec<String> {
+        arrivals.into_iter().for_each(|arrival| _ = self.store.keep(arrival));
+        self.store.archivist.store(Job::UpdateIndex).await.unwrap();
+        let text = |update| {
+            if let Update::Posted { post, .. } = update { Some(post.text.clone()) } else { None }
+        };
+        self.updates.try_iter().filter_map(text).collect()
+    }
+
+    fn commit(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
+        let (tell, durable) = channel();
+        writes.into_iter().for_each(|write| self.store.write(write));
+        self.store.scribe.then(move |result| _ = tell.send(result));
+        self.store.commit();
+        durable.recv().unwrap()
+    }
+
+    fn work(&self) -> usize {
+        self.saved.records.iter().filter(|(key, _)| is_work(key)).count()
+    }
+
+    fn found(&self, text: &str) -> Vec<String> {
+        self.reader.search(text, None, 10).unwrap().into_iter().map(|post| post.text).collect()
+    }
+}
+
+fn arrival(author: MemberKey, channel: ChannelId, at_ms: u64, body: Body) -> Arrival {
+    let content = Content {
+        author,
+        name: format!("name {at_ms}"),
+        channel,
+        written_ms: at_ms,
+        nonce: [0; 8],
+        body,
+    };
+    let sealing = Sealing { content, sent_ms: at_ms, head: EventId([0; 32]) };
+    let message = Arc::new(sealing.into_message(KeyRef { community: [0; 12], channel: None }));
+    Arrival { message, at_ms, live: true, hidden: None }
+}
+
+fn post(at_ms: u64, text: &str) -> Arrival {
+    arrival(ANA, HALL, at_ms, Body::text(text))
+}
+
+#[tokio::test]
+async fn each_process_shows_a_post_once_and_not_again_after_a_restart() {
+    let folder = tempdir().unwrap();
+    let (mut first, mut second) = (Process::open(folder.path()), Process::open(folder.path()));
+    let hidden = Arrival { hidden: Some(Hidden::TimedOut), ..post(2, "two") };
+    assert_eq!(first.keep([post(1, "one"), post(1, "one"), hidden]).await, ["one"]);
+    assert_eq!(second.keep([post(1, "one"), post(2, "two")]).await, ["one", "two"]);
+    assert_eq!(first.keep([post(2, "two")]).await, ["two"]);
+    first.store.close().unwrap();
+    assert_eq!(
+        Process::open(folder.path()).keep([post(1, "one"), post(3, "three")]).await,
+        ["three"]
+    );
+}
+
+#[tokio::test]
+async fn amendments_apply_in_any_order_and_only_from_the_author_in_the_channel() {
+    let (kept, doomed) = (post(1, "first draft"), post(2, "regrettable"));
+    let (of, gone) = (kept.message.id, doomed.message.id);
+    let edit = |of, text: &str| Body::Edit { of, text: text.into() };
+    let react = |emoji: &str, on| Body::React { to: of, emoji: emoji.into(), on };
+    let mut all = vec![
+        kept,
+        doomed,
+        arrival(ANA, HALL, 3, edit(of, "second draft")),
+        arrival(ANA, HALL, 4, edit(of, "final wording")),
+        arrival(BO, HALL, 5, edit(of, "forged")),
+        arrival(ANA, YARD, 6, edit(of, "from elsewhere")),
+        arrival(BO, HALL, 7, Body::Delete { of }),
+        arrival(ANA, YARD, 8, Body::Delete { of }),
+        arrival(ANA, HALL, 9, Body::Delete { of: gone }),
+        arrival(ANA, HALL, 10, edit(gone, "revived")),
+        arrival(BO, HALL, 11, react("+", true)),
+        arrival(ANA, HALL, 12, react("+", true)),
+        arrival(BO, HALL, 13, react("-", true)),
+        arrival(BO, HALL, 14, react("-", false)),
+        arrival(BO, YARD, u64::MAX, react("?", true)),
+    ];
+    for seed in 0..20 {
+        all.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
+        let folder = tempdir().unwrap();
+        let mut process = Process::open(folder.path());
+        for few in all.chunks(4) {
+            process.keep(few.to_vec()).await;
+        }
+        let [kept, doomed] = &process.reader.page(HALL, Page::Newest, 9).unwrap()[..] else {
+            panic!("not two")
+        };
+        assert_eq!(
+            (&*kept.text, kept.edited, kept.deleted),
+            ("final wording", true, false),
+            "seed {seed}"
+        );
+        assert_eq!(
+            kept.reactions,
+            [Reaction { emoji: "+".into(), by: vec![ANA, BO] }],
+            "seed {seed}"
+        );
+        assert_eq!((&*doomed.text, doomed.deleted), ("", true), "seed {seed}");
+        assert_eq!(process.found("Fínal word"), ["final wording"]);
+        assert!(
+            ["draft", "forged", "regrettable", "revived"]
+                .iter()
+                .all(|word| process.found(word).is_empty())
+        );
+        assert_eq!(process.reader.names().unwrap()[&ANA], "name 12");
+    }
+}
+
+#[tokio::test]
+async fn pages_cover_one_busy_millisecond_and_skip_what_is_hidden() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    let by = |number: usize| if number.is_multiple_of(3) { BO } else { ANA };
+    process
+        .keep((0..90).map(|number| arrival(by(number), HALL, 5, Body::text(number.to_string()))))
+        .await;
+    process.reader.hides = Arc::new(|author, _| author == BO);
+
+    let mut back = process.reader.page(HALL, Page::Newest, 7).unwrap();
+    while let older @ [_, ..] =
+        &process.reader.page(HALL, Page::Before(back[0].cursor()), 7).unwrap()[..]
+    {
+        back.splice(..0, older.to_vec());
+    }
+    let start = Page::After(Cursor { at_ms: 0, id: MessageId([0; 16]) });
+    assert_eq!(back, process.reader.page(HALL, start, 100).unwrap());
+    assert_eq!((back.len(), back.iter().all(|post| post.author == ANA)), (60, true));
+}
+
+#[tokio::test]
+async fn marks_count_what_others_said_since() {
+    let folder = tempdir().unwrap();
+    let (mut process, me) = (Process::open(folder.path()), FOUNDED.0.owner);
+    let mention = |at_ms| {
+        arrival(
+            BO,
+            HALL,
+            at_ms,
+            Body::Post { text: "hi".into(), reply_to: None, mentions: vec![me] },
+        )
+    };
+    process
+        .keep([mention(1), mention(3), post(4, "four"), arrival(me, HALL, 5, Body::text("mine"))])
+        .await;
+    for at_ms in [2, 1] {
+        process.store.archivist.store(Job::Read(HALL, at_ms)).await.unwrap();
+    }
+    assert_eq!(
+        process.reader.marks().unwrap(),
+        [Mark { channel: HALL, read_ms: 2, unread: 2, mentions: 1 }]
+    );
+}
+
+#[tokio::test]
+async fn no_search_is_a_syntax_error() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    process.keep([post(1, "this OR that")]).await;
+    for text in ["", "\"", "*", "(", "a\0b", "text:", "NEAR(", "-", "OR nothing"] {
+        assert!(process.found(text).is_empty(), "{text:?}");
+    }
+    assert_eq!(process.found("\"this\" or"), ["this OR that"]);
+}
+
+#[tokio::test]
+async fn unsent_work_passes_to_one_heir_and_only_once_its_writer_has_ended() {
+    let folder = tempdir().unwrap();
+    let mut writer = Process::open(folder.path());
+    writer.commit(FOUNDED.1.clone()).unwrap();
+    let (heir, rival) = (Process::open(folder.path()), Process::open(folder.path()));
+    assert!(heir.saved.log.genesis().is_some() && !heir.saved.records.is_empty());
+    assert_eq!(heir.work(), 0);
+
+    writer.store.close().unwrap();
+    let unsent = heir.store.scribe.ask(|ledger, _| ledger.unsent()).await.unwrap();
+    assert!(unsent > 0);
+    assert_eq!(heir.store.scribe.ask(Ledger::inherit).await.unwrap().len(), unsent);
+    assert!(rival.store.scribe.ask(Ledger::inherit).await.unwrap().is_empty());
+    heir.store.close().unwrap();
+    assert_eq!(Process::open(folder.path()).work(), unsent);
+}
+
+#[test]
+fn records_are_unreadable_without_the_identity() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    process.commit(FOUNDED.1.clone()).unwrap();
+    process.store.close().unwrap();
+    let file = std::fs::read(folder.path().join("state.db")).unwrap();
+    assert!(!file.windows(11).any(|bytes| bytes == b"secret plan"));
+    let stranger = SecretKey::from_seed(&Secret([8; 32]));
+    assert!(matches!(
+        Sqlite::open(folder.path(), &stranger, &FOUNDED.0, drop),
+        Err(Error::Damaged(_))
+    ));
+}
+
+#[tokio::test]
+async fn a_full_disk_is_reported_and_the_write_lands_once_there_is_room() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    let put = |key: u8| [Write::Put { key: vec![0xff, key], value: vec![key; 50_000] }];
+    let room = async |process: &Process, pages: u32| {
+        let limit = move |ledger: &Ledger, _: &Seat| {
+            Ok(ledger.database.pragma_update(None, "max_page_count", pages)?)
+        };
+        process.store.scribe.ask(limit).await.unwrap();
+    };
+    process.commit(put(1)).unwrap();
+    room(&process, 1).await;
+    assert!(matches!(process.commit(put(2)), Err(Error::DiskFull)));
+    assert_eq!(Process::open(folder.path()).saved.records.len(), 1);
+
+    room(&process, 1_000).await;
+    let news = [(); 2].map(|()| process.updates.recv_timeout(Duration::from_secs(60)).unwrap());
+    assert!(matches!(news, [Update::Disk(Some(_)), Update::Disk(None)]));
+    assert_eq!(Process::open(folder.path()).saved.records.len(), 2);
+}
