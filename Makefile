@@ -1,13 +1,43 @@
-.PHONY: test lint test-nostr-tools
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 
-test: lint test-nostr-tools
-	cargo test --workspace --locked
+.PHONY: build demo test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 
-lint:
+# Builds bin/moot.
+build: tools
+	cargo build --release --locked -p moot
+	mkdir -p bin && ln -sf $(TARGET)/release/moot bin/moot
+
+# Eight relays and a small community with bots, until Ctrl-C.
+demo: build
+	@exec bin/moot demo
+
+test: lint test-rust test-nostr-tools
+
+lint: tools
+	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
+test-rust: tools
+	cargo test --workspace --locked
+
 # A stock Nostr client against our relay.
-test-nostr-tools:
+test-nostr-tools: tools
 	cargo build --locked -p moot
-	cd crates/relay/tests/nostr-tools && npm ci --no-audit --no-fund && MOOT=$(abspath $(or $(CARGO_TARGET_DIR),target))/debug/moot npm test
+	cd crates/relay/tests/nostr-tools && npm ci --no-audit --no-fund && MOOT=$(TARGET)/debug/moot npm test
+
+# Our client against relays that others wrote. The first of these is part of `make test`.
+test-nostr-relay-builder: tools
+	cargo test --locked -p moot --test e2e on_stock_relays
+
+test-nostr-rs-relay: $(NOSTR_RS_RELAY)
+	NOSTR_RS_RELAY=$(NOSTR_RS_RELAY) cargo test --locked -p moot --test e2e on_stock_relays
+
+$(NOSTR_RS_RELAY): | tools
+	scripts/need protoc protobuf-compiler
+	cargo install nostr-rs-relay --version 0.8.12 --root .tools
+
+# SQLite, libsecp256k1 and ring are built from C.
+tools:
+	@scripts/need cc build-essential

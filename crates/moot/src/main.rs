@@ -1,18 +1,75 @@
 //! The `moot` command.
 
+mod cli;
+mod demo;
 mod relay;
 
-use clap::Parser;
+use std::process::ExitCode;
 
+use clap::Parser;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::cli::{Options, Queued};
+
+/// End-to-end encrypted community chat over relays that are trusted with nothing
 #[derive(Debug, Parser)]
-enum Command {
-    /// Run a Nostr relay
-    Relay(relay::Args),
+#[command(
+    version,
+    after_help = "Start with `moot init --name NAME`, then `moot create` or `moot join`."
+)]
+struct Moot {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: Options,
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> anyhow::Result<()> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
-    let Command::Relay(args) = Command::parse();
-    relay::run(args).await
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Member(cli::Command),
+    /// Run a Nostr relay
+    Relay(Box<relay::Args>),
+    /// Run eight relays and a small community with bots, until interrupted
+    Demo(demo::Args),
+}
+
+/// The work is safely queued, but no relay quorum has it yet. 1 is any other failure, and 2 is wrong usage.
+const QUEUED: u8 = 3;
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> ExitCode {
+    let Moot { command, options } = Moot::parse();
+    let level = match command {
+        Command::Relay(_) => "info,fjall=warn,lsm_tree=warn",
+        _ => "warn",
+    };
+    let filter = EnvFilter::try_from_env("MOOT_LOG").unwrap_or_else(|_| level.into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
+    let _too_large = signal(SignalKind::from_raw(SIGXFSZ));
+
+    let result = match command {
+        Command::Member(command) => command.run(&options).await,
+        Command::Relay(args) => relay::run(*args).await,
+        Command::Demo(args) => demo::run(args, &options).await,
+    };
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    options.report(&error);
+    if error.is::<Queued>() { ExitCode::from(QUEUED) } else { ExitCode::FAILURE }
+}
+
+const SIGXFSZ: i32 = 25;
+
+/// Ready at Ctrl-C or SIGTERM, from the moment of this call.
+fn interrupted() -> std::io::Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
 }

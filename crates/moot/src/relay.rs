@@ -4,11 +4,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use folkmoot_relay::{Config, Limits, MirrorError, Relay};
-use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -183,17 +183,13 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         }
     }
     let relay = Relay::start(config)?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
-    let _too_large = signal(SignalKind::from_raw(SIGXFSZ))?;
+    let mut interrupted = pin!(crate::interrupted()?);
     println!("{}", relay.url());
 
     let mut checks = tokio::time::interval(Duration::from_secs(1));
     loop {
         tokio::select! {
-            _ = interrupt.recv() => break,
-            _ = terminate.recv() => break,
+            () = &mut interrupted => break,
             _ = checks.tick() => ensure!(relay.is_healthy(), "one of the relay's threads has died"),
         }
     }
@@ -201,5 +197,3 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     relay.stop();
     Ok(())
 }
-
-const SIGXFSZ: i32 = 25;

@@ -1,0 +1,109 @@
+//! The audit log, and putting it right.
+
+use anyhow::Result;
+use folkmoot_client::View;
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_runtime::audit::{self, Entry, Filter, Undo};
+use folkmoot_runtime::names;
+use serde_json::json;
+
+use super::output::{count, indented, note};
+use super::{Session, time};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Show who did what, oldest first, and why anything does not count
+    Log {
+        /// Only what this member, or former member, signed
+        #[arg(long, value_name = "WHO")]
+        by: Option<String>,
+        /// Only from this time on: 2h (ago), or 2027-01-31T18:00
+        #[arg(long, value_name = "TIME", value_parser = time::moment)]
+        since: Option<u64>,
+        /// Only what does not count
+        #[arg(long)]
+        void: bool,
+        /// Include housekeeping
+        #[arg(long)]
+        all: bool,
+        /// Only the newest N
+        #[arg(long, short = 'n', value_name = "N")]
+        limit: Option<usize>,
+    },
+    /// Do void actions again under your own role, given the start of their ids
+    Reissue {
+        #[arg(required = true)]
+        entries: Vec<String>,
+    },
+    /// Reverse what one member of staff did. Demote them first
+    Undo {
+        who: String,
+        /// From this time on: 2h (ago), or 2027-01-31T18:00
+        #[arg(long, value_name = "TIME", value_parser = time::moment)]
+        since: u64,
+        /// Only say what would be done
+        #[arg(long)]
+        dry_run: bool,
+    },
+}
+
+pub fn line(entry: &Entry) -> String {
+    let (when, who) = (time::written(entry.at), names::label(&entry.by_name, entry.by));
+    let reason = entry.reason.as_ref().map_or(String::new(), |reason| format!(" ({reason})"));
+    let verdict = if entry.verdict == audit::COUNTS {
+        String::new()
+    } else {
+        format!(" [{}]", entry.verdict)
+    };
+    indented(&format!(
+        "{:.8} {when} {}: {who} {}{reason}{verdict}",
+        entry.id, entry.kind, entry.summary
+    ))
+}
+
+/// Anyone who ever signed an entry, whether or not they are still a member.
+fn signer(view: &View, who: &str) -> Result<MemberKey> {
+    let keys: std::collections::BTreeSet<_> =
+        view.authority().events().map(|event| event.signer()).collect();
+    let signers: Vec<_> = keys.into_iter().map(|key| names::account(view, key)).collect();
+    Ok(names::key("signer", signers.iter().map(|signer| (signer.name.as_str(), signer.key)), who)?)
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let view = session.community.view().await?;
+        match self {
+            Self::Log { by, since, void, all, limit } => {
+                let by = by.map(|who| signer(&view, &who)).transpose()?;
+                let filter = Filter { by, since, void_only: void, routine: all };
+                let mut entries = audit::entries(&view, &filter, 0, limit.unwrap_or(usize::MAX));
+                entries.reverse();
+                session.options.show(&entries, Vec::from_iter(entries.iter().map(line)).join("\n"));
+            }
+            Self::Reissue { entries } => {
+                let commands =
+                    entries.iter().map(|text| audit::reissue(&view, names::event(&view, text)?));
+                let commands = commands.collect::<Result<Vec<_>, _>>()?;
+                session
+                    .act(commands, format_args!("Reissued {}.", count(entries.len(), "action")))
+                    .await?;
+            }
+            Self::Undo { who, since, dry_run } => {
+                let Undo { commands, steps, left } =
+                    audit::undo(&view, signer(&view, &who)?, since);
+                let events = if dry_run { Vec::new() } else { session.save(commands).await? };
+                left.iter()
+                    .for_each(|entry| note(format_args!("cannot be undone: {}", line(entry))));
+                let text = match (steps.is_empty(), dry_run) {
+                    (true, _) => "There is nothing to undo.".into(),
+                    (false, true) => format!("The steps would be:\n{}", steps.join("\n")),
+                    (false, false) => format!("Done:\n{}", steps.join("\n")),
+                };
+                session
+                    .options
+                    .show(json!({ "steps": steps, "events": events, "left": left }), text);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! Listing, making and changing channels.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use folkmoot_client::{Channel, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_runtime::staff;
+use serde_json::json;
+
+use super::output::{remarks, table};
+use super::settings::{Switch, since_now};
+use super::{Session, moderation, time};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List the channels
+    Channels,
+    /// Make, change or delete a channel, or say who is in a private one
+    #[command(subcommand)]
+    Channel(Change),
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Change {
+    /// Make a channel
+    Create {
+        name: String,
+        /// Readable only by those who are added to it. This can never be changed
+        #[arg(long)]
+        private: bool,
+        #[command(flatten)]
+        fields: Fields,
+    },
+    /// Change a channel
+    Set {
+        channel: String,
+        #[arg(long)]
+        name: Option<String>,
+        #[command(flatten)]
+        fields: Fields,
+    },
+    /// Delete a channel
+    Delete { channel: String },
+    /// Let members into a private channel
+    Add {
+        channel: String,
+        #[arg(required = true)]
+        who: Vec<String>,
+    },
+    /// Take members out of a private channel, and change its key
+    Remove {
+        channel: String,
+        #[arg(required = true)]
+        who: Vec<String>,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Fields {
+    #[arg(long)]
+    topic: Option<String>,
+    /// The heading to list it under
+    #[arg(long)]
+    category: Option<String>,
+    /// Its place in the list
+    #[arg(long)]
+    position: Option<u64>,
+    /// Let only staff post
+    #[arg(long, value_name = "on|off", num_args = 0..=1, default_missing_value = "on")]
+    announcement_only: Option<Switch>,
+    /// The least time between one member's posts, or 0
+    #[arg(long, value_name = "TIME", value_parser = time::duration)]
+    slow_mode: Option<Duration>,
+}
+
+impl Fields {
+    fn edits(self, id: ChannelId) -> Vec<(Field, Setting)> {
+        let all = [
+            (Field::ChannelTopic(id), self.topic.map(Setting::Text)),
+            (Field::ChannelCategory(id), self.category.map(Setting::Text)),
+            (Field::ChannelPosition(id), self.position.map(Setting::Number)),
+            (Field::ChannelAnnouncementOnly(id), self.announcement_only.map(since_now)),
+            (Field::ChannelSlowMode(id), self.slow_mode.map(|gap| Setting::Number(gap.as_secs()))),
+        ];
+        all.into_iter().filter_map(|(field, setting)| Some((field, setting?))).collect()
+    }
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let view = session.community.view().await?;
+        let Self::Channel(change) = self else {
+            let channels = view.channels();
+            session
+                .options
+                .show(Vec::from_iter(channels.iter().map(json)), table(channels.iter().map(row)));
+            return Ok(());
+        };
+        match change {
+            Change::Create { name, private, fields } => {
+                let (id, commands) =
+                    staff::create_channel(&view, &name, private, |id| fields.edits(id))?;
+                let events = session.save(commands).await?;
+                let name = name.trim_start_matches('#');
+                let json = json!({ "state": "saved", "id": id, "events": events });
+                session.options.show(json, format_args!("Created #{name}."));
+                Ok(())
+            }
+            Change::Set { channel, name, fields } => {
+                let channel = session.channel(&channel).await?;
+                let mut edits = fields.edits(channel.id);
+                edits.extend(
+                    name.map(|name| staff::name_channel(&view, channel.id, &name)).transpose()?,
+                );
+                ensure!(
+                    !edits.is_empty(),
+                    "say what to change; `moot channel set --help` lists the options"
+                );
+                session
+                    .act([StaffCommand::Edit(edits)], format_args!("Changed #{}.", channel.name))
+                    .await
+            }
+            Change::Delete { channel } => {
+                let channel = session.channel(&channel).await?;
+                let edit = StaffCommand::Edit(vec![(
+                    Field::ChannelDeleted(channel.id),
+                    Setting::Flag(true),
+                )]);
+                session.act([edit], format_args!("Deleted #{}.", channel.name)).await
+            }
+            Change::Add { channel, who } => {
+                let (channel, members) =
+                    (private(session, &channel).await?, session.members(&who).await?);
+                let done =
+                    format!("Added {} to #{}.", session.describe(&members).await?, channel.name);
+                session
+                    .act([StaffCommand::AddToChannel { channel: channel.id, members }], done)
+                    .await
+            }
+            Change::Remove { channel, who } => {
+                let (channel, targets) =
+                    (private(session, &channel).await?, session.members(&who).await?);
+                let done =
+                    format!("Took {} out of #{}.", session.describe(&targets).await?, channel.name);
+                let scope = channel.id.scope();
+                let kick = StaffCommand::Kick { scope, targets, reason: String::new() };
+                moderation::remove(session, scope, kick, true, &done).await
+            }
+        }
+    }
+}
+
+pub async fn private(session: &Session<'_>, name: &str) -> Result<Channel> {
+    let channel = session.channel(name).await?;
+    ensure!(channel.id.is_private(), "#{} is public: every member is in it", channel.name);
+    Ok(channel)
+}
+
+fn json(channel: &Channel) -> serde_json::Value {
+    json!({
+        "id": channel.id, "name": channel.name, "topic": channel.topic, "category": channel.category,
+        "private": channel.id.is_private(), "announcement_only": channel.announcement_only,
+        "slow_mode_s": channel.slow_mode_s,
+    })
+}
+
+fn row(channel: &Channel) -> [String; 4] {
+    let remarks = remarks([
+        (channel.id.is_private(), "private".into()),
+        (channel.announcement_only, "announcement-only".into()),
+        (channel.slow_mode_s > 0, format!("slow mode {} s", channel.slow_mode_s)),
+    ]);
+    [format!("#{}", channel.name), channel.category.clone(), remarks, channel.topic.clone()]
+}

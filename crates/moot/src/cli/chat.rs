@@ -1,0 +1,183 @@
+//! Writing: messages, replies, reactions, edits and deletions.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use folkmoot_client::{Command as Order, Progress};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_protocol::limits::MAX_MENTIONS;
+use folkmoot_protocol::message::Body;
+use folkmoot_runtime::{Acks, Post, names};
+use futures_util::future::try_join_all;
+use serde_json::json;
+
+use super::output::{count, note, table};
+use super::{Queued, Session};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Send a message. Exits with 0 once it is saved, or with 3 and the reason if it stays queued
+    Send {
+        channel: String,
+        /// @name mentions a member. A lone - reads standard input
+        #[arg(allow_hyphen_values = true)]
+        text: String,
+        /// Send each line as a message of its own
+        #[arg(long)]
+        lines: bool,
+    },
+    /// Reply to a message, named by the start of the id that `read` shows
+    Reply {
+        message: String,
+        #[arg(allow_hyphen_values = true)]
+        text: String,
+    },
+    /// React to a message
+    React {
+        message: String,
+        emoji: String,
+        /// Take the reaction back
+        #[arg(long)]
+        remove: bool,
+    },
+    /// Change the text of one of your messages
+    Edit {
+        message: String,
+        #[arg(allow_hyphen_values = true)]
+        text: String,
+    },
+    /// Delete one of your messages
+    Delete { message: String },
+    /// List the messages that are still queued, and why
+    Outbox {
+        /// Take this one out
+        #[arg(long, value_name = "ID")]
+        cancel: Option<MessageId>,
+    },
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let (channel, body) = match self {
+            Self::Send { channel, text, lines } => {
+                let (channel, text) = (session.channel(&channel).await?.id, given(text)?);
+                let texts = match lines {
+                    true => text.lines().filter(|line| !line.trim().is_empty()).collect(),
+                    false => vec![text.as_str()],
+                };
+                let bodies =
+                    try_join_all(texts.into_iter().map(|text| post(session, text, None))).await?;
+                return send(session, channel, bodies).await;
+            }
+            Self::Reply { message, text } => {
+                let to = find(session, &message).await?;
+                (to.channel, post(session, &given(text)?, Some(to.id)).await?)
+            }
+            Self::React { message, emoji, remove } => {
+                let to = find(session, &message).await?;
+                ensure!(!emoji.trim().is_empty(), "the reaction is empty");
+                (to.channel, Body::React { to: to.id, emoji, on: !remove })
+            }
+            Self::Edit { message, text } => {
+                let own = find_own(session, &message).await?;
+                (own.channel, Body::Edit { of: own.id, text: given(text)? })
+            }
+            Self::Delete { message } => {
+                let own = find_own(session, &message).await?;
+                (own.channel, Body::Delete { of: own.id })
+            }
+            Self::Outbox { cancel } => return outbox(session, cancel).await,
+        };
+        send(session, channel, vec![body]).await
+    }
+}
+
+fn given(text: String) -> Result<String> {
+    let text = match text.as_str() {
+        "-" => {
+            io::read_to_string(io::stdin()).context("cannot read standard input")?.trim_end().into()
+        }
+        _ => text,
+    };
+    ensure!(!text.trim().is_empty(), "the message is empty");
+    Ok(text)
+}
+
+pub async fn find(session: &Session<'_>, id: &str) -> Result<Post> {
+    let found = session.community.find_post(id).await;
+    found.context("`moot read` fetches messages and shows their ids, and among those")
+}
+
+async fn find_own(session: &Session<'_>, id: &str) -> Result<Post> {
+    let post = find(session, id).await?;
+    ensure!(
+        post.author == session.community.me(),
+        "that is not your message; staff can use `moot remove`"
+    );
+    ensure!(!post.deleted, "that message has been deleted");
+    Ok(post)
+}
+
+async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) -> Result<Body> {
+    let words = text.split_whitespace().filter(|word| word.starts_with('@'));
+    let words: Vec<_> =
+        words.map(|word| word.trim_end_matches(|c: char| c.is_ascii_punctuation())).collect();
+    let members = if words.is_empty() { Vec::new() } else { session.community.members().await? };
+    let mut mentions: Vec<MemberKey> =
+        words.iter().filter_map(|word| names::member(&members, word).ok()).collect();
+    mentions.sort();
+    mentions.dedup();
+    ensure!(mentions.len() <= MAX_MENTIONS, "a message can mention at most {MAX_MENTIONS} members");
+    Ok(Body::Post { text: text.into(), reply_to, mentions })
+}
+
+async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> Result<()> {
+    let queue = bodies.into_iter().map(|body| session.community.send_tracked(channel, body));
+    for mut sent in try_join_all(queue).await? {
+        let Some(saved) = session.wait(session.patience(), sent.saved()).await? else {
+            let reason =
+                sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());
+            return Err(Queued { id: Some(sent.id), reason }.into());
+        };
+        let Acks { acks, relays } = saved?;
+        session.options.show(
+            json!({ "state": "saved", "id": sent.id, "acks": acks, "relays": relays }),
+            format_args!("{:.8} saved on {acks} of {}", sent.id, count(relays, "relay")),
+        );
+    }
+    Ok(())
+}
+
+async fn outbox(session: &Session<'_>, cancel: Option<MessageId>) -> Result<()> {
+    let community = &session.community;
+    if let Some(id) = cancel {
+        let queued = community.outbox().await?.iter().any(|(content, _)| content.id() == id);
+        ensure!(
+            queued,
+            "that message is not queued here: it has been saved, or a running steward has it"
+        );
+        community.command(Order::Cancel(id)).await?;
+    }
+    let (mut json, mut rows) = (Vec::new(), Vec::new());
+    for (content, progress) in community.outbox().await? {
+        let reason =
+            if let Progress::Queued(hold) = progress { hold.to_string() } else { "sending".into() };
+        let text = match &content.body {
+            Body::Post { text, .. } | Body::Edit { text, .. } | Body::React { emoji: text, .. } => {
+                text.clone()
+            }
+            Body::Delete { of } => format!("(deleting {of:.8})"),
+        };
+        json.push(json!({ "id": content.id(), "channel": content.channel, "text": text, "reason": reason }));
+        rows.push([content.id().to_string(), reason, text]);
+    }
+    let elsewhere = community.unsent().await?.saturating_sub(rows.len());
+    if elsewhere > 0 {
+        note(format_args!(
+            "Not listed: {} in another process's hands, or staff work.",
+            count(elsewhere, "item")
+        ));
+    }
+    session.options.show(json, table(rows));
+    Ok(())
+}

@@ -1,0 +1,193 @@
+//! Getting into communities, and out of them.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use folkmoot_client::{Command as Order, Membership, Status};
+use folkmoot_protocol::invite::{Address, Invite};
+use folkmoot_runtime::{Community, Duty, Home, names};
+use serde_json::json;
+
+use super::output::{count, note, table};
+use super::session::obstacle;
+use super::status::standing;
+use super::{Options, Session};
+
+/// A newcomer may be waiting for a person.
+const JOIN_PATIENCE: Duration = Duration::from_secs(600);
+/// Stewards answer those who leave in batches, a few seconds apart.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Create a community, with a #general
+    Create {
+        name: String,
+        /// A relay's ws:// or wss:// address. Give eight, run by different people, if you can
+        #[arg(long = "relay", value_name = "URL", required = true, num_args = 1.., value_delimiter = ',')]
+        relays: Vec<String>,
+    },
+    /// Join by an invite link, and wait until admitted
+    Join { link: String },
+    /// Get back a community that your identity is already in, from its address or any invite link
+    Recover { address: String },
+    /// List your communities
+    Communities,
+    /// Choose the community that other commands act on
+    Use { name: String },
+    /// Leave the community. Your copy of its messages stays
+    Leave,
+    /// Delete your copy of a community, without leaving it
+    Forget {
+        name: String,
+        /// Even if you are still a member, or have messages queued
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+impl Command {
+    pub async fn run(self, options: &Options) -> Result<()> {
+        let home = &options.open_home()?;
+        let session = |community: Community| Session { options, community };
+        match self {
+            Self::Create { name, relays } => {
+                let community = home.found(&name, relays, Duty::StandIn).await?;
+                session(community).run(async |session| create(session, home).await).await
+            }
+            Self::Join { link } => {
+                let community = home.join(link.parse()?, Duty::StandIn).await?;
+                session(community).run(async |session| join(session, home).await).await
+            }
+            Self::Recover { address } => {
+                let invited = |error| {
+                    address.parse::<Invite>().map(|invite| invite.address).map_err(|_| error)
+                };
+                let community = home
+                    .recover(address.parse::<Address>().or_else(invited)?, Duty::StandIn)
+                    .await?;
+                session(community).run(async |session| recover(session, home).await).await
+            }
+            Self::Communities => list(options, home),
+            Self::Use { name } => {
+                home.set_current(names::community(home.communities()?, &name)?.id)?;
+                list(options, home)
+            }
+            Self::Leave => {
+                session(home.connect(options.chosen(home)?.id, Duty::StandIn).await?)
+                    .run(leave)
+                    .await
+            }
+            Self::Forget { name, force } => {
+                let listing = names::community(home.communities()?, &name)?;
+                if !force {
+                    let community = home.connect(listing.id, Duty::Member).await?;
+                    let status = community.status().await?;
+                    community.close().await?;
+                    let done = status.membership != Membership::Member && status.unsaved == 0;
+                    ensure!(
+                        done,
+                        "you are still a member, or have work queued: `moot leave` first, or add --force"
+                    );
+                }
+                home.forget(listing.id).await?;
+                options.show(&listing, format_args!("Forgot {}.", listing.name));
+                Ok(())
+            }
+        }
+    }
+}
+
+fn list(options: &Options, home: &Home) -> Result<()> {
+    let (all, current) = (home.communities()?, options.chosen(home).ok().map(|listing| listing.id));
+    let json = all
+        .iter()
+        .map(|one| json!({ "id": one.id, "name": one.name, "current": Some(one.id) == current }));
+    let marker = |id| if Some(id) == current { "*" } else { " " }.to_owned();
+    let rows = all.iter().map(|one| [marker(one.id), one.name.clone(), format!("{:.12}", one.id)]);
+    options.show(Vec::from_iter(json), table(rows));
+    Ok(())
+}
+
+async fn welcome(session: &Session<'_>, verb: &str, advice: &str) -> Result<()> {
+    let community = &session.community;
+    let (name, address) = (community.view().await?.name(), community.address().await?);
+    session.options.show(
+        json!({ "id": community.id(), "name": name, "member": community.me(), "address": address.to_string() }),
+        format_args!("{verb} {name}, on {}. {advice}", count(address.relays.len(), "relay")),
+    );
+    Ok(())
+}
+
+async fn create(session: &Session<'_>, home: &Home) -> Result<()> {
+    home.set_current(session.community.id())?;
+    if session.until(session.patience(), |status| status.unsaved == 0).await?.is_none() {
+        return Err(session.queued().await?.into());
+    }
+    welcome(
+        session,
+        "Created",
+        "Next: `moot invite`, and keep `moot steward` running to let people in.",
+    )
+    .await
+}
+
+async fn join(session: &Session<'_>, home: &Home) -> Result<()> {
+    let decided = |status: &Status| {
+        status.caught_up
+            && match status.membership {
+                Membership::Unknown => false,
+                Membership::Joining(joining) => !joining.is_waiting(),
+                Membership::Member => status.hold.is_none(),
+                _ => true,
+            }
+    };
+    if home.current().is_none() {
+        home.set_current(session.community.id())?;
+    }
+    session.until(session.options.timeout.unwrap_or(JOIN_PATIENCE), decided).await?;
+    let status = session.community.status().await?;
+    if status.membership != Membership::Member {
+        ensure!(decided(&status), session.queued().await?);
+        bail!("cannot join: {}", standing(&status));
+    }
+    home.set_current(session.community.id())?;
+    welcome(session, "Joined", "Try `moot read general --follow`.").await
+}
+
+async fn recover(session: &Session<'_>, home: &Home) -> Result<()> {
+    let known = |status: &Status| {
+        status.hold.is_none() || status.caught_up && status.membership != Membership::Member
+    };
+    session
+        .until(session.patience(), |status| {
+            known(status) && status.membership != Membership::Unknown
+        })
+        .await?;
+    let status = session.community.status().await?;
+    ensure!(status.membership == Membership::Member, "cannot recover: {}", standing(&status));
+    if status.hold.is_some() {
+        note(format_args!("warning: {}", obstacle(&status)));
+    }
+    home.set_current(session.community.id())?;
+    welcome(session, "Recovered", "`moot read CHANNEL` fetches its history.").await
+}
+
+async fn leave(session: &Session<'_>) -> Result<()> {
+    session.catch_up().await?;
+    session.community.command(Order::Leave).await?;
+    let gone =
+        |status: &Status| !matches!(status.membership, Membership::Member | Membership::Leaving);
+    if session
+        .wait(session.options.timeout.unwrap_or(LEAVE_PATIENCE), session.community.until(gone))
+        .await?
+        .is_some()
+    {
+        session.options.show(json!({ "state": "left" }), "You have left.");
+        return Ok(());
+    }
+    ensure!(session.community.status().await?.caught_up, session.queued().await?);
+    let text = "You have asked to leave. It takes effect when a moderator next comes online.";
+    session.options.show(json!({ "state": "leaving" }), text);
+    Ok(())
+}

@@ -1,0 +1,174 @@
+//! Invites, and the queue of those who need approval.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use folkmoot_client::{Applicant, InviteInfo, InviteTerms, Outcome, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_runtime::names;
+use serde_json::json;
+
+use super::output::{note, remarks, table};
+use super::{Session, time};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Print a new invite link. By default it admits anyone for 7 days, without approval
+    Invite {
+        /// How long it works
+        #[arg(long, value_name = "TIME", value_parser = time::duration)]
+        expires: Option<Duration>,
+        #[arg(long, conflicts_with = "expires")]
+        never_expires: bool,
+        /// How many people it lets in
+        #[arg(long, value_name = "N")]
+        max_uses: Option<NonZeroU64>,
+        /// Each person waits for `moot approve`
+        #[arg(long)]
+        approval: bool,
+        /// Those who use it cannot read what was said under earlier keys
+        #[arg(long)]
+        no_history: bool,
+    },
+    /// List the invites
+    Invites,
+    /// Stop invites from working, given their links or the start of their ids
+    Revoke {
+        #[arg(required = true)]
+        invites: Vec<String>,
+    },
+    /// List those who are waiting for approval
+    Applicants,
+    /// Admit applicants
+    Approve(Whom),
+    /// Turn applicants down
+    Decline(Whom),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Whom {
+    #[arg(required_unless_present = "all")]
+    who: Vec<String>,
+    /// Everyone who is waiting
+    #[arg(long, conflicts_with = "who")]
+    all: bool,
+}
+
+impl Whom {
+    async fn keys(self, session: &Session<'_>) -> Result<Vec<MemberKey>> {
+        let waiting = applicants(session).await?;
+        ensure!(!waiting.is_empty(), "nobody is waiting for approval");
+        let named = || waiting.iter().map(|applicant| (applicant.name.as_str(), applicant.member));
+        if self.all {
+            return Ok(named().map(|(_, key)| key).collect());
+        }
+        Ok(self
+            .who
+            .iter()
+            .map(|text| names::key("applicant", named(), text))
+            .collect::<Result<_, _>>()?)
+    }
+}
+
+async fn applicants(session: &Session<'_>) -> Result<Vec<Applicant>> {
+    session.until(session.patience(), |status| !status.busy).await?;
+    Ok(session.community.applicants().await?)
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let view = session.community.view().await?;
+        match self {
+            Self::Invite { expires, never_expires, max_uses, approval, no_history } => {
+                let valid_for_s =
+                    expires.map(|time| time.as_secs()).or(InviteTerms::default().valid_for_s);
+                let terms = InviteTerms {
+                    valid_for_s: valid_for_s.filter(|_| !never_expires),
+                    max_uses: max_uses.map(NonZeroU64::get),
+                    needs_approval: approval,
+                    withholds_history: no_history,
+                };
+                let Some(Outcome::Invite(invite)) =
+                    session.staff([StaffCommand::Invite(terms)]).await?.pop()
+                else {
+                    bail!("the client made no invite");
+                };
+                session
+                    .options
+                    .show(json!({ "link": invite.to_string(), "id": invite.id() }), invite);
+            }
+            Self::Invites => {
+                let invites = view.invites();
+                let row = |invite: &InviteInfo| {
+                    [format!("{:.8}", invite.id), names::describe(&view, invite.by), terms(invite)]
+                };
+                session
+                    .options
+                    .show(Vec::from_iter(invites.iter().map(json)), table(invites.iter().map(row)));
+            }
+            Self::Revoke { invites } => {
+                let revoke = |text: &String| {
+                    Ok((Field::InviteRevoked(names::invite(&view, text)?.id), Setting::Flag(true)))
+                };
+                let edits = invites.iter().map(revoke).collect::<Result<_>>()?;
+                session
+                    .act(
+                        [StaffCommand::Edit(edits)],
+                        "Revoked. Those who have already joined stay.",
+                    )
+                    .await?;
+            }
+            Self::Applicants => {
+                let waiting = applicants(session).await?;
+                let json = waiting.iter().map(|one| {
+                    json!({
+                        "key": one.member, "name": one.name, "invite": one.invite, "asked_at": one.asked_at,
+                        "was_kicked": one.was_kicked,
+                    })
+                });
+                let rows = waiting.iter().map(|one| {
+                    let remarks = remarks([
+                        (true, format!("invite {:.8}", one.invite)),
+                        (one.was_kicked, "was kicked".into()),
+                    ]);
+                    [names::label(&one.name, one.member), time::written(one.asked_at), remarks]
+                });
+                if waiting.is_empty() {
+                    note("Nobody is waiting.");
+                }
+                session.options.show(Vec::from_iter(json), table(rows));
+            }
+            Self::Approve(whom) => {
+                session.act([StaffCommand::Approve(whom.keys(session).await?)], "Admitted.").await?
+            }
+            Self::Decline(whom) => {
+                session.act([StaffCommand::Decline(whom.keys(session).await?)], "Declined.").await?
+            }
+        }
+        Ok(())
+    }
+}
+
+fn json(invite: &InviteInfo) -> serde_json::Value {
+    json!({
+        "id": invite.id, "by": invite.by, "expires_at": invite.expires_at, "max_uses": invite.max_uses,
+        "uses": invite.uses, "needs_approval": invite.needs_approval,
+        "withholds_history": invite.withholds_history, "revoked": invite.revoked,
+    })
+}
+
+fn terms(invite: &InviteInfo) -> String {
+    let limit = invite.max_uses.map_or(String::new(), |most| format!(" of {most}"));
+    let expiry = invite.expires_at.map_or("never expires".into(), |at| {
+        format!("{} {}", if at <= time::now() { "expired" } else { "expires" }, time::written(at))
+    });
+    remarks([
+        (invite.revoked, "revoked".into()),
+        (true, format!("used by {}{limit}", invite.uses)),
+        (true, expiry),
+        (invite.needs_approval, "needs approval".into()),
+        (invite.withholds_history, "no history".into()),
+    ])
+}

@@ -1,0 +1,90 @@
+//! The commands of a member, and of staff. `docs/cli.md` is the guide.
+
+mod audit;
+mod channels;
+mod chat;
+mod communities;
+mod identity;
+mod invites;
+mod moderation;
+mod options;
+mod output;
+mod read;
+mod roster;
+mod session;
+mod settings;
+mod status;
+mod steward;
+mod time;
+
+pub use self::options::Options;
+pub use self::session::Queued;
+use self::session::Session;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Identity(identity::Command),
+    #[command(flatten)]
+    Communities(communities::Command),
+    #[command(flatten)]
+    Inside(Inside),
+    /// Stay online to admit newcomers, rotate keys and send what is queued, in all your communities
+    Steward,
+}
+
+/// Commands that open one community, do something, and close it.
+#[derive(Debug, clap::Subcommand)]
+pub enum Inside {
+    #[command(flatten)]
+    Chat(chat::Command),
+    #[command(flatten)]
+    Read(read::Command),
+    #[command(flatten)]
+    Status(status::Command),
+    #[command(flatten)]
+    Channels(channels::Command),
+    #[command(flatten)]
+    Invites(invites::Command),
+    #[command(flatten)]
+    Roster(roster::Command),
+    #[command(flatten)]
+    Moderation(moderation::Command),
+    #[command(flatten)]
+    Settings(settings::Command),
+    #[command(flatten)]
+    Audit(audit::Command),
+}
+
+impl Command {
+    pub async fn run(self, options: &Options) -> anyhow::Result<()> {
+        match self {
+            Self::Identity(command) => command.run(options),
+            Self::Communities(command) => command.run(options).await,
+            Self::Inside(command) => {
+                Session::current(options)
+                    .await?
+                    .run(async |session| command.run(session).await)
+                    .await
+            }
+            Self::Steward => steward::run(options).await,
+        }
+    }
+}
+
+impl Inside {
+    async fn run(self, session: &Session<'_>) -> anyhow::Result<()> {
+        session.catch_up().await?;
+        match self {
+            Self::Chat(command) => command.run(session).await,
+            Self::Read(command) => command.run(session).await,
+            Self::Status(command) => command.run(session).await,
+            Self::Channels(command) => command.run(session).await,
+            Self::Invites(command) => command.run(session).await,
+            Self::Roster(command) => command.run(session).await,
+            Self::Moderation(command) => command.run(session).await,
+            Self::Settings(command) => command.run(session).await,
+            Self::Audit(command) => command.run(session).await,
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Removing people and messages, and seeing a removal through to its change of key.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use folkmoot_client::{Refusal, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_runtime::{Error, Update, names};
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::roster::Raid;
+use super::settings::{Switch, since_now};
+use super::{Session, channels, chat, time};
+
+/// A steward rotates this soon after a lone removal. If it does not, it is gathering a wave into one rotation.
+const STEWARD_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Remove members. They need approval to come back
+    Kick(Removal),
+    /// Remove members, and refuse their identities until unbanned
+    Ban {
+        #[command(flatten)]
+        removal: Removal,
+        /// Also hide all that they posted
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Lift bans. The accounts can then ask to join again
+    Unban {
+        #[arg(required = true)]
+        who: Vec<String>,
+    },
+    /// Change the community's key now
+    Rotate {
+        /// Change this private channel's key instead
+        #[arg(long)]
+        channel: Option<String>,
+    },
+    /// Stop a member from posting for a time, such as 10m. 0 ends a timeout
+    Timeout {
+        who: String,
+        #[arg(value_parser = time::duration)]
+        time: Duration,
+    },
+    /// Hide someone's message from everyone
+    Remove { message: String },
+    /// While this is on, only staff may post and nobody joins without approval
+    Lockdown { switch: Switch },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Removal {
+    /// Names, or keys
+    #[arg(required_unless_present = "raid")]
+    who: Vec<String>,
+    #[command(flatten)]
+    raid: Raid,
+    /// Shown in the log
+    #[arg(long, default_value = "", hide_default_value = true)]
+    reason: String,
+    /// Change the key at once, even while a steward is gathering removals into one rotation
+    #[arg(long)]
+    now: bool,
+}
+
+impl Removal {
+    async fn targets(&self, session: &Session<'_>) -> Result<Vec<MemberKey>> {
+        let (view, mut targets) =
+            (session.community.view().await?, session.members(&self.who).await?);
+        if let Some(selection) = self.raid.selection(&view)? {
+            targets.extend(selection.members(&view).iter().map(|member| member.key));
+        }
+        targets.sort();
+        targets.dedup();
+        ensure!(!targets.is_empty(), "no member fits that selection");
+        Ok(targets)
+    }
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let edit = |field, setting| [StaffCommand::Edit(vec![(field, setting)])];
+        match self {
+            Self::Kick(removal) => {
+                let (targets, scope) = (removal.targets(session).await?, Scope::Community);
+                let done = format!("Kicked {}.", session.describe(&targets).await?);
+                let kick = StaffCommand::Kick { scope, targets, reason: removal.reason };
+                remove(session, scope, kick, removal.now, &done).await
+            }
+            Self::Ban { removal, purge } => {
+                let targets = removal.targets(session).await?;
+                let done = format!("Banned {}.", session.describe(&targets).await?);
+                let ban = StaffCommand::Ban { targets, purge, reason: removal.reason };
+                remove(session, Scope::Community, ban, removal.now, &done).await
+            }
+            Self::Unban { who } => {
+                let banned = session.community.banned().await?;
+                let named = || banned.iter().map(|account| (account.name.as_str(), account.key));
+                let keys = who.iter().map(|text| names::key("banned account", named(), text));
+                let keys = keys.collect::<Result<Vec<_>, _>>()?;
+                let done = format!(
+                    "Unbanned {}. It takes an invite to come back.",
+                    session.describe(&keys).await?
+                );
+                session.act([StaffCommand::Unban(keys)], done).await
+            }
+            Self::Rotate { channel } => {
+                let scope = match channel {
+                    Some(name) => channels::private(session, &name).await?.id.scope(),
+                    None => Scope::Community,
+                };
+                session.save([StaffCommand::Rotate(scope)]).await?;
+                let epoch = session.community.view().await?.authority().epoch(scope);
+                let text =
+                    epoch.map_or(String::new(), |epoch| format!(" The epoch is now {epoch}."));
+                session.options.show(
+                    json!({ "state": "saved", "epoch": epoch }),
+                    format_args!("Rotated.{text}"),
+                );
+                Ok(())
+            }
+            Self::Timeout { who, time } => {
+                let keys = session.members(&[who]).await?;
+                let (who, until) = (session.describe(&keys).await?, time::now() + time.as_secs());
+                let (until, done) = match time.is_zero() {
+                    true => (0, format!("{who} may post again.")),
+                    false => (until, format!("{who} is timed out until {}.", time::written(until))),
+                };
+                session.act(edit(Field::Timeout(keys[0]), Setting::Number(until)), done).await
+            }
+            Self::Remove { message } => {
+                let post = chat::find(session, &message).await?;
+                session
+                    .act(
+                        edit(Field::MessageRemoved(post.author, post.id), Setting::Flag(true)),
+                        "Removed.",
+                    )
+                    .await
+            }
+            Self::Lockdown { switch } => {
+                let done =
+                    if switch == Switch::On { "Locked down." } else { "The lockdown is over." };
+                session.act(edit(Field::Lockdown, since_now(switch)), done).await
+            }
+        }
+    }
+}
+
+/// Saves a kick or a ban, and rotates unless a steward is there to do it.
+pub async fn remove(
+    session: &Session<'_>,
+    scope: Scope,
+    removal: StaffCommand,
+    now: bool,
+    done: &str,
+) -> Result<()> {
+    let community = &session.community;
+    let events = session.save([removal]).await?;
+    let mut locked_out = timeout(STEWARD_PATIENCE, lockout(session, scope)).await.is_ok();
+    let stewarded = community.has_resident_steward() || community.status().await?.steward_online;
+    if !locked_out && (now || !stewarded) {
+        locked_out = match session.save([StaffCommand::Rotate(scope)]).await {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Error::Refused(Refusal::NotPermitted))) =>
+            {
+                false
+            }
+            rotated => rotated.map(|_| true)?,
+        };
+    }
+    let text = match locked_out {
+        true => "The key has been changed, so they can read nothing new.",
+        false => "They are silenced, and will be locked out by a steward's next change of key.",
+    };
+    let epoch = community.view().await?.authority().epoch(scope);
+    let json =
+        json!({ "state": "saved", "events": events, "locked_out": locked_out, "epoch": epoch });
+    session.options.show(json, format_args!("{done} {text}"));
+    Ok(())
+}
+
+/// Ready once the current epoch is after every removal.
+async fn lockout(session: &Session<'_>, scope: Scope) -> Result<()> {
+    let mut updates = session.community.updates();
+    while !session.community.view().await?.authority().pending_removals(scope).is_empty() {
+        while !matches!(updates.next().await, Some(Update::Control(_) | Update::Lagged) | None) {}
+    }
+    Ok(())
+}

@@ -1,0 +1,242 @@
+//! Reading: history, following, and search.
+
+use anyhow::{Result, bail};
+use folkmoot_client::{Channel, Membership};
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_runtime::{Page, Post, Update, names};
+use serde_json::json;
+
+use super::output::{count, indented, note, remarks};
+use super::status::standing;
+use super::{Session, chat, time};
+
+/// Messages asked of the relays at a time, so that a long fetch shows progress.
+const FETCH: usize = 1_000;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Fetch and show a channel's messages, oldest first
+    #[command(alias = "history")]
+    Read {
+        channel: String,
+        /// Go on showing messages as they come. With --json, prints one object a line instead of one list
+        #[arg(long, short)]
+        follow: bool,
+        /// Show only the newest N
+        #[arg(long, short = 'n', value_name = "N", default_value_t = 10_000)]
+        limit: usize,
+        /// Show those before this message
+        #[arg(long, value_name = "MESSAGE", conflicts_with = "follow")]
+        before: Option<String>,
+    },
+    /// Search the messages that you have fetched, newest first
+    Search {
+        /// Every word must occur. The last may be unfinished
+        #[arg(required = true)]
+        words: Vec<String>,
+        /// Fetch this channel's messages, and search only those
+        #[arg(long)]
+        channel: Option<String>,
+        #[arg(long, short = 'n', value_name = "N", default_value_t = 100)]
+        limit: usize,
+    },
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        match self {
+            Self::Read { channel, follow: true, limit, .. } => {
+                let channel = session.channel(&channel).await?;
+                tokio::select! {
+                    () = crate::interrupted()? => Ok(()),
+                    result = follow(session, &channel, limit) => result,
+                }
+            }
+            Self::Read { channel, limit, before, .. } => {
+                let page = match before {
+                    Some(id) => Page::Before(chat::find(session, &id).await?.cursor()),
+                    None => Page::Newest,
+                };
+                let posts =
+                    backlog(session, session.channel(&channel).await?.id, page, limit).await?;
+                let lines: Vec<_> = posts.iter().map(line).collect();
+                session.options.show(&posts, lines.join("\n"));
+                Ok(())
+            }
+            Self::Search { words, channel, limit } => {
+                search(session, &words.join(" "), channel, limit).await
+            }
+        }
+    }
+}
+
+fn line(post: &Post) -> String {
+    let reactions =
+        post.reactions.iter().map(|reaction| format!("{} {}", reaction.emoji, reaction.by.len()));
+    let remarks = remarks([
+        (
+            post.reply_to.is_some(),
+            post.reply_to.map_or(String::new(), |id| format!("reply to {id:.8}")),
+        ),
+        (post.edited, "edited".into()),
+        (post.deleted, "deleted".into()),
+        (!post.reactions.is_empty(), reactions.collect::<Vec<_>>().join(", ")),
+    ]);
+    let remarks = if remarks.is_empty() { remarks } else { format!(" ({remarks})") };
+    let (when, who) = (time::written(post.at_ms / 1000), names::label(&post.name, post.author));
+    indented(&format!("{:.8} {when} {who}{remarks}: {}", post.id, post.text))
+}
+
+/// Fetches until the store has the newest `limit` posts of `page`. Says whether the relays have older ones.
+async fn fetch(
+    session: &Session<'_>,
+    channel: ChannelId,
+    page: Page,
+    limit: usize,
+) -> Result<bool> {
+    let community = &session.community;
+    let status = community.status().await?;
+    if status.membership != Membership::Member {
+        note(format_args!(
+            "warning: {}, so these are only the messages that you already had",
+            standing(&status)
+        ));
+        return Ok(false);
+    }
+    if status.relays.iter().all(|relay| !relay.connected) {
+        return Ok(false);
+    }
+    let mut until = if let Page::Before(cursor) = page { Some(cursor.at_ms / 1000) } else { None };
+    let (mut locked, mut unanswered) = (0, 0);
+    let more = loop {
+        let fetching = community.fetch_history(channel, until, limit.min(FETCH));
+        let Some(fetched) = session.wait(session.patience(), fetching).await?.transpose()? else {
+            note("warning: the relays did not finish answering, so messages may be missing");
+            break false;
+        };
+        (locked, unanswered) = (locked + fetched.locked, unanswered.max(fetched.unanswered));
+        let Some(next) = fetched.next else { break false };
+        // Only the posts since `next` are known to be complete. Older ones may be stored with gaps between.
+        let stored = community.page(channel, page, limit).await?;
+        if stored.iter().filter(|post| post.at_ms / 1000 > next).count() >= limit {
+            break true;
+        }
+        note(format_args!("fetched back to {}…", time::written(next)));
+        until = Some(next);
+    };
+    if locked > 0 {
+        note(format_args!(
+            "Not shown: {} under keys that you were not given.",
+            count(locked, "message")
+        ));
+    }
+    if unanswered > 0 {
+        note(format_args!(
+            "warning: {} did not answer; anything held only there is missing",
+            count(unanswered, "relay")
+        ));
+    }
+    Ok(more)
+}
+
+async fn backlog(
+    session: &Session<'_>,
+    channel: ChannelId,
+    page: Page,
+    limit: usize,
+) -> Result<Vec<Post>> {
+    let more = limit > 0 && fetch(session, channel, page, limit).await?;
+    let mut posts = session.community.page(channel, page, limit.saturating_add(1)).await?;
+    let cut = posts.drain(..posts.len().saturating_sub(limit)).count() > 0;
+    if let (Some(oldest), true) = (posts.first(), more || cut) {
+        note(format_args!("For older messages, add --before {:.8} or raise --limit.", oldest.id));
+    }
+    if let Some(newest) = posts.last() {
+        session.community.mark_read(channel, newest.at_ms).await?;
+    }
+    posts.retain(|post| !post.deleted);
+    Ok(posts)
+}
+
+async fn follow(session: &Session<'_>, channel: &Channel, limit: usize) -> Result<()> {
+    let (community, began_ms) = (&session.community, time::now() * 1000);
+    let mut updates = community.updates();
+    let mut serial = community.last_serial().await?;
+    community.follow(channel.id).await?;
+    let first = backlog(session, channel.id, Page::Newest, limit).await?;
+    first.iter().for_each(|post| session.options.show(post, line(post)));
+    // What was stored meanwhile is either among those, or too old to have been, or still to be shown.
+    let oldest_ms =
+        if first.len() < limit { 0 } else { first.first().map_or(began_ms, |post| post.at_ms) };
+    let is_new = |post: &Post| {
+        let shown = first.binary_search_by_key(&post.cursor(), Post::cursor).is_ok();
+        post.channel == channel.id && !shown && post.at_ms >= oldest_ms && !post.deleted
+    };
+    while let Some(update) = updates.next().await {
+        match update {
+            Update::Posted { post, .. } if post.serial <= serial => {}
+            // Reading from the store loses nothing even when the terminal is slower than the channel.
+            Update::Posted { .. } | Update::Lagged => {
+                let mut posts = community.stored_after(serial, usize::MAX).await?;
+                serial = posts.last().map_or(serial, |post| post.serial);
+                posts.retain(is_new);
+                posts.iter().for_each(|post| session.options.show(post, line(post)));
+                if let Some(newest) = posts.iter().map(|post| post.at_ms).max() {
+                    community.mark_read(channel.id, newest).await?;
+                }
+            }
+            // Without the text, so that each message still appears once.
+            Update::Changed(post) if post.channel == channel.id && post.serial <= serial => {
+                let text = if post.edited { post.text.clone() } else { String::new() };
+                let change = Post { text, ..Post::clone(&post) };
+                session
+                    .options
+                    .show(json!({ "changed": change }), format_args!("changed: {}", line(&change)));
+            }
+            Update::Status => {
+                let status = community.status().await?;
+                if matches!(
+                    status.membership,
+                    Membership::Banned | Membership::Kicked | Membership::Left
+                ) {
+                    bail!("{}", standing(&status));
+                }
+            }
+            Update::Following(_) => {
+                note(format_args!("Following #{}. Ctrl-C stops.", channel.name))
+            }
+            Update::Gap { until } => note(format_args!(
+                "warning: messages from before {} were skipped",
+                time::written(until)
+            )),
+            Update::Disk(Some(error)) => note(format_args!("warning: {error}")),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+async fn search(
+    session: &Session<'_>,
+    text: &str,
+    channel: Option<String>,
+    limit: usize,
+) -> Result<()> {
+    let mut only = None;
+    if let Some(name) = channel {
+        fetch(session, *only.insert(session.channel(&name).await?.id), Page::Newest, usize::MAX)
+            .await?;
+    }
+    let mut posts = session.community.search(text, only, limit.saturating_add(1)).await?;
+    if posts.len() > limit {
+        posts.truncate(limit);
+        note("There are more: raise --limit.");
+    }
+    let view = session.community.view().await?;
+    let place =
+        |post: &Post| view.channel(post.channel).map_or(String::new(), |channel| channel.name);
+    let lines: Vec<_> =
+        posts.iter().map(|post| format!("#{} {}", place(post), line(post))).collect();
+    session.options.show(&posts, lines.join("\n"));
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! Members and their roles.
+
+use anyhow::{Context, Result, ensure};
+use folkmoot_client::{Member, Role, Setting, StaffCommand, View};
+use folkmoot_protocol::control::{Field, Permissions, Rank};
+use folkmoot_runtime::staff::Selection;
+use folkmoot_runtime::{names, staff};
+use serde_json::json;
+
+use super::output::table;
+use super::{Session, channels, time};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List the members, seniors first
+    Members {
+        /// Only those in this private channel
+        #[arg(long)]
+        channel: Option<String>,
+        /// List the banned accounts instead
+        #[arg(long)]
+        banned: bool,
+        #[command(flatten)]
+        raid: Raid,
+    },
+    /// Give a member a role: admin, moderator, or one from `moot roles`
+    Grant { who: String, role: String },
+    /// Take away members' roles
+    Demote {
+        #[arg(required = true)]
+        who: Vec<String>,
+    },
+    /// Ask a senior to take away your own role
+    Resign,
+    /// List the roles
+    Roles,
+    /// Make or delete a role
+    #[command(subcommand)]
+    Role(Change),
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Change {
+    /// Make a role
+    Create {
+        name: String,
+        /// Staff act only on lower ranks. Moderators have 10, admins 50 and the owner 100
+        #[arg(long, value_name = "1-99")]
+        rank: u8,
+        /// Any of admit, kick, ban, unban, grant, demote, rotate, channels, roles, invites, settings, moderate
+        #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = permission)]
+        permissions: Vec<Permissions>,
+        #[arg(long, value_name = "RRGGBB", value_parser = colour)]
+        colour: Option<u32>,
+    },
+    /// Stop offering a role. Those who hold it keep their rank until demoted
+    Delete { role: String },
+}
+
+/// Selects plain members by how they joined.
+#[derive(Debug, clap::Args)]
+#[group(id = "raid")]
+pub struct Raid {
+    /// Those without a role who joined at or after this time: 10m (ago), or 2027-01-31T18:00
+    #[arg(long, value_name = "TIME", value_parser = time::moment)]
+    joined_after: Option<u64>,
+    /// Those without a role who joined at or before this time
+    #[arg(long, value_name = "TIME", value_parser = time::moment)]
+    joined_before: Option<u64>,
+    /// Those without a role who joined by this invite
+    #[arg(long)]
+    invite: Option<String>,
+}
+
+impl Raid {
+    /// Nothing if no option was given.
+    pub fn selection(&self, view: &View) -> Result<Option<Selection>> {
+        let invite = self
+            .invite
+            .as_ref()
+            .map(|text| names::invite(view, text))
+            .transpose()?
+            .map(|invite| invite.id);
+        let selection = Selection {
+            joined_after: self.joined_after,
+            joined_before: self.joined_before,
+            invite,
+        };
+        Ok((selection != Selection::default()).then_some(selection))
+    }
+}
+
+fn permission(name: &str) -> Result<Permissions> {
+    Permissions::from_name(&name.to_uppercase())
+        .with_context(|| format!("the permissions are {}", words(Permissions::all()).join(", ")))
+}
+
+fn words(permissions: Permissions) -> Vec<String> {
+    permissions.iter_names().map(|(name, _)| name.to_lowercase()).collect()
+}
+
+fn colour(text: &str) -> Result<u32> {
+    let digits = Some(text.trim_start_matches('#')).filter(|digits| digits.len() == 6);
+    digits
+        .and_then(|digits| u32::from_str_radix(digits, 16).ok())
+        .context("expected six hex digits")
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let (community, view) = (&session.community, session.community.view().await?);
+        match self {
+            Self::Members { channel, banned, raid } => {
+                let mut members =
+                    if banned { community.banned().await? } else { community.members().await? };
+                if let Some(name) = channel {
+                    let scope = channels::private(session, &name).await?.id.scope();
+                    members.retain(|member| view.authority().is_member(scope, member.key));
+                }
+                if let Some(selection) = raid.selection(&view)? {
+                    members.retain(|member| selection.contains(member));
+                }
+                list(session, &view, members);
+                Ok(())
+            }
+            Self::Grant { who, role } => {
+                let (keys, role) = (session.members(&[who]).await?, names::role(&view, &role)?);
+                let done = format!("{} is now {}.", session.describe(&keys).await?, role.name);
+                session.act(keys.iter().map(|key| staff::grant(*key, &role)), done).await
+            }
+            Self::Demote { who } => {
+                let keys = session.members(&who).await?;
+                for key in &keys {
+                    ensure!(
+                        view.authority().rank(*key) > Rank::MEMBER,
+                        "{} has no role",
+                        names::describe(&view, *key)
+                    );
+                }
+                let done = format!("Demoted {}.", session.describe(&keys).await?);
+                session.act(keys.into_iter().map(StaffCommand::Demote), done).await
+            }
+            Self::Resign => {
+                session
+                    .act([StaffCommand::Resign], "Resigned. A senior's steward will confirm it.")
+                    .await
+            }
+            Self::Roles => {
+                let roles = staff::roles(&view);
+                let json = roles.iter().map(|role| {
+                    json!({ "id": role.id, "name": role.name, "rank": role.rank, "permissions": words(role.permissions) })
+                });
+                let row = |role: &Role| {
+                    [
+                        role.name.clone(),
+                        format!("rank {}", role.rank.0),
+                        words(role.permissions).join(", "),
+                    ]
+                };
+                session.options.show(Vec::from_iter(json), table(roles.iter().map(row)));
+                Ok(())
+            }
+            Self::Role(Change::Create { name, rank, permissions, colour }) => {
+                let (_, command) = staff::create_role(
+                    &view,
+                    &name,
+                    Rank(rank),
+                    permissions.into_iter().collect(),
+                    colour,
+                )?;
+                session.act([command], format_args!("Created the role {name}.")).await
+            }
+            Self::Role(Change::Delete { role }) => {
+                let role = names::role(&view, &role)?;
+                ensure!(!staff::is_preset(role.id), "{} is built in", role.name);
+                let edit =
+                    StaffCommand::Edit(vec![(Field::RoleDeleted(role.id), Setting::Flag(true))]);
+                session.act([edit], format_args!("Deleted the role {}.", role.name)).await
+            }
+        }
+    }
+}
+
+fn list(session: &Session<'_>, view: &View, mut members: Vec<Member>) {
+    members.sort_by(|a, b| (b.rank, &a.name, a.key).cmp(&(a.rank, &b.name, b.key)));
+    let roles = staff::roles(view);
+    let title = |member: &Member| match view.authority().is_banned(member.key) {
+        true => "banned".into(),
+        false => staff::title(&roles, member.rank, member.role),
+    };
+    let timeout = |member: &Member| member.timed_out_until.filter(|until| *until > time::now());
+    let json = members.iter().map(|member| {
+        json!({
+            "key": member.key, "name": member.name, "role": title(member), "rank": member.rank,
+            "joined_at": member.joined_at, "invite": member.invite, "timed_out_until": timeout(member),
+        })
+    });
+    let rows = members.iter().map(|member| {
+        let remark = timeout(member)
+            .map_or(String::new(), |until| format!("timed out until {}", time::written(until)));
+        [member.name.clone(), title(member), member.key.to_string(), remark]
+    });
+    session.options.show(Vec::from_iter(json), table(rows));
+}

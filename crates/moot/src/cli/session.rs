@@ -1,0 +1,205 @@
+//! A community that is open for the length of one command, and the waiting that such a command does.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Result;
+use folkmoot_client::{Channel, Hold, Membership, Outcome, StaffCommand, Status};
+use folkmoot_protocol::ids::{EventId, MemberKey, MessageId};
+use folkmoot_runtime::{Community, Duty, names};
+use serde_json::json;
+use tokio::time::{Instant, timeout};
+
+use super::Options;
+use super::output::note;
+
+/// How long a command waits while nothing moves. Over the 10 s in which a client must adopt a rotation.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// How long relays have to connect, and then to answer, before a command goes on without their quorum.
+const CATCH_UP: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(6));
+/// How long a finished command stays to give its work to the slower relays.
+const LINGER: Duration = Duration::from_secs(3);
+/// A wait longer than this is explained, and the explanation is kept up to date this often.
+const EXPLAIN: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_millis(100);
+
+/// The work is on the disk and will go out, but the relays have not saved it yet.
+#[derive(Debug, thiserror::Error)]
+#[error("queued: {reason}. It goes out when it can, whenever `moot` next runs on this home")]
+pub struct Queued {
+    pub id: Option<MessageId>,
+    pub reason: String,
+}
+
+#[derive(Debug)]
+pub struct Session<'a> {
+    pub options: &'a Options,
+    pub community: Community,
+}
+
+/// What the client is waiting for.
+pub fn obstacle(status: &Status) -> String {
+    let connected = status.relays.iter().filter(|relay| relay.connected).count();
+    let refusal = status.relays.iter().find_map(|relay| relay.refusal.as_ref());
+    match (status.membership, status.hold, refusal) {
+        (Membership::Joining(joining), None | Some(Hold::NotAdmitted), _) => joining.to_string(),
+        (_, Some(hold), _) => hold.to_string(),
+        (_, None, Some(refusal)) => {
+            format!("too few relays have acknowledged, and one says: {refusal}")
+        }
+        (_, None, None) => {
+            format!("waiting for the relays ({connected} of {} connected)", status.relays.len())
+        }
+    }
+}
+
+impl<'a> Session<'a> {
+    pub async fn current(options: &'a Options) -> Result<Self> {
+        let home = options.open_home()?;
+        Ok(Self {
+            options,
+            community: home.connect(options.chosen(&home)?.id, Duty::StandIn).await?,
+        })
+    }
+
+    /// Does `work`, and closes the community cleanly however that ends.
+    pub async fn run(self, work: impl AsyncFnOnce(&Self) -> Result<()>) -> Result<()> {
+        let result = work(&self).await;
+        _ = timeout(LINGER, self.community.until(|status| !status.busy)).await;
+        // What the relays have saved is done, and must not be reported as something to try again.
+        if let (Err(error), Ok(())) = (self.community.close().await, &result) {
+            note(format_args!("warning: {error}"));
+        }
+        result
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.options.timeout.unwrap_or(PATIENCE)
+    }
+
+    /// Waits for `work` and says what is taking the time. Gives up after `patience`, not counting time in which
+    /// a long log is coming in.
+    pub async fn wait<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> Result<Option<T>> {
+        let (mut work, mut moved, mut entries) = (pin!(work), Instant::now(), 0);
+        let (mut explained, mut explanation) = (Instant::now(), String::new());
+        loop {
+            if let Ok(done) = timeout(TICK, &mut work).await {
+                return Ok(Some(done));
+            }
+            let status = self.community.status().await?;
+            let mut now = obstacle(&status);
+            if !status.caught_up {
+                let held = self.community.view().await?.authority().events().len();
+                if std::mem::replace(&mut entries, held) != held {
+                    (moved, now) =
+                        (Instant::now(), format!("catching up: {held} log entries so far"));
+                }
+            }
+            if moved.elapsed() >= patience {
+                return Ok(None);
+            }
+            if explained.elapsed() >= EXPLAIN && now != explanation {
+                note(format_args!("{now}…"));
+                (explained, explanation) = (Instant::now(), now);
+            }
+        }
+    }
+
+    pub async fn until(
+        &self,
+        patience: Duration,
+        wanted: impl FnMut(&Status) -> bool,
+    ) -> Result<Option<Status>> {
+        Ok(self.wait(patience, self.community.until(wanted)).await?.transpose()?)
+    }
+
+    /// Reads the relays first, so that names mean what they mean to everyone else. Offline, goes on with a warning.
+    pub async fn catch_up(&self) -> Result<()> {
+        let began = Instant::now();
+        let settled = |status: &Status| {
+            let answered = status.relays.iter().all(|relay| relay.caught_up || !relay.connected);
+            let pending = matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp));
+            status.caught_up && !pending || answered && began.elapsed() >= CATCH_UP.0
+        };
+        self.until(CATCH_UP.1.min(self.patience()), settled).await?;
+        let status = self.community.status().await?;
+        if !status.caught_up {
+            note(format_args!(
+                "warning: {}, so what is known here may be out of date",
+                obstacle(&status)
+            ));
+        }
+        Ok(())
+    }
+
+    pub async fn queued(&self) -> Result<Queued> {
+        Ok(Queued { id: None, reason: obstacle(&self.community.status().await?) })
+    }
+
+    /// Gives all the commands, so that they are all queued if the relays are out of reach, and waits for them.
+    pub async fn staff(
+        &self,
+        commands: impl IntoIterator<Item = StaffCommand>,
+    ) -> Result<Vec<Outcome>> {
+        let all = futures_util::future::try_join_all(
+            commands.into_iter().map(|command| self.community.staff(command)),
+        );
+        match self.wait(self.patience(), all).await? {
+            Some(outcomes) => Ok(outcomes?),
+            None => Err(self.queued().await?.into()),
+        }
+    }
+
+    /// Does staff work, and gives the events that it made.
+    pub async fn save(
+        &self,
+        commands: impl IntoIterator<Item = StaffCommand>,
+    ) -> Result<Vec<EventId>> {
+        let events =
+            |outcome| if let Outcome::Saved(events) = outcome { events } else { Vec::new() };
+        Ok(self.staff(commands).await?.into_iter().flat_map(events).collect())
+    }
+
+    /// Does staff work, and says `done`.
+    pub async fn act(
+        &self,
+        commands: impl IntoIterator<Item = StaffCommand>,
+        done: impl std::fmt::Display,
+    ) -> Result<()> {
+        let events = self.save(commands).await?;
+        self.options.show(json!({ "state": "saved", "events": events }), done);
+        Ok(())
+    }
+
+    pub async fn channel(&self, name: &str) -> Result<Channel> {
+        let found = names::channel(&self.community.view().await?, name);
+        // Someone outside cannot read the channels' names, and that is the thing to tell them.
+        match (found, self.community.status().await?) {
+            (Err(error), status) if status.hold.is_some() => {
+                Err(anyhow::Error::new(error).context(super::status::standing(&status)))
+            }
+            (found, _) => Ok(found?),
+        }
+    }
+
+    pub async fn members(&self, who: &[String]) -> Result<Vec<MemberKey>> {
+        let members = self.community.members().await?;
+        let mut keys =
+            who.iter().map(|text| names::member(&members, text)).collect::<Result<Vec<_>, _>>()?;
+        keys.sort();
+        keys.dedup();
+        Ok(keys)
+    }
+
+    /// One account by name, or else how many.
+    pub async fn describe(&self, keys: &[MemberKey]) -> Result<String> {
+        Ok(match keys {
+            [key] => names::describe(&self.community.view().await?, *key),
+            _ => super::output::count(keys.len(), "account"),
+        })
+    }
+}

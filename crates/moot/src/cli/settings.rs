@@ -1,0 +1,151 @@
+//! The community's relays and settings.
+
+use anyhow::{Result, ensure};
+use folkmoot_client::{Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::invite::check_relays;
+use serde_json::json;
+
+use super::output::{note, table};
+use super::{Session, time};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
+}
+
+/// The value of a field that holds the time since which it is on.
+pub fn since_now(switch: Switch) -> Setting {
+    Setting::Number(if switch == Switch::On { time::now() } else { 0 })
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List the relays, or change them (the owner only). New ones are filled from the others
+    Relays {
+        #[command(subcommand)]
+        change: Option<Change>,
+    },
+    /// Show the community's settings, or change them
+    Settings {
+        #[arg(long)]
+        name: Option<String>,
+        #[arg(long)]
+        description: Option<String>,
+        /// How many relays a sender must have read: `majority`, or a number. With fewer than a majority, members
+        /// who are cut off keep talking under a key that someone since banned may hold
+        #[arg(long, value_name = "majority|N", value_parser = quorum)]
+        quorum: Option<u64>,
+        /// Whether newcomers can read what was said under earlier keys
+        #[arg(long, value_name = "on|off")]
+        history: Option<Switch>,
+    },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Change {
+    /// Add relays to the list
+    Add(Urls),
+    /// Take relays off the list
+    Remove(Urls),
+    /// Replace the whole list
+    Set(Urls),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Urls {
+    #[arg(required = true, value_name = "URL")]
+    urls: Vec<String>,
+}
+
+fn quorum(text: &str) -> Result<u64> {
+    Ok(if text == "majority" { 0 } else { text.parse()? })
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        match self {
+            Self::Relays { change } => relays(session, change).await,
+            Self::Settings { name, description, quorum, history } => {
+                let relays = session.community.view().await?.relays().len() as u64;
+                ensure!(
+                    quorum.is_none_or(|quorum| quorum <= relays),
+                    "there are only {relays} relays"
+                );
+                let edits = [
+                    (Field::Name, name.map(Setting::Text)),
+                    (Field::Description, description.map(Setting::Text)),
+                    (Field::SendQuorum, quorum.map(Setting::Number)),
+                    (
+                        Field::WithholdHistory,
+                        history.map(|history| Setting::Flag(history == Switch::Off)),
+                    ),
+                ];
+                let edits: Vec<_> =
+                    edits.into_iter().filter_map(|(field, new)| Some((field, new?))).collect();
+                session.save((!edits.is_empty()).then_some(StaffCommand::Edit(edits))).await?;
+                show(session).await
+            }
+        }
+    }
+}
+
+async fn relays(session: &Session<'_>, change: Option<Change>) -> Result<()> {
+    let mut relays = session.community.view().await?.relays();
+    if let Some(change) = change {
+        match change {
+            Change::Add(Urls { urls }) => relays.extend(urls),
+            Change::Set(Urls { urls }) => relays = urls,
+            Change::Remove(Urls { urls }) => {
+                for url in urls {
+                    ensure!(relays.contains(&url), "{url} is not one of the relays");
+                    relays.retain(|kept| *kept != url);
+                }
+            }
+        }
+        check_relays(&relays)?;
+        session
+            .save([StaffCommand::Edit(vec![(Field::Relays, Setting::Text(relays.join("\n")))])])
+            .await?;
+        let filled = session.until(session.patience(), |status| {
+            !status.busy && status.relays.iter().all(|relay| relay.caught_up)
+        });
+        if filled.await?.is_none() {
+            note(
+                "warning: not every relay is filled yet. `moot steward` finishes that, and `moot status` shows it.",
+            );
+        }
+    }
+    session.options.show(&relays, relays.join("\n"));
+    Ok(())
+}
+
+async fn show(session: &Session<'_>) -> Result<()> {
+    let view = session.community.view().await?;
+    let number =
+        |field| if let Some(Setting::Number(number)) = view.setting(field) { number } else { 0 };
+    let description = if let Some(Setting::Text(text)) = view.setting(Field::Description) {
+        text
+    } else {
+        String::new()
+    };
+    let quorum = Some(number(Field::SendQuorum)).filter(|quorum| *quorum > 0);
+    let (history, lockdown) = (
+        view.setting(Field::WithholdHistory) != Some(Setting::Flag(true)),
+        number(Field::Lockdown) > 0,
+    );
+    let switch = |on| if on { "on" } else { "off" }.to_owned();
+    let rows = [
+        ["name".into(), view.name()],
+        ["description".into(), description.clone()],
+        ["quorum".into(), quorum.map_or("majority".into(), |quorum| quorum.to_string())],
+        ["history".into(), switch(history)],
+        ["lockdown".into(), switch(lockdown)],
+    ];
+    let json = json!({
+        "name": view.name(), "description": description, "quorum": quorum, "history": history, "lockdown": lockdown,
+    });
+    session.options.show(json, table(rows));
+    Ok(())
+}

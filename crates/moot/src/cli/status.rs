@@ -1,0 +1,139 @@
+//! How this member stands with the community and its relays.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use folkmoot_client::{Hold, Membership, RelayStatus, Status};
+use folkmoot_protocol::ids::Scope;
+use folkmoot_runtime::{names, staff};
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::Session;
+use super::output::{remarks, table};
+use super::session::obstacle;
+
+/// How long the relays beyond the quorum have to answer before they are reported as they are.
+const STRAGGLERS: Duration = Duration::from_millis(500);
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Show the epoch, the fingerprint to compare with other members, and each relay's health
+    Status,
+    /// Print the community's address. Keep it with your key: together they recover everything
+    Address,
+}
+
+/// The member's position, in a sentence.
+pub fn standing(status: &Status) -> String {
+    match (status.membership, status.hold) {
+        (Membership::Unknown, Some(Hold::Offline { .. })) => obstacle(status),
+        (Membership::Unknown, _) => "no relay in reach has this community".into(),
+        (Membership::Outside, _) => "you are not a member of this community".into(),
+        (Membership::Joining(joining), _) => joining.to_string(),
+        (Membership::Member, None) => "ready".into(),
+        (Membership::Member, Some(hold)) => hold.to_string(),
+        (Membership::Leaving, _) => "you have asked to leave".into(),
+        (Membership::Left, _) => "you have left this community".into(),
+        (Membership::Kicked, _) => "you were kicked from this community".into(),
+        (Membership::Banned, _) => "you are banned from this community".into(),
+    }
+}
+
+fn keyword(membership: Membership) -> &'static str {
+    match membership {
+        Membership::Unknown => "unknown",
+        Membership::Outside => "outside",
+        Membership::Joining(_) => "joining",
+        Membership::Member => "member",
+        Membership::Leaving => "leaving",
+        Membership::Left => "left",
+        Membership::Kicked => "kicked",
+        Membership::Banned => "banned",
+    }
+}
+
+fn relay_row(relay: &RelayStatus) -> [String; 3] {
+    let state = match (relay.connected, relay.caught_up) {
+        (false, _) => "out of reach",
+        (true, false) => "behind",
+        (true, true) => "up to date",
+    };
+    let remarks = remarks([
+        (relay.round_trip_ms.is_some(), format!("{} ms", relay.round_trip_ms.unwrap_or_default())),
+        (relay.withheld > 0, format!("withheld {}", relay.withheld)),
+        (relay.damaged > 0, format!("damaged {}", relay.damaged)),
+        (
+            relay.refusal.is_some(),
+            format!("refused: {}", relay.refusal.as_deref().unwrap_or_default()),
+        ),
+    ]);
+    [format!("  {}", relay.url), state.into(), remarks]
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        match self {
+            Self::Status => status(session).await,
+            Self::Address => {
+                let address = session.community.address().await?.to_string();
+                session.options.show(json!({ "address": address }), &address);
+                Ok(())
+            }
+        }
+    }
+}
+
+async fn status(session: &Session<'_>) -> Result<()> {
+    let community = &session.community;
+    _ = timeout(
+        STRAGGLERS,
+        community.until(|status| status.relays.iter().all(|relay| relay.caught_up)),
+    )
+    .await;
+    let (status, view, queued) =
+        (community.status().await?, community.view().await?, community.unsent().await?);
+    let (log, me) = (view.authority(), names::account(&view, community.me()));
+    let (fingerprint, epoch) = (hex::encode(log.fingerprint()), log.epoch(Scope::Community));
+    let rotations = epoch.and_then(|epoch| log.height(epoch));
+    let role = staff::title(&staff::roles(&view), me.rank, me.role);
+    let held_up_by: Vec<_> =
+        status.held_up_by.iter().map(|key| names::describe(&view, *key)).collect();
+
+    let relay = |relay: &RelayStatus| {
+        json!({
+            "url": relay.url, "connected": relay.connected, "caught_up": relay.caught_up,
+            "round_trip_ms": relay.round_trip_ms, "withheld": relay.withheld, "damaged": relay.damaged,
+            "refusal": relay.refusal,
+        })
+    };
+    let json = json!({
+        "community": community.id(), "name": view.name(), "address": community.address().await?.to_string(),
+        "member": me.key, "role": role, "membership": keyword(status.membership),
+        "caught_up": status.caught_up, "can_send": status.hold.is_none(), "state": standing(&status),
+        "epoch": epoch, "rotations": rotations, "fingerprint": fingerprint,
+        "members": log.member_count(Scope::Community), "bans": log.banned_count(),
+        "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
+        "relays": Vec::from_iter(status.relays.iter().map(relay)),
+    });
+    let unless_zero = |number: usize| if number == 0 { String::new() } else { number.to_string() };
+    let facts = [
+        ("community", format!("{} ({:.12})", view.name(), community.id())),
+        ("you", format!("{}, {role}", names::label(&me.name, me.key))),
+        ("state", standing(&status)),
+        ("epoch", epoch.map_or("unknown".into(), |epoch| epoch.to_string())),
+        ("fingerprint", fingerprint),
+        ("members", log.member_count(Scope::Community).to_string()),
+        ("bans", unless_zero(log.banned_count())),
+        ("awaiting lockout", unless_zero(status.awaiting_lockout)),
+        ("held up by", held_up_by.join(", ")),
+        ("queued", unless_zero(queued)),
+    ];
+    let facts = facts
+        .into_iter()
+        .filter(|(_, value)| !value.is_empty())
+        .map(|(name, value)| [name.into(), value]);
+    let relays = table(status.relays.iter().map(relay_row));
+    session.options.show(json, format_args!("{}\nrelays\n{relays}", table(facts)));
+    Ok(())
+}

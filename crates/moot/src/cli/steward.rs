@@ -1,0 +1,94 @@
+//! `moot steward`: stays online, and says what happens.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Result;
+use folkmoot_runtime::{Community, Duty, Update, audit};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde_json::json;
+use tokio::time::interval;
+
+use super::Options;
+use super::output::{count, note};
+use super::status::standing;
+
+/// How often to look for communities that other commands have added to the home.
+const RESCAN: Duration = Duration::from_secs(2);
+
+pub async fn run(options: &Options) -> Result<()> {
+    let (home, mut interrupted) = (options.open_home()?, pin!(crate::interrupted()?));
+    let chosen = options.chosen(&home);
+    // With several communities and no choice made, it serves them all; with none, it has nothing to do.
+    let only = match (&options.community, home.communities()?.is_empty()) {
+        (None, false) => None,
+        _ => Some(chosen?.id),
+    };
+    let (mut open, mut reports, mut rescan) =
+        (BTreeMap::new(), FuturesUnordered::new(), interval(RESCAN));
+    loop {
+        tokio::select! {
+            () = &mut interrupted => break,
+            Some(ended) = reports.next() => return ended,
+            _ = rescan.tick() => {}
+        }
+        // A disk that fails now is no reason to stop serving the communities that are open.
+        for listing in home.communities().unwrap_or_default() {
+            if only.is_none_or(|only| only == listing.id) && !open.contains_key(&listing.id) {
+                let community = home.connect(listing.id, Duty::Steward).await?;
+                open.insert(listing.id, community.clone());
+                reports.push(report(options, community, listing.name));
+            }
+        }
+    }
+    for community in open.values() {
+        community.close().await?;
+    }
+    Ok(())
+}
+
+/// Returns only if the community stops by itself.
+async fn report(options: &Options, community: Community, name: String) -> Result<()> {
+    let (mut updates, mut said, mut waiting) = (community.updates(), String::new(), 0);
+    let mut told = community.view().await?.authority().events().len();
+    loop {
+        let status = community.status().await?;
+        let state = standing(&status);
+        if status.caught_up || said == "ready" || said.is_empty() {
+            if state != said {
+                options.show(
+                    json!({ "community": community.id(), "state": state }),
+                    format_args!("{name}: {state}"),
+                );
+            }
+            said = state;
+        }
+        let applicants = community.applicants().await?.len();
+        if std::mem::replace(&mut waiting, applicants) < applicants {
+            note(format_args!(
+                "{name}: {} to decide on; see `moot applicants`",
+                count(applicants, "applicant")
+            ));
+        }
+        let view = community.view().await?;
+        for entry in
+            audit::after(&view, std::mem::replace(&mut told, view.authority().events().len()))
+        {
+            let line = super::audit::line(&entry);
+            options.show(
+                json!({ "community": community.id(), "entry": entry }),
+                format_args!("{name}: {line}"),
+            );
+        }
+        loop {
+            match updates.next().await {
+                Some(Update::Disk(Some(error))) => note(format_args!("{name}: {error}")),
+                Some(Update::Status | Update::Control(_) | Update::Lagged) => break,
+                Some(_) => {}
+                None => anyhow::bail!("{name} has stopped"),
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The demo's bots. Each is an ordinary member with a home of its own.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::message::Body;
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Update, names};
+use futures_util::future::try_join_all;
+use tokio::time::sleep;
+
+pub const SPAMMER: &str = "Spammer (demo bot)";
+
+#[derive(Debug, Clone, Copy)]
+enum Act {
+    /// Answers every post.
+    Answer,
+    /// Posts these lines in turn, one every so many seconds.
+    Recite(&'static [&'static str], u64),
+}
+
+const TIDES: &[&str] = &[
+    "The tide is rising at the harbour wall.",
+    "High water. The causeway is closed.",
+    "The tide is falling. Mind the weed on the steps.",
+    "Low water. The causeway is open.",
+];
+const SPAM: &[&str] =
+    &["Cheap oysters! (Ban me: the key changes, and I am locked out.)", "Even cheaper oysters!"];
+
+const CAST: [(&str, &str, Act); 3] = [
+    ("Echo (demo bot)", "general", Act::Answer),
+    ("Tides (demo bot)", "tide-table", Act::Recite(TIDES, 5)),
+    (SPAMMER, "raid-practice", Act::Recite(SPAM, 7)),
+];
+
+#[derive(Debug)]
+pub struct Bot {
+    community: Community,
+    channel: ChannelId,
+    act: Act,
+}
+
+pub async fn join(folder: &Path, invite: &Invite) -> Result<Vec<Bot>> {
+    let bots = CAST.into_iter().map(async |(name, channel, act)| {
+        let home =
+            Home::create(folder.join(format!("bot-{channel}")), name, Identity::generate(), None)?;
+        let community = home.join(invite.clone(), Duty::Member).await?;
+        community.until(|status| status.hold.is_none()).await?;
+        let channel = names::channel(&community.view().await?, channel)?.id;
+        if let Act::Answer = act {
+            community.follow(channel).await?;
+        }
+        anyhow::Ok(Bot { community, channel, act })
+    });
+    try_join_all(bots).await
+}
+
+impl Bot {
+    pub async fn run(self) -> Result<()> {
+        let mut updates = self.community.updates();
+        if let Act::Recite(lines, seconds) = self.act {
+            for line in lines.iter().cycle() {
+                self.say(Body::text(*line)).await?;
+                sleep(Duration::from_secs(seconds)).await;
+            }
+        }
+        self.say(Body::text(
+            "Welcome! Say something, and I will answer. The relays see only ciphertext.",
+        ))
+        .await?;
+        while let Some(update) = updates.next().await {
+            if let Update::Posted { post, live: true } = update
+                && post.author != self.community.me()
+            {
+                self.say(Body::React { to: post.id, emoji: "👋".into(), on: true }).await?;
+                let text = format!(
+                    "Heard you, {}: that was {} characters.",
+                    post.name,
+                    post.text.chars().count()
+                );
+                self.say(Body::Post { text, reply_to: Some(post.id), mentions: vec![post.author] })
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Bans, timeouts and lockdowns are there to be tried, so a refusal is no error.
+    async fn say(&self, body: Body) -> Result<()> {
+        match self.community.send(self.channel, body).await {
+            Ok(_) | Err(Error::Refused(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

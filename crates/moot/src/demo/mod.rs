@@ -1,0 +1,103 @@
+//! `moot demo`: eight relay processes and a small community with bots, all in a folder that goes when it ends.
+
+mod bots;
+
+use std::path::Path;
+use std::pin::pin;
+use std::process::Stdio;
+
+use anyhow::{Context, Result};
+use folkmoot_client::{InviteTerms, Outcome, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::invite::Invite;
+use folkmoot_runtime::{Community, Duty, Home, Identity, staff};
+use futures_util::future::try_join_all;
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::cli::Options;
+
+const RELAYS: usize = 8;
+const NAME: &str = "Tidewater Commons (demo)";
+
+/// Beside #general: name, topic, and whether it is private.
+const CHANNELS: [(&str, &str, bool); 3] = [
+    ("tide-table", "A demo bot posts here every few seconds", false),
+    ("raid-practice", "A demo bot spams here until you ban it", false),
+    ("staff-room", "Only those who are added can read this", true),
+];
+
+#[derive(Debug, clap::Args)]
+pub struct Args {}
+
+pub async fn run(_: Args, options: &Options) -> Result<()> {
+    let interrupted = pin!(crate::interrupted()?);
+    let folder = tempfile::Builder::new().prefix("folkmoot-demo-").tempdir()?;
+    let mut relays = Vec::new();
+    let result = tokio::select! {
+        () = interrupted => Ok(()),
+        result = play(folder.path(), &mut relays, options) => result,
+    };
+    for relay in &mut relays {
+        relay.kill().await?;
+    }
+    result
+}
+
+async fn play(folder: &Path, relays: &mut Vec<Child>, options: &Options) -> Result<()> {
+    let moot = std::env::current_exe()?;
+    for number in 0..RELAYS {
+        let mut relay = Command::new(&moot);
+        relay.args(["relay", "--listen", "127.0.0.1:0", "--threads", "1", "--data"]);
+        relay.arg(folder.join(format!("relay-{number}"))).env("MOOT_LOG", "error");
+        relays.push(relay.stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?);
+    }
+    let urls = try_join_all(relays.iter_mut().map(url_of)).await?;
+
+    let home = Home::create(folder.join("owner"), "demo-owner", Identity::generate(), None)?;
+    let (community, invite) = found(&home, urls.clone()).await?;
+    let bots = bots::join(folder, &invite).await?;
+
+    let (moot, owner, guest) = (moot.display(), home.dir().display(), folder.join("you"));
+    let (guest, pids) = (guest.display(), Vec::from_iter(relays.iter().filter_map(Child::id)));
+    options.show(
+        json!({ "link": invite.to_string(), "owner_home": owner.to_string(), "relays": urls, "relay_pids": pids }),
+        format_args!(
+            "{NAME} is running on {RELAYS} relays, with {} demo bots. To join, in another terminal:\n\n  \
+             {moot} --home {guest} init --name you\n  \
+             {moot} --home {guest} join {invite}\n  \
+             {moot} --home {guest} send general hello\n  \
+             {moot} --home {guest} read general --follow\n\n\
+             To act as its owner, and lock the spammer out:\n\n  \
+             {moot} --home {owner} ban --purge '{}'\n  \
+             {moot} --home {owner} log\n\n\
+             Any three relays can be killed without stopping the chat. Their process ids are {pids:?}.\n\
+             Ctrl-C stops everything, and deletes it.",
+            bots.len(),
+            bots::SPAMMER,
+        ),
+    );
+    try_join_all(bots.into_iter().map(bots::Bot::run)).await?;
+    Ok(community.close().await?)
+}
+
+async fn url_of(relay: &mut Child) -> Result<String> {
+    let mut lines = BufReader::new(relay.stdout.take().context("the relay has no output")?).lines();
+    lines.next_line().await?.context("a relay failed to start")
+}
+
+async fn found(home: &Home, relays: Vec<String>) -> Result<(Community, Invite)> {
+    let community = home.found(NAME, relays, Duty::Steward).await?;
+    community.until(|status| status.unsaved == 0 && status.hold.is_none()).await?;
+    for (name, topic, private) in CHANNELS {
+        let topic = |id| vec![(Field::ChannelTopic(id), Setting::Text(topic.into()))];
+        for command in staff::create_channel(&community.view().await?, name, private, topic)?.1 {
+            community.staff(command).await?;
+        }
+    }
+    match community.staff(StaffCommand::Invite(InviteTerms::default())).await? {
+        Outcome::Invite(invite) => Ok((community, *invite)),
+        _ => anyhow::bail!("the client made no invite"),
+    }
+}
