@@ -1,7 +1,9 @@
 //! Load, faults and hostile actors for Folkmoot. `docs/lab.md` says how the parts fit together.
 
+mod direct;
 pub mod front;
 pub mod history;
+pub mod insider;
 pub mod liar;
 pub mod network;
 pub mod outage;

@@ -12,8 +12,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{ControlKey, Filter, FromRelay, Place, req_frame};
-use folkmoot_runtime::driver::{Connector, Transport, WebSockets};
+use folkmoot_protocol::wire::{Filter, Place};
+use folkmoot_runtime::driver::WebSockets;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::process::Child;
 use tokio::task::{LocalSet, spawn_local};
@@ -24,7 +24,7 @@ use crate::run::process::subcommand;
 use crate::run::{Run, RunArgs};
 use crate::tally::Tally;
 use crate::time::unix_micros;
-use crate::victims;
+use crate::{direct, victims};
 use marks::Marks;
 use pipe::Shared;
 
@@ -116,7 +116,12 @@ async fn stand(FrontArgs { run, index: relay, listen, backend }: FrontArgs) -> a
         });
     }
     if shared.borrow().liar.replays() {
-        hoard_history(&shared, backend, control).await?;
+        let control =
+            Filter { addresses: vec![control.address(Place::Control)], ..Filter::default() };
+        let (url, filters) = (format!("ws://{backend}"), [control, Filter::default()]);
+        for json in direct::query(&WebSockets::default(), &url, &filters).await? {
+            shared.borrow_mut().liar.remember(&json);
+        }
     }
 
     let count = async {
@@ -152,23 +157,6 @@ async fn accept(
         let (shared, salt) = (shared.clone(), salt << 16 | u64::from(from.port()));
         // A failure at either end closes the other, which is all that a client should learn of it.
         spawn_local(async move { pipe::serve(&shared, client, backend, salt).await });
-    }
-}
-
-/// Gives the liar a page of the control events and a page of whatever else the relay held at the start.
-async fn hoard_history(
-    shared: &RefCell<Shared>,
-    backend: SocketAddr,
-    control: &ControlKey,
-) -> std::io::Result<()> {
-    let (mut relay, _) = WebSockets::default().connect(&format!("ws://{backend}")).await?;
-    let control = Filter { addresses: vec![control.address(Place::Control)], ..Filter::default() };
-    relay.send(req_frame(0, [&control, &Filter::default()]).into())?;
-    std::future::poll_fn(|cx| relay.poll_flush(cx)).await?;
-    loop {
-        let frame = std::future::poll_fn(|cx| relay.poll_frame(cx)).await?;
-        let Some(FromRelay::Event { json, .. }) = FromRelay::parse(&frame) else { return Ok(()) };
-        shared.borrow_mut().liar.remember(json);
     }
 }
 

@@ -3,9 +3,9 @@
 use std::future::poll_fn;
 
 use folkmoot_protocol::crypto::{Secret, SecretKey};
-use folkmoot_protocol::wire::{Envelope, KIND, Tag};
+use folkmoot_protocol::wire::{ControlKey, Envelope, FromRelay, KIND, Tag, req_frame};
 use folkmoot_relay::{Config, Limits, Relay};
-use folkmoot_runtime::driver::WebSocket;
+use folkmoot_runtime::driver::{Connector, Transport, WebSocket};
 
 use super::*;
 use crate::liar::Trick;

@@ -102,4 +102,10 @@ pub enum InsiderBehaviour {
     RaceRotations,
     Backdate,
     FalseSummary,
+    ForgeAuthor,
+    ReplayMessages,
+    FloodAddresses,
+    SignTwice,
+    WithholdParent,
+    LeaveOut,
 }
