@@ -1,7 +1,7 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 
-.PHONY: build demo test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
+.PHONY: build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 
 # Builds bin/moot.
 build: tools
@@ -37,6 +37,11 @@ test-nostr-rs-relay: $(NOSTR_RS_RELAY)
 $(NOSTR_RS_RELAY): | tools
 	scripts/need protoc protobuf-compiler
 	cargo install nostr-rs-relay --version 0.8.12 --root .tools
+
+# Every scenario in scenarios/faults/, or those that match ONLY='staff-*'. About ten minutes on 32 cores.
+faults: tools
+	cargo build --release --locked -p moot -p moot-lab
+	scripts/faults $(TARGET)/release $(TARGET)/faults '$(ONLY)'
 
 # SQLite, libsecp256k1 and ring are built from C.
 tools:
