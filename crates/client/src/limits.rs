@@ -63,6 +63,8 @@ pub const CREDIT_EVERY: Duration = secs(2);
 pub const STALE_S: u64 = 120;
 /// How far back to look after a lost connection: an envelope's lifetime, and the error of two corrected clocks.
 pub const RESUME_SLACK_S: u64 = 15;
+/// The same on a relay that does not tell the time, where the members' clocks may be as wrong as they like.
+pub const UNCORRECTED_SLACK_S: u64 = 300;
 /// Messages fetched after a lost connection. Beyond this the gap is reported, and left to history.
 pub const RESUME_EVENTS: usize = 100_000;
 /// Control events asked of each relay on connecting, and by each probe. Older ones are found through their parents.
@@ -148,6 +150,8 @@ pub const STRANGERS_WAIT: Duration = secs(120);
 pub const HISTORIES_AT_ONCE: usize = 8;
 /// How long history waits for the keys of its epochs.
 pub const HISTORY_KEY_WAIT: Duration = secs(5);
+/// Mentions fetched on starting, and how often we note that we have heard them all.
+pub const MENTIONS: (usize, Duration) = (500, secs(300));
 /// How long the last addresses are still followed after a rotation moves to new ones.
 pub const OLD_ADDRESSES: Duration = secs(30);
 /// The time between looks for activity in channels that are not followed.

@@ -13,6 +13,8 @@ pub enum Key {
     Adopted(Scope),
     /// A wish to join or to leave.
     Wish,
+    /// The Unix second up to which mentions have been received.
+    Mentions,
     Outbox(MessageId),
     /// A staff command that has not been signed yet.
     Staff([u8; 16]),
@@ -27,6 +29,7 @@ codec_enum!(Key {
     3 => Outbox(message),
     4 => Staff(name),
     5 => Unsaved(event),
+    6 => Mentions,
 });
 
 /// Whether a record is unfinished work, which only one running client should take up. The others may be shared.

@@ -137,6 +137,7 @@ impl Client {
         let (mut outbox, mut unsaved) = (Vec::new(), Vec::new());
         for (key, value) in records {
             match Key::from_bytes(key)? {
+                Key::Mentions => client.following.mentions_heard = Codec::from_bytes(value)?,
                 Key::Outbox(_) => outbox.push(Codec::from_bytes(value)?),
                 Key::Staff(name) => self.staff.restore(name, value)?,
                 Key::Unsaved(_) => unsaved.push(Unverified::from_bytes(value)?.checked_before()),

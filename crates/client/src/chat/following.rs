@@ -12,6 +12,7 @@ use crate::Event;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Lane, Links, Search, SearchId};
+use crate::record::Key;
 
 #[derive(Debug)]
 enum Follow {
@@ -31,6 +32,16 @@ struct Addresses {
     confirmed: u64,
 }
 
+/// Fetching the mentions from while the client was not running.
+#[derive(Debug, Default)]
+enum Mentions {
+    #[default]
+    Unread,
+    Searching(SearchId),
+    /// Holds when to note again that we are up to date.
+    Live(Duration),
+}
+
 #[derive(Debug, Default)]
 pub struct Following {
     channels: BTreeMap<ChannelId, Follow>,
@@ -39,6 +50,9 @@ pub struct Following {
     starting: bool,
     /// Searches for what was sent to new addresses before we learned of them.
     backlogs: Vec<SearchId>,
+    /// The Unix second up to which an earlier run received the member's mentions.
+    pub mentions_heard: u64,
+    mentions: Mentions,
 }
 
 impl Following {
@@ -90,8 +104,36 @@ impl Following {
             core.net.listen(Lane::Chat, tags, Vec::new(), &core.io);
         }
         self.backlogs.retain(|&search| !has_ended(core, search));
+        if up_to_date {
+            self.catch_up_on_mentions(core);
+        }
         if self.starting {
             self.start(core);
+        }
+    }
+
+    fn catch_up_on_mentions(&mut self, core: &mut Core) {
+        match self.mentions {
+            Mentions::Unread if self.scopes.contains_key(&Scope::Community) => {
+                let secrets = core
+                    .scopes
+                    .iter()
+                    .flat_map(|&scope| core.keyring.addresses(&core.authority, scope));
+                let tags = secrets.map(|(_, secret)| Tag::mentions(&secret, core.key())).collect();
+                let since = self.mentions_heard.saturating_sub(STALE_S);
+                let search = Search::new(Lane::Chat, tags).since(since).newest(MENTIONS.0);
+                self.mentions = Mentions::Searching(core.net.search(search, &core.io));
+            }
+            Mentions::Searching(search) if core.net.finished(search).is_some() => {
+                self.mentions = Mentions::Live(core.io.now)
+            }
+            Mentions::Live(due)
+                if due <= core.io.now && core.net.hearing(Lane::Chat).count() >= core.quorum =>
+            {
+                core.io.put(Key::Mentions, &core.io.unix_s());
+                self.mentions = Mentions::Live(core.io.now + MENTIONS.1);
+            }
+            _ => {}
         }
     }
 

@@ -95,9 +95,9 @@ impl Net {
         if cause == Cause::Live && !link.has_credit(io.now) {
             return false;
         }
-        if link.wanted >= WANTS_PER_RELAY {
+        if cause == Cause::Live && link.wanted >= WANTS_PER_RELAY {
             // Ask for the lot again once there is room, rather than lose it.
-            if cause == Cause::Live && (id.0 as usize) < super::stream::STREAMS {
+            if (id.0 as usize) < super::stream::STREAMS {
                 self.rewind(id.0, 0, Links::only(index), io);
             }
             return false;
@@ -182,7 +182,6 @@ impl Net {
 
     /// Gives the ids of a slow fetch to other relays. It stays open, in case the slow one is the only honest one.
     fn hedge(&mut self, io: &mut Io) {
-        let mut slow = Vec::new();
         for (&(index, _), fetch) in
             self.wants.fetches.iter_mut().filter(|(_, fetch)| !fetch.overdue)
         {
@@ -192,10 +191,8 @@ impl Net {
             if io.due(fetch.progress + patience) {
                 fetch.overdue = true;
                 self.wants.ready.extend(fetch.ids.iter().map(|&id| (fetch.lane, id)));
-                slow.push(index);
             }
         }
-        slow.into_iter().for_each(|index| self.links[index].charge(1, io.now));
     }
 
     fn assign(&mut self, io: &mut Io) {

@@ -229,6 +229,11 @@ impl Link {
         io.local_ms().saturating_add_signed(self.clock_ms.unwrap_or(io.correction_ms)) / 1000
     }
 
+    /// How much earlier than its arrival an event on this relay may be dated.
+    pub fn slack_s(&self) -> u64 {
+        if self.clock_ms.is_some() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S }
+    }
+
     pub fn opened(&mut self, connection: Connection, info: RelayInfo, io: &Io) {
         self.clock_ms = info
             .unix_ms

@@ -104,6 +104,8 @@ pub struct Found {
     pub answered: Links,
     /// The relays that listed anything.
     pub holders: Links,
+    /// Some second held more than could be read.
+    pub flooded: bool,
     /// The second at which to go on, if there may be more.
     pub next: Option<u64>,
 }
@@ -203,6 +205,7 @@ impl Running {
                 .filter(|part| part.listing.listed > 0)
                 .map(|part| part.link)
                 .collect(),
+            flooded: self.parts.iter().any(|part| part.listing.truncated),
             next: self.cut.flatten(),
         }
     }
@@ -253,6 +256,7 @@ impl Net {
                 since: None,
                 answered: nothing,
                 holders: nothing,
+                flooded: false,
                 next: None,
             });
         };

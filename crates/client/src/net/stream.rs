@@ -160,7 +160,7 @@ impl Net {
             let base = Filter {
                 authors: stream.authors.clone(),
                 // Old events that are copied to the relay are no news.
-                since: Some(link.unix_s(io).saturating_sub(5 * STALE_S)),
+                since: Some(link.unix_s(io).saturating_sub(link.slack_s() * 4)),
                 limit: Some(0),
                 ephemeral_too: lane == Lane::Desk,
                 have,
@@ -182,8 +182,8 @@ impl Net {
             // The control log needs no dates: a probe finds its newest events, and those name the rest.
             _ if lane == Lane::Control => None,
             None => {
-                let since =
-                    self.links[index].unix_s(io).saturating_sub(gap.age_s(io.now) + RESUME_SLACK_S);
+                let link = &self.links[index];
+                let since = link.unix_s(io).saturating_sub(gap.age_s(io.now) + link.slack_s());
                 let count = if lane == Lane::Chat { RESUME_EVENTS } else { DESK_BACKLOG.1 };
                 let search = Search::new(lane, self.streams[lane as usize].addresses.clone());
                 Some(self.search(
@@ -193,11 +193,14 @@ impl Net {
             }
             Some(search) => {
                 let Some(found) = self.finished(search) else { return };
-                if found.answered.is_empty() {
+                if found.answered.is_empty() && !found.flooded {
                     self.links[index].listening[lane as usize].resuming = None;
-                    return io.wake_at(io.now + REFUSED_PAUSE.0);
+                    self.links[index].refused("it would not show what we had missed", io);
+                    return self.stirred = true;
                 }
-                if let (Lane::Chat, Some(until)) = (lane, found.next) {
+                if let (Lane::Chat, Some(until)) =
+                    (lane, found.next.or(found.flooded.then(|| io.unix_s())))
+                {
                     io.emit(Event::Gap { until });
                 }
                 None

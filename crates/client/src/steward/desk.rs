@@ -177,7 +177,7 @@ impl Desk {
             self.due = Some(core.io.now);
             self.version += 1;
         }
-        if !self.due.is_some_and(|due| core.io.due(due)) || !core.settled {
+        if !self.due.is_some_and(|due| core.io.due(due)) || !presence.is_informed() {
             return;
         }
         self.joins.retain(|&member, join| judge(core, member, join).is_some());

@@ -46,6 +46,10 @@ impl Presence {
         }
     }
 
+    pub fn is_informed(&self) -> bool {
+        self.informed
+    }
+
     pub fn has_company(&self) -> bool {
         !self.others.is_empty()
     }
