@@ -121,6 +121,7 @@ impl Client {
                     _ = client.epochs.adopted.insert(scope, Codec::from_bytes(value)?)
                 }
                 Key::Wish => client.standing.wish = Some(Codec::from_bytes(value)?),
+                Key::Mentions => client.following.mentions_heard = Codec::from_bytes(value)?,
                 Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_) => {}
             }
         }
@@ -137,7 +138,6 @@ impl Client {
         let (mut outbox, mut unsaved) = (Vec::new(), Vec::new());
         for (key, value) in records {
             match Key::from_bytes(key)? {
-                Key::Mentions => client.following.mentions_heard = Codec::from_bytes(value)?,
                 Key::Outbox(_) => outbox.push(Codec::from_bytes(value)?),
                 Key::Staff(name) => self.staff.restore(name, value)?,
                 Key::Unsaved(_) => unsaved.push(Unverified::from_bytes(value)?.checked_before()),
