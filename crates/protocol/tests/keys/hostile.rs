@@ -4,8 +4,8 @@ use folkmoot_protocol::control::{Action, Rank};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::keys::{
-    Child, Children, Cohort, Contents, Forest, Keyring, NewEpoch, Opening, Piece, PieceName,
-    Pieces, Position, Prefix, Refusal, Repairs,
+    Child, Children, Cohort, Contents, Dealer, Forest, Keyring, NewEpoch, Opening, Piece,
+    PieceName, Pieces, Position, Prefix, Refusal, Repairs,
 };
 use folkmoot_protocol::limits::{FOREST_LOAD_BASE, FOREST_LOAD_PER_MEMBER};
 
@@ -126,6 +126,35 @@ fn cohorts_claimed_for_another_maker_are_never_reused() {
     let after = world.rotate(owner, COMMUNITY);
     let loot = attack(world, [&*mallory]);
     assert!(loot.has_secret(world, before) && !loot.has_secret(world, after));
+}
+
+/// The cohort above it is the owner's and loses no member, so only its lost child says that it must go.
+#[test]
+fn an_empty_cohort_is_no_back_door_for_its_removed_maker() {
+    let mut scene = Scene::new();
+    let position = |member: &SecretKey| Position::of(&member.public());
+    let first = position(&scene.members[0]);
+    assert!(!first.prefix(3).contains(position(&scene.mallory)));
+    let digit = (first.digit(3) + 1) % Prefix::FAN_OUT;
+    let prefix = first.prefix(3).child(digit);
+    let gone: Vec<_> =
+        scene.members.extract_if(.., |member| prefix.contains(position(member))).collect();
+    scene.world.ban(&scene.owner, &gone);
+    let mallory = scene.mallory.clone();
+    scene.tamper(|contents| {
+        let secret = Dealer::new(&mallory, &contents.salt).cohort(prefix);
+        let public = SecretKey::from_seed(&secret).public();
+        contents.cohorts.push(Cohort { prefix, public, children: Children::Members(Vec::new()) });
+        contents.cohorts.sort_by_key(|cohort| cohort.prefix);
+        let Children::Cohorts(children) = &mut contents.cohorts[1].children else { panic!() };
+        children.push(Child { digit, piece: 0, fresh: true, wrap: [0; 32] });
+        children.sort_by_key(|child| child.digit);
+    });
+    scene.recover(&[scene.members[0].clone()]);
+    let Scene { world, owner, mallory, .. } = &mut scene;
+    world.ban(owner, [&*mallory]);
+    let after = world.rotate(owner, COMMUNITY);
+    assert!(!attack(world, [&*mallory]).has_secret(world, after));
 }
 
 #[test]
