@@ -2,7 +2,6 @@
 //!
 //! Bytes are those of the pieces, before envelopes add padding and base64.
 
-mod flat;
 #[allow(dead_code)]
 #[path = "../../tests/keys/world.rs"]
 mod world;
@@ -22,7 +21,6 @@ fn main() {
     for &size in if sizes.is_empty() { &[40_000, 1_000_000] } else { &sizes[..] } {
         println!("\n{size} members");
         let mut bench = Bench::new(size);
-        flat::run(&mut bench.world, &bench.sample);
         bench.rotations("full build", 1, 0, 0, "3 s at 40,000");
         bench.rotations("one ban", 200, 1, 0, "100 wraps, 10 KB, 10 ms; 150 wraps at 1,000,000");
         bench.returners();
