@@ -10,7 +10,7 @@ pub const GRACE: Time = 10 * SECOND;
 /// It is the design's budget for a first join, the slowest way to start.
 pub const CATCH_UP: Time = 5 * SECOND;
 
-/// The acknowledgements at which the brief calls a message saved.
+/// The acknowledgements at which the brief calls a message saved. With three relays or fewer, a majority will do.
 pub const SAVED_ACKS: usize = 3;
 
 /// The brief's "about 64 KB".

@@ -11,6 +11,7 @@ pub mod plan;
 pub mod replay;
 pub mod run;
 pub mod scenario;
+pub mod simulate;
 pub mod tally;
 pub mod time;
 mod victims;

@@ -147,7 +147,7 @@ impl Sending {
             Progress::Refused(why) => sent.fate = Fate::Refused(why.to_string().into()),
             Progress::Saved { .. } => {
                 let (me, acks) = (self.me, sent.acks().count_ones() as usize);
-                tally.check(Promise::SavedAtThree, acks >= SAVED_ACKS.min(stage.relays()), || {
+                tally.check(Promise::SavedAtThree, acks >= SAVED_ACKS.min(stage.majority()), || {
                     format!("account {me} called message {number} saved when {acks} relays had acknowledged it")
                 });
                 sent.fate = Fate::Saved { secured: None };

@@ -1,0 +1,144 @@
+//! What each deed of a plot comes to. One that finds its client down or frozen is lost, as it would be in life.
+
+use anyhow::{Context, ensure};
+use folkmoot_check::{Start, Time, text};
+use folkmoot_client::{Client, Command, InviteTerms, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::Body;
+
+use super::START_UNIX_MS;
+use super::member::{Process, Store};
+use super::plot::{Deed, Disk, PRIVATE};
+use super::tape::Observation;
+use super::world::{World, setup};
+
+impl World {
+    pub(super) fn act(&mut self, account: usize, deed: &Deed) -> anyhow::Result<()> {
+        self.observe(account, Observation::Note(format!("{deed:?}")));
+        let member = &mut self.members[account];
+        match *deed {
+            Deed::Start(disk) if member.process.is_none() => self.start(account, disk)?,
+            Deed::BackUp => member.backup = member.store.clone(),
+            Deed::SetClock { ahead_ms } => member.ahead_ms = ahead_ms,
+            Deed::Crash => {
+                self.testify(account)?;
+                let links = self.members[account]
+                    .process
+                    .take()
+                    .into_iter()
+                    .flat_map(|process| process.links);
+                links.for_each(|(_, (_, link))| self.network.hang_up(link));
+            }
+            Deed::Freeze => {
+                member.awake().into_iter().for_each(|process| process.frozen_since = Some(self.now))
+            }
+            Deed::Thaw { slept } => {
+                let since = member.process.as_mut().and_then(|process| process.frozen_since.take());
+                member.slept += since.filter(|_| slept).map_or(0, |since| self.now - since);
+                self.network.stir(self.now);
+            }
+            Deed::Follow(channel) => self.follow(account, channel, None),
+            Deed::FetchAll(channel) => self.fetch(account, channel, None, self.now),
+            Deed::Testify => self.testify(account)?,
+            _ => _ = self.command(deed)?.and_then(|command| self.ask(account, command)),
+        }
+        self.observe_reach(account);
+        self.drain(account);
+        Ok(())
+    }
+
+    fn start(&mut self, account: usize, disk: Disk) -> anyhow::Result<()> {
+        let (member, script) = (&mut self.members[account], &self.tape.script);
+        match disk {
+            Disk::Kept => {}
+            Disk::Old => member.store = member.backup.clone(),
+            Disk::Empty => member.store = Store::default(),
+        }
+        let (setup, saved) = (
+            setup(script.seed, account, &mut self.rng),
+            member.store.saved(script.address.community)?,
+        );
+        let client = Client::open(member.clocks(self.now), setup, script.address.clone(), saved)?;
+        member.process = Some(Process::new(client));
+        let follows = member.follows.clone();
+        self.opened(account, if disk == Disk::Kept { Start::Return } else { Start::Empty });
+        for (channel, since) in follows {
+            self.follow(account, channel, (disk == Disk::Kept).then_some(since));
+        }
+        Ok(())
+    }
+
+    fn follow(&mut self, account: usize, channel: u32, since: Option<Time>) {
+        self.members[account].follows.insert(channel, since.unwrap_or(self.now));
+        let since_ms = since.map(|since| START_UNIX_MS.saturating_add_signed(since / 1000));
+        self.ask(
+            account,
+            Command::Follow { channel: self.tape.script.channels[channel as usize], since_ms },
+        );
+    }
+
+    fn testify(&mut self, account: usize) -> anyhow::Result<()> {
+        let Some(process) = &self.members[account].process else { return Ok(()) };
+        let ended = self.now >= self.tape.script.end;
+        ensure!(
+            !ended || process.fetches.is_empty(),
+            "account {account} never finished fetching history"
+        );
+        self.observe(account, Observation::Believes(process.client.view().authority().clone()));
+        Ok(())
+    }
+
+    fn command(&self, deed: &Deed) -> anyhow::Result<Option<Command>> {
+        let script = &self.tape.script;
+        let key = |account: &usize| script.accounts[*account].key;
+        let keys = |accounts: &[usize]| accounts.iter().map(key).collect();
+        let private = script.channels[PRIVATE as usize];
+        let kick = |scope, account| StaffCommand::Kick {
+            scope,
+            targets: vec![key(account)],
+            reason: String::new(),
+        };
+        Ok(Some(Command::Staff(match deed {
+            Deed::Join => {
+                return Ok(Some(Command::Join(
+                    self.invite.clone().context("the owner made no invite")?,
+                )));
+            }
+            Deed::Leave => return Ok(Some(Command::Leave)),
+            &Deed::Send(number) => {
+                let planned = script.messages[number as usize];
+                let body = Body::text(text(script.seed, number, planned.bytes));
+                return Ok(Some(Command::Send {
+                    channel: script.channels[planned.channel as usize],
+                    body,
+                }));
+            }
+            Deed::Invite => StaffCommand::Invite(InviteTerms::default()),
+            &Deed::NameChannel(channel) => {
+                let name = Setting::Text(format!("channel-{channel}-{}", self.now.unsigned_abs()));
+                StaffCommand::Edit(vec![(
+                    Field::ChannelName(script.channels[channel as usize]),
+                    name,
+                )])
+            }
+            Deed::AddToChannel(accounts) => {
+                StaffCommand::AddToChannel { channel: private, members: keys(accounts) }
+            }
+            Deed::KickFromChannel(account) => kick(Scope::Channel(private), account),
+            Deed::Kick(account) => kick(Scope::Community, account),
+            &Deed::Grant(account, rank, permissions) => {
+                StaffCommand::Grant { to: key(&account), rank, permissions, role: None }
+            }
+            Deed::Demote(account) => StaffCommand::Demote(key(account)),
+            Deed::Ban(accounts) => {
+                StaffCommand::Ban { targets: keys(accounts), purge: false, reason: "spam".into() }
+            }
+            Deed::Unban(account) => StaffCommand::Unban(vec![key(account)]),
+            Deed::Approve(account) => StaffCommand::Approve(vec![key(account)]),
+            Deed::Rotate { private: true } => StaffCommand::Rotate(Scope::Channel(private)),
+            Deed::Rotate { private: false } => StaffCommand::Rotate(Scope::Community),
+            _ => return Ok(None),
+        })))
+    }
+}

@@ -1,0 +1,202 @@
+//! Everything that crossed a client's boundary in one run, in order. It is what gets judged, and what `--trace` prints.
+
+use std::fmt;
+use std::sync::Arc;
+
+use folkmoot_check::{
+    Archive, Evidence, Holdings, Reach, Record, Recorder, Report, Script, Stage, Start, Time, judge,
+};
+use folkmoot_client::{Accepted, Command, Event, Refusal, Status, Write};
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, Unverified};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::message::{KeyRef, Message};
+use folkmoot_protocol::wire::{FromRelay, Parcel, Received};
+
+use crate::plan::Seed;
+use crate::time::seconds;
+
+#[derive(Debug, Clone)]
+pub enum Observation {
+    Started(Start),
+    Reach(Reach),
+    Asked(Command, Result<Accepted, Refusal>),
+    Told(Event),
+    Status(Status),
+    Shown(Arc<Message>),
+    Stored(Write),
+    Sent(usize, Arc<str>),
+    Received(usize, Arc<str>),
+    /// All of a channel, as asked for at this time.
+    Fetched(Time, u32),
+    Believes(Arc<Authority>),
+    /// Only for people.
+    Note(String),
+}
+
+#[derive(Debug, Clone)]
+pub struct Entry {
+    pub at: Time,
+    pub account: usize,
+    pub what: Observation,
+}
+
+#[derive(Debug, Clone)]
+pub struct Tape {
+    pub script: Script,
+    pub entries: Vec<Entry>,
+    /// The events on each relay at the end.
+    pub holdings: Vec<Vec<String>>,
+}
+
+impl Tape {
+    pub fn judge(&self) -> Report {
+        self.judge_with(&|account| Seed(self.script.seed).identity(account))
+    }
+
+    pub fn judge_with(&self, identity: &dyn Fn(u32) -> SecretKey) -> Report {
+        let stage = Arc::new(Stage::new(self.script.clone()));
+        let accounts = 0..self.script.accounts.len() as u32;
+        let mut recorders: Vec<_> =
+            accounts.map(|n| Recorder::new(stage.clone(), n, &identity(n))).collect();
+        for Entry { at, account, what } in &self.entries {
+            let (recorder, now) = (&mut recorders[*account], *at);
+            match what {
+                Observation::Started(start) => recorder.started(now, *start),
+                Observation::Reach(reach) => recorder.reach(now, *reach),
+                Observation::Asked(command, answer) => recorder.asked(now, command, answer),
+                Observation::Told(event) => recorder.told(now, event),
+                Observation::Status(status) => recorder.status(now, status),
+                Observation::Shown(message) => recorder.shown(now, message),
+                Observation::Stored(write) => recorder.stored(write),
+                Observation::Sent(relay, frame) => recorder.sent(now, *relay, frame),
+                Observation::Received(relay, frame) => recorder.received(now, *relay, frame),
+                Observation::Fetched(asked_at, channel) => {
+                    recorder.fetched(*asked_at, *channel, None)
+                }
+                Observation::Believes(authority) => recorder.believes(now, authority),
+                Observation::Note(_) => {}
+            }
+        }
+        let mut archive = Archive::new(&stage);
+        for (relay, events) in self.holdings.iter().enumerate() {
+            let mut holdings = Holdings::default();
+            events.iter().for_each(|json| holdings.add(json));
+            archive.holds(relay, holdings);
+        }
+        judge(Evidence {
+            stage: &stage,
+            records: vec![Record::reduce(&stage, recorders)],
+            archive,
+            identity,
+            measured: Default::default(),
+            not_run: Vec::new(),
+            shared_state: "none".into(),
+            machine: "virtual".into(),
+            machines: None,
+        })
+    }
+
+    /// One line for each entry, with envelopes opened and accounts by their numbers.
+    pub fn trace(&self, frames: bool) -> impl Iterator<Item = String> {
+        self.entries.iter().filter_map(move |Entry { at, account, what }| {
+            let line = match what {
+                Observation::Note(note) => format!("** {note}"),
+                Observation::Started(_) | Observation::Reach(_) | Observation::Fetched(..) => {
+                    format!("{what:?}")
+                }
+                Observation::Asked(_, Err(refusal)) => format!("refuses: {refusal}"),
+                Observation::Told(Event::Control(event)) => {
+                    format!("folds {}", self.control(event))
+                }
+                Observation::Told(Event::Message(arrival)) => {
+                    format!("hides {:?}: {}", arrival.message.id, arrival.hidden?)
+                }
+                Observation::Told(Event::Status) => return None,
+                Observation::Told(event) => format!("{event:.200?}"),
+                Observation::Status(Status { membership, hold, epoch, .. }) => {
+                    format!("is {membership:?}, hold {hold:?}, epoch {epoch:?}")
+                }
+                Observation::Shown(message) => format!("shows {:?}", message.id),
+                Observation::Asked(Command::Send { .. }, Ok(id)) => format!("accepts {id:?}"),
+                Observation::Sent(relay, frame) if frames => {
+                    format!("-> {relay} {}", self.frame(frame))
+                }
+                Observation::Received(relay, frame) if frames => {
+                    format!("<- {relay} {}", self.frame(frame))
+                }
+                _ => return None,
+            };
+            Some(format!("{:>11.6} #{account:<2} {line}", seconds(*at)))
+        })
+    }
+
+    fn who(&self, key: MemberKey) -> impl fmt::Debug {
+        let number = self.script.accounts.iter().position(|account| account.key == key);
+        fmt::from_fn(move |f| number.map_or(write!(f, "#"), |number| write!(f, "#{number}")))
+    }
+
+    fn control(&self, event: &Unverified) -> String {
+        let all = |keys: &[MemberKey]| keys.iter().map(|key| self.who(*key)).collect::<Vec<_>>();
+        let action = match event.action() {
+            Action::Genesis { .. } => "genesis".into(),
+            Action::Grant { to, rank, permissions, .. } => {
+                format!("grant {:?} rank {} {:#x}", self.who(*to), rank.0, permissions.bits())
+            }
+            Action::Demote { target } => format!("demote {:?}", self.who(*target)),
+            Action::Admit { scope, members, .. } => {
+                format!(
+                    "admit {:?} to {scope:?}",
+                    all(&members.iter().map(|new| new.member).collect::<Vec<_>>())
+                )
+            }
+            Action::Kick { scope, targets, left, .. } => {
+                format!("kick {:?} from {scope:?}, left {left}", all(targets))
+            }
+            Action::Ban { targets, .. } => format!("ban {:?}", all(targets)),
+            Action::Unban { targets } => format!("unban {:?}", all(targets)),
+            Action::Rotate { scope, .. } => format!("rotate {scope:?}"),
+            Action::Edit { .. } => "edit".into(),
+            other @ (Action::Resign | Action::Merge { .. }) => format!("{other:?}"),
+        };
+        let parents: Vec<_> = event.parents().iter().map(|parent| format!("{parent:.8}")).collect();
+        format!(
+            "{:.8} {action} by {:?} after {}",
+            event.id(),
+            self.who(event.signer()),
+            parents.join(" ")
+        )
+    }
+
+    fn frame(&self, frame: &str) -> String {
+        let (head, json) = match FromRelay::parse(frame) {
+            Some(FromRelay::Event { subscription, json }) => {
+                (format!("EVENT {subscription}"), json)
+            }
+            Some(FromRelay::Have { subscription, ids, .. }) => {
+                return format!("HAVE {subscription} {ids:?}");
+            }
+            _ => (
+                "EVENT".into(),
+                frame.get("[\"EVENT\",".len()..frame.len() - 1).unwrap_or_default(),
+            ),
+        };
+        let Ok(event) = Received::parse(json) else { return frame.into() };
+        let control = &self.script.address.control;
+        let cargo = match control.open(&event.content) {
+            Ok(Parcel::Control(event)) => self.control(&event),
+            Ok(parcel) => format!("{parcel:?}").chars().take_while(|&c| c != '(').collect(),
+            Err(_) => {
+                let epoch = KeyRef::of(&event.content, control)
+                    .map(|key| key.community)
+                    .unwrap_or_default();
+                format!(
+                    "chat under {:08x}",
+                    epoch.first_chunk().copied().map_or(0, u32::from_be_bytes)
+                )
+            }
+        };
+        format!("{head} {:.8} dated {}: {cargo}", event.id, event.created_at)
+    }
+}

@@ -1,0 +1,280 @@
+//! Drives the real clients through a plot, one happening at a time.
+
+use anyhow::{Context, ensure};
+use folkmoot_check::{Account, Reach, Script, Start, Time};
+use folkmoot_client::{Accepted, Client, Command, Event, Outcome, Output, Setup};
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::invite::Invite;
+use folkmoot_runtime::driver::Storage;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::START_UNIX_MS;
+use super::member::{Member, Process};
+use super::network::{Arrival, Network, Packet};
+use super::plot::{ACCOUNTS, CHANNELS, FOUNDED, OWNER, PRIVATE, Plot, Scene};
+use super::tape::{Entry, Observation, Tape};
+use crate::plan::{Seed, member_name};
+
+/// A run takes a few tens of thousands. One that takes this many is going round in circles.
+const MOST_STEPS: usize = 2_000_000;
+
+/// Small, so that history takes several pages.
+const HISTORY_PAGE: usize = 10;
+
+#[derive(Debug)]
+pub struct World {
+    pub tape: Tape,
+    pub(super) now: Time,
+    pub(super) members: Vec<Member>,
+    pub(super) network: Network,
+    pub(super) invite: Option<Box<Invite>>,
+    pub(super) rng: ChaCha8Rng,
+}
+
+pub(super) fn setup(seed: u64, account: usize, rng: &mut ChaCha8Rng) -> Setup {
+    let (identity, name) = (Seed(seed).identity(account as u32), member_name(account as u32));
+    Setup { identity, name, seed: rng.random(), steward: true, shared: None }
+}
+
+impl World {
+    /// The owner has just founded the community.
+    pub fn new(seed: u64, plot: &Plot) -> anyhow::Result<Self> {
+        let mut rng = Seed(seed).rng("clients", 0);
+        let mut members: Vec<Member> = (0..ACCOUNTS).map(|_| Member::default()).collect();
+        let relays =
+            (0..plot.relays.len()).map(|relay| format!("ws://relay{relay}.test")).collect();
+        let now = members[OWNER].clocks(FOUNDED);
+        let client = Client::found(now, setup(seed, OWNER, &mut rng), "Simulated", relays)?;
+        let address = client.address();
+        let general = client.view().channels().first().context("the community has no channel")?.id;
+        members[OWNER].process = Some(Process::new(client));
+
+        let account = |number| Account {
+            key: address.member_key(&Seed(seed).identity(number)).public(),
+            name: member_name(number),
+            class: 0,
+            independent: true,
+            passive: false,
+            insider: false,
+            removable: true,
+        };
+        let others = (1..CHANNELS).map(|channel| ChannelId::random(channel == PRIVATE, &mut rng));
+        let script = Script {
+            seed,
+            start_unix_ms: START_UNIX_MS,
+            duration: plot.duration,
+            end: plot.end,
+            accounts: (0..ACCOUNTS as u32).map(account).collect(),
+            channels: std::iter::once(general).chain(others).collect(),
+            classes: Vec::new(),
+            messages: plot.messages.clone(),
+            latency_windows: Vec::new(),
+            heals: vec![plot.healed],
+            send_quorum: None,
+            unreliable_relays: plot.shaky.clone(),
+            address,
+        };
+        let network = Network::new(plot, &script.address.control, Seed(seed).rng("network", 0));
+        let tape = Tape { script, entries: Vec::new(), holdings: Vec::new() };
+        let mut world = Self { tape, now: FOUNDED, members, network, invite: None, rng };
+        world.opened(OWNER, Start::Warm);
+        Ok(world)
+    }
+
+    pub fn play(&mut self, plot: &Plot) -> anyhow::Result<()> {
+        let mut scenes = plot.scenes.iter().peekable();
+        for step in 0.. {
+            ensure!(step < MOST_STEPS, "the clients are going round in circles at {} µs", self.now);
+            let Some((scene_at, _)) = scenes.peek() else { break };
+            let sleepers = self.members.iter_mut().enumerate();
+            let alarm = sleepers
+                .filter_map(|(account, member)| Some((member.awake()?.wakes, account)))
+                .min();
+            let (alarm_at, sleeper) = alarm.unwrap_or((Time::MAX, 0));
+            let network_at = self.network.next().unwrap_or(Time::MAX);
+            self.now = self.now.max(network_at.min(alarm_at).min(*scene_at));
+            if network_at <= self.now {
+                let members = &self.members;
+                if let Some(arrival) =
+                    self.network.step(self.now, |account| members[account].is_awake())?
+                {
+                    self.arrive(arrival);
+                }
+            } else if let Some((_, scene)) = scenes.next_if(|(at, _)| *at <= self.now) {
+                self.enact(scene)?;
+            } else {
+                let now = self.members[sleeper].clocks(self.now);
+                self.members[sleeper]
+                    .awake()
+                    .into_iter()
+                    .for_each(|process| process.client.handle_timeout(now));
+                self.drain(sleeper);
+            }
+        }
+        let events =
+            self.network.relays.iter().map(|relay| relay.events().map(String::from).collect());
+        self.tape.holdings = events.collect();
+        Ok(())
+    }
+
+    fn enact(&mut self, scene: &Scene) -> anyhow::Result<()> {
+        match scene {
+            Scene::Deed(account, deed) => return self.act(*account, deed),
+            Scene::Storm { reach, silent } => {
+                self.network.set_storm(self.now, Some((reach.clone(), *silent)))
+            }
+            Scene::Heal => self.network.set_storm(self.now, None),
+            Scene::RelayUp(relay) => self.network.set_running(self.now, *relay, true),
+            Scene::RelayDown { relay, wiped } => {
+                self.network.set_running(self.now, *relay, false);
+                if *wiped {
+                    self.network.relays[*relay].wipe();
+                }
+            }
+        }
+        self.observe(OWNER, Observation::Note(format!("{scene:x?}")));
+        (0..ACCOUNTS).for_each(|account| self.observe_reach(account));
+        Ok(())
+    }
+
+    pub(super) fn observe(&mut self, account: usize, what: Observation) {
+        self.tape.entries.push(Entry { at: self.now, account, what });
+    }
+
+    /// In a storm nobody is promised anything but safety.
+    pub(super) fn observe_reach(&mut self, account: usize) {
+        let connected = self.members[account].is_awake() && self.network.is_calm();
+        self.observe(
+            account,
+            Observation::Reach(if connected { Reach::Connected { side: 0 } } else { Reach::Away }),
+        );
+    }
+
+    fn observe_status(&mut self, account: usize) {
+        if let Some(status) = self.members[account].awake().map(|process| process.client.status()) {
+            self.observe(account, Observation::Status(status));
+        }
+    }
+
+    pub(super) fn opened(&mut self, account: usize, start: Start) {
+        self.observe(account, Observation::Started(start));
+        self.observe_reach(account);
+        self.observe_status(account);
+        self.drain(account);
+    }
+
+    fn arrive(&mut self, Arrival { account, relay, connection, packets }: Arrival) {
+        let now = self.members[account].clocks(self.now);
+        for packet in packets {
+            if let Packet::Frame(frame) = &packet {
+                self.observe(account, Observation::Received(relay, frame.clone()));
+            }
+            let Some(Process { client, links, .. }) = self.members[account].awake() else { return };
+            match packet {
+                Packet::Opened(info) => client.handle_connected(now, connection, info),
+                Packet::Frame(frame) => client.handle_frame(now, connection, &frame),
+                Packet::Closed => {
+                    links.remove(&connection);
+                    client.handle_disconnected(now, connection);
+                }
+            }
+        }
+        self.drain(account);
+    }
+
+    /// The caller drains the client afterwards.
+    pub(super) fn ask(&mut self, account: usize, command: Command) -> Option<Accepted> {
+        let now = self.members[account].clocks(self.now);
+        let answer = self.members[account].awake()?.client.handle_command(now, command.clone());
+        self.observe(account, Observation::Asked(command, answer.clone()));
+        answer.ok()
+    }
+
+    pub(super) fn fetch(&mut self, account: usize, channel: u32, until: Option<u64>, began: Time) {
+        let command = Command::History {
+            channel: self.tape.script.channels[channel as usize],
+            until,
+            count: HISTORY_PAGE,
+        };
+        if let (Some(Accepted::Task(task)), Some(process)) =
+            (self.ask(account, command), self.members[account].awake())
+        {
+            process.fetches.insert(task, (channel, began));
+        }
+    }
+
+    pub(super) fn drain(&mut self, account: usize) {
+        while let Some(process) = self.members[account].awake() {
+            match process.client.poll_output() {
+                Some(Output::Connect { connection, url }) => {
+                    let script = &self.tape.script;
+                    let Some(relay) = script.address.relays.iter().position(|known| *known == url)
+                    else {
+                        continue;
+                    };
+                    let link = self.network.connect(
+                        self.now,
+                        (account, script.accounts[account].key),
+                        relay,
+                        connection,
+                    );
+                    process.links.insert(connection, (relay, link));
+                }
+                Some(Output::Disconnect(connection)) => {
+                    process
+                        .links
+                        .remove(&connection)
+                        .into_iter()
+                        .for_each(|(_, link)| self.network.hang_up(link));
+                }
+                Some(Output::Send { connection, frame }) => {
+                    let Some(&(relay, link)) = process.links.get(&connection) else { continue };
+                    self.network.send(self.now, link, Some(frame.clone()));
+                    self.observe(account, Observation::Sent(relay, frame));
+                }
+                Some(Output::Store(write)) => {
+                    self.members[account].store.write(write.clone());
+                    self.observe(account, Observation::Stored(write));
+                }
+                Some(Output::Event(event)) => self.told(account, event),
+                None => {
+                    let elapsed = process.client.poll_timeout();
+                    let wakes = self.members[account].time_of(elapsed);
+                    self.members[account]
+                        .awake()
+                        .into_iter()
+                        .for_each(|process| process.wakes = wakes);
+                    return;
+                }
+            }
+        }
+    }
+
+    fn told(&mut self, account: usize, event: Event) {
+        self.observe(account, Observation::Told(event.clone()));
+        match event {
+            Event::Message(arrival) => {
+                if let Some(arrival) = self.members[account].store.memory.keep(arrival) {
+                    self.observe(account, Observation::Shown(arrival.message));
+                }
+            }
+            Event::Status => self.observe_status(account),
+            Event::Finished { result: Ok(Outcome::Invite(invite)), .. } => {
+                self.invite = Some(invite)
+            }
+            Event::Finished { task, result: Ok(Outcome::History { next, .. }) } => {
+                let fetch =
+                    self.members[account].awake().and_then(|process| process.fetches.remove(&task));
+                match (fetch, next) {
+                    (Some((channel, began)), Some(_)) => self.fetch(account, channel, next, began),
+                    (Some((channel, began)), None) => {
+                        self.observe(account, Observation::Fetched(began, channel))
+                    }
+                    (None, _) => {}
+                }
+            }
+            _ => {}
+        }
+    }
+}
