@@ -191,22 +191,23 @@ fn batching(case: &Case<'_>, rotations: &[usize], decisive: &Events, tally: &mut
         let rotator = case.signer(rotation).filter(|_| case.firmly_saved(rotation).is_some())?;
         let previous = Fold::before(log, rotation).epoch(Scope::Community)?;
         let since: Vec<usize> = log.past(rotation).difference(&log.closure([previous])).collect();
-        let readmits = |event| {
-            let removed = |account| {
-                case.whole
-                    .removals(Scope::Community, account)
-                    .any(|removal| log.in_past(removal, event))
-            };
-            matches!(log.action(event), Action::Admit { .. })
-                && accounts(log.action(event)).into_iter().any(removed)
-        };
         let removes = |event| matches!(log.action(event), Action::Ban { .. } | Action::Kick { .. });
+        let is_urgent = |event| match log.action(event) {
+            Action::Rotate { scope, .. } => *scope == Scope::Community,
+            action @ (Action::Admit { .. } | Action::Grant { .. }) => {
+                let mut removals = accounts(action)
+                    .into_iter()
+                    .flat_map(|key| case.whole.removals(Scope::Community, key));
+                removals.any(|removal| log.in_past(removal, event))
+            }
+            _ => decisive.contains(event),
+        };
         let ordered = |&(at, order): &(Time, Order)| order == Order::Rotate && at <= published;
         (is_communal(case, rotation)
             && !case.stage.is_insider(log.events[previous].signer())
             && !rotator.orders.iter().any(ordered)
             && since.iter().any(|&event| removes(event))
-            && !since.iter().any(|&event| decisive.contains(event) || readmits(event)))
+            && !since.iter().any(|&event| is_urgent(event)))
         .then_some(previous)
     };
     let plain: BTreeMap<usize, usize> = rotations
