@@ -1,0 +1,70 @@
+use folkmoot_protocol::codec::DecodeError;
+use folkmoot_protocol::crypto::CryptoError;
+use folkmoot_protocol::ids::{MemberKey, MessageId, PublicKey};
+use folkmoot_protocol::limits::*;
+use folkmoot_protocol::message::Decrypted;
+use folkmoot_protocol::wire::{EnvelopeError, Parcel, Place, Received};
+
+use crate::*;
+
+fn open(content: &[u8]) -> Result<Decrypted, EnvelopeError> {
+    Decrypted::open(content, (KeyRef::of(content, &control())?, &chat_key()))
+}
+
+#[test]
+fn a_message_arrives_as_it_was_written() {
+    let sent = sealing(Body::text("hello"));
+    let envelope = envelope(&sent);
+    let received = Received::parse(envelope.json()).unwrap();
+    assert_eq!(received.authenticate().unwrap().frame, envelope.frame);
+    let message = open(&received.content).unwrap().verify(COMMUNITY).unwrap();
+    assert_eq!(message, sent.into_message(KEY));
+}
+
+#[test]
+fn a_member_cannot_forge_an_author() {
+    let forged = seal(&sealing(Body::text("hello")), &key(2));
+    assert_eq!(open(&forged).unwrap().verify(COMMUNITY), Err(CryptoError::BadSignature));
+}
+
+#[test]
+fn a_message_cannot_be_moved_to_another_community_or_epoch() {
+    let sealed = seal(&sealing(Body::text("hello")), &key(1));
+    assert_eq!(open(&sealed).unwrap().verify(CommunityId([1; 32])), Err(CryptoError::BadSignature));
+    let later = KeyRef { community: [1; 12], channel: None };
+    let moved = Decrypted::open(&sealed, (later, &chat_key())).unwrap();
+    assert_eq!(moved.verify(COMMUNITY), Err(CryptoError::BadSignature));
+}
+
+#[test]
+fn a_relay_cannot_put_other_content_under_an_id() {
+    let (first, second) =
+        (envelope(&sealing(Body::text("a"))), envelope(&sealing(Body::text("b"))));
+    let swapped = second.json().replace(&second.id.to_string(), &first.id.to_string());
+    assert_eq!(Received::parse(&swapped).unwrap_err(), EnvelopeError::Damaged);
+}
+
+#[test]
+fn short_messages_all_look_alike() {
+    let size = |body| envelope(&sealing(body)).frame.len();
+    let reaction = Body::React { to: MessageId([1; 16]), emoji: "👍".into(), on: true };
+    assert_eq!(size(Body::text("")), size(Body::text("x".repeat(100))));
+    assert_eq!(size(Body::text("")), size(reaction));
+}
+
+#[test]
+fn an_oversized_message_is_refused_by_its_readers_too() {
+    let sealed = seal(&sealing(Body::text("x".repeat(MAX_MESSAGE_BYTES + 1))), &key(1));
+    assert_eq!(open(&sealed).unwrap_err(), DecodeError::TooLarge("the message").into());
+}
+
+#[test]
+fn the_largest_things_fit_a_nostr_event() {
+    let mentions: Vec<MemberKey> = (0..MAX_MENTIONS).map(|n| PublicKey([n as u8; 32])).collect();
+    let text = "x".repeat(MAX_MESSAGE_BYTES);
+    let message =
+        envelope(&sealing(Body::Post { text, reply_to: Some(MessageId([1; 16])), mentions }));
+    let piece = Parcel::Piece(vec![1; MAX_PAYLOAD_BYTES].into());
+    let parcel = control().seal(&piece, &[Place::Archive; 3], &key(1), u64::MAX, &mut rng());
+    assert!(message.frame.len().max(parcel.frame.len()) <= MAX_NOSTR_EVENT_BYTES);
+}

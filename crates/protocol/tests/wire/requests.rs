@@ -1,0 +1,60 @@
+use folkmoot_protocol::crypto::CryptoError;
+use folkmoot_protocol::invite::{LinkError, check_relays};
+use folkmoot_protocol::request::{Ask, Door, Endorsement, Request};
+
+use crate::*;
+
+pub fn join(member: &SecretKey, endorsed: &SecretKey) -> Request {
+    let endorse = |by: &SecretKey| Box::new(Endorsement::new(by, COMMUNITY, endorsed.public()));
+    let ask = Ask::Join {
+        invite: endorse(&invite().key()),
+        identity: endorse(&key(3)),
+        name: "Bo".into(),
+    };
+    Request { member: member.public(), round: 0, at: 1_800_000_000, ask }
+}
+
+#[test]
+fn only_staff_read_a_request() {
+    let (door, request) = (Door::of_owner(&key(1)), join(&key(2), &key(2)));
+    let sealed = request.seal(&key(2), COMMUNITY, door.public(), &mut rng()).unwrap();
+    let granted = door.for_grant(key(4).public(), COMMUNITY, &mut rng()).unwrap();
+    let moderator = Door::from_grant(&key(4), COMMUNITY, &granted, door.public()).unwrap();
+    assert_eq!(moderator.open(COMMUNITY, &sealed), Ok(request));
+    assert!(Door::from_grant(&key(5), COMMUNITY, &granted, door.public()).is_none());
+    assert_eq!(
+        Door::of_owner(&key(5)).open(COMMUNITY, &sealed),
+        Err(CryptoError::BadCiphertext.into())
+    );
+}
+
+#[test]
+fn nobody_asks_in_another_name_or_on_another_endorsement() {
+    let door = Door::of_owner(&key(1));
+    for request in [join(&key(2), &key(2)), join(&key(5), &key(2))] {
+        let sealed = request.seal(&key(5), COMMUNITY, door.public(), &mut rng()).unwrap();
+        assert_eq!(door.open(COMMUNITY, &sealed), Err(CryptoError::BadSignature.into()));
+    }
+}
+
+#[test]
+fn one_identity_has_unrelated_keys_in_two_communities() {
+    let here = invite().address;
+    let there = Address { community: CommunityId([1; 32]), ..here.clone() };
+    assert_ne!(here.member_key(&key(3)), there.member_key(&key(3)));
+    assert_ne!(here.member_key(&key(3)).public(), key(3).public());
+}
+
+#[test]
+fn a_link_that_was_cut_short_says_so() {
+    let link = invite().to_string();
+    assert_eq!(link.parse(), Ok(invite()));
+    assert_eq!(link[..link.len() - 4].parse::<Invite>(), Err(LinkError::Damaged));
+    assert!(matches!(link.parse::<Address>(), Err(LinkError::WrongPrefix(_))));
+}
+
+#[test]
+fn a_relay_cannot_be_counted_twice() {
+    let relays = ["wss://a.example".to_owned(), "ws://A.example/".to_owned()];
+    assert_eq!(check_relays(&relays), Err(LinkError::RepeatedRelay(relays[1].clone())));
+}

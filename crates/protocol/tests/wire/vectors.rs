@@ -1,0 +1,33 @@
+//! The wire vectors in `docs/protocol.md`.
+
+use folkmoot_protocol::wire::Place;
+
+use crate::*;
+
+#[test]
+fn the_specification_holds_what_the_code_makes() {
+    let sent = sealing(Body::text("hello"));
+    let vectors = [
+        ("salt", hex::encode(control().salt())),
+        ("control", control().address(Place::Control).to_string()),
+        ("packs 2", control().address(Place::Packs(2)).to_string()),
+        ("member key", key(1).member_key(COMMUNITY).public().to_string()),
+        ("message id", sent.content.id().to_string()),
+        ("envelope", envelope(&sent).json().to_owned()),
+        ("invite", invite().to_string()),
+    ];
+    let mut text = String::new();
+    for (name, value) in &vectors {
+        for (n, part) in value.as_bytes().chunks(96).enumerate() {
+            text += &format!(
+                "    {:<14}{}\n",
+                if n == 0 { name } else { "" },
+                String::from_utf8_lossy(part)
+            );
+        }
+    }
+    assert!(
+        include_str!("../../../../docs/protocol.md").contains(&text),
+        "docs/protocol.md should hold:\n{text}"
+    );
+}
