@@ -61,12 +61,8 @@ fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &
             tally.count(Promise::SendsComplete, 1);
             continue;
         }
-        let kept_outbox =
-            sender.presence.catch_ups.iter().all(|catch_up| {
-                catch_up.from <= planned.at || catch_up.start != crate::Start::Empty
-            });
         let could_have = can_send
-            && kept_outbox
+            && sender.presence.kept_disk(planned.at, script.end)
             && planned.at <= settled
             && sender.presence.stays_from(settled)
             && case.whole.is_member(case.scope(planned), case.key(planned.sender))

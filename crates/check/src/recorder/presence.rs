@@ -25,7 +25,7 @@ pub enum Start {
     Warm,
     /// After a time offline.
     Return,
-    /// With an empty disk.
+    /// With an empty disk, or one that has lost some of what it had.
     Empty,
 }
 
@@ -73,10 +73,12 @@ pub struct Presence {
     /// What the scenario does to it. A newcomer is out all the same until it is let in.
     pub scripted: Reach,
     joining: bool,
+    wipes: Vec<Time>,
 }
 
 impl Presence {
     pub fn started(&mut self, now: Time, start: Start, bytes: u64) {
+        self.wipes.extend((start == Start::Empty).then_some(now));
         self.catch_ups.pop_if(|cut_short| cut_short.to.is_none() && now < cut_short.from + GRACE);
         self.catch_ups.push(CatchUp { start, joining: false, from: now, to: None, bytes });
         self.status(now, Some(Hold::CatchingUp), bytes);
@@ -140,6 +142,11 @@ impl Presence {
             let had_time = spells.iter().any(|spell| spell.attends(catch_up.from + CATCH_UP));
             catch_up.to.is_some() || had_time || connected && catch_up.joining
         });
+    }
+
+    /// Whether nothing that the client had written by `from` was lost by `to`.
+    pub fn kept_disk(&self, from: Time, to: Time) -> bool {
+        !self.wipes.iter().any(|wipe| (from..=to).contains(wipe))
     }
 
     pub fn at(&self, time: Time) -> Option<&Spell> {

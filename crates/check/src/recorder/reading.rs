@@ -270,7 +270,7 @@ impl Reading {
                 let author = short(&author.0);
                 let Some(&at) = self.last_shown.get(&author) else { continue };
                 record.tally.count(Promise::Silence, 1);
-                if at > folded {
+                if at > folded && presence.kept_disk(folded, at) {
                     record.sightings.push(Sighting {
                         reader,
                         author,

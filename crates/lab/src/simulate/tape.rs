@@ -100,10 +100,11 @@ impl Tape {
 
     /// One line for each entry, with envelopes opened and accounts by their numbers.
     pub fn trace(&self, frames: bool) -> impl Iterator<Item = String> {
+        let mut last_statuses = vec![String::new(); self.script.accounts.len()];
         self.entries.iter().filter_map(move |Entry { at, account, what }| {
             let line = match what {
                 Observation::Note(note) => format!("** {note}"),
-                Observation::Started(_) | Observation::Reach(_) | Observation::Fetched(..) => {
+                Observation::Started(_) | Observation::Fetched(..) => {
                     format!("{what:?}")
                 }
                 Observation::Asked(_, Err(refusal)) => format!("refuses: {refusal}"),
@@ -116,7 +117,9 @@ impl Tape {
                 Observation::Told(Event::Status) => return None,
                 Observation::Told(event) => format!("{event:.200?}"),
                 Observation::Status(Status { membership, hold, epoch, .. }) => {
-                    format!("is {membership:?}, hold {hold:?}, epoch {epoch:?}")
+                    let line = format!("is {membership:?}, hold {hold:?}, epoch {epoch:?}");
+                    (std::mem::replace(&mut last_statuses[*account], line.clone()) != line)
+                        .then_some(line)?
                 }
                 Observation::Shown(message) => format!("shows {:?}", message.id),
                 Observation::Asked(Command::Send { .. }, Ok(id)) => format!("accepts {id:?}"),
@@ -134,7 +137,10 @@ impl Tape {
 
     fn who(&self, key: MemberKey) -> impl fmt::Debug {
         let number = self.script.accounts.iter().position(|account| account.key == key);
-        fmt::from_fn(move |f| number.map_or(write!(f, "#"), |number| write!(f, "#{number}")))
+        fmt::from_fn(move |f| match number {
+            Some(number) => write!(f, "#{number}"),
+            None => write!(f, "{key:.8}"),
+        })
     }
 
     fn control(&self, event: &Unverified) -> String {
