@@ -3,6 +3,7 @@
 //! Every client has each relay show the current rotation once a connection, and passes it on if it cannot. The first
 //! stewards in line also check for the rest of the log, and copy everything to a relay that has lost it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use folkmoot_protocol::control::Field;
@@ -13,6 +14,7 @@ use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Lane, Links, Search, SearchId};
+use crate::{Event, Outcome, Task};
 
 #[derive(Debug, Default, Clone)]
 struct Proof {
@@ -54,6 +56,9 @@ pub struct Audit {
     found: Vec<Found>,
     audited: (Duration, Links),
     copying: Option<(SearchId, Links, Copying)>,
+    /// Refills that the member asked for, and whether the first has begun.
+    demands: VecDeque<(Task, Vec<String>)>,
+    demand_begun: bool,
 }
 
 fn look_for(core: &mut Core, id: EventId, links: Links) -> SearchId {
@@ -61,9 +66,44 @@ fn look_for(core: &mut Core, id: EventId, links: Links) -> SearchId {
     core.net.search(search, &core.io)
 }
 
+fn whole_log(core: &Core) -> Search {
+    Search::new(Lane::Copy, vec![core.at(Place::Control), core.at(Place::Archive)])
+        .by(core.authors.clone())
+}
+
 impl Audit {
     pub fn is_busy(&self) -> bool {
         matches!(self.copying, Some((_, _, Copying::Log { .. } | Copying::Chat)))
+    }
+
+    /// For a new list of relays.
+    pub fn reset(&mut self) {
+        *self = Self { demands: std::mem::take(&mut self.demands), ..Self::default() };
+    }
+
+    pub fn demand(&mut self, task: Task, relays: Vec<String>) {
+        self.demands.push_back((task, relays));
+    }
+
+    fn serve_demand(&mut self, core: &mut Core) {
+        let Some((task, relays)) = self.demands.front().filter(|_| self.copying.is_none()) else {
+            return;
+        };
+        let listed = core.address.relays.iter().enumerate();
+        let targets: Links =
+            listed.filter(|(_, url)| relays.contains(url)).map(|(link, _)| link).collect();
+        if !core.settled || !targets.without(core.net.open()).is_empty() {
+            self.demand_begun = false;
+        } else if !self.demand_begun {
+            self.demand_begun = core.net.is_decided(&mut core.io);
+            if self.demand_begun {
+                self.start_copying(core, whole_log(core), targets, Copying::Log { chat: true });
+            }
+        } else if !core.net.is_publishing() {
+            core.io.emit(Event::Finished { task: *task, result: Ok(Outcome::Saved(Vec::new())) });
+            self.demands.pop_front();
+            (self.demand_begun, core.net.stirred) = (false, true);
+        }
     }
 
     /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
@@ -89,6 +129,7 @@ impl Audit {
             self.audit(core, epoch, turn);
         }
         self.finish_copying(core);
+        self.serve_demand(core);
         for (link, envelope) in std::mem::take(&mut core.net.refused) {
             redate(core, link, &envelope);
         }
@@ -210,9 +251,7 @@ impl Audit {
                 if lacks(&found[0], link) { empty.add(link) } else { behind.add(link) }
             }
         }
-        let search =
-            Search::new(Lane::Copy, vec![core.at(Place::Control), core.at(Place::Archive)])
-                .by(core.authors.clone());
+        let search = whole_log(core);
         if !empty.is_empty() {
             self.start_copying(core, search, empty, Copying::Log { chat: true });
         } else if !behind.is_empty() {

@@ -155,6 +155,11 @@ impl Client {
                 self.tasks += 1;
                 return Ok(Accepted::Task(task));
             }
+            Command::Refill(relays) => {
+                self.audit.demand(task, relays);
+                self.tasks += 1;
+                return Ok(Accepted::Task(task));
+            }
             Command::Staff(command) => {
                 // One that is still queued may be what makes this one possible.
                 if core.settled && self.staff.len() == 0 {
@@ -260,7 +265,7 @@ impl Client {
             core.net.set_relays(&relays, &mut core.io);
             core.address.relays = relays;
             core.update_quorum();
-            self.audit = Audit::default();
+            self.audit.reset();
             self.reported = None;
         }
     }
@@ -338,7 +343,7 @@ impl Client {
     }
 
     fn is_busy(&self) -> bool {
-        self.core.net.is_publishing() || self.steward.is_busy() || self.audit.is_busy()
+        self.core.net.is_publishing() || self.steward.is_busy(&self.core) || self.audit.is_busy()
     }
 
     fn report(&mut self, hold: Option<Hold>) {

@@ -2,7 +2,7 @@
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_enum;
-use folkmoot_protocol::ids::{EventId, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::keys;
 
 /// The name of a record. No two devices of one member make the same name for different work.
@@ -15,6 +15,8 @@ pub enum Key {
     Wish,
     /// The Unix second up to which mentions have been received.
     Mentions,
+    /// Our last post in a channel in slow mode.
+    LastPost(ChannelId),
     Outbox(MessageId),
     /// A staff command that has not been signed yet.
     Staff([u8; 16]),
@@ -30,6 +32,7 @@ codec_enum!(Key {
     4 => Staff(name),
     5 => Unsaved(event),
     6 => Mentions,
+    7 => LastPost(channel),
 });
 
 /// Whether a record is unfinished work, which only one running client should take up. The others may be shared.

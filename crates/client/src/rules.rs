@@ -134,9 +134,9 @@ pub fn joining(
     }
 }
 
+/// Lifting a ban is already a decision to let someone back, so only a kick makes them need approval.
 pub fn was_kicked(authority: &Authority, member: MemberKey) -> bool {
-    authority
-        .removals(Scope::Community, member)
-        .iter()
-        .any(|removal| removal.stands && !is_leave(removal.event.action()))
+    authority.removals(Scope::Community, member).iter().any(|removal| {
+        removal.stands && matches!(removal.event.action(), Action::Kick { left: false, .. })
+    })
 }

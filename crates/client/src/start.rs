@@ -122,6 +122,9 @@ impl Client {
                 }
                 Key::Wish => client.standing.wish = Some(Codec::from_bytes(value)?),
                 Key::Mentions => client.following.mentions_heard = Codec::from_bytes(value)?,
+                Key::LastPost(channel) => {
+                    _ = client.outbox.last_posts.insert(channel, Codec::from_bytes(value)?)
+                }
                 Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_) => {}
             }
         }

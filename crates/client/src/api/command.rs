@@ -35,6 +35,9 @@ pub enum Command {
         until: Option<u64>,
         count: usize,
     },
+    /// Copies the log, the keys and all the chat that this member can find from the other relays to these, as
+    /// stewards do unasked. Gives [`Accepted::Task`], which ends in [`super::Outcome::Saved`] of nothing.
+    Refill(Vec<String>),
     /// Gives [`Accepted::Task`]. Staff work is done in the order asked, and survives a restart.
     Staff(StaffCommand),
 }

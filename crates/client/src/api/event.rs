@@ -58,6 +58,10 @@ pub struct Arrival {
 pub enum Hidden {
     #[error("its author was removed from the community")]
     AuthorRemoved,
+    /// History that is dated before its author's removal. Nothing proves the date, since the removed keep their old
+    /// keys, so it may be shown only with a warning.
+    #[error("its author was removed, and its date cannot be verified")]
+    Unverified,
     #[error("its author was banned, and their messages hidden")]
     Purged,
     #[error("staff removed it")]

@@ -49,7 +49,7 @@ pub struct Outbox {
     hold: Option<Hold>,
     last_sent_ms: u64,
     /// Our last post in each channel in slow mode.
-    last_posts: BTreeMap<ChannelId, (MessageId, u64)>,
+    pub last_posts: BTreeMap<ChannelId, (MessageId, u64)>,
     /// Signs envelopes. Each epoch gets another, and none is known to anyone else.
     throwaway: Option<(EventId, SecretKey)>,
 }
@@ -306,6 +306,7 @@ impl Outbox {
 
         if rules::slow_mode(&core.authority, &intent.content, core.io.unix_s()).is_some() {
             self.last_posts.insert(intent.content.channel, (intent.id, sealing.sent_ms));
+            core.io.put(Key::LastPost(intent.content.channel), &(intent.id, sealing.sent_ms));
         }
         intent.tell(core, Progress::Sending { epoch });
         // Relays that are slow because they are overloaded must not be sent ever more.

@@ -168,7 +168,7 @@ impl Reader {
     fn judge(&mut self, core: &mut Core, held: Held) {
         let (message, authority) = (&held.message, &core.authority);
         let (content, sent) = (&message.content, message.sent_ms / 1000);
-        let mut hidden = None;
+        let (mut hidden, mut unverified) = (None, false);
         if !authority.is_member(content.channel.scope(), content.author) {
             let removals = authority.removals(content.channel.scope(), content.author);
             let mut standing = removals
@@ -187,12 +187,15 @@ impl Reader {
                     || epoch.is_none_or(|epoch| authority.in_past(removal.id(), epoch))
             };
             if let Some(removal) = standing.find(silences) {
+                let before = sent <= removal.at().saturating_add(CLOCK_TOLERANCE_MS as u64 / 1000)
+                    && epoch.is_some_and(|epoch| !authority.in_past(removal.id(), epoch));
                 if held.way != Way::History {
                     self.junk += 1;
                     let removal = removal.id();
                     return push_bounded(&mut self.silenced, (held, removal));
                 }
-                hidden = Some(Hidden::AuthorRemoved);
+                hidden = (!before).then_some(Hidden::AuthorRemoved);
+                unverified = true;
             }
         }
         // A live message is judged by our clock, or backdating would get round every rule.
@@ -220,7 +223,8 @@ impl Reader {
                     self.turns.insert(turn, message.id);
                 }
                 taken.then_some(Hidden::TooFast)
-            });
+            })
+            .or(unverified.then_some(Hidden::Unverified));
         let at_ms = message.sent_ms.min(now + CLOCK_TOLERANCE_MS as u64);
         core.io.emit(Event::Message(Arrival {
             message: held.message,

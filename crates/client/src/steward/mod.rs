@@ -88,8 +88,12 @@ impl Steward {
         self.presence.has_company()
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.rotors.values().any(Rotor::is_busy)
+    pub fn is_busy(&self, core: &Core) -> bool {
+        let reading_desk = self.door.is_some()
+            && core.settled
+            && core.net.hearing(Lane::Desk).count() < core.quorum;
+        reading_desk
+            || self.rotors.values().any(Rotor::is_busy)
             || self.handover.is_busy()
             || self.housekeeping.is_busy()
     }
