@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use folkmoot_client::{Refusal, Setting, StaffCommand};
-use folkmoot_protocol::control::Field;
+use folkmoot_client::{Setting, StaffCommand, View};
+use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
-use folkmoot_runtime::{Error, Update, names};
+use folkmoot_runtime::{Update, names};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -150,7 +150,7 @@ impl Command {
     }
 }
 
-/// Saves a kick or a ban, and rotates unless a steward is there to do it.
+/// Saves a kick or a ban, and sees it through.
 pub async fn remove(
     session: &Session<'_>,
     scope: Scope,
@@ -160,18 +160,7 @@ pub async fn remove(
 ) -> Result<()> {
     let community = &session.community;
     let events = session.save([removal]).await?;
-    let mut locked_out = timeout(STEWARD_PATIENCE, lockout(session, scope)).await.is_ok();
-    let stewarded = community.has_resident_steward() || community.status().await?.steward_online;
-    if !locked_out && (now || !stewarded) {
-        locked_out = match session.save([StaffCommand::Rotate(scope)]).await {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(Error::Refused(Refusal::NotPermitted))) =>
-            {
-                false
-            }
-            rotated => rotated.map(|_| true)?,
-        };
-    }
+    let locked_out = lock_out(session, scope, now).await?;
     let text = match locked_out {
         true => "The key has been changed, so they can read nothing new.",
         false => "They are silenced, and will be locked out by a steward's next change of key.",
@@ -183,11 +172,39 @@ pub async fn remove(
     Ok(())
 }
 
-/// Ready once the current epoch is after every removal.
-async fn lockout(session: &Session<'_>, scope: Scope) -> Result<()> {
-    let mut updates = session.community.updates();
-    while !session.community.view().await?.authority().pending_removals(scope).is_empty() {
-        while !matches!(updates.next().await, Some(Update::Control(_) | Update::Lagged) | None) {}
+/// Rotates after a kick or a ban, unless a steward is there to do it. Says whether the removed are locked out.
+pub async fn lock_out(session: &Session<'_>, scope: Scope, now: bool) -> Result<bool> {
+    let community = &session.community;
+    let rotated = async {
+        let mut updates = community.updates();
+        while is_exposed(&community.view().await?, scope) {
+            while !matches!(updates.next().await, Some(Update::Control(_) | Update::Lagged) | None)
+            {
+            }
+        }
+        anyhow::Ok(true)
+    };
+    if let Ok(rotated) = timeout(STEWARD_PATIENCE, rotated).await {
+        return rotated;
+    }
+    let stewarded = community.has_resident_steward() || community.status().await?.steward_online;
+    let ours = (now || !stewarded) && community.view().await?.may(Permissions::ROTATE);
+    session.save(ours.then_some(StaffCommand::Rotate(scope))).await?;
+    Ok(ours)
+}
+
+/// Whether someone who was kicked or banned holds the current key.
+fn is_exposed(view: &View, scope: Scope) -> bool {
+    let pending = view.authority().pending_removals(scope);
+    pending.iter().any(|removal| !matches!(removal.event.action(), Action::Kick { left: true, .. }))
+}
+
+/// For after any command: a removal may have been queued, or its command killed before the rotation.
+pub async fn finish_removals(session: &Session<'_>) -> Result<()> {
+    let (status, view) = (session.community.status().await?, session.community.view().await?);
+    let unattended = !session.community.has_resident_steward() && !status.steward_online;
+    if unattended && status.caught_up && view.may(Permissions::ROTATE) {
+        lock_out(session, Scope::Community, false).await?;
     }
     Ok(())
 }

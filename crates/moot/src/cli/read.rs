@@ -78,6 +78,7 @@ fn line(post: &Post) -> String {
             post.reply_to.is_some(),
             post.reply_to.map_or(String::new(), |id| format!("reply to {id:.8}")),
         ),
+        (post.unverified, "since removed, date unverified".into()),
         (post.edited, "edited".into()),
         (post.deleted, "deleted".into()),
         (!post.reactions.is_empty(), reactions.collect::<Vec<_>>().join(", ")),
@@ -97,11 +98,7 @@ async fn fetch(
     let community = &session.community;
     let status = community.status().await?;
     if status.membership != Membership::Member {
-        note(format_args!(
-            "warning: {}, so these are only the messages that you already had",
-            standing(&status)
-        ));
-        return Ok(false);
+        note(format_args!("warning: {}, so nothing new can be read", standing(&status)));
     }
     if status.relays.iter().all(|relay| !relay.connected) {
         return Ok(false);
@@ -170,7 +167,11 @@ async fn follow(session: &Session<'_>, channel: &Channel, limit: usize) -> Resul
         if first.len() < limit { 0 } else { first.first().map_or(began_ms, |post| post.at_ms) };
     let is_new = |post: &Post| {
         let shown = first.binary_search_by_key(&post.cursor(), Post::cursor).is_ok();
-        post.channel == channel.id && !shown && post.at_ms >= oldest_ms && !post.deleted
+        post.channel == channel.id
+            && !shown
+            && post.at_ms >= oldest_ms
+            && !post.deleted
+            && !post.unverified
     };
     while let Some(update) = updates.next().await {
         match update {

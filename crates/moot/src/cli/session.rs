@@ -65,7 +65,12 @@ impl<'a> Session<'a> {
     /// Does `work`, and closes the community cleanly however that ends.
     pub async fn run(self, work: impl AsyncFnOnce(&Self) -> Result<()>) -> Result<()> {
         let result = work(&self).await;
-        _ = timeout(LINGER, self.community.until(|status| !status.busy)).await;
+        let idle = || timeout(LINGER, self.community.until(|status| !status.busy));
+        if idle().await.is_ok() {
+            // The command itself has had its answer, and whatever is left of this stays queued.
+            _ = super::moderation::finish_removals(&self).await;
+            _ = idle().await;
+        }
         // What the relays have saved is done, and must not be reported as something to try again.
         if let (Err(error), Ok(())) = (self.community.close().await, &result) {
             note(format_args!("warning: {error}"));

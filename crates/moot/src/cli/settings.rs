@@ -1,9 +1,10 @@
 //! The community's relays and settings.
 
+use std::pin::pin;
+
 use anyhow::{Result, ensure};
 use folkmoot_client::{Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::invite::check_relays;
 use serde_json::json;
 
 use super::output::{note, table};
@@ -104,17 +105,21 @@ async fn relays(session: &Session<'_>, change: Option<Change>) -> Result<()> {
                 }
             }
         }
-        check_relays(&relays)?;
-        session
-            .save([StaffCommand::Edit(vec![(Field::Relays, Setting::Text(relays.join("\n")))])])
-            .await?;
-        let filled = session.until(session.patience(), |status| {
-            !status.busy && status.relays.iter().all(|relay| relay.caught_up)
-        });
-        if filled.await?.is_none() {
-            note(
-                "warning: not every relay is filled yet. `moot steward` finishes that, and `moot status` shows it.",
+        // A long copy may take any time, as long as the relays are there to take it.
+        let mut moving = pin!(session.community.set_relays(relays.clone()));
+        while session.wait(session.patience(), &mut moving).await?.transpose()?.is_none() {
+            let status = session.community.status().await?;
+            let lost = status
+                .relays
+                .iter()
+                .filter(|relay| !relay.connected)
+                .map(|relay| relay.url.as_str());
+            let lost = lost.collect::<Vec<_>>().join(", ");
+            ensure!(
+                status.busy && status.caught_up,
+                "the change is unfinished; give it again when the relays are in reach ({lost})"
             );
+            note("still copying to the new relays…");
         }
     }
     session.options.show(&relays, relays.join("\n"));

@@ -9,7 +9,7 @@ use folkmoot_runtime::{Community, Duty, Update, audit};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde_json::json;
-use tokio::time::interval;
+use tokio::time::{Instant, interval};
 
 use super::Options;
 use super::output::{count, note};
@@ -52,11 +52,13 @@ pub async fn run(options: &Options) -> Result<()> {
 /// Returns only if the community stops by itself.
 async fn report(options: &Options, community: Community, name: String) -> Result<()> {
     let (mut updates, mut said, mut waiting) = (community.updates(), String::new(), 0);
+    let began = Instant::now();
     let mut told = community.view().await?.authority().events().len();
     loop {
         let status = community.status().await?;
         let state = standing(&status);
-        if status.caught_up || said == "ready" || said.is_empty() {
+        // Every start begins offline, which is news only if it lasts.
+        if status.caught_up || began.elapsed() > RESCAN {
             if state != said {
                 options.show(
                     json!({ "community": community.id(), "state": state }),

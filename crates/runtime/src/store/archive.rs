@@ -20,13 +20,14 @@ const SCHEMA: &str = "
         serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, channel BLOB NOT NULL, author BLOB NOT NULL,
         name TEXT NOT NULL, at_ms INTEGER NOT NULL, live INTEGER NOT NULL, reply_to BLOB, mentions BLOB NOT NULL,
         mentions_me INTEGER NOT NULL, edited INTEGER NOT NULL DEFAULT 0, deleted INTEGER NOT NULL DEFAULT 0,
-        text TEXT NOT NULL
+        unverified INTEGER NOT NULL, text TEXT NOT NULL
     );
     CREATE INDEX timeline ON posts (channel, at_ms, id);
     CREATE INDEX mentions ON posts (channel, at_ms) WHERE mentions_me;
     CREATE TABLE amendments (
         serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, target BLOB NOT NULL, channel BLOB NOT NULL,
-        author BLOB NOT NULL, written_ms INTEGER NOT NULL, kind TEXT NOT NULL, text TEXT NOT NULL
+        author BLOB NOT NULL, written_ms INTEGER NOT NULL, unverified INTEGER NOT NULL, kind TEXT NOT NULL,
+        text TEXT NOT NULL
     );
     CREATE INDEX amendments_of ON amendments (target, channel, author);
     CREATE TABLE names (member BLOB PRIMARY KEY, name TEXT NOT NULL, at_ms INTEGER NOT NULL) WITHOUT ROWID;
@@ -47,10 +48,11 @@ const SCHEMA: &str = "
     END;
 ";
 
-/// The amendments of the row `posts` that only its author may make.
+/// The amendments of the row `posts` that only its author may make. The removed may delete, but not rewrite.
 macro_rules! by_its_author {
     () => {
-        "FROM amendments AS a WHERE (a.target, a.channel, a.author) = (posts.id, posts.channel, posts.author)"
+        "FROM amendments AS a WHERE (a.target, a.channel, a.author) = (posts.id, posts.channel, posts.author)
+        AND (kind = 'delete' OR a.unverified <= posts.unverified)"
     };
 }
 
@@ -82,21 +84,36 @@ impl Archive {
     pub(super) fn keep(&self, arrival: &Arrival) -> Result<()> {
         let (id, content) = (arrival.message.id.0, &arrival.message.content);
         let (channel, author, at_ms) = (content.channel.0, content.author.0, time(arrival.at_ms));
+        let unverified = arrival.hidden.is_some();
         let amend = |target: &MessageId, kind: &str, text: &str| {
-            let values =
-                params![id, target.0, channel, author, time(content.written_ms), kind, text];
-            self.run("INSERT OR IGNORE INTO amendments VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", values)
+            let values = params![
+                id,
+                target.0,
+                channel,
+                author,
+                time(content.written_ms),
+                unverified,
+                kind,
+                text
+            ];
+            self.run(
+                "INSERT OR IGNORE INTO amendments VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)",
+                values,
+            )
         };
         let (new, post) = match &content.body {
             Body::Post { text, reply_to, mentions } => {
-                let insert =
-                    "INSERT OR IGNORE INTO posts VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?)";
-                let (reply_to, me) = (reply_to.map(|id| id.0), mentions.contains(&self.me));
+                let insert = "INSERT OR IGNORE INTO posts VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?, ?)";
+                let (reply_to, me) =
+                    (reply_to.map(|id| id.0), mentions.contains(&self.me) && !unverified);
                 let (name, live, mentions) = (&content.name, arrival.live, mentions.to_bytes());
-                let values =
-                    params![id, channel, author, name, at_ms, live, reply_to, mentions, me, text];
+                let values = params![
+                    id, channel, author, name, at_ms, live, reply_to, mentions, me, unverified,
+                    text
+                ];
                 (self.run(insert, values)?, Some(arrival.message.id))
             }
+            Body::React { .. } if unverified => (false, None),
             Body::React { to, emoji, on } => {
                 (amend(to, if *on { "on" } else { "off" }, emoji)?, None)
             }
@@ -108,7 +125,9 @@ impl Archive {
         }
         let rename = "INSERT INTO names VALUES (?1, ?2, ?3)
             ON CONFLICT DO UPDATE SET name = ?2, at_ms = ?3 WHERE (?3, ?2) > (at_ms, name)";
-        self.run(rename, params![author, content.name, at_ms])?;
+        if !unverified {
+            self.run(rename, params![author, content.name, at_ms])?;
+        }
         self.run("INSERT OR IGNORE INTO marks (channel) VALUES (?)", [channel])?;
         post.map_or(Ok(()), |post| self.settle(post))
     }

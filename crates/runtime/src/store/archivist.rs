@@ -187,7 +187,7 @@ impl<F: Fn(Update)> Desk<F> {
         // A post that has yet to be announced will come with its amendments.
         changed.retain(|post| post.serial <= self.announced.0);
         let mut new = self.reader.stored_after(self.announced.0, usize::MAX)?;
-        new.retain(|post| post.serial <= posts);
+        new.retain(|post| post.serial <= posts && !post.unverified);
         self.announced = (posts, amendments);
         for post in new {
             (self.announce)(Update::Posted { live: post.live, post: Arc::new(post) });

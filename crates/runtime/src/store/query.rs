@@ -20,7 +20,7 @@ macro_rules! select_posts {
     ($rest:literal) => {
         concat!(
             "SELECT serial, id, channel, author, name, at_ms, live, reply_to, mentions, edited, deleted,
-            posts.text, acks, relays FROM ",
+            posts.text, acks, relays, unverified FROM ",
             $rest
         )
     };
@@ -90,7 +90,7 @@ impl Reader {
     }
 
     pub fn marks(&self) -> Result<Vec<Mark>> {
-        let unread = "SELECT author, id FROM posts WHERE channel = ? AND at_ms > ? AND NOT deleted";
+        let unread = "SELECT author, id FROM posts WHERE channel = ? AND at_ms > ? AND NOT deleted AND NOT unverified";
         let mentions =
             "SELECT author, id FROM posts WHERE channel = ? AND at_ms > ? AND mentions_me";
         let marks = self
@@ -205,6 +205,7 @@ fn read_post(row: &Row<'_>) -> Result<Post> {
         mentions: Codec::from_bytes(&row.get::<_, Vec<u8>>(8)?)?,
         edited: row.get(9)?,
         deleted: row.get(10)?,
+        unverified: row.get(14)?,
         text: row.get(11)?,
         reactions: Vec::new(),
         saved: saved.map(|(acks, relays)| Acks { acks, relays }),

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
-use folkmoot_client::{Arrival, Saved, View, Write};
+use folkmoot_client::{Arrival, Hidden, Saved, View, Write};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::invite::Address;
 
@@ -77,7 +77,7 @@ impl Storage for Sqlite {
     }
 
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
-        if arrival.hidden.is_none() {
+        if matches!(arrival.hidden, None | Some(Hidden::Unverified)) {
             self.archivist.send(Job::Keep(arrival));
         }
         None

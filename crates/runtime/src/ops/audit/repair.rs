@@ -74,27 +74,24 @@ pub fn undo(view: &View, by: MemberKey, since: u64) -> Undo {
 
     let (mut unban, mut ban, mut demote) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     let (mut expel, mut left) = (BTreeMap::<Scope, BTreeSet<MemberKey>>::new(), Vec::new());
-    // The counting bans of an account by anyone else, or from before.
-    let other_bans = |key| {
-        let removals = log.removals(Scope::Community, key).into_iter();
-        removals.filter(|removal| {
-            !ids.contains(&removal.event.id())
-                && matches!(removal.event.action(), Action::Ban { .. })
+    let banned_without_them = |key| {
+        let mut removals =
+            log.removals(Scope::Community, key).into_iter().map(|removal| removal.event);
+        removals.any(|removal| {
+            matches!(removal.action(), Action::Ban { .. })
+                && !ids.contains(&removal.id())
+                && !lifted_by_another(view, removal.id(), key, &ids)
         })
     };
     for event in &theirs {
         let targets = targets(event.action()).into_iter();
         match event.action() {
             Action::Ban { .. } => {
-                unban.extend(
-                    targets.filter(|&key| {
-                        log.is_banned(key) && !other_bans(key).any(|ban| ban.stands)
-                    }),
-                );
+                unban.extend(targets.filter(|&key| log.is_banned(key) && !banned_without_them(key)))
             }
-            Action::Unban { .. } => ban.extend(targets.filter(|&key| {
-                other_bans(key).any(|ban| !lifted_by_another(view, ban.event.id(), key, &ids))
-            })),
+            Action::Unban { .. } => {
+                ban.extend(targets.filter(|&key| !log.is_banned(key) && banned_without_them(key)))
+            }
             Action::Grant { .. } => {
                 demote.extend(
                     targets
@@ -122,7 +119,7 @@ pub fn undo(view: &View, by: MemberKey, since: u64) -> Undo {
     for key in demote {
         undo.step(view, "Demote", &[key], StaffCommand::Demote(key));
     }
-    let (unban, ban) = (Vec::from_iter(unban.difference(&ban).copied()), Vec::from_iter(ban));
+    let (unban, ban) = (Vec::from_iter(unban), Vec::from_iter(ban));
     let again = StaffCommand::Ban { targets: ban.clone(), purge: false, reason: reason() };
     undo.step(view, "Ban again", &ban, again);
     undo.step(view, "Unban", &unban, StaffCommand::Unban(unban.clone()));

@@ -1,0 +1,50 @@
+//! Moving a community to other relays without leaving its history behind.
+
+use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::invite::check_relays;
+use folkmoot_protocol::limits::MAX_RELAYS;
+
+use super::Community;
+use crate::{Error, Result};
+
+impl Community {
+    /// Changes the list of relays, which only the owner may do.
+    ///
+    /// Clients read only the relays on the list. So the new ones first join the old, and the old go once the new
+    /// hold everything. If this is interrupted both stay listed, and it can be called again.
+    pub async fn set_relays(&self, relays: Vec<String>) -> Result<()> {
+        check_relays(&relays)?;
+        // Relays that are going and are out of reach have nothing to give, and would only raise the quorum.
+        let old = self.status().await?.relays.into_iter();
+        let leaving = old.filter(|relay| relay.connected && !relays.contains(&relay.url));
+        let both: Vec<_> = relays.iter().cloned().chain(leaving.map(|relay| relay.url)).collect();
+        if both.len() > MAX_RELAYS {
+            return Err(Error::invalid(format!(
+                "the old and new relays together are more than {MAX_RELAYS}: move in steps"
+            )));
+        }
+        let before = self.view().await?.relays();
+        self.list_relays(&both).await?;
+
+        let mut unfilled = relays.clone();
+        unfilled.retain(|url| !before.contains(url));
+        if unfilled.is_empty() && both != relays {
+            // What is only on a relay that goes must move. This is also how an interrupted change looks.
+            let staying = self.status().await?.relays.into_iter().filter(|relay| relay.connected);
+            unfilled = staying.map(|relay| relay.url).filter(|url| relays.contains(url)).collect();
+        }
+        if !unfilled.is_empty() {
+            self.task(Command::Refill(unfilled)).await?;
+        }
+        self.list_relays(&relays).await
+    }
+
+    async fn list_relays(&self, relays: &[String]) -> Result<()> {
+        if self.view().await?.relays() != relays {
+            self.staff(StaffCommand::Edit(vec![(Field::Relays, Setting::Text(relays.join("\n")))]))
+                .await?;
+        }
+        self.until(|status| status.relays.iter().map(|relay| &relay.url).eq(relays)).await.map(drop)
+    }
+}
