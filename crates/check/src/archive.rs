@@ -23,6 +23,14 @@ impl Holdings {
     pub fn add(&mut self, json: &str) {
         self.0.extend(Received::parse(json).map(|event| short(&event.id.0)));
     }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.0.iter().flat_map(|id| id.to_le_bytes()).collect()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(bytes.as_chunks().0.iter().copied().map(Short::from_le_bytes).collect())
+    }
 }
 
 /// How a control event reached the relays. [`Time::MIN`] is in the history.

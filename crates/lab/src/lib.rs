@@ -2,6 +2,7 @@
 
 mod direct;
 pub mod front;
+pub mod heap;
 pub mod history;
 pub mod insider;
 pub mod liar;
@@ -15,3 +16,4 @@ pub mod simulate;
 pub mod tally;
 pub mod time;
 mod victims;
+pub mod worker;

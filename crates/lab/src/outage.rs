@@ -117,7 +117,7 @@ impl Host<'_> {
     }
 }
 
-fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+pub(crate) fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     std::fs::create_dir_all(to)?;
     std::fs::read_dir(from)?.try_for_each(|entry| {
         let entry = entry?;

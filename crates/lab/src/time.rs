@@ -33,6 +33,10 @@ impl RunClock {
         Self { start_unix_ms, anchor: Instant::now(), anchor_at }
     }
 
+    pub fn advance(&mut self, by: Micros) {
+        self.anchor_at += by;
+    }
+
     pub fn now(&self) -> Micros {
         self.anchor_at + self.anchor.elapsed().as_micros() as Micros
     }

@@ -1,5 +1,56 @@
-//! The community's past, built before the run with real keys and signatures.
+//! The community's past, built before the run with real keys and signatures, as its staff would have made it.
+//!
+//! `chronicle` signs the control log and deals the keys, one event after another. `press` then puts all that and the
+//! messages into envelopes, on every core.
 
+mod chronicle;
 mod past;
+mod press;
 
-pub use past::Past;
+use std::path::{Path, PathBuf};
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::Unverified;
+
+pub use past::{Logs, Past};
+
+use crate::plan::Plan;
+
+/// Where a history is kept.
+#[derive(Debug, Clone, Copy)]
+pub struct Folder<'a>(pub &'a Path);
+
+impl Folder<'_> {
+    /// Written last, so a folder that has it is complete.
+    pub fn past(self) -> PathBuf {
+        self.0.join("past.bin")
+    }
+
+    fn log(self) -> PathBuf {
+        self.0.join("log.bin")
+    }
+
+    /// The Nostr events under the control key, one a line.
+    pub fn parcels(self) -> PathBuf {
+        self.0.join("parcels.jsonl")
+    }
+
+    /// All the Nostr events: the parcels, and then the messages.
+    pub fn events(self) -> [PathBuf; 2] {
+        [self.parcels(), self.0.join("messages.jsonl")]
+    }
+
+    /// A relay's data, holding all the events.
+    pub fn relay(self) -> PathBuf {
+        self.0.join("relay")
+    }
+}
+
+/// Writes the log and the events of a history that ends at the Unix time `until`.
+pub fn build(plan: &Plan, until: u64, folder: Folder<'_>) -> anyhow::Result<Past> {
+    std::fs::create_dir_all(folder.0)?;
+    let chronicle = chronicle::write(plan, until)?;
+    let log: Vec<Unverified> = chronicle.authority.events().map(|e| Unverified::clone(e)).collect();
+    std::fs::write(folder.log(), log.to_bytes())?;
+    press::print(plan, &chronicle, until, folder)
+}

@@ -1,15 +1,24 @@
-//! What a run needs to know of the history, and where the rest of it is kept.
+//! What a run needs to know of the history.
 
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::invite::{Address, Invite};
 
+use super::Folder;
+use crate::plan::{MemberNo, Origin, Plan};
+use crate::scenario::{Population, Scenario};
+
 #[derive(Debug, Clone)]
 pub struct Past {
+    /// A hash of all in the plan that decides the history.
+    pub basis: [u8; 16],
     /// Admits anyone, for ever. Its relays have names, not addresses, so that one history serves on any hosts.
     pub invite: Invite,
     /// Every account's key, by its number.
@@ -23,25 +32,75 @@ pub struct Past {
     pub message_times: Vec<u64>,
 }
 
-codec_struct!(Past { invite, members, epoch_times, log_lengths, message_times });
+codec_struct!(Past { basis, invite, members, epoch_times, log_lengths, message_times });
 
 impl Past {
     pub fn address(&self) -> &Address {
         &self.invite.address
     }
 
-    pub fn load(folder: &Path) -> anyhow::Result<Self> {
-        let path = Self::file(folder);
+    pub fn basis_of(plan: &Plan) -> [u8; 16] {
+        let Scenario { seed, population, history, .. } = &plan.scenario;
+        let Population { members, admins, moderators, channels, relays, send_quorum, .. } =
+            population;
+        let people = (members, admins, moderators, &plan.past_rotators);
+        let counts = (channels, relays, history.epochs, history.bans, history.role_changes);
+        let messages = &plan.sends[..history.messages as usize];
+        let all = format!("{:?}", (seed, people, counts, send_quorum, messages));
+        crypto::hash("history", &[all.as_bytes()])
+    }
+
+    /// Scenarios that differ only in what happens from the start on can use the same history.
+    pub fn load(folder: Folder<'_>, plan: &Plan) -> anyhow::Result<Self> {
+        let path = folder.past();
         let read = || anyhow::Ok(Self::from_bytes(&std::fs::read(&path)?)?);
-        read()
-            .with_context(|| format!("cannot read {}; `moot-lab prepare` makes it", path.display()))
+        let mut past = read().with_context(|| {
+            format!("cannot read {}; `moot-lab prepare` makes it", path.display())
+        })?;
+        ensure!(
+            past.basis == Self::basis_of(plan),
+            "the history was prepared for another scenario or seed"
+        );
+        past.members.truncate(plan.members.len());
+        for newcomer in past.members.len() as MemberNo..plan.members.len() as MemberNo {
+            past.members.push(past.address().member_key(&plan.seed().identity(newcomer)).public());
+        }
+        Ok(past)
     }
 
-    pub fn save(&self, folder: &Path) -> std::io::Result<()> {
-        std::fs::write(Self::file(folder), self.to_bytes())
+    pub fn save(&self, folder: Folder<'_>) -> std::io::Result<()> {
+        std::fs::write(folder.past(), self.to_bytes())
+    }
+}
+
+/// The control log, folded as it stood in each epoch. The folds share nearly all their memory.
+#[derive(Debug)]
+pub struct Logs {
+    empty: Arc<Authority>,
+    newest_first: Vec<Arc<Authority>>,
+}
+
+impl Logs {
+    pub fn load(folder: Folder<'_>, past: &Past) -> anyhow::Result<Self> {
+        let mut authority = Authority::new(past.address().community);
+        let mut logs = Self { empty: Arc::new(authority.clone()), newest_first: Vec::new() };
+        for (length, event) in
+            (1..).zip(Vec::<Unverified>::from_bytes(&std::fs::read(folder.log())?)?)
+        {
+            authority.insert(Arc::new(event.checked_before()))?;
+            if past.log_lengths.contains(&length) {
+                logs.newest_first.insert(0, Arc::new(authority.clone()));
+            }
+        }
+        Ok(logs)
     }
 
-    fn file(folder: &Path) -> PathBuf {
-        folder.join("past.bin")
+    /// What a member holds at the start.
+    pub fn of(&self, origin: Origin) -> Arc<Authority> {
+        match origin {
+            Origin::Online => self.newest_first[0].clone(),
+            Origin::Offline { missed_epochs } => self.newest_first[missed_epochs as usize].clone(),
+            Origin::New | Origin::Banned => self.empty.clone(),
+        }
     }
 }

@@ -138,6 +138,7 @@ impl Timeline<'_> {
                 channel: messages.channel(stream.channel, &mut rng),
                 bytes: stream.bytes.unwrap_or_else(|| messages.bytes(&mut rng)),
                 step: stream.step,
+                connected: true,
             });
         }
         if unplaced > 0 {
@@ -156,6 +157,7 @@ pub fn past_sends(scenario: &Scenario) -> Vec<Send> {
         channel: messages.channel(None, &mut rng),
         bytes: messages.bytes(&mut rng),
         step: None,
+        connected: true,
     };
     (0..scenario.history.messages).map(draw).collect()
 }

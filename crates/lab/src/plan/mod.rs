@@ -137,6 +137,17 @@ pub enum Deed {
     Rotate,
 }
 
+impl Deed {
+    /// Those to whom staff do it.
+    pub fn targets_mut(&mut self) -> &mut [MemberNo] {
+        match self {
+            Self::Ban(targets) | Self::Kick(targets) | Self::Readmit(targets) => targets,
+            Self::SetRank(target, _) => std::slice::from_mut(target),
+            _ => &mut [],
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy)]
 pub struct Send {
     /// When send is pressed. Latency counts from here, however late the press really is.
@@ -145,7 +156,15 @@ pub struct Send {
     pub channel: ChannelNo,
     pub bytes: u32,
     /// The step that it belongs to, if it is not the background load.
-    pub step: Option<u16>,
+    step: Option<u16>,
+    /// False if a step has it sent by a member who is away or removed.
+    pub connected: bool,
+}
+
+impl Send {
+    pub fn step(&self) -> Option<usize> {
+        self.step.map(usize::from)
+    }
 }
 
 /// When a step happens. If it waits, all its acts and sends are put off by as long as it waited.
@@ -310,6 +329,16 @@ impl Plan {
 
     pub fn is_insider(&self, member: MemberNo) -> bool {
         self.insiders.iter().any(|insider| insider.who.binary_search(&member).is_ok())
+    }
+
+    /// A member's side, counting from 1 or else 0, and whether it reaches enough relays from there to send.
+    pub fn side(&self, partition: Option<usize>, member: MemberNo) -> (u8, bool) {
+        let partition = partition.map(|index| &self.partitions[index]);
+        let side = partition.and_then(|partition| Some((partition.side(member)?, partition)));
+        side.map_or((0, true), |(side, partition)| {
+            let reached = partition.relays[side].count_ones() as usize;
+            (side as u8 + 1, reached >= self.scenario.population.quorum())
+        })
     }
 
     /// Whether what belongs to this step, or to none, may come later than planned.

@@ -227,7 +227,8 @@ impl<'a> Timeline<'a> {
         }
         let channel = messages.channel(step.channel, &mut self.rng);
         let bytes = step.bytes.unwrap_or_else(|| messages.bytes(&mut self.rng));
-        self.sends.push(Send { at, member, channel, bytes, step: Some(index as u16) });
+        let connected = self.presence(member).is_present(at);
+        self.sends.push(Send { at, member, channel, bytes, step: Some(index as u16), connected });
     }
 
     /// Gives staff work to the actor whose turn it is, and a share of it to the next one as well.

@@ -9,7 +9,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{
+    Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit,
+};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
@@ -37,6 +39,13 @@ pub fn subcommand(name: &str) -> io::Result<Command> {
     let mut command = command(std::env::current_exe()?);
     command.arg(name);
     Ok(command)
+}
+
+/// Raises the limit on open files as far as this process may, for its children too, and gives the new limit.
+pub fn raise_open_files() -> io::Result<u64> {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    Ok(limit.maximum.unwrap_or(u64::MAX))
 }
 
 /// The CPU seconds that a running process has used, in all its threads.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 
-use crate::history::Past;
+use crate::history::{Folder, Past};
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::time::RunClock;
@@ -24,6 +24,13 @@ pub struct PlanArgs {
 }
 
 impl PlanArgs {
+    pub fn to_args(&self) -> Vec<OsString> {
+        let mut args: Vec<OsString> = vec![self.file.clone().into()];
+        args.extend(self.seed.map(|seed| format!("--seed={seed}").into()));
+        args.extend(self.share_nothing.then(|| "--share-nothing".into()));
+        args
+    }
+
     pub fn plan(&self) -> anyhow::Result<Plan> {
         let mut plan = Plan::new(Scenario::load(&self.file, self.seed)?)?;
         plan.members.iter_mut().for_each(|member| member.unshared |= self.share_nothing);
@@ -53,9 +60,7 @@ pub struct RunArgs {
 impl RunArgs {
     /// The command line that gives another process the same.
     pub fn to_args(&self) -> Vec<OsString> {
-        let mut args: Vec<OsString> = vec![self.plan.file.clone().into()];
-        args.extend(self.plan.seed.map(|seed| format!("--seed={seed}").into()));
-        args.extend(self.plan.share_nothing.then(|| "--share-nothing".into()));
+        let mut args = self.plan.to_args();
         args.extend(["--history".into(), self.history.clone().into()]);
         args.extend(["--out".into(), self.out.clone().into()]);
         args.push(format!("--relays={}", self.relays.join(",")).into());
@@ -74,14 +79,10 @@ pub struct Run {
 
 impl Run {
     pub fn load(args: RunArgs) -> anyhow::Result<Self> {
-        let (plan, past) = (args.plan.plan()?, Past::load(&args.history)?);
+        let plan = args.plan.plan()?;
+        let past = Past::load(Folder(&args.history), &plan)?;
         let relays = plan.scenario.population.relays;
         ensure!(args.relays.len() == relays, "the scenario has {relays} relays");
-        let owner = past.address().member_key(&plan.seed().identity(0)).public();
-        ensure!(
-            past.members.len() == plan.members.len() && past.address().owner == owner,
-            "the history was prepared for another scenario or seed"
-        );
         std::fs::create_dir_all(&args.out)?;
         Ok(Self { plan: Arc::new(plan), past, clock: RunClock::starting_at(args.start), args })
     }

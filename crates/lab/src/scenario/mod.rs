@@ -14,7 +14,7 @@ use indexmap::IndexMap;
 use serde::Deserialize;
 
 pub use hostile::{Insider, InsiderBehaviour, RelayBehaviour, RelayFault, Relays};
-pub use pass::{Bound, LIMITS, Pass};
+pub use pass::Pass;
 pub use step::{Channel, Side, StaffRank, State, Step, Verb, When};
 pub use values::{Curve, Remark, Who};
 pub use world::*;

@@ -90,6 +90,8 @@ pub enum State {
     #[default]
     Kept,
     IdentityOnly,
+    /// Its disk as it was at the start of the run, as if restored from a backup.
+    OldDisk,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]

@@ -1,9 +1,10 @@
 //! Refuses a scenario whose numbers make no sense, before anything is started.
 
 use anyhow::{Context, ensure};
+use folkmoot_check::{FIGURES, Limit};
 use folkmoot_protocol::limits::MAX_RELAYS;
 
-use super::{Bound, Channel, LIMITS, Relays, Scenario, Step};
+use super::{Channel, Relays, Scenario, Step};
 
 fn share(name: &str, value: f64) -> anyhow::Result<()> {
     ensure!((0.0..=1.0).contains(&value), "`{name}` must be from 0 to 1");
@@ -93,8 +94,8 @@ impl Scenario {
     fn validate_pass(&self) -> anyhow::Result<()> {
         ensure!(self.pass.promises.0.iter().all(|name| name == "all"), "`promises` is `all`");
         for (name, bound) in &self.pass.limits {
-            ensure!(LIMITS.contains(&name.as_str()), "there is no figure named {name}");
-            if let Bound::ByClass(bounds) = bound {
+            ensure!(FIGURES.contains(&name.as_str()), "there is no figure named {name}");
+            if let Limit::ByClass(bounds) = bound {
                 bounds.keys().try_for_each(|class| self.validate_class(class))?;
             }
         }

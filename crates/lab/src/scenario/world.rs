@@ -183,7 +183,7 @@ pub struct ClockSkew {
     pub max_s: f64,
 }
 
-#[derive(Debug, Clone, Default, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RelayLimits {
     pub max_event_bytes: Option<u64>,

@@ -15,7 +15,6 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::process::ExitCode;
 use std::sync::Mutex;
 
 use anyhow::{Context, anyhow};
@@ -118,7 +117,7 @@ pub fn simulate(seeds: Range<u64>, jobs: Option<usize>) -> Summary {
     std::mem::take(&mut lock().1)
 }
 
-pub fn main(args: SimulateArgs, mut out: impl Write) -> anyhow::Result<ExitCode> {
+pub fn main(args: SimulateArgs, mut out: impl Write) -> anyhow::Result<bool> {
     for seed in args.seeds.clone().filter(|_| args.trace > 0) {
         play(seed, Plot::random(seed))?
             .0
@@ -133,5 +132,5 @@ pub fn main(args: SimulateArgs, mut out: impl Write) -> anyhow::Result<ExitCode>
         .iter()
         .try_for_each(|(promise, cases)| writeln!(out, "{cases:>12} cases of {promise:?}"))?;
     writeln!(out, "{} passed, {} failed", args.seeds.count() - failures.len(), failures.len())?;
-    Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(failures.is_empty())
 }

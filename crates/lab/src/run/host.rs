@@ -1,0 +1,100 @@
+//! `moot-lab relay`: hosts one of a scenario's relays, with whatever faults the scenario has in store for it.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::ensure;
+use folkmoot_check::Holdings;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use super::program::{RelayProgram, moot, private_address};
+use super::usage::{Role, Usage, cpu_under_load, peak_memory_mb};
+use super::{Run, RunArgs, process, sync};
+use crate::history::Folder;
+use crate::scenario::RelayLimits;
+use crate::time::{Micros, SECOND};
+use crate::{front, outage};
+
+/// The relays outlast the final checks by this much, so that no client sees them go.
+const LINGER: Micros = 2 * SECOND;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct HostArgs {
+    #[command(flatten)]
+    run: RunArgs,
+    #[command(flatten)]
+    program: RelayProgram,
+    /// Which of the scenario's relays this is, counting from 0
+    #[arg(long, value_name = "N")]
+    index: usize,
+    /// Where members connect
+    #[arg(long, value_name = "ADDR")]
+    listen: SocketAddr,
+    /// The relay's folder. If it does not exist yet, it starts as a copy of the history's
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Do not list what the relay holds at the end, which takes 8 bytes of record for each event
+    #[arg(long)]
+    no_holdings: bool,
+}
+
+pub async fn main(args: HostArgs) -> anyhow::Result<()> {
+    let HostArgs { index, listen, data, program, .. } = args;
+    process::raise_open_files()?;
+    let run = Run::load(args.run)?;
+    ensure!(index < run.args.relays.len(), "there is no relay {index}");
+    let time = tokio::spawn(sync::serve(listen, run.clock));
+    if !data.exists() {
+        outage::copy_folder(&Folder(&run.args.history).relay(), &data)?;
+    }
+    let (fronted, limits) = (front::needed(&run.plan, index), &run.plan.scenario.relay_limits);
+    let backend = if fronted { private_address() } else { listen };
+    let relay = program.process(limits, backend, data).await?;
+    relay.start().await?;
+    let mut fronts = if fronted { front::spawn(&run, index, listen, backend)? } else { Vec::new() };
+
+    let fronts_cpu_s = || fronts.iter().filter_map(|front| process::cpu_s(front.id()?)).sum();
+    let watching = async {
+        let cpu_s = cpu_under_load(&run, || [relay.cpu_s(), fronts_cpu_s()]).await;
+        run.clock.sleep_until(run.plan.end() + LINGER).await;
+        Ok(cpu_s)
+    };
+    let ((), [cpu_s, fronts_cpu_s]) =
+        tokio::try_join!(outage::play(&run, index, &relay), watching)?;
+    time.abort();
+
+    let liars = fronts.iter_mut().filter_map(|front| front.try_wait().ok().flatten());
+    let deaths = relay.exit_status().into_iter().chain(liars);
+    let mut not_run: Vec<_> =
+        deaths.map(|how| format!("relay {index} ended by itself: {how}")).collect();
+    if program.relay_command.is_some() && *limits != RelayLimits::default() {
+        not_run.push("relay_limits: another relay program is configured by its own command".into());
+    }
+    let (was_up, name) = (relay.pid().is_some(), format!("relay-{index}"));
+    let usage = Usage {
+        peak_memory_mb: relay.pid().map_or(0.0, peak_memory_mb),
+        ..Usage::of_this_process(Role::Relay { index, fronts_cpu_s }, cpu_s, not_run)
+    };
+    drop(fronts);
+    relay.kill().await;
+    if was_up && program.relay_command.is_none() && !args.no_holdings {
+        let holdings = holdings(relay.data_dir()).await?;
+        std::fs::write(run.args.out.join(format!("{name}.holdings")), holdings.to_bytes())?;
+    }
+    usage.save(&run.args.out, &name)
+}
+
+async fn holdings(data: &Path) -> anyhow::Result<Holdings> {
+    let mut export = process::command(moot().await?);
+    export.args(["relay", "export", "--data"]).arg(data);
+    let mut export = export.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    let output = export.stdout.take().expect("it is piped");
+    let (mut lines, mut holdings) =
+        (BufReader::with_capacity(1 << 20, output).lines(), Holdings::default());
+    while let Some(event) = lines.next_line().await? {
+        holdings.add(&event);
+    }
+    ensure!(export.wait().await?.success(), "the relay could not export its events");
+    Ok(holdings)
+}

@@ -1,0 +1,207 @@
+//! `moot-lab run`: starts the other subcommands on this machine, and clears up after them.
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{bail, ensure};
+use futures_util::future::try_join_all;
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::process::{raise_open_files, subcommand};
+use super::program::{RelayProgram, private_address, publish};
+use super::setting::{PlanArgs, RunArgs};
+use crate::history::Folder;
+use crate::plan::{Origin, Plan};
+use crate::time::{seconds, unix_micros};
+
+/// Beside its sockets, an unshared member has two databases and a thread's own poller.
+const FILES_OF_AN_UNSHARED_MEMBER: usize = 16;
+
+/// The rest is for reconnections that overlap, and for the threads of stewards and arrivals.
+const USABLE_SHARE_OF_FILES: f64 = 0.85;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct LaunchArgs {
+    #[command(flatten)]
+    plan: PlanArgs,
+    /// Also write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    #[command(flatten)]
+    program: RelayProgram,
+    /// Use relays that are already running, and publish the history to them
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["relay_command", "relay_threads"])]
+    relays: Vec<String>,
+    /// Use the history that `prepare` left here, instead of building it afresh
+    #[arg(long, value_name = "DIR")]
+    history: Option<PathBuf>,
+    /// Seconds for the members to connect and catch up [default: by the scenario's size]
+    #[arg(long, value_name = "SECONDS")]
+    warm_up: Option<f64>,
+    /// Processes to spread the members over [default: as few as the limit on open files allows]
+    #[arg(long, value_name = "N")]
+    workers: Option<NonZeroUsize>,
+    /// Work in this new folder, and leave it behind with the records and the relays' data
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+}
+
+/// Whether the scenario passed.
+pub async fn main(args: LaunchArgs) -> anyhow::Result<bool> {
+    let plan = args.plan.plan()?;
+    let scratch = tempfile::Builder::new().prefix("moot-lab-").tempdir()?;
+    args.keep.as_ref().map(std::fs::create_dir).transpose()?;
+    let folder = args.keep.as_deref().unwrap_or(scratch.path());
+    let [mut interrupt, mut terminate, mut hangup] =
+        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
+    let mut children = Vec::new();
+    let outcome = tokio::select! {
+        biased;
+        _ = stopped(&mut interrupt) => Err(anyhow::anyhow!("interrupted")),
+        _ = stopped(&mut terminate) => Err(anyhow::anyhow!("terminated")),
+        _ = stopped(&mut hangup) => Err(anyhow::anyhow!("hung up on")),
+        outcome = play(&args, &plan, folder, &mut children) => outcome,
+    };
+    for (_, child) in &mut children {
+        // It fails only for one that has ended already.
+        let _ = child.kill().await;
+    }
+    clear(scratch.path()).await;
+    outcome
+}
+
+async fn stopped(signal: &mut std::io::Result<tokio::signal::unix::Signal>) {
+    match signal {
+        Ok(signal) => _ = signal.recv().await,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// The children's own children die a moment after them, and may still be writing.
+async fn clear(folder: &Path) {
+    for _ in 0..50 {
+        if std::fs::remove_dir_all(folder).is_ok() {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
+
+type Children = Vec<(String, Child)>;
+
+async fn play(
+    args: &LaunchArgs,
+    plan: &Plan,
+    folder: &Path,
+    children: &mut Children,
+) -> anyhow::Result<bool> {
+    let relays = plan.scenario.population.relays;
+    ensure!([0, relays].contains(&args.relays.len()), "the scenario needs {relays} relays");
+    let history = args.history.clone().unwrap_or(folder.join("history"));
+    if args.history.is_none() {
+        let mut prepare = subcommand("prepare")?;
+        prepare
+            .args(args.plan.to_args())
+            .args(args.program.to_args())
+            .arg("--history")
+            .arg(&history);
+        start(children, "prepare".into(), &mut prepare)?;
+        finish(children).await?;
+    }
+    for events in Folder(&history).events() {
+        try_join_all(args.relays.iter().map(|url| publish(&events, url))).await?;
+    }
+
+    let cores = std::thread::available_parallelism()?.get();
+    let workers = args.workers.map_or(workers_needed(plan, raise_open_files()?), usize::from);
+    let warm_up = args.warm_up.unwrap_or_else(|| warm_up_s(plan, cores));
+    let hosted: Vec<_> = (args.relays.len()..relays).map(|_| private_address()).collect();
+    let run = RunArgs {
+        plan: args.plan.clone(),
+        history,
+        relays: args
+            .relays
+            .iter()
+            .cloned()
+            .chain(hosted.iter().map(|at| format!("ws://{at}")))
+            .collect(),
+        start: (unix_micros() / 1000) as u64 + (warm_up * 1000.0) as u64,
+        out: folder.join("records"),
+    };
+    for (index, listen) in hosted.iter().enumerate() {
+        let mut host = subcommand("relay")?;
+        host.args(run.to_args()).args(args.program.to_args());
+        host.args([format!("--index={index}"), format!("--listen={listen}")]);
+        let name = format!("relay-{index}");
+        start(children, name.clone(), host.arg("--data").arg(folder.join(name)))?;
+    }
+    for index in 0..workers {
+        let mut worker = subcommand("worker")?;
+        worker.args(run.to_args()).args([format!("--index={index}"), format!("--of={workers}")]);
+        worker.arg(format!("--threads={}", threads_needed(plan, cores).div_ceil(workers)));
+        start(children, format!("worker-{index}"), worker.arg("--data").arg(folder))?;
+    }
+    eprintln!(
+        "Playing {} with {} members in {workers} workers: {warm_up:.0} s to warm up, {:.0} s of load, {:.0} s to settle",
+        plan.scenario.name,
+        plan.running().count(),
+        seconds(plan.duration()),
+        plan.scenario.settle_s,
+    );
+    finish(children).await?;
+
+    let mut merge = subcommand("merge")?;
+    merge
+        .args(run.to_args())
+        .args(args.report.iter().flat_map(|path| [Path::new("--report"), path]));
+    start(children, "merge".into(), &mut merge)?;
+    match children[0].1.wait().await?.code() {
+        Some(code @ (0 | 1)) => Ok(code == 0),
+        _ => bail!("the records could not be judged"),
+    }
+}
+
+fn start(children: &mut Children, name: String, command: &mut Command) -> std::io::Result<()> {
+    children.push((name, command.spawn()?));
+    Ok(())
+}
+
+/// Waits for them all, or until one fails.
+async fn finish(children: &mut Children) -> anyhow::Result<()> {
+    let ends = children.iter_mut().map(async |(name, child)| {
+        let status = child.wait().await?;
+        ensure!(status.success(), "{name} failed: {status}");
+        Ok(())
+    });
+    try_join_all(ends).await?;
+    children.clear();
+    Ok(())
+}
+
+/// The fewer the workers, the more their members share.
+fn workers_needed(plan: &Plan, open_files: u64) -> usize {
+    let relays = plan.scenario.population.relays;
+    let files =
+        plan.running().map(|(_, m)| relays + FILES_OF_AN_UNSHARED_MEMBER * usize::from(m.unshared));
+    (files.sum::<usize>() as f64 / (open_files as f64 * USABLE_SHARE_OF_FILES)).ceil().max(1.0)
+        as usize
+}
+
+/// For the members who share, in all. A thread with little to do wakes for every frame, which costs more than the frame.
+fn threads_needed(plan: &Plan, cores: usize) -> usize {
+    const MEMBERS_A_THREAD: usize = 100;
+    plan.running().count().div_ceil(MEMBERS_A_THREAD).clamp(1, cores)
+}
+
+/// About three times what it takes on an idle machine.
+fn warm_up_s(plan: &Plan, cores: usize) -> f64 {
+    let history = &plan.scenario.history;
+    let log = f64::from(history.bans + history.role_changes) + plan.members.len() as f64 / 5.0;
+    let online =
+        plan.members.iter().filter(|member| member.origin == Origin::Online).count() as f64;
+    let unshared = plan.running().filter(|(_, member)| member.unshared).count() as f64;
+    let cpu_s = 0.03 * online + unshared * (0.1 + 1e-4 * log);
+    6.0 + 2e-4 * log + 3e-6 * plan.sends.len() as f64 + cpu_s / cores as f64
+}

@@ -1,0 +1,142 @@
+//! Which relay program a run uses, and how it comes to hold the history.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::future::poll_fn;
+use std::io::{BufRead, BufReader};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use folkmoot_protocol::wire::FromRelay;
+use folkmoot_runtime::driver::{Connector, Transport, WebSockets};
+
+use super::{RelayProcess, process};
+use crate::scenario::RelayLimits;
+
+/// Events that are published to a relay before its answers are awaited.
+const IN_FLIGHT: usize = 64;
+const ANSWER_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, Default, clap::Args)]
+pub struct RelayProgram {
+    /// Run this instead of `moot relay`, with {host}, {port} and {data} filled in
+    #[arg(long, value_name = "COMMAND")]
+    pub relay_command: Option<String>,
+    /// Threads for each `moot relay` [default: its own]
+    #[arg(long, value_name = "N", conflicts_with = "relay_command")]
+    pub relay_threads: Option<NonZeroUsize>,
+}
+
+impl RelayProgram {
+    pub fn to_args(&self) -> Vec<String> {
+        let command = self.relay_command.iter().map(|command| format!("--relay-command={command}"));
+        command.chain(self.relay_threads.map(|n| format!("--relay-threads={n}"))).collect()
+    }
+
+    pub async fn process(
+        &self,
+        limits: &RelayLimits,
+        listen: SocketAddr,
+        data: PathBuf,
+    ) -> anyhow::Result<RelayProcess> {
+        if let Some(command) = &self.relay_command {
+            let command = command
+                .replace("{host}", &listen.ip().to_string())
+                .replace("{port}", &listen.port().to_string())
+                .replace("{data}", &data.to_string_lossy());
+            let args = vec!["-c".into(), format!("exec {command}").into()];
+            return Ok(RelayProcess::new("sh".into(), args, listen, data));
+        }
+        let whole = |limit: Option<u64>| limit.map(|limit| limit as f64);
+        let flags = [
+            ("max-event-bytes", whole(limits.max_event_bytes)),
+            ("max-results-per-query", whole(limits.max_results_per_query)),
+            ("max-subscriptions", whole(limits.max_subscriptions)),
+            ("events-per-connection-s", limits.events_per_connection_s.or(Some(0.0))),
+            ("burst-events", whole(limits.burst_events)),
+            ("idle-close-s", limits.idle_close_s),
+            ("egress-mbit", limits.egress_mbit),
+            // The relay would take a machine's members for one client, so the workers enforce this.
+            ("connections-per-client", Some(0.0)),
+            ("threads", self.relay_threads.map(|threads| threads.get() as f64)),
+        ];
+        let mut args: Vec<OsString> = vec!["relay".into(), format!("--listen={listen}").into()];
+        args.extend(["--data".into(), data.clone().into()]);
+        args.extend(
+            flags.iter().filter_map(|(name, n)| Some(format!("--{name}={}", (*n)?).into())),
+        );
+        Ok(RelayProcess::new(moot().await?.into(), args, listen, data))
+    }
+
+    /// Makes a data folder that holds these events.
+    pub async fn seed(&self, events: &Path, data: &Path) -> anyhow::Result<()> {
+        if self.relay_command.is_none() {
+            let mut import = process::command(moot().await?);
+            import.args(["relay", "import", "--data"]).arg(data);
+            let status = import.stdin(File::open(events)?).stdout(Stdio::null()).status().await?;
+            ensure!(status.success(), "the relay could not import the history");
+            return Ok(());
+        }
+        let relay = self.process(&RelayLimits::default(), private_address(), data.into()).await?;
+        relay.start().await?;
+        publish(events, &relay.url()).await?;
+        relay.kill().await;
+        Ok(())
+    }
+}
+
+/// A loopback address of its own, so that no other run or outgoing connection takes the port while a relay is down.
+pub fn private_address() -> SocketAddr {
+    let [a, b, c, high, low, ..] =
+        std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()).to_le_bytes();
+    let port = 20_000 + u16::from_le_bytes([low, high]) % 10_000;
+    (Ipv4Addr::new(127, 1 + a % 254, b, 1 + c % 254), port).into()
+}
+
+/// The `moot` beside this program. In a source tree, it is built if it is not there yet.
+pub async fn moot() -> anyhow::Result<PathBuf> {
+    let moot = std::env::current_exe()?.with_file_name("moot");
+    if !moot.exists() {
+        let profile = moot.parent().and_then(Path::file_name).filter(|&name| name != "debug");
+        let mut build = process::command("cargo");
+        build.args(["build", "--bin", "moot", "--profile"]).arg(profile.unwrap_or("dev".as_ref()));
+        let built = build.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).status().await;
+        ensure!(
+            built.is_ok() && moot.exists(),
+            "{} is missing, and cannot be built",
+            moot.display()
+        );
+    }
+    Ok(moot)
+}
+
+/// Publishes a file of events, one a line, to a running relay.
+pub async fn publish(events: &Path, url: &str) -> anyhow::Result<()> {
+    let connecting = WebSockets::default().connect(url).await;
+    let (mut relay, _) = connecting.with_context(|| format!("cannot reach {url}"))?;
+    let (mut lines, mut unanswered) = (BufReader::new(File::open(events)?).lines(), 0);
+    loop {
+        for event in lines.by_ref().take(IN_FLIGHT - unanswered) {
+            relay.send(format!("[\"EVENT\",{}]", event?).into())?;
+            unanswered += 1;
+        }
+        if unanswered == 0 {
+            return Ok(());
+        }
+        poll_fn(|cx| relay.poll_flush(cx)).await?;
+        let frame = tokio::time::timeout(ANSWER_PATIENCE, poll_fn(|cx| relay.poll_frame(cx))).await;
+        match FromRelay::parse(&frame.with_context(|| format!("{url} stopped answering"))??) {
+            Some(FromRelay::Ok { accepted: false, reason, .. })
+                if !reason.starts_with("duplicate") =>
+            {
+                bail!("{url} refused part of the history: {reason}");
+            }
+            Some(FromRelay::Ok { .. }) => unanswered -= 1,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Tells the checker what the plan intends.
+
+use folkmoot_check::{Account, Planned, Script};
+
+use super::Run;
+use crate::plan::{ChannelNo, Deed, NEXT_ROTATOR, Plan, Send, channel_id, member_name};
+use crate::scenario::{Quorum, RelayBehaviour, Relays};
+use crate::time::micros;
+use crate::victims;
+
+/// `busiest` has, for each `busiest-honest` fault that has been settled, its number and the relay that it befell.
+pub fn script(run: &Run, busiest: &[(usize, usize)]) -> Script {
+    let (plan, scenario) = (&*run.plan, &run.plan.scenario);
+    let mut messages: Vec<_> = plan.sends.iter().map(|send| planned(plan, send)).collect();
+    for (message, &unix_ms) in messages.iter_mut().zip(&run.past.message_times) {
+        message.at = (unix_ms as i64 - run.args.start as i64) * 1000;
+        (message.side, message.timed) = (0, false);
+    }
+    let heals = plan.partitions.iter().filter(|partition| partition.relays.is_empty());
+    let windows = &scenario.pass.latency_windows;
+    Script {
+        seed: scenario.seed,
+        address: run.past.address().clone(),
+        start_unix_ms: run.args.start,
+        duration: plan.duration(),
+        end: plan.end(),
+        accounts: accounts(run),
+        channels: (0..plan.channels() as ChannelNo).map(channel_id).collect(),
+        classes: scenario.network.classes.iter().map(|class| class.name.clone()).collect(),
+        messages,
+        latency_windows: windows.iter().map(|&(from, to)| micros(from)..micros(to)).collect(),
+        heals: heals.map(|heal| heal.at).collect(),
+        send_quorum: match scenario.population.send_quorum {
+            Some(Quorum::Relays(relays)) => Some(relays),
+            Some(Quorum::Majority) | None => None,
+        },
+        unreliable_relays: unreliable_relays(plan, busiest),
+    }
+}
+
+fn planned(plan: &Plan, send: &Send) -> Planned {
+    let &Send { at, member, channel, bytes, connected, .. } = send;
+    let partition = plan.partitions.iter().rposition(|partition| partition.at <= at);
+    let (side, quorate) = plan.side(partition, member);
+    let excused = plan.insiders.iter().any(|insider| {
+        let among = |members: &[_]| members.binary_search(&member).is_ok();
+        insider.during.contains(&at) && (among(&insider.who) || among(&insider.victims))
+    });
+    let timed = connected && quorate && !excused && !plan.waits(send.step());
+    Planned { at, sender: member, channel, bytes, side, timed }
+}
+
+fn accounts(run: &Run) -> Vec<Account> {
+    let plan = &run.plan;
+    let mut removable = vec![false; plan.members.len()];
+    let mut any_steward = false;
+    for act in &plan.acts {
+        let losers = match &act.deed {
+            Deed::Removed | Deed::Leave => &[act.member],
+            Deed::SetRank(target, _) => &[*target],
+            _ => continue,
+        };
+        match losers {
+            [NEXT_ROTATOR] => any_steward = true,
+            [member] => removable[*member as usize] = true,
+        }
+    }
+    for &victim in plan.insiders.iter().flat_map(|insider| &insider.victims) {
+        removable[victim as usize] = true;
+    }
+    let members = (0..).zip(&plan.members).zip(&run.past.members);
+    let account = |((number, member), &key): ((_, &crate::plan::Member), _)| Account {
+        key,
+        name: member_name(number),
+        class: member.class as u8,
+        independent: member.unshared,
+        passive: !member.active,
+        insider: plan.is_insider(number),
+        removable: removable[number as usize] || any_steward && member.stewards,
+    };
+    members.map(account).collect()
+}
+
+fn unreliable_relays(plan: &Plan, busiest: &[(usize, usize)]) -> Vec<usize> {
+    let mut relays = Vec::new();
+    for (index, fault) in plan.scenario.relay_faults.iter().enumerate() {
+        if matches!(fault.behaviour, RelayBehaviour::PowerLoss | RelayBehaviour::DiskFull) {
+            continue;
+        }
+        match fault.relays {
+            Relays::Numbered(_) => relays.extend(victims::candidates(&plan.scenario, fault)),
+            Relays::BusiestHonest => {
+                relays.extend(busiest.iter().filter(|chosen| chosen.0 == index).map(|c| c.1));
+            }
+        }
+    }
+    relays.sort_unstable();
+    relays.dedup();
+    relays
+}

@@ -1,0 +1,153 @@
+//! What a member keeps while its client is stopped: in memory if it shares, and otherwise in SQLite as `moot` does.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use folkmoot_client::{Arrival, Client, Saved, Write};
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::message::Message;
+use folkmoot_runtime::driver::{Memory, Storage};
+use folkmoot_runtime::{Sqlite, Update};
+
+use super::Worker;
+use super::witness::Witness;
+use crate::heap::uncharged;
+use crate::plan::{MemberNo, Origin};
+
+/// Messages on their way to the disk. It announces posts, and the recorder wants the messages behind them.
+type Unannounced = Arc<Mutex<HashMap<MessageId, Message>>>;
+
+pub enum Store {
+    Memory(Memory),
+    Sqlite(Sqlite, Unannounced),
+}
+
+impl Storage for Store {
+    fn write(&mut self, write: Write) {
+        match self {
+            Self::Memory(memory) => memory.write(write),
+            Self::Sqlite(sqlite, _) => sqlite.write(write),
+        }
+    }
+
+    fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
+        match self {
+            Self::Memory(memory) => memory.keep(arrival),
+            Self::Sqlite(sqlite, unannounced) => {
+                let mut unannounced = unannounced.lock().unwrap_or_else(PoisonError::into_inner);
+                uncharged(|| {
+                    unannounced.insert(arrival.message.id, Message::clone(&arrival.message))
+                });
+                sqlite.keep(arrival)
+            }
+        }
+    }
+
+    fn commit(&mut self) {
+        if let Self::Sqlite(sqlite, _) = self {
+            sqlite.commit();
+        }
+    }
+}
+
+pub struct Device {
+    worker: Arc<Worker>,
+    member: MemberNo,
+    /// `None` for a member who shares.
+    folder: Option<PathBuf>,
+    log: Arc<Authority>,
+    memory: Memory,
+}
+
+impl Device {
+    /// As the member has it at the start: a log, and no keys.
+    pub fn new(worker: Arc<Worker>, member: MemberNo) -> anyhow::Result<Self> {
+        let unshared = worker.run.plan.members[member as usize].unshared;
+        let mut device = Self {
+            folder: unshared.then(|| worker.disks.path().join(member.to_string())),
+            log: worker.logs.of(Origin::New),
+            memory: Memory::default(),
+            worker,
+            member,
+        };
+        device.restore()?;
+        Ok(device)
+    }
+
+    /// Goes back to how it was at the start.
+    pub fn restore(&mut self) -> anyhow::Result<()> {
+        self.wipe()?;
+        self.log = self.worker.logs.of(self.worker.run.plan.members[self.member as usize].origin);
+        if self.folder.is_some() && !self.is_empty() {
+            uncharged(|| {
+                let (mut sqlite, _) = self.open_sqlite(|_| {})?;
+                self.log.events().for_each(|event| sqlite.write(Write::Control(event.clone())));
+                sqlite.commit();
+                sqlite.close()
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn wipe(&mut self) -> anyhow::Result<()> {
+        (self.log, self.memory) = (self.worker.logs.of(Origin::New), Memory::default());
+        if let Some(folder) = self.folder.as_ref().filter(|folder| folder.exists()) {
+            std::fs::remove_dir_all(folder)?;
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.log.genesis().is_none()
+    }
+
+    pub fn open(&mut self, witness: &Witness) -> anyhow::Result<(Store, Saved)> {
+        if self.folder.is_none() {
+            let saved = Saved { log: self.log.clone(), records: self.memory.records() };
+            return Ok((Store::Memory(std::mem::take(&mut self.memory)), saved));
+        }
+        let unannounced = Unannounced::default();
+        let (messages, witness, worker) =
+            (unannounced.clone(), witness.clone(), self.worker.clone());
+        let (sqlite, saved) = self.open_sqlite(move |update| match update {
+            Update::Posted { post, .. } => {
+                let message =
+                    messages.lock().unwrap_or_else(PoisonError::into_inner).remove(&post.id);
+                match message {
+                    Some(message) => witness.shown(&message),
+                    None => worker
+                        .cannot("a store announced a post twice, or one it was not given".into()),
+                }
+            }
+            Update::Disk(Some(error)) => worker.cannot(format!("a member's disk failed: {error}")),
+            _ => {}
+        })?;
+        Ok((Store::Sqlite(sqlite, unannounced), saved))
+    }
+
+    fn open_sqlite(
+        &self,
+        announce: impl Fn(Update) + Send + Sync + 'static,
+    ) -> folkmoot_runtime::Result<(Sqlite, Saved)> {
+        let run = &self.worker.run;
+        let folder = self.folder.as_ref().expect("only an unshared member has SQLite");
+        Sqlite::open(folder, &run.plan.seed().identity(self.member), run.past.address(), announce)
+    }
+
+    /// Keeps what the client had committed. It is given no notice, so this serves for a crash as well.
+    pub fn close(&mut self, store: Store, client: &Client) -> anyhow::Result<()> {
+        match store {
+            Store::Memory(memory) => {
+                (self.log, self.memory) = (client.view().authority().clone(), memory);
+            }
+            Store::Sqlite(sqlite, _) => {
+                sqlite.close()?;
+                // Only says that the disk is no longer empty. The client's own log must not outlive it.
+                self.log = self.worker.logs.of(Origin::Online);
+            }
+        }
+        Ok(())
+    }
+}

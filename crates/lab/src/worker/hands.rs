@@ -1,0 +1,180 @@
+//! What a person does with a running client. Each of these returns once its work is saved, and gives nothing if the
+//! client stops first.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_client::{Command, Membership, Outcome, Refusal, StaffCommand};
+use folkmoot_protocol::control::{Permissions, Rank};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::message::Body;
+use folkmoot_runtime::driver::Handle;
+use futures_util::StreamExt;
+use tokio::sync::oneshot;
+
+use super::Worker;
+use super::witness::{Answer, Posture, Witness};
+use crate::plan::{ChannelNo, Deed, MemberNo, SendNo, channel_id};
+use crate::scenario::StaffRank;
+
+/// How often a person tries again what could not be done yet.
+const RETRY: Duration = Duration::from_millis(200);
+
+const HISTORY_PAGE: usize = 2000;
+
+/// Channels whose history is fetched at once.
+const FETCHES_AT_ONCE: usize = 8;
+
+#[derive(Clone)]
+pub struct Hands {
+    pub worker: Arc<Worker>,
+    pub handle: Handle,
+    pub witness: Witness,
+}
+
+impl Hands {
+    async fn ask(&self, command: Command) -> Option<Answer> {
+        let ((reply, answer), witness) = (oneshot::channel(), self.witness.clone());
+        self.handle.post(move |client, now| witness.command(client, now, command, reply)).ok()?;
+        answer.await.ok()
+    }
+
+    pub async fn until(&self, wanted: impl FnMut(&Posture) -> bool) -> Option<()> {
+        self.witness.posture().subscribe().wait_for(wanted).await.ok().map(drop)
+    }
+
+    /// Until then the app has no channels to show.
+    async fn until_inside(&self) -> Option<()> {
+        use Membership::{Joining, Outside, Unknown};
+        self.until(|posture| !matches!(posture.membership, Unknown | Outside | Joining(_))).await
+    }
+
+    pub async fn press(&self, number: SendNo) -> Option<()> {
+        self.until_inside().await?;
+        let channel = channel_id(self.worker.run.plan.sends[number as usize].channel);
+        let body = Body::text(self.worker.stage.text(number));
+        self.ask(Command::Send { channel, body }).await.map(drop)
+    }
+
+    /// A readmitted member may ask before its ban has been lifted.
+    pub async fn join(&self) -> Option<()> {
+        let invite = Box::new(self.worker.run.past.invite.clone());
+        while let Err(refusal) = self.ask(Command::Join(invite.clone())).await? {
+            if refusal != Refusal::Banned {
+                self.worker.cannot(format!("a join was refused: {refusal}"));
+                return None;
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+        self.until(|posture| posture.ready).await
+    }
+
+    pub async fn leave(&self) -> Option<()> {
+        self.ask(Command::Leave).await?.ok()?;
+        self.until(|posture| posture.membership == Membership::Left).await
+    }
+
+    pub async fn follow(
+        &self,
+        channels: impl IntoIterator<Item = ChannelNo>,
+        since_ms: Option<u64>,
+    ) -> Option<()> {
+        self.until(|posture| posture.membership == Membership::Member).await?;
+        let follow = |channel| self.ask(Command::Follow { channel: channel_id(channel), since_ms });
+        let answers = futures_util::future::join_all(channels.into_iter().map(follow)).await;
+        answers.into_iter().try_for_each(|answer| self.expect(answer?))
+    }
+
+    pub async fn unfollow(&self, channel: ChannelNo) -> Option<()> {
+        self.until(|posture| posture.membership == Membership::Member).await?;
+        self.ask(Command::Unfollow(channel_id(channel))).await.map(drop)
+    }
+
+    /// The newest so many of each channel, or all of them.
+    pub async fn fetch(&self, channels: Range<ChannelNo>, newest: Option<usize>) -> Option<()> {
+        self.until_inside().await?;
+        let fetches = futures_util::stream::iter(channels).map(|one| self.fetch_one(one, newest));
+        fetches.buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    async fn fetch_one(&self, number: ChannelNo, newest: Option<usize>) -> Option<()> {
+        let (asked_at, channel, mut until) =
+            (self.worker.run.clock.now(), channel_id(number), None);
+        loop {
+            let count = newest.unwrap_or(HISTORY_PAGE);
+            match self.ask(Command::History { channel, until, count }).await? {
+                Ok(Some(Outcome::History { next: Some(next), .. })) if newest.is_none() => {
+                    until = Some(next);
+                }
+                Ok(_) => break,
+                refused => return self.expect(refused),
+            }
+        }
+        self.witness.note(|recorder, _| recorder.fetched(asked_at, number, newest));
+        Some(())
+    }
+
+    pub async fn staff_work(&self, mut deed: Deed) -> Option<()> {
+        self.until_inside().await?;
+        let key = |member: MemberNo| self.worker.run.past.members[member as usize];
+        let targets: Vec<MemberKey> = deed.targets_mut().iter().copied().map(key).collect();
+        let reason = String::new();
+        let grant = |rank, permissions| StaffCommand::Grant {
+            to: targets[0],
+            rank,
+            permissions,
+            role: None,
+        };
+        let command = match deed {
+            Deed::Ban(_) => StaffCommand::Ban { targets, purge: false, reason },
+            Deed::Kick(_) => StaffCommand::Kick { scope: Scope::Community, targets, reason },
+            Deed::SetRank(_, StaffRank::Admin) => grant(Rank::ADMIN, Permissions::ADMIN),
+            Deed::SetRank(_, StaffRank::Moderator) => {
+                grant(Rank::MODERATOR, Permissions::MODERATOR)
+            }
+            Deed::SetRank(_, StaffRank::Member) => StaffCommand::Demote(targets[0]),
+            Deed::Readmit(_) => return self.readmit(targets).await,
+            _ => StaffCommand::Rotate(Scope::Community),
+        };
+        self.staff(command).await
+    }
+
+    async fn staff(&self, command: StaffCommand) -> Option<()> {
+        self.expect(self.ask(Command::Staff(command)).await?)
+    }
+
+    async fn readmit(&self, mut targets: Vec<MemberKey>) -> Option<()> {
+        let view = self.handle.call(|client, _| client.view()).await.ok()?;
+        let banned: Vec<_> =
+            targets.iter().copied().filter(|&key| view.authority().is_banned(key)).collect();
+        if !banned.is_empty() {
+            self.staff(StaffCommand::Unban(banned)).await?;
+        }
+        while !targets.is_empty() {
+            tokio::time::sleep(RETRY).await;
+            let look = self.handle.call(|client, _| (client.view(), client.applicants()));
+            let (view, applicants) = look.await.ok()?;
+            targets.retain(|&key| !view.authority().is_member(Scope::Community, key));
+            let waiting = applicants.iter().map(|applicant| applicant.member);
+            let waiting: Vec<_> = waiting.filter(|key| targets.contains(key)).collect();
+            if !waiting.is_empty() {
+                // Another actor may have been quicker.
+                let _ = self.ask(Command::Staff(StaffCommand::Approve(waiting))).await?;
+            }
+        }
+        Some(())
+    }
+
+    /// A scenario may have someone try what their rank forbids, or lose it first. Any other refusal is a surprise.
+    fn expect(&self, answer: Answer) -> Option<()> {
+        use Refusal::{Banned, NotMember, NotPermitted, Outranked};
+        match answer {
+            Ok(_) | Err(Banned | NotMember | NotPermitted | Outranked(_)) => Some(()),
+            Err(refusal) => {
+                self.worker.cannot(format!("a client refused a command: {refusal}"));
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Puts members on threads, so that one who works for seconds in a single call holds up no reader or sender.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Context;
+use folkmoot_check::Recorder;
+use futures_util::future::try_join_all;
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::sync::oneshot;
+use tokio::task::{JoinSet, LocalSet};
+
+use super::Worker;
+use super::conductor::{Inbox, Prompt};
+use super::member::Member;
+use crate::heap::Account;
+use crate::plan::{MemberNo, Origin};
+use crate::time::Micros;
+
+type Seat = (MemberNo, Inbox, UnboundedReceiver<(Micros, Prompt)>);
+
+/// Which thread a member runs on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// An unshared member, alone so that its memory can be told from the rest.
+    Unshared(MemberNo),
+    /// A steward, who rebuilds keys, or a reader who has catching up to do first.
+    Alone(MemberNo),
+    /// Passive members who join or return.
+    Arrivals(usize),
+    Residents(usize),
+}
+
+#[derive(Default)]
+pub struct Outcome {
+    pub recorders: Vec<Recorder>,
+    /// Among honest unshared members.
+    pub memory_max_bytes: Option<usize>,
+}
+
+pub fn seat(
+    worker: &Worker,
+    members: &[MemberNo],
+    threads: usize,
+) -> (BTreeMap<MemberNo, Inbox>, BTreeMap<Lane, Vec<Seat>>) {
+    let (mut inboxes, mut lanes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    // The active and the passive are dealt separately, since they cost so differently.
+    let mut dealt = [0, 0];
+    for &number in members {
+        let member = &worker.run.plan.members[number as usize];
+        let arrives = member.origin != Origin::Online;
+        let lane = if member.unshared {
+            Lane::Unshared(number)
+        } else if member.stewards || arrives && member.active {
+            Lane::Alone(number)
+        } else {
+            let turn = &mut dealt[usize::from(member.active)];
+            *turn += 1;
+            if arrives { Lane::Arrivals(*turn % threads) } else { Lane::Residents(*turn % threads) }
+        };
+        let (inbox, prompts) = mpsc::unbounded_channel();
+        inboxes.insert(number, inbox.clone());
+        lanes.entry(lane).or_default().push((number, inbox, prompts));
+    }
+    (inboxes, lanes)
+}
+
+pub async fn run(
+    worker: &Arc<Worker>,
+    lanes: BTreeMap<Lane, Vec<Seat>>,
+) -> anyhow::Result<Outcome> {
+    let lanes = lanes.into_iter().map(async |(lane, seats)| {
+        let ((done, outcome), worker) = (oneshot::channel(), worker.clone());
+        let thread = std::thread::Builder::new().name(format!("{lane:?}").to_lowercase());
+        thread.spawn(move || _ = done.send(drive(&worker, lane, seats)))?;
+        outcome.await.context("a member's thread panicked")?
+    });
+    let mut all = Outcome::default();
+    for outcome in try_join_all(lanes).await? {
+        all.recorders.extend(outcome.recorders);
+        all.memory_max_bytes = all.memory_max_bytes.max(outcome.memory_max_bytes);
+    }
+    Ok(all)
+}
+
+fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<Outcome> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, async {
+        let mut members = JoinSet::new();
+        for (number, inbox, prompts) in seats {
+            members.spawn_local(Member::new(worker.clone(), number, inbox)?.live(prompts));
+        }
+        let judged = matches!(lane, Lane::Unshared(member) if !worker.run.plan.is_insider(member));
+        let account = judged.then(Account::open_for_this_thread);
+        let mut recorders = Vec::new();
+        while let Some(recorder) = members.join_next().await {
+            recorders.extend(recorder??);
+        }
+        Ok(Outcome { recorders, memory_max_bytes: account.map(Account::peak_bytes) })
+    })
+}

@@ -1,0 +1,180 @@
+//! `moot-lab worker`: runs its share of the members, and records what happens to them.
+//!
+//! | Part | What it does |
+//! | --- | --- |
+//! | `lanes` | puts members on threads |
+//! | `conductor`, `cues` | prompts each member at the right time |
+//! | `member`, `device` | starts, stops and troubles one client, and keeps its state |
+//! | `hands` | gives the client commands, as a person would |
+//! | `witness`, `wiretap` | tells the checker's recorder all that passes |
+
+mod conductor;
+mod cues;
+mod device;
+mod hands;
+mod lanes;
+mod member;
+mod wiretap;
+mod witness;
+
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use anyhow::ensure;
+use folkmoot_check::{Record, Stage};
+use folkmoot_client::Shared;
+use folkmoot_runtime::driver::WebSockets;
+use tempfile::TempDir;
+
+use self::conductor::Conductor;
+use self::cues::{Cue, Cues};
+use crate::history::{Folder, Logs};
+use crate::insider::Insiders;
+use crate::network::Network;
+use crate::plan::{MemberNo, Origin, Plan};
+use crate::run::usage::{Role, Usage, cpu_under_load};
+use crate::run::{Run, RunArgs, process, script, sync};
+use crate::scenario::Verb;
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct WorkerArgs {
+    #[command(flatten)]
+    run: RunArgs,
+    /// Which worker this is, counting from 0
+    #[arg(long, value_name = "N")]
+    index: u32,
+    /// How many workers there are
+    #[arg(long, value_name = "N")]
+    of: u32,
+    /// Threads for the members who share [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Where members keep their files while it runs [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+/// This worker's share of one step.
+#[derive(Debug)]
+struct Progress {
+    units: u64,
+    saved: AtomicU64,
+}
+
+/// What the members of one process have in common.
+struct Worker {
+    run: Arc<Run>,
+    index: u32,
+    stage: Arc<Stage>,
+    logs: Logs,
+    shared: Shared,
+    network: Arc<Network>,
+    sockets: WebSockets,
+    cues: Arc<Cues>,
+    insiders: Arc<Insiders>,
+    disks: TempDir,
+    steps: Vec<Progress>,
+    not_run: Mutex<BTreeSet<String>>,
+    /// Members who were not yet caught up when the timed part started.
+    late: AtomicU64,
+}
+
+impl Worker {
+    fn cannot(&self, what: String) {
+        self.not_run.lock().unwrap_or_else(PoisonError::into_inner).insert(what);
+    }
+
+    fn missed(&self, step: Option<usize>) {
+        let what = step.map_or("the load or the churn".into(), |step| format!("step {}", step + 1));
+        self.cannot(format!("{what}: it fell on a member who was offline"));
+    }
+
+    /// One more of a step's acts or sends has taken effect.
+    fn saved(&self, step: Option<usize>) {
+        let Some(step) = step else { return };
+        let Progress { units, ref saved } = self.steps[step];
+        if saved.fetch_add(1, Relaxed) + 1 == units {
+            self.cues.give(Cue::Saved { step: step as u32, worker: self.index, units });
+        }
+    }
+
+    fn take_not_run(&self) -> Vec<String> {
+        for (number, (step, done)) in
+            (1..).zip(self.run.plan.scenario.steps.iter().zip(&self.steps))
+        {
+            if matches!(step.verb, Verb::FetchHistory | Verb::Follow)
+                && done.saved.load(Relaxed) < done.units
+            {
+                self.cannot(format!("step {number}: some members never finished loading"));
+            }
+        }
+        Vec::from_iter(self.not_run.lock().unwrap_or_else(PoisonError::into_inner).clone())
+    }
+}
+
+/// Dealt in turn within each kind, so that every worker has as much to do. Sorted.
+fn share(plan: &Plan, index: u32, of: u32) -> Vec<MemberNo> {
+    let mut members: Vec<_> = plan.running().collect();
+    members.sort_by_key(|(_, m)| (m.active, m.origin == Origin::Online, m.unshared));
+    let own = members.into_iter().skip(index as usize).step_by(of as usize);
+    let mut own: Vec<_> = own.map(|(number, _)| number).collect();
+    own.sort_unstable();
+    own
+}
+
+pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
+    ensure!(args.index < args.of, "--index must be less than --of");
+    process::raise_open_files()?;
+    let mut run = Run::load(args.run)?;
+    let agreement = sync::measure(&run).await;
+    agreement.inspect(|agreement| run.clock.advance(agreement.behind));
+    let run = Arc::new(run);
+    let members = share(&run.plan, args.index, args.of);
+    let progress = |step| {
+        let own = conductor::units(&run.plan, step).filter(|m| members.binary_search(m).is_ok());
+        Progress { units: own.count() as u64, saved: 0.into() }
+    };
+    let data = args.data.unwrap_or_else(std::env::temp_dir);
+    std::fs::create_dir_all(&data)?;
+    let worker = Arc::new(Worker {
+        index: args.index,
+        stage: Arc::new(Stage::new(script::script(&run, &[]))),
+        logs: Logs::load(Folder(&run.args.history), &run.past)?,
+        shared: Shared::default(),
+        network: Network::new(run.plan.clone(), run.args.relays.clone()),
+        sockets: WebSockets::default(),
+        cues: Cues::start(&run),
+        insiders: Insiders::new(run.clone()),
+        disks: tempfile::Builder::new().prefix("moot-lab-members-").tempdir_in(data)?,
+        steps: (0..run.plan.steps.len()).map(progress).collect(),
+        not_run: Mutex::default(),
+        late: 0.into(),
+        run,
+    });
+
+    let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let (inboxes, lanes) = lanes::seat(&worker, &members, threads);
+    Conductor { worker: worker.clone(), members: inboxes }.start();
+    let run = &worker.run;
+    let watching = async {
+        let [cpu_s] =
+            cpu_under_load(run, || [process::cpu_s(std::process::id()).unwrap_or(0.0)]).await;
+        Ok((cpu_s, sync::measure(run).await))
+    };
+    let (outcome, (cpu_s, afterwards)) = tokio::try_join!(lanes::run(&worker, lanes), watching)?;
+
+    let name = format!("worker-{}", args.index);
+    let record = Record::reduce(&worker.stage, outcome.recorders);
+    std::fs::write(run.args.out.join(format!("{name}.record")), record.to_bytes())?;
+    let role = Role::Worker {
+        index: args.index,
+        of: args.of,
+        late: worker.late.load(Relaxed),
+        client_memory_max_mb: outcome.memory_max_bytes.map(|bytes| bytes as f64 / 1e6),
+        clock: agreement.map(|first| sync::ClockError::of(first, afterwards)),
+    };
+    Usage::of_this_process(role, cpu_s, worker.take_not_run()).save(&run.args.out, &name)
+}

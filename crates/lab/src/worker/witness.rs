@@ -1,0 +1,147 @@
+//! Stands at every door of one client, and tells its recorder what passes.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use folkmoot_check::Recorder;
+use folkmoot_client::{
+    Accepted, Arrival, Client, Command, Event, Membership, Now, Outcome, Progress, Refusal, Task,
+    Write,
+};
+use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::message::Message;
+use folkmoot_runtime::driver::{Sink, Storage};
+use tokio::sync::{oneshot, watch};
+
+use crate::heap::uncharged;
+use crate::time::{Micros, RunClock};
+
+/// `None` for a command that has no outcome, and for a message once it is saved.
+pub type Answer = Result<Option<Outcome>, Refusal>;
+
+/// The little of a client's status that the lab acts on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Posture {
+    pub membership: Membership,
+    /// It can send and read.
+    pub ready: bool,
+}
+
+impl Posture {
+    pub const CLOSED: Self = Self { membership: Membership::Unknown, ready: false };
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Awaited {
+    Task(Task),
+    Message(MessageId),
+}
+
+/// One for each member, kept across its client's restarts.
+#[derive(Debug, Clone)]
+pub struct Witness(Arc<Inner>);
+
+#[derive(Debug)]
+struct Inner {
+    clock: RunClock,
+    recorder: Mutex<Option<Recorder>>,
+    awaited: Mutex<HashMap<Awaited, oneshot::Sender<Answer>>>,
+    posture: watch::Sender<Posture>,
+}
+
+impl Witness {
+    pub fn new(recorder: Recorder, clock: RunClock) -> Self {
+        let (recorder, posture) = (Mutex::new(Some(recorder)), watch::Sender::new(Posture::CLOSED));
+        Self(Arc::new(Inner { clock, recorder, awaited: Mutex::default(), posture }))
+    }
+
+    pub fn note(&self, note: impl FnOnce(&mut Recorder, Micros)) {
+        if let Some(recorder) = &mut *self.0.recorder.lock().unwrap_or_else(PoisonError::into_inner)
+        {
+            uncharged(|| note(recorder, self.0.clock.now()));
+        }
+    }
+
+    /// Nothing is noted after this.
+    pub fn close(&self) -> Option<Recorder> {
+        self.0.recorder.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+
+    pub fn posture(&self) -> &watch::Sender<Posture> {
+        &self.0.posture
+    }
+
+    pub fn look_at(&self, client: &Client) {
+        let status = client.status();
+        self.note(|recorder, now| recorder.status(now, &status));
+        let posture = Posture { membership: status.membership, ready: status.hold.is_none() };
+        self.0.posture.send_if_modified(|old| std::mem::replace(old, posture) != posture);
+    }
+
+    /// Gives the client a command. `reply` hears once the work is saved or refused.
+    pub fn command(
+        &self,
+        client: &mut Client,
+        now: Now,
+        command: Command,
+        reply: oneshot::Sender<Answer>,
+    ) {
+        let asked_at = self.0.clock.now();
+        let result = client.handle_command(now, command.clone());
+        self.note(|recorder, _| recorder.asked(asked_at, &command, &result));
+        let awaited = match result {
+            Ok(Accepted::Task(task)) => Awaited::Task(task),
+            Ok(Accepted::Message(id)) => Awaited::Message(id),
+            result => return drop(reply.send(result.map(|_| None))),
+        };
+        self.0.awaited.lock().unwrap_or_else(PoisonError::into_inner).insert(awaited, reply);
+    }
+
+    fn answer(&self, awaited: Awaited, answer: Answer) {
+        let reply = self.0.awaited.lock().unwrap_or_else(PoisonError::into_inner).remove(&awaited);
+        reply.map(|reply| reply.send(answer));
+    }
+
+    pub fn shown(&self, message: &Message) {
+        self.note(|recorder, now| recorder.shown(now, message));
+    }
+}
+
+impl Sink for Witness {
+    fn event(&mut self, client: &Client, event: Event) {
+        if let Event::Message(arrival) = &event {
+            return self.shown(&arrival.message);
+        }
+        self.note(|recorder, now| recorder.told(now, &event));
+        match event {
+            Event::Status => self.look_at(client),
+            Event::Finished { task, result } => self.answer(Awaited::Task(task), result.map(Some)),
+            Event::Outbox { id, progress: Progress::Saved { .. }, .. } => {
+                self.answer(Awaited::Message(id), Ok(None));
+            }
+            Event::Outbox { id, progress: Progress::Refused(refusal), .. } => {
+                self.answer(Awaited::Message(id), Err(refusal));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Storage whose writes are witnessed.
+#[derive(Debug)]
+pub struct Witnessed<S>(pub S, pub Witness);
+
+impl<S: Storage> Storage for Witnessed<S> {
+    fn write(&mut self, write: Write) {
+        self.1.note(|recorder, _| recorder.stored(&write));
+        self.0.write(write);
+    }
+
+    fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
+        self.0.keep(arrival)
+    }
+
+    fn commit(&mut self) {
+        self.0.commit();
+    }
+}
