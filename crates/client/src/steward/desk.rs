@@ -59,10 +59,11 @@ impl Desk {
                 let (invite, identity) =
                     (InviteId::of(invite.key), door.identity_tag(identity.key));
                 let join = Join { invite, identity, name, round, at, seen };
-                let replayed = self
-                    .joins
-                    .get(&member)
-                    .is_some_and(|known| (known.round, known.at) >= (round, at));
+                // Of two made in one second, one that can never be granted gives way.
+                let replayed = self.joins.get(&member).is_some_and(|known| {
+                    (known.round, known.at, judge(core, member, known).is_some())
+                        > (round, at, false)
+                });
                 // When the desk is full, those who find no room ask again.
                 let room = self.joins.len() < DESK_REQUESTS;
                 if !replayed && room && (!core.settled || judge(core, member, &join).is_some()) {
