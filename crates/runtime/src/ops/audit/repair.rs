@@ -188,7 +188,9 @@ fn restored_settings(view: &View, undone: &BTreeSet<EventId>) -> Vec<(Field, Set
             (None, _, Value::Number(_)) => Some((field, Setting::Number(0))),
             (None, ..) => Some((field, Setting::Text(String::new()))),
         };
-        if let Some((field, setting)) = restored {
+        if let Some((field, setting)) = restored
+            && view.setting(field).as_ref() != Some(&setting)
+        {
             settings.entry(field).or_insert(setting);
         }
     }

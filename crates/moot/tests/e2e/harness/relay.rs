@@ -1,0 +1,166 @@
+use std::fs;
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use nostr_lmdb::NostrLMDB;
+use nostr_relay_builder::{LocalRelay, RelayBuilder};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use serde_json::value::RawValue;
+use tokio::runtime::{Builder, Runtime};
+
+use super::member::MOOT;
+use super::until;
+
+/// Names the `nostr-rs-relay` program. `make test-nostr-rs-relay` sets it.
+const NOSTR_RS_RELAY: &str = "NOSTR_RS_RELAY";
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Ours,
+    /// With its default limits: nostr-rs-relay if that is named, or else nostr-relay-builder on nostr-lmdb.
+    Stock,
+}
+
+enum Server {
+    Process(Child),
+    /// nostr-relay-builder is a library. Dropping its runtime cuts every connection.
+    Library {
+        _runtime: Runtime,
+    },
+}
+
+pub struct Relay {
+    kind: Kind,
+    address: SocketAddr,
+    url: String,
+    data: PathBuf,
+    server: Option<Server>,
+    /// LMDB can be opened only once in a process.
+    lmdb: Option<std::sync::Arc<NostrLMDB>>,
+}
+
+impl Relay {
+    pub fn new(kind: Kind, host: Ipv4Addr, data: PathBuf) -> Self {
+        // The port is claimed until the relay listens, so that no two relays starting together get the same.
+        let claim = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let address = SocketAddr::from((host, claim.local_addr().unwrap().port()));
+        let mut relay =
+            Self { kind, address, url: format!("ws://{address}"), data, server: None, lmdb: None };
+        relay.start();
+        relay
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    pub fn start(&mut self) {
+        if self.server.is_some() {
+            return;
+        }
+        fs::create_dir_all(&self.data).unwrap();
+        self.server = Some(match (self.kind, std::env::var_os(NOSTR_RS_RELAY)) {
+            (Kind::Ours, _) => {
+                let listen = self.address.to_string();
+                self.spawn(Command::new(MOOT).args([
+                    "relay",
+                    "--threads",
+                    "1",
+                    "--listen",
+                    &listen,
+                    "--data",
+                ]))
+            }
+            (Kind::Stock, Some(program)) => {
+                let (host, port, config) =
+                    (self.address.ip(), self.address.port(), self.data.join("config.toml"));
+                fs::write(&config, format!("[network]\naddress = \"{host}\"\nport = {port}\n"))
+                    .unwrap();
+                self.spawn(Command::new(program).arg("--config").arg(config).arg("--db"))
+            }
+            (Kind::Stock, None) => self.serve(),
+        });
+        until(&format!("{} listens", self.url), || TcpStream::connect(self.address).is_ok());
+    }
+
+    fn spawn(&self, command: &mut Command) -> Server {
+        Server::Process(
+            command.arg(&self.data).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(),
+        )
+    }
+
+    fn serve(&mut self) -> Server {
+        let open = || NostrLMDB::builder(&self.data).map_size(1 << 28).build().unwrap().into();
+        let database = self.lmdb.get_or_insert_with(open).clone();
+        let builder = RelayBuilder::default()
+            .addr(self.address.ip())
+            .port(self.address.port())
+            .database(database);
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        runtime.spawn(async {
+            let relay = LocalRelay::new(builder);
+            relay.run().await.unwrap();
+            std::future::pending::<()>().await;
+        });
+        Server::Library { _runtime: runtime }
+    }
+
+    /// SIGKILL.
+    pub fn kill(&mut self) {
+        if let Some(Server::Process(mut child)) = self.server.take() {
+            _ = child.kill();
+            _ = child.wait();
+        }
+    }
+
+    /// Comes back at once, with only these events.
+    pub fn restore(&mut self, events: &[String]) {
+        self.kill();
+        fs::remove_dir_all(&self.data).unwrap();
+        let mut import = Command::new(MOOT);
+        import.args(["relay", "import", "--data"]).arg(&self.data).stdin(Stdio::piped());
+        let mut import = import.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        import.stdin.take().unwrap().write_all(events.join("\n").as_bytes()).unwrap();
+        assert!(import.wait().unwrap().success());
+        self.start();
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        let Some(Server::Process(child)) = &self.server else {
+            panic!("{} is no process", self.url)
+        };
+        kill_process(Pid::from_child(child), signal).unwrap();
+    }
+
+    /// Every event that it holds, as anyone could fetch them. Nothing while it is down.
+    pub fn events(&self) -> Vec<String> {
+        const PAGE: usize = 500;
+        let Ok((mut socket, _)) = tungstenite::connect(&self.url) else { return Vec::new() };
+        socket.send(format!(r#"["REQ","all",{{"kinds":[4747],"limit":{PAGE}}}]"#).into()).unwrap();
+        let mut events = Vec::new();
+        loop {
+            let frame = socket.read().unwrap().into_text().unwrap();
+            let parts: Vec<&RawValue> = serde_json::from_str(&frame).unwrap_or_default();
+            match parts.first().and_then(|verb| serde_json::from_str::<Value>(verb.get()).ok()) {
+                Some(verb) if verb == "EVENT" => events.push(parts[2].get().into()),
+                Some(verb) if verb == "EOSE" => break,
+                _ => {}
+            }
+        }
+        assert!(events.len() < PAGE, "one page may not be everything");
+        events
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

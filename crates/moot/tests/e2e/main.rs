@@ -1,0 +1,9 @@
+//! The `moot` command from the outside, with every client and relay a process with real sockets and disks.
+
+mod commands;
+mod harness;
+mod promises;
+mod recovery;
+mod relays;
+mod staff;
+mod story;

@@ -1,0 +1,137 @@
+//! Changing relays, losing them, and reaching them over TLS.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::wire::{Place, Received};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
+
+use crate::harness::{Kind, Relay, World, until};
+
+#[test]
+fn a_community_moves_to_new_relays_with_its_history() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let [ana, away] = world.admit(["ana", "away"]);
+    ana.say("on the old relays");
+    olive.ok(["rotate"]);
+    let (follower, _steward) = (ana.follow(), olive.steward());
+
+    let new = ["new-0", "new-1", "new-2"].map(|name| world.spare_relay(name));
+    ana.fails(["relays", "add", new[0].url()], "role does not allow");
+    olive.ok(["relays", "set"].into_iter().chain(new.iter().map(|relay| relay.url())));
+    olive.say("on the new relays");
+    follower.prints("on the new relays");
+    until("one who was away finds the new relays", || {
+        away.read() == ["on the old relays", "on the new relays"]
+    });
+
+    world.only([]);
+    let newcomer = world.home("newcomer").init();
+    newcomer.ok(["join", &olive.invite([])]);
+    until("the history has been copied", || {
+        newcomer.read() == ["on the old relays", "on the new relays"]
+    });
+}
+
+#[test]
+fn relays_that_come_back_empty_are_refilled() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let [ana] = world.admit(["ana"]);
+    olive.ok(["rotate"]);
+    ana.say("worth keeping");
+    let address = ana.field(["address"], "address");
+
+    // Requests are answered once and then done with. Every other event must come back, under its own id.
+    let desk = address.parse::<Address>().unwrap().control.address(Place::Desk);
+    let kept = |relay: &Relay| -> BTreeSet<_> {
+        let events = relay.events();
+        let events = events.iter().map(|event| Received::parse(event).unwrap());
+        events.filter(|event| !event.addresses.contains(&desk)).map(|event| event.id).collect()
+    };
+    let steward = olive.steward();
+    for relay in &mut world.relays {
+        let held = kept(relay);
+        relay.restore(&[]);
+        until("the relay has been refilled", || kept(relay).is_superset(&held));
+    }
+    drop(steward);
+    let fresh = ana.second_device("fresh");
+    fresh.ok(["recover", &address]);
+    assert_eq!(fresh.read(), ["worth keeping"]);
+}
+
+#[test]
+fn the_quorum_is_a_majority_unless_the_community_settles_for_three() {
+    let mut world = World::new();
+    let olive = world.owner.clone();
+    let [ana] = world.admit(["ana"]);
+    world.only(0..5);
+    ana.say("on five");
+    world.only(0..4);
+    assert!(ana.queue("on four").contains("4 of the 5 relays needed"));
+
+    world.only(0..8);
+    olive.ok(["settings", "--quorum", "3"]);
+    until("the outbox has drained", || ana.status()["queued"] == 0);
+    world.only(5..8);
+    ana.say("on three");
+    world.only(0..8);
+    olive.ok(["settings", "--quorum", "majority"]);
+    assert_eq!(olive.read(), ["on five", "on four", "on three"]);
+    world.only(5..8);
+    ana.queue("on three again");
+}
+
+/// Terminates TLS in front of a relay, as a reverse proxy would.
+async fn proxy(listener: TcpListener, tls: TlsAcceptor, relay: SocketAddr) {
+    while let Ok((client, _)) = listener.accept().await {
+        let handshake = tls.accept(client);
+        tokio::spawn(async move {
+            tokio::io::copy_bidirectional(
+                &mut handshake.await?,
+                &mut TcpStream::connect(relay).await?,
+            )
+            .await
+        });
+    }
+}
+
+#[test]
+fn wss_works_with_a_trusted_certificate_and_with_no_other() {
+    let world = World::empty(Kind::Ours, 1);
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der());
+    #[expect(deprecated, reason = "the same provider as the client's")]
+    let provider = tokio_rustls::rustls::crypto::ring::default_provider();
+    let config = ServerConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![made.cert.der().clone()], key.into());
+    let runtime = Runtime::new().unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("wss://localhost:{}", listener.local_addr().unwrap().port());
+    runtime.spawn(proxy(listener, Arc::new(config.unwrap()).into(), world.relays[0].address()));
+
+    let mut olive = world.owner.clone();
+    olive.start(["create", "Commons", "--relay", &url, "--timeout", "2"]).exits(3);
+    assert!(world.relays[0].events().is_empty());
+
+    let roots = olive.home.join("roots.pem");
+    std::fs::write(&roots, made.cert.pem()).unwrap();
+    olive.environment = vec![("SSL_CERT_FILE", roots.display().to_string())];
+    let long = "over TLS ".repeat(3_000);
+    olive.say(&long);
+    let mut phone = olive.second_device("phone");
+    phone.environment = olive.environment.clone();
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.read(), [long]);
+}

@@ -1,0 +1,148 @@
+//! The tools of staff, each seen from another member's client.
+
+use crate::harness::{Kind, World, together, until};
+
+#[test]
+fn a_private_channel_is_read_only_by_those_in_it() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [ana, bo]) = (&world.owner, world.admit(["ana", "bo"]));
+    olive.ok(["channel", "create", "den", "--private"]);
+    olive.ok(["channel", "add", "den", "ana"]);
+    ana.ok(["send", "den", "inside"]);
+    assert_eq!(ana.list(["members", "--channel", "den"], "name"), ["olive", "ana"]);
+    assert_eq!(bo.list(["channels"], "name"), ["general"]);
+    bo.fails(["read", "den"], "no channel called");
+
+    olive.ok(["channel", "remove", "den", "ana"]);
+    olive.ok(["send", "den", "after ana"]);
+    assert_eq!(olive.list(["read", "den"], "text"), ["inside", "after ana"]);
+    assert_eq!(Vec::from_iter(world.readable_by(&ana)), ["inside"]);
+    assert!(world.readable_by(&bo).is_empty());
+}
+
+#[test]
+fn roles_timeouts_slow_mode_announcements_lockdown_and_removal() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [usher, ana]) = (&world.owner, world.admit(["usher", "ana"]));
+    olive.ok(["role", "create", "Helper", "--rank", "5", "--permissions", "moderate"]);
+    olive.ok(["grant", "usher", "helper"]);
+    assert_eq!(ana.list(["members"], "role"), ["owner", "Helper", "member"]);
+    usher.fails(["ban", "ana"], "role does not allow");
+
+    let rude = ana.say("rude");
+    assert_eq!((usher.read().len(), olive.read().len()), (1, 1));
+    usher.ok(["remove", &rude]);
+    assert!(olive.read().is_empty() && olive.list(["search", "rude"], "id").is_empty());
+
+    usher.ok(["timeout", "ana", "1h"]);
+    ana.fails(["send", "general", "no"], "timed out");
+    usher.ok(["timeout", "ana", "0"]);
+    usher.ok(["lockdown", "on"]);
+    ana.fails(["send", "general", "no"], "locked down");
+    usher.ok(["lockdown", "off"]);
+
+    olive.ok(["channel", "create", "news", "--announcement-only"]);
+    ana.fails(["send", "news", "no"], "only staff");
+    olive.ok(["send", "news", "yes"]);
+
+    usher.ok(["channel", "set", "general", "--slow-mode", "1h"]);
+    ana.say("one");
+    assert!(ana.queue("two").contains("slow mode"));
+    assert_eq!(olive.read(), ["one"]);
+
+    usher.ok(["resign"]);
+    let _steward = olive.steward();
+    until("the resignation is confirmed", || {
+        ana.list(["members"], "role") == ["owner", "member", "member"]
+    });
+}
+
+#[test]
+fn a_raid_is_selected_by_its_invite_and_banned_in_few_epochs() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [ana]) = (&world.owner, world.admit(["ana"]));
+    let (leaked, _steward) = (olive.invite([]), olive.steward());
+    together(0..8, |number| {
+        let raider = world.home(&format!("raider{number}")).init();
+        raider.ok(["join", &leaked]);
+        raider.say("spam");
+    });
+    ana.say("help");
+    assert_eq!(ana.read().len(), 9);
+    assert_eq!(olive.list(["members", "--invite", &leaked], "name").len(), 8);
+    assert_eq!(olive.list(["members", "--joined-after", "1h"], "name").len(), 9);
+    assert!(olive.list(["members", "--joined-before", "1h"], "name").is_empty());
+
+    for raider in ["raider0", "raider1", "raider2"] {
+        olive.ok(["ban", raider, "--purge"]);
+    }
+    olive.ok(["ban", "--invite", &leaked, "--purge", "--reason", "raid"]);
+    assert_eq!(
+        (ana.roster(), ana.read()),
+        (vec!["olive".to_owned(), "ana".into()], vec!["help".to_owned()])
+    );
+    assert!(ana.ok(["log"]).contains("and 2 more, hiding their messages (raid)"));
+    until("the steward has locked them all out", || ana.status()["awaiting_lockout"] == 0);
+    assert!(ana.status()["rotations"].as_u64().unwrap() <= 2);
+}
+
+#[test]
+fn what_a_compromised_admin_did_is_undone_in_bulk() {
+    let world = World::on(Kind::Ours, 3);
+    let olive = &world.owner;
+    let [adam, ana, mo, _, _, _] = world.admit(["adam", "ana", "mo", "crony", "spam", "victim"]);
+    olive.ok(["grant", "adam", "admin"]);
+    olive.ok(["channel", "set", "general", "--topic", "ours"]);
+    olive.ok(["grant", "mo", "moderator"]);
+    mo.ok(["ban", "spam"]);
+
+    let back_door = adam.invite([]);
+    for act in [
+        &["ban", "victim"][..],
+        &["unban", "spam"],
+        &["grant", "crony", "moderator"],
+        &["timeout", "ana", "7d"],
+        &["channel", "set", "general", "--topic", "theirs"],
+        &["channel", "create", "scam"],
+    ] {
+        adam.ok(act.iter().copied());
+    }
+    olive.ok(["demote", "adam"]);
+    olive.ok(["undo", "adam", "--since", "1h"]);
+
+    assert_eq!(ana.list(["members", "--banned"], "name"), ["spam"]);
+    assert_eq!(ana.list(["members"], "role"), ["owner", "moderator", "member", "member", "member"]);
+    assert_eq!(ana.list(["channels"], "topic"), ["ours"]);
+    ana.say("free again");
+    world.home("sneak").init().fails(["join", &back_door], "revoked");
+    assert!(olive.ok(["undo", "adam", "--since", "1h"]).contains("nothing to undo"));
+}
+
+/// The brief's race: a moderator bans while an admin, who cannot see that, demotes the moderator.
+#[test]
+fn a_ban_that_raced_a_demotion_is_void_and_can_be_reissued() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    let [mo, ana, _] = world.admit(["mo", "ana", "spam"]);
+    olive.ok(["grant", "mo", "moderator"]);
+
+    // The relay shows each of them a view without the other's action, and then everyone both.
+    let before = world.relays[0].events();
+    mo.ok(["ban", "spam", "--reason", "oysters"]);
+    let with_ban = world.relays[0].events();
+    world.relays[0].restore(&before);
+    olive.ok(["demote", "mo"]);
+    let with_both = [world.relays[0].events(), with_ban].concat();
+    world.relays[0].restore(&with_both);
+    let _steward = olive.steward();
+
+    until("the ban is known to be void", || {
+        ana.list(["log", "--void"], "kind").contains(&"ban".into())
+    });
+    assert_eq!(ana.roster(), ["olive", "ana", "mo", "spam"]);
+    let void = olive.json(["log", "--void"]);
+    let ban = void.as_array().unwrap().iter().find(|entry| entry["kind"] == "ban").unwrap();
+    assert!(ban["verdict"].as_str().unwrap().contains("took the signer's role away"));
+    olive.ok(["reissue", ban["id"].as_str().unwrap()]);
+    assert_eq!(ana.list(["members", "--banned"], "name"), ["spam"]);
+}
