@@ -119,11 +119,14 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// Whether an admission that undoes `removal` had been published by then.
+    /// Whether what it takes to undo `removal` had been published by then.
     pub fn readmitted(&self, account: MemberKey, scope: Scope, removal: usize, by: Time) -> bool {
-        self.whole.admissions(scope, account).any(|admission| {
-            self.log.in_past(removal, admission) && self.provenance(admission).published <= by
-        })
+        let published = |event: usize| self.provenance(event).published <= by;
+        let lifts = |&event: &usize| self.whole.lifts(event, removal) && published(event);
+        let admits = |admission| self.log.in_past(removal, admission) && published(admission);
+        self.whole.admissions(scope, account).any(admits)
+            && (!matches!(self.log.action(removal), Action::Ban { .. })
+                || self.log.naming(account).iter().any(lifts))
     }
 
     /// Whose roster decides who may send and read a message.

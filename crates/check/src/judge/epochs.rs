@@ -6,7 +6,8 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::Scope;
 
 use super::Case;
-use crate::limits::{GRACE, LEAST_BATCH};
+use super::removal::is_forced;
+use crate::limits::{BATCH, GRACE, LEAST_BATCH};
 use crate::promise::{Promise, Tally};
 use crate::record::{Order, Slice, Witness};
 use crate::recorder::Run;
@@ -172,17 +173,21 @@ impl Keys<'_> {
 
 /// Whether a sender's quorum must have included an honest relay that has whatever was saved.
 pub fn could_know(case: &Case<'_>, sender: &Witness, at: Time) -> bool {
-    let script = case.stage.script();
+    let (stage, script) = (case.stage, case.stage.script());
     let whole = |time| {
         sender.presence.at(time).is_some_and(|spell| spell.is_whole() && spell.during.end >= at)
     };
-    match script.send_quorum.is_some_and(|quorum| quorum < case.stage.majority()) {
-        true => whole(at - GRACE),
-        false => script.unreliable_relays.len() <= 1 || whole(at),
+    let shared_by_majorities = 2 * stage.majority() - stage.relays();
+    if script.send_quorum.is_some_and(|quorum| quorum < stage.majority()) {
+        return whole(at - GRACE);
     }
+    // Just after a heal, the honest relays of one side do not yet have what the other saved.
+    script.unreliable_relays.len() < shared_by_majorities
+        || whole(at) && !script.heals.iter().any(|&heal| (heal..heal + GRACE).contains(&at))
 }
 
-/// Of two rotations in a row that do nothing but lock plain members out, the second waits for its batch.
+/// Of two rotations in a row that do nothing but lock plain members out, the second waits for its batch,
+/// unless it answers a removal that came after a quiet time.
 fn batching(case: &Case<'_>, rotations: &[usize], decisive: &Events, tally: &mut Tally) {
     let log = case.log;
     // Gives the epoch that such a rotation follows.
@@ -215,18 +220,35 @@ fn batching(case: &Case<'_>, rotations: &[usize], decisive: &Events, tally: &mut
         .filter_map(|&rotation| Some((rotation, only_locks_out(rotation)?)))
         .collect();
     for (&rotation, &previous) in &plain {
-        let gap =
-            case.provenance(rotation).published.saturating_sub(case.provenance(previous).published);
-        tally.check(
-            Promise::BansBatch,
-            !plain.contains_key(&previous) || gap >= LEAST_BATCH,
-            || {
-                let (rotation, previous) = (case.name(rotation), case.name(previous));
-                format!(
-                    "epoch {rotation} came {} s after {previous}, and both were only for removals",
-                    seconds(gap)
-                )
-            },
-        );
+        let published = case.provenance(rotation).published;
+        let gap = published.saturating_sub(case.provenance(previous).published);
+        let quiet_before = |removal: usize| {
+            let at = case.provenance(removal).published;
+            let earlier = log.past(previous).ones().filter(|&event| is_forced(log.action(event)));
+            earlier
+                .map(|event| case.provenance(event).published)
+                .all(|earlier| earlier <= at - LEAST_BATCH)
+        };
+        let mut removals = log
+            .past(rotation)
+            .difference(log.past(previous))
+            .filter(|&event| is_forced(log.action(event)));
+        // A steward that has just started may be a command that is about to end.
+        let just_started = case.signer(rotation).is_some_and(|rotator| {
+            rotator.presence.catch_ups.iter().any(|start| {
+                (published - BATCH..=published).contains(&start.from) && start.from > 0
+            })
+        });
+        let batched = !plain.contains_key(&previous)
+            || gap >= LEAST_BATCH
+            || just_started
+            || removals.any(quiet_before);
+        tally.check(Promise::BansBatch, batched, || {
+            let (rotation, previous) = (case.name(rotation), case.name(previous));
+            format!(
+                "epoch {rotation} came {} s after {previous}, and both were only for removals",
+                seconds(gap)
+            )
+        });
     }
 }

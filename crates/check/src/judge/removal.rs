@@ -49,7 +49,7 @@ pub fn check(
 }
 
 /// A ban, or a kick that the account did not ask for.
-fn is_forced(action: &Action) -> bool {
+pub fn is_forced(action: &Action) -> bool {
     removes(action, Scope::Community) && !matches!(action, Action::Kick { left: true, .. })
 }
 

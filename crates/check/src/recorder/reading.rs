@@ -134,7 +134,7 @@ impl Reading {
             return;
         };
         let (planned, position) = (stage.planned(number), stage.position(number));
-        if stage.account(planned.sender).removable {
+        if stage.account(planned.sender).removable && planned.sender != me {
             self.last_shown.insert(short(&content.author.0), now);
         }
         let page = self.pages.entry((planned.channel, position / PAGE));

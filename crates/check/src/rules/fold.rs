@@ -208,7 +208,7 @@ impl<'a> Fold<'a> {
     }
 
     /// Rule 5, for two events about one account.
-    fn lifts(&self, event: usize, ban: usize) -> bool {
+    pub fn lifts(&self, event: usize, ban: usize) -> bool {
         matches!(self.log.action(event), Action::Unban { .. } | Action::Grant { .. })
             && self.log.in_past(ban, event)
             && self.rank_of(event) >= self.rank_of(ban)

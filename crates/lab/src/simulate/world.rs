@@ -60,6 +60,7 @@ impl World {
             removable: true,
         };
         let others = (1..CHANNELS).map(|channel| ChannelId::random(channel == PRIVATE, &mut rng));
+        let heals = plot.scenes.iter().filter(|(_, scene)| matches!(scene, Scene::Heal));
         let script = Script {
             seed,
             start_unix_ms: START_UNIX_MS,
@@ -70,7 +71,7 @@ impl World {
             classes: Vec::new(),
             messages: plot.messages.clone(),
             latency_windows: Vec::new(),
-            heals: vec![plot.healed],
+            heals: heals.map(|(at, _)| *at).chain([plot.healed]).collect(),
             send_quorum: None,
             unreliable_relays: plot.shaky.clone(),
             address,
