@@ -148,10 +148,7 @@ impl Audit {
                     due,
                     pass_on: proof.pass_on,
                 };
-                if found.holders.is_empty()
-                    && found.answered.has(link)
-                    && core.is_as_informed_as_possible()
-                {
+                if found.holders.is_empty() && found.answered.has(link) && core.informed {
                     let wait = if place_in_line.is_some() {
                         Duration::ZERO
                     } else {

@@ -43,6 +43,8 @@ pub struct CatchUp {
     fruitless: u32,
     /// Passes since the gap opened.
     passes: u32,
+    /// The last pass found nothing, though it may not have reached a quorum.
+    stalled: bool,
     next_pass: Duration,
     gap_since: Option<Duration>,
     /// Signers whose events waited through a whole pass. They have had their one wait, until that past arrives.
@@ -89,6 +91,7 @@ impl CatchUp {
                 log.drop_stash(core);
             }
             (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
+            self.stalled = false;
         } else if self.gap_since.is_none() {
             self.gap_since = Some(core.io.now);
             self.next_pass = core.io.now + if core.settled { GAP_GRACE } else { Duration::ZERO };
@@ -104,6 +107,13 @@ impl CatchUp {
             core.settled = true;
             core.net.stirred = true;
         }
+        let searched = !gap || self.stalled;
+        let informed = core.settled
+            || (searched
+                && core.authority.genesis().is_some()
+                && !core.net.read().is_empty()
+                && core.net.is_decided(&mut core.io));
+        core.net.stirred |= informed != std::mem::replace(&mut core.informed, informed);
         self.complain(core);
         self.follow_rumours(core);
     }
@@ -177,6 +187,7 @@ impl CatchUp {
                 // Passes that keep finding something must still end, or a flood could hold sends for ever.
                 let progressed =
                     log.version != from.0 && (climbed > 0 || self.passes < PATIENT_PASSES);
+                self.stalled = !progressed;
                 if progressed {
                     self.next_pass = core.io.now;
                 } else if found.answered.count() < core.quorum && core.authority.genesis().is_some()

@@ -197,8 +197,7 @@ impl Client {
 
     pub(crate) fn advance(&mut self, now: Now) {
         if self.core.io.advance(now) {
-            // After a sleep the connections are probably dead, and after any jump the relays' clocks must be read again.
-            self.core.net.hang_up(&mut self.core.io);
+            self.core.net.clock_jumped(&mut self.core.io);
         }
     }
 
@@ -249,7 +248,7 @@ impl Client {
         let core = &mut self.core;
         let edition =
             core.authority.edition(folkmoot_protocol::control::Field::Relays).map(|(_, id)| id);
-        if edition == core.relays_from || !core.is_as_informed_as_possible() {
+        if edition == core.relays_from || !core.informed {
             return;
         }
         let announced =

@@ -35,6 +35,8 @@ pub struct Core {
     pub signed: News,
     /// A quorum of relays has been read, and what they showed has been placed or given up on.
     pub settled: bool,
+    /// The same of the relays in reach, be they a quorum or not. Enough to read by, though not to send.
+    pub informed: bool,
     /// Whose envelopes to ask for. Empty, for anyone's, until the control addresses are flooded.
     pub authors: Vec<MemberKey>,
     /// The scopes that we are a member of.
@@ -98,13 +100,6 @@ impl Core {
     /// Whether a quorum of relays has shown all the control events that it had at `time`.
     pub fn has_read_since(&self, time: Duration) -> bool {
         self.net.vouching_since(time).count() >= self.quorum
-    }
-
-    /// Whether we have everything that the relays in reach have shown, be they a quorum or not.
-    pub fn is_as_informed_as_possible(&mut self) -> bool {
-        let no_gap =
-            self.authority.genesis().is_some() && self.authority.waiting().next().is_none();
-        self.settled || (no_gap && !self.net.read().is_empty() && self.net.is_decided(&mut self.io))
     }
 
     /// Whether a quorum has done so lately enough to seal or sign something.

@@ -71,10 +71,10 @@ impl Epochs {
     }
 
     /// Whether there is still reason to expect a key that we lack.
-    pub fn is_coming(&self, epoch: EventId) -> bool {
-        self.wanted
-            .get(&epoch)
-            .is_some_and(|wanted| !wanted.attempt.has_failed() || wanted.asks < 2)
+    pub fn is_coming(&self, core: &Core, epoch: EventId) -> bool {
+        self.wanted.get(&epoch).is_some_and(|wanted| {
+            !wanted.attempt.has_failed() || (wanted.asks < 2 && core.is_member())
+        })
     }
 
     pub fn receive(&mut self, core: &mut Core, payload: &[u8]) -> bool {
@@ -124,7 +124,7 @@ impl Epochs {
             .iter()
             .filter_map(|&scope| Some((scope, core.authority.epoch(scope)?)))
             .collect();
-        if core.is_as_informed_as_possible() {
+        if core.informed {
             current.iter().for_each(|&(_, epoch)| _ = self.want(core, epoch));
         }
         if !self.wanted.is_empty() {
@@ -189,7 +189,7 @@ impl Epochs {
         }
         if !core.is_member()
             || !self.wanted.values().any(|wanted| wanted.attempt.has_failed())
-            || !core.is_as_informed_as_possible()
+            || !core.informed
         {
             return;
         }

@@ -21,7 +21,7 @@ pub const STALLING: Duration = secs(45);
 /// The shortest and the usual time between probes of an idle connection. Relays close idle ones.
 pub const KEEPALIVE: (Duration, Duration) = (secs(3), secs(25));
 /// Clocks this close to the relays' are left alone: their `Date` headers count whole seconds.
-pub const CLOCK_TOLERANCE_MS: i64 = 2_000;
+pub const CLOCK_TOLERANCE_MS: u64 = 2_000;
 /// The two clocks drifting apart by this much at once means a sleep, or that someone set the time.
 pub const CLOCK_JUMP_MS: i64 = 5_000;
 /// Results to ask of a relay that states no limit. A page shorter than this is believed to be the last.

@@ -170,6 +170,7 @@ impl Client {
             news: News::everything(),
             signed: News::default(),
             settled: false,
+            informed: false,
             authors: Vec::new(),
             scopes: Vec::new(),
             relays_from: None,

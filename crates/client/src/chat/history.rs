@@ -19,10 +19,11 @@ enum Stage {
         until: Option<u64>,
         count: usize,
     },
-    Searching(SearchId),
+    Searching(SearchId, Vec<Tag>),
     /// Waiting for the keys of what was found, since this many envelopes were locked.
     Opening {
         found: Found,
+        tags: Vec<Tag>,
         locked: usize,
         since: Duration,
     },
@@ -74,7 +75,7 @@ fn advance(
         let secrets = core.keyring.addresses(&core.authority, scope);
         let inside = core.scopes.contains(&scope);
         // With too few relays for a quorum, whatever the rest hold must still be found.
-        let tried = core.is_as_informed_as_possible();
+        let tried = core.informed;
         if tried && !inside && secrets.is_empty() && core.authority.genesis().is_some() {
             return Some(Err(if core.is_member() {
                 Refusal::NotInChannel
@@ -82,24 +83,22 @@ fn advance(
                 Refusal::NotMember
             }));
         }
-        let has_key = core.authority.epoch(scope).is_none_or(|epoch| !epochs.is_coming(epoch));
+        let has_key =
+            core.authority.epoch(scope).is_none_or(|epoch| !epochs.is_coming(core, epoch));
         if !tried || !has_key || (secrets.is_empty() && core.authority.epoch(scope).is_some()) {
             return None;
         }
-        let tags = secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
-        *stage = Stage::Searching(
-            core.net.search(Search::new(Lane::History, tags).until(until).newest(count), &core.io),
-        );
+        let tags: Vec<_> =
+            secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
+        let search = Search::new(Lane::History, tags.clone()).until(until).newest(count);
+        *stage = Stage::Searching(core.net.search(search, &core.io), tags);
     }
-    if let Stage::Searching(search) = *stage {
-        *stage = Stage::Opening {
-            found: core.net.finished(search)?,
-            locked: usize::MAX,
-            since: core.io.now,
-        };
+    if let Stage::Searching(search, tags) = stage {
+        let (found, tags) = (core.net.finished(*search)?, std::mem::take(tags));
+        *stage = Stage::Opening { found, tags, locked: usize::MAX, since: core.io.now };
     }
-    let Stage::Opening { found, locked, since } = stage else { return None };
-    let (now_locked, coming) = reader.locked_history(core, epochs);
+    let Stage::Opening { found, tags, locked, since } = stage else { return None };
+    let (now_locked, coming) = reader.locked_history(core, epochs, tags);
     if now_locked < *locked {
         (*locked, *since) = (now_locked, core.io.now);
     }

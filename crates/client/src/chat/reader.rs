@@ -8,7 +8,7 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message, epoch_ref};
-use folkmoot_protocol::wire::NostrId;
+use folkmoot_protocol::wire::{NostrId, Tag};
 
 use crate::catch_up::CatchUp;
 use crate::core::Core;
@@ -31,6 +31,7 @@ enum Way {
 #[derive(Debug)]
 struct Locked {
     id: NostrId,
+    address: Option<Tag>,
     content: Vec<u8>,
     way: Way,
 }
@@ -54,7 +55,7 @@ struct Held {
 #[derive(Debug)]
 pub struct Reader {
     keys: Map<KeyRef, ChatKey>,
-    /// Envelopes under keys that we lack.
+    /// Envelopes under keys that we lack, or that came while we were catching up.
     locked: BTreeMap<(EpochRef, Option<EpochRef>), VecDeque<Locked>>,
     locked_bytes: usize,
     /// Envelopes of history that there was no room to keep.
@@ -91,11 +92,17 @@ impl Reader {
             Incoming { live: true, .. } => Way::Live,
             Incoming { live: false, .. } => Way::Backlog,
         };
-        let envelope = Locked { id: incoming.event.id, content: incoming.event.content, way };
+        let envelope = Locked {
+            id: incoming.event.id,
+            address: incoming.event.addresses.first().copied(),
+            content: incoming.event.content,
+            way,
+        };
         let Ok(key) = KeyRef::of(&envelope.content, &core.address.control) else {
             return self.junk += 1;
         };
-        if self.keys.contains_key(&key) || self.find_key(core, key).is_ok() {
+        // Until we have read the log, we cannot tell who has been silenced.
+        if core.informed && (self.keys.contains_key(&key) || self.find_key(core, key).is_ok()) {
             return self.open(core, catch_up, key, &envelope);
         }
         core.net.stirred |= !self.locked.contains_key(&(key.community, key.channel));
@@ -187,7 +194,7 @@ impl Reader {
                     || epoch.is_none_or(|epoch| authority.in_past(removal.id(), epoch))
             };
             if let Some(removal) = standing.find(silences) {
-                let before = sent <= removal.at().saturating_add(CLOCK_TOLERANCE_MS as u64 / 1000)
+                let before = sent <= removal.at().saturating_add(CLOCK_TOLERANCE_MS / 1000)
                     && epoch.is_some_and(|epoch| !authority.in_past(removal.id(), epoch));
                 if held.way != Way::History {
                     self.junk += 1;
@@ -225,7 +232,7 @@ impl Reader {
                 taken.then_some(Hidden::TooFast)
             })
             .or(unverified.then_some(Hidden::Unverified));
-        let at_ms = message.sent_ms.min(now + CLOCK_TOLERANCE_MS as u64);
+        let at_ms = message.sent_ms.min(now + CLOCK_TOLERANCE_MS);
         core.io.emit(Event::Message(Arrival {
             message: held.message,
             at_ms,
@@ -235,7 +242,7 @@ impl Reader {
     }
 
     pub fn drive(&mut self, core: &mut Core, catch_up: &mut CatchUp, epochs: &mut Epochs) {
-        if !self.locked.is_empty() {
+        if !self.locked.is_empty() && core.informed {
             self.unlock(core, catch_up, epochs);
         }
         if core.news.revised {
@@ -276,15 +283,19 @@ impl Reader {
         }
     }
 
-    /// How many envelopes of history are under keys that we lack, and whether any of those keys is on its way.
-    pub fn locked_history(&self, core: &Core, epochs: &Epochs) -> (usize, bool) {
-        let (mut count, mut coming) = (0, false);
+    /// How many envelopes of history at `addresses` we have not opened, and whether we may yet.
+    pub fn locked_history(&self, core: &Core, epochs: &Epochs, addresses: &[Tag]) -> (usize, bool) {
+        let (mut count, mut coming) = (0, !core.informed);
+        let asked = |envelope: &&Locked| {
+            envelope.way == Way::History
+                && envelope.address.is_some_and(|at| addresses.contains(&at))
+        };
         for (&(community, channel), envelopes) in &self.locked {
-            let history = envelopes.iter().filter(|envelope| envelope.way == Way::History).count();
+            let history = envelopes.iter().filter(asked).count();
             let named = core.scopes.iter().flat_map(|&scope| {
                 [Some(community), channel].map(|named| find_epoch(core, scope, named?))
             });
-            coming |= history > 0 && named.flatten().any(|epoch| epochs.is_coming(epoch));
+            coming |= history > 0 && named.flatten().any(|epoch| epochs.is_coming(core, epoch));
             count += history;
         }
         (count, coming)

@@ -128,7 +128,7 @@ impl Net {
     }
 
     /// Drops every connection, to make them afresh.
-    pub fn hang_up(&mut self, io: &mut Io) {
+    fn hang_up(&mut self, io: &mut Io) {
         (0..self.links.len()).for_each(|index| self.drop_link(index, io));
     }
 
@@ -245,19 +245,30 @@ impl Net {
         self.republish(index);
         self.wants.unpark();
         self.stirred = true;
+        self.correct_clock(io);
+    }
 
-        let mut clocks: Vec<i64> =
-            self.links.iter().filter_map(|link| link.clock_ms).chain([0]).collect();
+    /// Keeps our own clock if a third of the relays agree with it, and otherwise takes the middle one of theirs.
+    fn correct_clock(&self, io: &mut Io) {
+        // The first few to answer may all be liars.
+        let more_coming = self.links.iter().any(|link| link.is_expected() && !link.is_open());
+        if more_coming && self.open().count() < self.majority() {
+            return;
+        }
+        let mut clocks: Vec<i64> = self.links.iter().filter_map(|link| link.clock_ms).collect();
         clocks.sort_unstable();
-        // Of two middle clocks, the one nearer our own; but one relay alone is believed.
-        let middle = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
-        let middle = if self.links.len() == 1 {
-            middle[0] + middle[1]
-        } else {
-            middle[usize::from(middle[1].abs() < middle[0].abs())]
-        };
-        io.correction_ms =
-            if middle.abs() > CLOCK_TOLERANCE_MS { middle.saturating_add(500) } else { 0 };
+        let agreeing =
+            clocks.iter().filter(|clock| clock.unsigned_abs() <= CLOCK_TOLERANCE_MS).count();
+        let middle = clocks.get(clocks.len() / 2).filter(|_| agreeing * 3 < clocks.len());
+        // A `Date` header is rounded down.
+        io.correction_ms = middle.map_or(0, |middle| middle.saturating_add(500));
+    }
+
+    /// Our clock has jumped. After a sleep the connections are probably dead, and in any case the relays' clocks must
+    /// be read again.
+    pub fn clock_jumped(&mut self, io: &mut Io) {
+        self.links.iter_mut().for_each(|link| link.clock_ms = None);
+        self.hang_up(io);
     }
 
     pub fn disconnected(&mut self, connection: Connection, io: &mut Io) {
@@ -283,6 +294,8 @@ impl Net {
         if was_open {
             self.searches.values_mut().for_each(|running| running.link_lost(index));
             self.fetches_lost(index, io);
+        } else {
+            self.correct_clock(io);
         }
         self.stirred = true;
     }

@@ -248,7 +248,8 @@ impl Rotor {
             }
             // Someone admitted since the rotation is simply waiting for a delivery.
             Some(attempt) if attempt.has_failed() => {
-                core.authority.in_audience(epoch, core.key()) || !tools.epochs.is_coming(epoch)
+                core.authority.in_audience(epoch, core.key())
+                    || !tools.epochs.is_coming(core, epoch)
             }
             _ => false,
         };
