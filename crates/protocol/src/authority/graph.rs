@@ -60,6 +60,15 @@ impl Node {
         )
     }
 
+    /// Whether rule 4 applies to this event's hold on `target`.
+    pub fn can_be_shielded(&self, target: MemberKey) -> bool {
+        match self.event.action() {
+            // Or the owner could never leave a private channel.
+            Action::Kick { scope: Scope::Channel(_), .. } => self.event.signer() != target,
+            _ => self.can_end_terms(),
+        }
+    }
+
     pub fn can_lift_bans(&self) -> bool {
         matches!(self.event.action(), Action::Unban { .. } | Action::Grant { .. })
     }
@@ -143,6 +152,11 @@ impl Graph {
     pub fn channels_mentioning(&self, key: MemberKey) -> impl Iterator<Item = ChannelId> {
         let all = (key, ChannelId([0; 16]))..=(key, ChannelId([0xff; 16]));
         self.channel_mentions.range(all).map(|((_, channel), _)| *channel)
+    }
+
+    pub fn mentions_anywhere(&self, key: MemberKey) -> impl Iterator<Item = Slot> {
+        let scopes = self.channels_mentioning(key).map(Scope::Channel).chain([Scope::Community]);
+        scopes.flat_map(move |scope| self.mentions(scope, key)).copied()
     }
 
     pub fn grants(&self, holder: MemberKey) -> &[Slot] {

@@ -116,6 +116,7 @@ impl Authority {
             return Err(InsertError::TooManyVoid);
         }
         let slot = self.graph.place(node);
+        self.terms.raise_shields(&self.graph, slot);
         self.editions.place(&self.graph, slot);
         if let Some(scope) = rotated_scope(&event) {
             self.realms.edit(scope).place_rotation(&self.graph, slot);
@@ -201,11 +202,8 @@ impl Authority {
         let before = View { terms: terms_before, ..now };
         let reshielded = |&holder: &MemberKey| {
             let (before, now) = (before.target(holder), now.target(holder));
-            let scopes =
-                graph.channels_mentioning(holder).map(Scope::Channel).chain([Scope::Community]);
-            let mut naming = scopes.flat_map(|scope| graph.mentions(scope, holder));
-            naming
-                .any(|&slot| slot < first && before.is_reached_by(slot) != now.is_reached_by(slot))
+            let mut earlier = graph.mentions_anywhere(holder).filter(|&slot| slot < first);
+            earlier.any(|slot| before.is_reached_by(slot) != now.is_reached_by(slot))
         };
         changes.flipped.iter().any(|slot| slot < first) || changes.terms.keys().any(reshielded)
     }

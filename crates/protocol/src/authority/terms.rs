@@ -1,4 +1,4 @@
-//! Which terms exist, what ended them, and which of their acts survive.
+//! Which terms exist, what ended them, which of their acts survive, and what they shield their holders from.
 //!
 //! This table is the only part of a verdict that a later event can change. A term depends only on terms of a higher
 //! rank, so settling those that an event casts doubt on, seniors first, visits each at most once.
@@ -19,6 +19,8 @@ pub(super) struct TermState {
     pub endings: EventSet,
     /// The acts that survive every ending. Left empty while there is none.
     survivors: EventSet,
+    /// The events, void or not, that it shields its holder from.
+    pub shields: EventSet,
 }
 
 impl TermState {
@@ -74,6 +76,19 @@ impl Terms {
         node.traced.is_ok_and(|traced| traced.term.is_none_or(|grant| self.is_sitting(grant)))
     }
 
+    /// Takes in which terms shield their holders from an event that was just placed.
+    pub fn raise_shields(&mut self, graph: &Graph, slot: Slot) {
+        let node = &graph[slot];
+        if node.traced.is_err() {
+            return;
+        }
+        for &grant in node.accounts().1.flat_map(|key| graph.grants(key)) {
+            if self.get(grant).is_some_and(|term| shields(graph, grant, &term.endings, slot)) {
+                self.counting[&grant].shields.insert(slot);
+            }
+        }
+    }
+
     /// Takes in that the events of `fringe`, which are in no remaining event's past, have come or gone.
     pub fn settle(
         &mut self,
@@ -84,45 +99,40 @@ impl Terms {
     ) {
         let mut agenda = Agenda::default();
         agenda.doubt_all(View { graph, terms: self, within }, fringe);
-        while let Some(((rank, holder), doubted)) = agenda.0.pop_last() {
+        while let Some(((_, holder), doubted)) = agenda.0.pop_last() {
             let view = View { graph, terms: self, within };
             let target = view.target(holder);
-            let (mut settled, mut flipped, mut shields_moved) =
-                (Vec::new(), EventSet::default(), false);
-            for (grant, doubts) in doubted {
-                let acts = view.restrict(&graph.acts(grant));
-                let old = self.get(grant);
-                let new = view
-                    .is_authorised(grant)
-                    .then(|| reconsider(view, &target, grant, &acts, doubts));
-                if old == new.as_ref() {
-                    continue;
+            let reconsidered = doubted.into_iter().map(|(grant, doubts)| {
+                let counts = view.is_authorised(grant);
+                (grant, counts.then(|| reconsider(view, &target, grant, doubts, fringe)))
+            });
+            let changed: Vec<_> =
+                reconsidered.filter(|(grant, new)| self.get(*grant) != new.as_ref()).collect();
+
+            let (mut flipped, mut reshielded) = (EventSet::default(), EventSet::default());
+            for (grant, new) in changed {
+                let acts = View { graph, terms: self, within }.acts(grant);
+                let old = self.replace(grant, new.clone());
+                for term in old.iter().chain(&new) {
+                    flipped = flipped.xor(&term.authorised(&acts));
                 }
-                let authorised = |term: Option<&TermState>| {
-                    term.map(|term| term.authorised(&acts)).unwrap_or_default()
-                };
-                flipped = flipped.or(&authorised(old).xor(&authorised(new.as_ref())));
-                // An ending weakens a shield only against events that have it in their past.
-                shields_moved |= old.zip(new.as_ref()).is_none_or(|(old, new)| {
-                    !old.endings.xor(&new.endings).minus(fringe).is_empty()
-                });
-                settled.push((grant, new));
-            }
-            for (grant, term) in settled {
-                self.ended.set(grant, term.as_ref().is_some_and(|term| !term.endings.is_empty()));
-                match term {
-                    Some(term) => self.counting.insert(grant, term),
-                    None => self.counting.remove(&grant),
-                };
+                let [old, new] = [old, new].map(|term| term.unwrap_or_default().shields);
+                reshielded = reshielded.or(&old.xor(&new));
                 changes.terms.entry(holder).or_default().insert(grant);
             }
             let view = View { graph, terms: self, within };
-            if shields_moved {
-                // Whether a ban is spent depends on whether it counts, and so on the shields above it.
-                agenda.doubt_bans(view, holder, |ban| graph[ban].rank() <= rank);
-            }
+            // Whether a ban is spent depends on whether it counts, and so on the shields above it.
+            agenda.doubt_bans(view, holder, |ban| reshielded.contains(ban));
             agenda.doubt_all(view, &flipped);
             changes.flipped = changes.flipped.xor(&flipped);
+        }
+    }
+
+    fn replace(&mut self, grant: Slot, term: Option<TermState>) -> Option<TermState> {
+        self.ended.set(grant, term.as_ref().is_some_and(|term| !term.endings.is_empty()));
+        match term {
+            Some(term) => self.counting.insert(grant, term),
+            None => self.counting.remove(&grant),
         }
     }
 
@@ -134,27 +144,35 @@ impl Terms {
     }
 }
 
+/// Rule 4, for one term.
+fn shields(graph: &Graph, grant: Slot, endings: &EventSet, slot: Slot) -> bool {
+    let ((holder, power), node) = (graph.term(grant), &graph[slot]);
+    node.can_be_shielded(holder)
+        && power.rank >= node.rank()
+        && !graph.in_past(slot, grant)
+        && !endings.meets(&node.past)
+}
+
 /// The state of a counting grant, redoing only what is in doubt.
 fn reconsider(
     view: View<'_>,
-    holder: &Target<'_>,
+    target: &Target<'_>,
     grant: Slot,
-    acts: &EventSet,
     doubts: Doubts,
+    fringe: &EventSet,
 ) -> TermState {
-    let (old, doubted) = match view.terms.get(grant) {
-        Some(old) => (old.clone(), &doubts.endings[..]),
-        None => {
-            (TermState::default(), view.graph.mentions(Scope::Community, view.graph.term(grant).0))
-        }
-    };
+    let (graph, (holder, _)) = (view.graph, view.graph.term(grant));
+    let (is_new, old) =
+        (view.terms.get(grant).is_none(), view.terms.get(grant).cloned().unwrap_or_default());
+    let doubted = if is_new { graph.mentions(Scope::Community, holder) } else { &doubts.endings };
     let mut endings = old.endings.clone();
-    doubted.iter().for_each(|&slot| endings.set(slot, holder.term_is_ended_by(grant, slot)));
-    if endings.is_empty() {
-        return TermState::default();
-    }
+    doubted.iter().for_each(|&slot| endings.set(slot, target.term_is_ended_by(grant, slot)));
+
+    let acts = &view.acts(grant);
     let (mut survivors, mut to_survive) = (old.authorised(acts), endings.minus(&old.endings));
-    if doubts.finality || survivors != *acts && !old.endings.minus(&endings).is_empty() {
+    if endings.is_empty() {
+        survivors = EventSet::default();
+    } else if doubts.finality || survivors != *acts && !old.endings.minus(&endings).is_empty() {
         (survivors, to_survive) = (acts.clone(), endings.clone());
     }
     for ending in to_survive.iter() {
@@ -163,7 +181,17 @@ fn reconsider(
         }
         survivors = survivors.minus(&view.lost(grant, &survivors, ending));
     }
-    TermState { endings, survivors }
+
+    // An ending weakens a shield only against events that have it in their past.
+    let shields = if is_new || !old.endings.xor(&endings).minus(fringe).is_empty() {
+        graph
+            .mentions_anywhere(holder)
+            .filter(|&slot| shields(graph, grant, &endings, slot))
+            .collect()
+    } else {
+        old.shields
+    };
+    TermState { endings, survivors, shields }
 }
 
 impl Agenda {

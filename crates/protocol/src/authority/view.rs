@@ -1,12 +1,10 @@
 //! Rules 2 to 4 as questions about single events, given the terms that rank above them.
 
-use std::cmp::Reverse;
-
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
 use super::terms::Terms;
 use super::verdict::{Shield, Verdict, Void};
-use crate::control::{Action, Rank};
+
 use crate::ids::{MemberKey, Scope};
 
 /// The verdicts of the whole graph, or of one event's past.
@@ -18,38 +16,34 @@ pub(super) struct View<'a> {
     pub within: Option<&'a EventSet>,
 }
 
-/// An account as the target of events, with the terms that may shield it.
+/// An account as the target of events.
 #[derive(Debug)]
 pub(super) struct Target<'a> {
     view: View<'a>,
     key: MemberKey,
-    /// Each counting grant with its rank and endings: the highest first, then by id.
-    terms: Vec<(Slot, Rank, &'a EventSet)>,
+    /// The events that any of its terms shields it from.
+    shielded: EventSet,
 }
 
 impl Target<'_> {
-    /// Rule 4. Only demotions and removals can be shielded.
+    /// Rule 4.
+    fn is_shielded_from(&self, slot: Slot) -> bool {
+        let graph = self.view.graph;
+        self.shielded.contains(slot)
+            || graph.owner == Some(self.key) && graph[slot].can_be_shielded(self.key)
+    }
+
+    /// The same, with the reason.
     pub fn shield(&self, slot: Slot) -> Option<Shield> {
-        let (graph, node) = (self.view.graph, &self.view.graph[slot]);
-        match node.event.action() {
-            // Or the owner could never leave a private channel.
-            Action::Kick { scope: Scope::Channel(_), .. } if node.event.signer() == self.key => {
-                return None;
-            }
-            Action::Demote { .. } | Action::Kick { .. } | Action::Ban { .. } => {}
-            _ => return None,
-        }
-        if graph.owner == Some(self.key) {
-            return Some(Shield::Owner);
-        }
-        let mut high_enough = self.terms.iter().take_while(|(_, rank, _)| *rank >= node.rank());
-        let shield = high_enough
-            .find(|(grant, _, endings)| !graph.in_past(slot, *grant) && !endings.meets(&node.past));
-        shield.map(|(grant, ..)| Shield::Term(graph.id(*grant)))
+        let View { graph, terms, .. } = self.view;
+        let shields =
+            |&&grant: &&Slot| terms.get(grant).is_some_and(|term| term.shields.contains(slot));
+        let grants = graph.grants(self.key).iter().filter(shields).map(|&grant| graph.id(grant));
+        self.is_shielded_from(slot).then(|| grants.min().map_or(Shield::Owner, Shield::Term))
     }
 
     pub fn is_reached_by(&self, slot: Slot) -> bool {
-        self.view.is_authorised(slot) && self.shield(slot).is_none()
+        self.view.is_authorised(slot) && !self.is_shielded_from(slot)
     }
 
     /// Whether `slot`, which names this account, is an ending of the term that `grant` gave it (rule 2).
@@ -68,23 +62,20 @@ impl Target<'_> {
         let mut later = mentions[mentions.partition_point(|&other| other <= slot)..].iter();
         node.is_ban()
             && !later.any(|&l| (l == grant || graph.in_past(l, grant)) && self.view.lifts(l, slot))
-            && self.shield(slot).is_none()
+            && !self.is_shielded_from(slot)
     }
 }
 
 impl<'a> View<'a> {
     pub fn target(self, key: MemberKey) -> Target<'a> {
-        let graph = self.graph;
-        let term = |&grant: &Slot| {
-            Some((grant, graph.term(grant).1.rank, &self.terms.get(grant)?.endings))
-        };
-        let mut terms: Vec<_> = graph.grants(key).iter().filter_map(term).collect();
-        terms.sort_by_cached_key(|&(grant, rank, _)| (Reverse(rank), graph.id(grant)));
-        Target { view: self, key, terms }
+        let terms = self.graph.grants(key).iter().filter_map(|&grant| self.terms.get(grant));
+        let shielded = terms.fold(EventSet::default(), |all, term| all.or(&term.shields));
+        Target { view: self, key, shielded }
     }
 
-    pub fn restrict(&self, events: &EventSet) -> EventSet {
-        self.within.map_or_else(|| events.clone(), |within| events.and(within))
+    pub fn acts(&self, grant: Slot) -> EventSet {
+        let acts = self.graph.acts(grant);
+        self.within.map(|within| acts.and(within)).unwrap_or(acts)
     }
 
     pub fn is_authorised(&self, slot: Slot) -> bool {
