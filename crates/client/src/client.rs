@@ -196,8 +196,8 @@ impl Client {
     }
 
     pub(crate) fn advance(&mut self, now: Now) {
-        if self.core.io.advance(now) {
-            self.core.net.clock_jumped(&mut self.core.io);
+        if let Some(jump_ms) = self.core.io.advance(now) {
+            self.core.net.clock_jumped(jump_ms, &mut self.core.io);
         }
     }
 
@@ -283,9 +283,9 @@ impl Client {
         if core.news.in_fold() || core.settled != was_settled || self.standing.wish.is_some() {
             self.standing.assess(core);
         }
-        self.following.drive(core);
+        self.following.drive(core, &mut self.epochs);
         self.reader.drive(core, &mut self.catch_up, &mut self.epochs);
-        self.history.drive(core, &mut self.reader, &self.epochs);
+        self.history.drive(core, &mut self.reader, &mut self.epochs);
         self.unread.drive(core, &self.following);
 
         let hold = self.hold();
@@ -298,6 +298,8 @@ impl Client {
             hold.or((!fresh).then_some(Hold::CatchingUp)),
             outside,
         );
+        // Only now that the outbox has held back whatever the news has made stale.
+        core.net.flush(&mut core.io);
         self.standing.drive(core, hold == Some(Hold::AwaitingRotation));
 
         // What is signed from here on is news for the next round.
@@ -315,7 +317,7 @@ impl Client {
         self.pieces.drive(core);
         self.audit.drive(core, self.steward.place_in_line(core));
         self.follow_relay_list();
-        if self.core.io.is_paused() {
+        if self.core.io.is_paused() && !self.core.news.in_fold() {
             self.core.net.flush(&mut self.core.io);
         } else if !self.core.net.stirred {
             self.report(hold);

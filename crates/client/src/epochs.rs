@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_protocol::authority::{Rotation, Verdict, Void};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{self, EpochSecret, Opening, PieceName};
@@ -36,9 +37,17 @@ impl Attempt {
 #[derive(Debug)]
 struct Wanted {
     attempt: Attempt,
+    /// Otherwise it is only worth one try.
+    needed: bool,
     /// How often the stewards have been asked, and when to ask next.
     asks: u32,
     ask_at: Option<Duration>,
+}
+
+impl Wanted {
+    fn takes_a_steward(&self) -> bool {
+        self.needed && self.attempt.has_failed()
+    }
 }
 
 #[derive(Debug, Default)]
@@ -59,21 +68,44 @@ pub struct Epochs {
 impl Epochs {
     /// Sets about getting an epoch's key, and says how that stands if we lack it.
     pub fn want(&mut self, core: &mut Core, epoch: EventId) -> Option<Attempt> {
-        if core.keyring.secret(epoch).is_some() {
-            return None;
+        self.try_for(core, epoch);
+        let wanted =
+            self.wanted.get_mut(&epoch).filter(|_| core.keyring.secret(epoch).is_none())?;
+        if !std::mem::replace(&mut wanted.needed, true) {
+            (self.tried, core.net.stirred) = (None, true);
         }
-        let wanted = self.wanted.entry(epoch).or_insert_with(|| {
-            self.tried = None;
-            core.net.stirred = true;
-            Wanted { attempt: Attempt::New, asks: 0, ask_at: None }
-        });
         Some(wanted.attempt)
+    }
+
+    /// Tries our own wraps of an epoch that lost or was voided, in case someone sent under it while it seemed current.
+    /// Anyone who was ever staff can make those, so the stewards are not troubled. Says whether to wait for it.
+    pub fn try_for(&mut self, core: &mut Core, epoch: EventId) -> bool {
+        core.keyring.secret(epoch).is_none() && {
+            let wanted = self.wanted.entry(epoch).or_insert_with(|| {
+                (self.tried, core.net.stirred) = (None, true);
+                Wanted { attempt: Attempt::New, needed: false, asks: 0, ask_at: None }
+            });
+            !wanted.attempt.has_failed()
+        }
+    }
+
+    /// Tries for the newest epochs of `scope` that no link leads to, and says whether to wait for any.
+    pub fn try_for_rivals(&mut self, core: &mut Core, scope: Scope) -> bool {
+        let authority = core.authority.clone();
+        let epochs = authority
+            .rotations(scope)
+            .rev()
+            .filter(was_plausible)
+            .map(|rotation| rotation.event.id());
+        let rivals: Vec<_> =
+            epochs.filter(|&epoch| core.keyring.text_key(epoch).is_none()).take(RIVALS).collect();
+        rivals.into_iter().filter(|&rival| self.try_for(core, rival)).count() > 0
     }
 
     /// Whether there is still reason to expect a key that we lack.
     pub fn is_coming(&self, core: &Core, epoch: EventId) -> bool {
         self.wanted.get(&epoch).is_some_and(|wanted| {
-            !wanted.attempt.has_failed() || (wanted.asks < 2 && core.is_member())
+            !wanted.attempt.has_failed() || (wanted.needed && wanted.asks < 2 && core.is_member())
         })
     }
 
@@ -149,6 +181,7 @@ impl Epochs {
             let is_current = current.iter().any(|&(_, current)| current == epoch);
             let name = match wanted.attempt {
                 Attempt::Refused(_) => continue,
+                Attempt::Lacks(_) if !wanted.needed => continue,
                 Attempt::New if room == 0 && !is_current => continue,
                 Attempt::Needs(name) | Attempt::Lacks(name) if !pieces.has(&name) => name,
                 _ => match Arc::make_mut(&mut core.keyring).open(
@@ -187,9 +220,7 @@ impl Epochs {
             core.net.cancel(search);
             (self.inbox, self.inbox_read) = (None, Some(core.io.now));
         }
-        if !core.is_member()
-            || !self.wanted.values().any(|wanted| wanted.attempt.has_failed())
-            || !core.informed
+        if !core.is_member() || !self.wanted.values().any(Wanted::takes_a_steward) || !core.informed
         {
             return;
         }
@@ -201,7 +232,7 @@ impl Epochs {
         };
         let (mut epochs, mut rubbish) = (Vec::new(), false);
         for (&epoch, wanted) in
-            self.wanted.iter_mut().filter(|(_, wanted)| wanted.attempt.has_failed())
+            self.wanted.iter_mut().filter(|(_, wanted)| wanted.takes_a_steward())
         {
             let is_current = current.iter().any(|&(_, current)| current == epoch);
             let wronged = matches!(wanted.attempt, Attempt::Refused(keys::Refusal::Rubbish { .. }));
@@ -252,4 +283,12 @@ fn accept(core: &mut Core, epoch: EventId, secret: &EpochSecret) {
         core.news.keys |=
             Arc::make_mut(&mut core.keyring).accept(&core.authority, epoch, secret).is_ok();
     }
+}
+
+/// Whether a rotation can have been current for anyone.
+pub fn was_plausible(rotation: &Rotation<'_>) -> bool {
+    matches!(
+        rotation.verdict,
+        Verdict::Counts | Verdict::Void(Void::TermEnded(_) | Void::GrantIsVoid)
+    )
 }

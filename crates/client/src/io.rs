@@ -16,14 +16,13 @@ pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState
 
 #[derive(Debug)]
 pub struct Io {
-    /// Never goes back, and includes time spent asleep.
+    /// Never goes back, and may stand still while the machine sleeps.
     pub now: Duration,
     pub rng: ChaCha20Rng,
     pub outputs: VecDeque<Output>,
     /// What to add to the local clock to agree with the relays.
     pub correction_ms: i64,
-    given: Now,
-    slept: Duration,
+    local_ms: u64,
     wake: Duration,
     paused: bool,
 }
@@ -35,29 +34,23 @@ impl Io {
             rng: ChaCha20Rng::from_seed(seed),
             outputs: VecDeque::new(),
             correction_ms: 0,
-            given: now,
-            slept: Duration::ZERO,
+            local_ms: now.unix_ms,
             wake: now.elapsed,
             paused: false,
         }
     }
 
-    /// Moves time on, and says whether the wall clock jumped.
-    pub fn advance(&mut self, now: Now) -> bool {
-        let passed = now.elapsed.saturating_sub(self.given.elapsed);
-        let jump_ms = now.unix_ms as i64 - self.given.unix_ms as i64 - passed.as_millis() as i64;
-        let jumped = jump_ms.abs() >= CLOCK_JUMP_MS;
-        if jumped {
-            self.slept += Duration::from_millis(jump_ms.max(0) as u64);
-        }
-        self.given = Now { elapsed: self.given.elapsed + passed, unix_ms: now.unix_ms };
-        self.now = self.given.elapsed + self.slept;
+    /// Moves time on, and says how many milliseconds the wall clock jumped, if it did.
+    pub fn advance(&mut self, now: Now) -> Option<i64> {
+        let passed = now.elapsed.saturating_sub(self.now);
+        let jump_ms = now.unix_ms as i64 - self.local_ms as i64 - passed.as_millis() as i64;
+        (self.now, self.local_ms) = (self.now + passed, now.unix_ms);
         self.paused &= passed.is_zero();
-        jumped
+        (jump_ms.abs() >= CLOCK_JUMP_MS).then_some(jump_ms)
     }
 
     pub fn local_ms(&self) -> u64 {
-        self.given.unix_ms
+        self.local_ms
     }
 
     pub fn unix_ms(&self) -> u64 {
@@ -95,9 +88,8 @@ impl Io {
         self.wake = self.now + Duration::from_secs(3600);
     }
 
-    /// The time to wake, on the driver's clock.
     pub fn timeout(&self) -> Duration {
-        self.wake.saturating_sub(self.slept)
+        self.wake
     }
 
     /// A wait that doubles with each attempt between two bounds, less a random part so that clients spread out.

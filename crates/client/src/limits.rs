@@ -132,6 +132,8 @@ pub const RUMOUR: Duration = secs(2);
 pub const PIECES: (usize, Duration) = (6 << 20, secs(30));
 /// Earlier epochs opened at once, so that their pieces fit.
 pub const EPOCHS_AT_ONCE: usize = 64;
+/// Losing and void epochs that a member opens unasked, to learn their addresses.
+pub const RIVALS: usize = 8;
 /// Delivered secrets kept until their rotations arrive.
 pub const EARLY_SECRETS: usize = 8_192;
 /// How long a newcomer waits for the key that should follow its admission, before asking.

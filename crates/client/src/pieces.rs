@@ -15,6 +15,8 @@ struct Need {
     attempts: u32,
     due: Duration,
     searching: bool,
+    /// Someone has asked for it since the last search ended.
+    renewed: bool,
 }
 
 #[derive(Debug)]
@@ -58,6 +60,7 @@ impl PieceStore {
             core.net.stirred = true;
             Need::default()
         });
+        need.renewed = true;
         need.attempts > 1
     }
 
@@ -74,8 +77,12 @@ impl PieceStore {
                 } else {
                     core.io.backoff(SEARCH_AGAIN, need.attempts)
                 };
-                *need =
-                    Need { attempts: need.attempts + 1, due: core.io.now + wait, searching: false };
+                *need = Need {
+                    attempts: need.attempts + 1,
+                    due: core.io.now + wait,
+                    searching: false,
+                    renewed: false,
+                };
                 self.version += 1;
                 core.net.stirred = true;
             }
@@ -94,8 +101,12 @@ impl PieceStore {
             return;
         }
         let (mut first, mut again) = (Vec::new(), Vec::new());
-        for (name, need) in
-            self.needs.iter_mut().filter(|(_, need)| !need.searching && core.io.due(need.due))
+        self.needs
+            .retain(|_, need| need.renewed || need.searching || core.io.now < need.due + PIECES.1);
+        for (name, need) in self
+            .needs
+            .iter_mut()
+            .filter(|(_, need)| need.renewed && !need.searching && core.io.due(need.due))
         {
             need.searching = true;
             if need.attempts == 0 {

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
-use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::wire::Tag;
 
 use crate::Event;
 use crate::core::Core;
+use crate::epochs::Epochs;
 use crate::limits::*;
 use crate::net::{Lane, Links, Search, SearchId};
 use crate::record::Key;
@@ -28,8 +29,8 @@ struct Addresses {
     current: Secret,
     /// Those that senders may still be using, and until when.
     old: Vec<(Secret, Duration)>,
-    /// The last Unix second at which we knew that `current` was current.
-    confirmed: u64,
+    /// Rotations that have come since we began to listen, and whose addresses we do not know yet.
+    unheard: Vec<EventId>,
 }
 
 /// Fetching the mentions from while the client was not running.
@@ -46,6 +47,8 @@ enum Mentions {
 pub struct Following {
     channels: BTreeMap<ChannelId, Follow>,
     scopes: BTreeMap<Scope, Addresses>,
+    /// The Unix second from which messages are owed.
+    since: Option<u64>,
     changed: bool,
     starting: bool,
     /// Searches for what was sent to new addresses before we learned of them.
@@ -58,6 +61,7 @@ pub struct Following {
 impl Following {
     pub fn follow(&mut self, channel: ChannelId, since_ms: Option<u64>) {
         self.channels.insert(channel, Follow::New(since_ms.map(|ms| ms / 1000)));
+        self.since = self.since.into_iter().chain(since_ms.map(|ms| ms / 1000)).min();
         (self.changed, self.starting) = (true, true);
     }
 
@@ -70,7 +74,7 @@ impl Following {
         self.scopes.get(&scope).map(|addresses| &addresses.current)
     }
 
-    pub fn drive(&mut self, core: &mut Core) {
+    pub fn drive(&mut self, core: &mut Core, epochs: &mut Epochs) {
         let scopes_changed = !self.scopes.keys().eq(&core.scopes);
         if core.news.keys
             || core.news.has(|action| matches!(action, Action::Rotate { .. }))
@@ -78,21 +82,14 @@ impl Following {
         {
             self.changed |=
                 self.scopes.extract_if(.., |scope, _| !core.scopes.contains(scope)).count() > 0;
-            core.scopes.clone().into_iter().for_each(|scope| self.learn_address(core, scope));
+            core.scopes
+                .clone()
+                .into_iter()
+                .for_each(|scope| self.learn_addresses(core, epochs, scope));
         }
-        let up_to_date =
-            core.settled && core.has_read_since(core.io.now.saturating_sub(KEEPALIVE.1 + SILENCE));
-        for (&scope, addresses) in &mut self.scopes {
+        for addresses in self.scopes.values_mut() {
             self.changed |=
                 addresses.old.extract_if(.., |(_, until)| core.io.due(*until)).count() > 0;
-            if up_to_date
-                && core
-                    .authority
-                    .epoch(scope)
-                    .is_some_and(|epoch| core.keyring.secret(epoch).is_some())
-            {
-                addresses.confirmed = core.io.unix_s();
-            }
         }
         if std::mem::take(&mut self.changed) {
             let mut tags = Vec::new();
@@ -104,7 +101,7 @@ impl Following {
             core.net.listen(Lane::Chat, tags, Vec::new(), &core.io);
         }
         self.backlogs.retain(|&search| !has_ended(core, search));
-        if up_to_date {
+        if core.settled {
             self.catch_up_on_mentions(core);
         }
         if self.starting {
@@ -145,39 +142,69 @@ impl Following {
             .collect()
     }
 
-    fn learn_address(&mut self, core: &mut Core, scope: Scope) {
-        let epoch = core.authority.epoch(scope);
-        let Some(secret) = epoch.and_then(|epoch| core.keyring.address(&core.authority, epoch))
+    /// Any rotation may have been current for some sender, if only for a moment, so each one's address is heard out.
+    fn learn_addresses(&mut self, core: &mut Core, epochs: &mut Epochs, scope: Scope) {
+        let authority = core.authority.clone();
+        if let Some(addresses) = self.scopes.get_mut(&scope) {
+            let rotates = |action: &Action| matches!(action, Action::Rotate { scope: rotated, .. } if *rotated == scope);
+            addresses.unheard.extend(
+                core.news
+                    .placed
+                    .iter()
+                    .filter(|event| rotates(event.action()))
+                    .map(|event| event.id()),
+            );
+        }
+        let Some(current) =
+            authority.epoch(scope).and_then(|epoch| core.keyring.address(&authority, epoch))
         else {
             return;
         };
-        let new =
-            Addresses { current: secret.clone(), old: Vec::new(), confirmed: core.io.unix_s() };
+        let started = *self.since.get_or_insert(core.io.unix_s());
         let addresses = self.scopes.entry(scope).or_insert_with(|| {
             self.changed = true;
-            new
+            let rotations = authority.rotations(scope).map(|rotation| rotation.event.id());
+            let unheard = rotations.filter(|&id| core.keyring.text_key(id).is_none()).collect();
+            Addresses { current: current.clone(), old: Vec::new(), unheard }
         });
-        if addresses.current == secret {
+        let listened = |addresses: &Addresses, secret: &Secret| {
+            addresses.current == *secret || addresses.old.iter().any(|(old, _)| old == secret)
+        };
+        let mut missed: Vec<Secret> = Some(current.clone())
+            .filter(|current| !listened(addresses, current))
+            .into_iter()
+            .collect();
+        let mut since = core.io.unix_s();
+        for id in std::mem::take(&mut addresses.unheard) {
+            let Some(secret) = core.keyring.address(&authority, id) else {
+                addresses.unheard.push(id);
+                continue;
+            };
+            if !listened(addresses, &secret) {
+                since = since.min(authority.event(id).map_or(0, |rotation| rotation.at()));
+                missed.retain(|other| *other != secret);
+                missed.push(secret);
+            }
+        }
+        addresses.unheard.drain(..addresses.unheard.len().saturating_sub(EPOCHS_AT_ONCE));
+        if !addresses.unheard.is_empty() {
+            epochs.try_for_rivals(core, scope);
+        }
+        if missed.is_empty() && addresses.current == current {
             return;
         }
-        let previous = std::mem::replace(&mut addresses.current, secret);
-        addresses.old.retain(|(old, _)| *old != addresses.current);
-        addresses.old.push((previous.clone(), core.io.now + OLD_ADDRESSES));
-        addresses.old.drain(..addresses.old.len().saturating_sub(4));
+        let previous = std::mem::replace(&mut addresses.current, current.clone());
+        let until = core.io.now + OLD_ADDRESSES;
+        addresses
+            .old
+            .extend(missed.iter().cloned().chain([previous]).map(|secret| (secret, until)));
+        addresses.old.retain(|(old, _)| *old != current);
+        addresses.old.drain(..addresses.old.len().saturating_sub(RIVALS));
         self.changed = true;
-
-        // We may have slept through several moves. What we knew was as old as the relays' last word.
+        let tags = missed.iter().flat_map(|secret| self.tags(core, scope, secret)).collect();
+        // The rotator's date may be wrong, and what came before we started is not owed.
         let since =
-            addresses.confirmed.saturating_sub(RESUME_SLACK_S + (KEEPALIVE.1 + SILENCE).as_secs());
-        let all = core.keyring.addresses(&core.authority, scope);
-        let from = all.iter().position(|(_, secret)| *secret == previous).unwrap_or(0);
-        let current = addresses.current.clone();
-        let later = all[from..]
-            .iter()
-            .map(|(_, secret)| secret)
-            .filter(|&secret| *secret != previous && *secret != current);
-        let tags =
-            later.chain([&current]).flat_map(|secret| self.tags(core, scope, secret)).collect();
+            since.saturating_sub(UNCORRECTED_SLACK_S).max(started.saturating_sub(RESUME_SLACK_S));
         self.backlogs.push(backlog(core, tags, since));
     }
 

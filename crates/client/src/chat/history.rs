@@ -39,7 +39,7 @@ impl History {
         self.tasks.push((task, Stage::Asked { channel, until, count }));
     }
 
-    pub fn drive(&mut self, core: &mut Core, reader: &mut Reader, epochs: &Epochs) {
+    pub fn drive(&mut self, core: &mut Core, reader: &mut Reader, epochs: &mut Epochs) {
         if self.tasks.is_empty() {
             return;
         }
@@ -68,7 +68,7 @@ fn advance(
     stage: &mut Stage,
     core: &mut Core,
     reader: &Reader,
-    epochs: &Epochs,
+    epochs: &mut Epochs,
 ) -> Option<Result<Outcome, Refusal>> {
     if let Stage::Asked { channel, until, count } = *stage {
         let scope = channel.scope();
@@ -86,6 +86,9 @@ fn advance(
         let has_key =
             core.authority.epoch(scope).is_none_or(|epoch| !epochs.is_coming(core, epoch));
         if !tried || !has_key || (secrets.is_empty() && core.authority.epoch(scope).is_some()) {
+            return None;
+        }
+        if inside && epochs.try_for_rivals(core, scope) {
             return None;
         }
         let tags: Vec<_> =

@@ -195,11 +195,13 @@ impl Outbox {
             if acks >= core.saved_acks() {
                 if flight.intent.acks().is_none() {
                     let message = flight.message.clone();
+                    let inside = core.scopes.contains(&message.content.channel.scope());
+                    let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
                     core.io.emit(Event::Message(Arrival {
                         at_ms: message.sent_ms,
                         message,
                         live: true,
-                        hidden: None,
+                        hidden,
                     }));
                 }
                 flight.intent.tell(core, Progress::Saved { acks, relays });

@@ -266,9 +266,14 @@ impl Net {
 
     /// Our clock has jumped. After a sleep the connections are probably dead, and in any case the relays' clocks must
     /// be read again.
-    pub fn clock_jumped(&mut self, io: &mut Io) {
+    pub fn clock_jumped(&mut self, jump_ms: i64, io: &mut Io) {
         self.links.iter_mut().for_each(|link| link.clock_ms = None);
         self.hang_up(io);
+        let slept_s = u64::try_from(jump_ms / 1000).unwrap_or(0);
+        self.links
+            .iter_mut()
+            .flat_map(|link| &mut link.listening)
+            .for_each(|listening| listening.sleep(slept_s));
     }
 
     pub fn disconnected(&mut self, connection: Connection, io: &mut Io) {
@@ -449,7 +454,6 @@ impl Net {
             self.forgiven = io.now;
             self.links.iter_mut().for_each(|link| link.demerits = link.demerits.div_ceil(2));
         }
-        self.flush(io);
         self.drive_streams(io);
         self.drive_probes(io);
         self.drive_fetches(io);

@@ -57,6 +57,11 @@ impl Listening {
         (self.confirmed, self.resuming) = (false, None);
     }
 
+    /// So much time may have passed that the client's own clock did not count.
+    pub fn sleep(&mut self, seconds: u64) {
+        self.gap.iter_mut().for_each(|gap| gap.before_s = gap.before_s.saturating_add(seconds));
+    }
+
     fn widen(&mut self, gap: Gap, now: Duration) {
         self.gap = self.gap.into_iter().chain([gap]).max_by_key(|gap| gap.age_s(now));
     }

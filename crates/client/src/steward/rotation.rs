@@ -279,7 +279,7 @@ impl Rotor {
         if !same_epoch {
             // A rotation links to the texts of rival epochs only if its signer has opened them.
             for rival in core.keyring.unlinked(&authority, scope).into_iter().take(EPOCHS_AT_ONCE) {
-                tools.epochs.want(core, rival);
+                tools.epochs.try_for(core, rival);
             }
         }
         if !self.loading
