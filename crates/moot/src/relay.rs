@@ -102,9 +102,9 @@ struct LimitArgs {
     /// Refuse events beyond this much stored JSON (0: no quota)
     #[arg(long, value_name = "BYTES", default_value_t = 0)]
     max_storage_bytes: u64,
-    /// Refuse events while the disk has less than this free
-    #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.min_free_bytes)]
-    min_free_bytes: u64,
+    /// Refuse events while the disk has less than this free [default: 256 MB, or a tenth of a small disk]
+    #[arg(long, value_name = "BYTES")]
+    min_free_bytes: Option<u64>,
 }
 
 fn seconds(text: &str) -> anyhow::Result<Duration> {

@@ -34,7 +34,8 @@ pub struct Limits {
     /// Of stored event JSON. Indexes take up to as much again.
     pub max_storage_bytes: Option<u64>,
     /// Events are refused when the disk has less free, so that the engine keeps room to compact.
-    pub min_free_bytes: u64,
+    /// `None` means 256 MB, or a tenth of a small disk.
+    pub min_free_bytes: Option<u64>,
 }
 
 impl Limits {
@@ -51,7 +52,7 @@ impl Limits {
         max_future: Duration::from_secs(900),
         retention: None,
         max_storage_bytes: None,
-        min_free_bytes: 256 << 20,
+        min_free_bytes: None,
     };
 
     /// The defaults without those on rates and connections, for load from a single address.
@@ -141,6 +142,9 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long a stopping relay waits for clients to take their acknowledgements.
 pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
+
+/// Room for the engine to flush its memory and merge a few tables.
+pub const USUAL_FREE_BYTES: u64 = 256 << 20;
 
 /// Descriptors that connections may not use, so that the database can always open its files.
 pub const RESERVED_FILES: u64 = 320;

@@ -182,7 +182,7 @@ impl Mirror<'_> {
     fn copy(&mut self, filter: Value) -> Result<Vec<Position>, MirrorError> {
         let limits = self.limits;
         let stored = self.store.tables()?.stored_bytes();
-        if self.store.free_bytes()? < limits.min_free_bytes
+        if !self.store.has_room(limits.min_free_bytes)?
             || limits.max_storage_bytes.is_some_and(|quota| stored >= quota)
         {
             return Err(MirrorError::NoRoom);

@@ -106,8 +106,9 @@ impl<'a> Writer<'a> {
 
     fn upkeep(&mut self) {
         let Shared { store, config, storage_trouble, .. } = self.shared;
-        let full = store.free_bytes().is_ok_and(|free| free < config.limits.min_free_bytes);
+        let lacks = |reserve| store.has_room(reserve).is_ok_and(|room| !room);
         // A failed engine can still be read, so it stays until there is room to recover.
+        let full = lacks(config.limits.min_free_bytes) || (self.failure.is_some() && lacks(None));
         if self.failure.is_some() && !full {
             match store.reopen() {
                 Ok(()) => self.failure = None,

@@ -21,6 +21,7 @@ pub use self::scan::Scan;
 pub use self::txn::{Outcome, Txn};
 use crate::error::Error;
 use crate::event::{Event, Position};
+use crate::limits::USUAL_FREE_BYTES;
 use crate::term::Term;
 
 const CACHE_BYTES: u64 = 64 << 20;
@@ -42,9 +43,11 @@ impl Store {
     }
 
     pub fn open_existing(path: &Path) -> Result<Self, Error> {
-        match path.read_dir().map(|mut entries| entries.next()) {
-            Ok(Some(_)) => Self::open(path),
-            _ => Err(Error::NoDatabase(path.into())),
+        // The engine would make a new database wherever it does not find this file.
+        if path.join("version").try_exists()? {
+            Self::open(path)
+        } else {
+            Err(Error::NoDatabase(path.into()))
         }
     }
 
@@ -61,9 +64,12 @@ impl Store {
         Ok(())
     }
 
-    pub fn free_bytes(&self) -> Result<u64, Error> {
+    /// Whether the disk has `reserve` free, or else the usual reserve.
+    pub fn has_room(&self, reserve: Option<u64>) -> Result<bool, Error> {
         let disk = rustix::fs::statvfs(&self.path).map_err(std::io::Error::from)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        Ok(bytes(disk.f_bavail)
+            >= reserve.unwrap_or(USUAL_FREE_BYTES.min(bytes(disk.f_blocks) / 10)))
     }
 }
 

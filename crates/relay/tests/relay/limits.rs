@@ -171,7 +171,7 @@ fn a_disk_without_its_reserve_is_read_but_not_written() {
     let event = envelope("a", now(), 1);
     fixture.connect().publish(&event).unwrap();
     let fixture =
-        Fixture::open(fixture.stop(), Limits { min_free_bytes: u64::MAX, ..Limits::DEFAULT });
+        Fixture::open(fixture.stop(), Limits { min_free_bytes: Some(u64::MAX), ..Limits::DEFAULT });
     wait_until("the relay has looked at its disk", || fixture.metric("refusing_events") == 1);
     let mut client = fixture.connect();
     assert_eq!(

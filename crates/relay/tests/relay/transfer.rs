@@ -44,7 +44,9 @@ fn an_import_takes_any_date_and_counts_what_it_passes_over() {
 fn an_export_needs_a_stopped_relays_directory() {
     let fixture = Fixture::new();
     assert!(matches!(export(fixture.data.path(), vec![]), Err(Error::InUse(_))));
-    assert!(matches!(export(tempdir().unwrap().path(), vec![]), Err(Error::NoDatabase(_))));
+    let other = tempdir().unwrap();
+    std::fs::write(other.path().join("notes.txt"), "").unwrap();
+    assert!(matches!(export(other.path(), vec![]), Err(Error::NoDatabase(_))));
 }
 
 #[test]
