@@ -55,6 +55,15 @@ enum Change<'a> {
     Remove(Event),
 }
 
+impl Change<'_> {
+    fn event(&self) -> &Event {
+        match self {
+            Self::Put(event) => event,
+            Self::Remove(event) => event,
+        }
+    }
+}
+
 /// Sees its own changes, which reach the disk together or not at all. Only one may commit at a time.
 pub struct Txn<'a> {
     tables: &'a Tables,
@@ -198,20 +207,21 @@ impl<'a> Txn<'a> {
         }
         let Tables { events, index, marks, database, stored_bytes } = self.tables;
         let mut batch = database.batch().durability(Some(PersistMode::SyncData));
+        let mut postings = vec![];
         for (position, change) in &self.events {
             match change {
-                Change::Put(event) => {
-                    batch.insert(events, position.to_bytes(), &event.json[..]);
-                    for &term in &event.terms {
-                        batch.insert(index, index_key(term, position), index_value(term, event));
-                    }
-                }
-                Change::Remove(event) => {
-                    batch.remove(events, position.to_bytes());
-                    for &term in &event.terms {
-                        batch.remove(index, index_key(term, position));
-                    }
-                }
+                Change::Put(event) => batch.insert(events, position.to_bytes(), &event.json[..]),
+                Change::Remove(_) => batch.remove(events, position.to_bytes()),
+            }
+            postings.extend(change.event().terms.iter().map(|&term| (term, position, change)));
+        }
+        // In key order, each insertion finds the path of the last one in the processor's cache.
+        postings.sort_by_key(|(term, ..)| *term);
+        for (term, position, change) in postings {
+            let key = index_key(term, position);
+            match change {
+                Change::Put(event) => batch.insert(index, key, index_value(term, event)),
+                Change::Remove(_) => batch.remove(index, key),
             }
         }
         for (key, value) in self.marks {
