@@ -1,7 +1,7 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 
-.PHONY: build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
+.PHONY: bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 
 # Builds bin/moot.
 build: tools
@@ -33,6 +33,10 @@ test-nostr-relay-builder: tools
 
 test-nostr-rs-relay: $(NOSTR_RS_RELAY)
 	NOSTR_RS_RELAY=$(NOSTR_RS_RELAY) cargo test --locked -p moot --test e2e on_stock_relays
+
+# Our relay beside two others, on 4 cores each. About six minutes; ARGS='--help' lists the choices.
+bench-relay: build $(NOSTR_RS_RELAY)
+	cargo bench --locked -p folkmoot-relay --bench relays -- --moot $(abspath bin/moot) --nostr-rs-relay $(NOSTR_RS_RELAY) $(ARGS)
 
 $(NOSTR_RS_RELAY): | tools
 	scripts/need protoc protobuf-compiler

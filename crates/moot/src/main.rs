@@ -12,6 +12,10 @@ use tracing_subscriber::EnvFilter;
 
 use crate::cli::{Options, Queued};
 
+/// A relay frees on one thread what another allocated, at which the system's allocator is slow.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// End-to-end encrypted community chat over relays that are trusted with nothing
 #[derive(Debug, Parser)]
 #[command(
