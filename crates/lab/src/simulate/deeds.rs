@@ -12,6 +12,8 @@ use super::member::{Process, Store};
 use super::plot::{Deed, Disk, PRIVATE};
 use super::tape::Observation;
 use super::world::{World, setup};
+use crate::insider::{Attack, Known, Mole};
+use crate::plan::Seed;
 
 impl World {
     pub(super) fn act(&mut self, account: usize, deed: &Deed) -> anyhow::Result<()> {
@@ -40,6 +42,7 @@ impl World {
             }
             Deed::Follow(channel) => self.follow(account, channel, None),
             Deed::FetchAll(channel) => self.fetch(account, channel, None, self.now),
+            Deed::Strike => _ = self.strike(account),
             Deed::Testify => self.testify(account)?,
             _ => _ = self.command(deed)?.and_then(|command| self.ask(account, command)),
         }
@@ -76,6 +79,38 @@ impl World {
             account,
             Command::Follow { channel: self.tape.script.channels[channel as usize], since_ms },
         );
+    }
+
+    /// It goes out on the honest client's connections, but past that client.
+    fn strike(&mut self, account: usize) -> Option<()> {
+        let (script, treachery) = (&self.tape.script, self.treachery.as_ref()?);
+        let Process { client, links, .. } = self.members[account].awake()?;
+        let attack = Attack {
+            behaviour: treachery.behaviour,
+            bytes: 100,
+            channels: script.channels[..PRIVATE as usize].into(),
+            victims: treachery.victims.iter().map(|&victim| script.accounts[victim].key).collect(),
+        };
+        let view = client.view();
+        let known = Known {
+            log: view.authority().clone(),
+            keys: view.keyring().clone(),
+            overheard: [].into(),
+        };
+        let (seed, invite) = (Seed(script.seed), self.invite.as_deref()?);
+        let mole = self.mole.get_or_insert_with(|| {
+            Mole::new(seed.identity(account as u32), invite.clone(), seed.rng("mole", 0))
+        });
+        let links = links.clone();
+        for (aim, envelope) in
+            mole.strike(&attack, &known, START_UNIX_MS.saturating_add_signed(self.now / 1000))
+        {
+            for &(relay, link) in links.values().filter(|(relay, _)| aim.hits(*relay)) {
+                self.network.send(self.now, link, Some(envelope.frame.clone()));
+                self.observe(account, Observation::Sent(relay, envelope.frame.clone()));
+            }
+        }
+        Some(())
     }
 
     fn testify(&mut self, account: usize) -> anyhow::Result<()> {

@@ -8,6 +8,7 @@ mod network;
 mod plot;
 mod relay;
 mod tape;
+mod treachery;
 mod trouble;
 mod world;
 
@@ -33,6 +34,9 @@ pub struct SimulateArgs {
     /// One seed, or the seeds from A up to but not including B
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// Add an insider, whom the owner bans, to each run
+    #[arg(long)]
+    insider: bool,
     /// Print what each client was asked and told. Given twice, print every frame too
     #[arg(long, action = clap::ArgAction::Count)]
     trace: u8,
@@ -55,8 +59,8 @@ pub fn play(seed: u64, mut plot: Plot) -> anyhow::Result<(Tape, anyhow::Result<(
     world.observe(
         0,
         Observation::Note(format!(
-            "{:?}, shaky {:?}, delay {:?}",
-            plot.relays, plot.shaky, plot.delay
+            "{:?}, shaky {:?}, delay {:?}, {:?}",
+            plot.relays, plot.shaky, plot.delay, plot.treachery
         )),
     );
     let played = catch_unwind(AssertUnwindSafe(|| world.play(&plot)));
@@ -80,9 +84,9 @@ impl Summary {
         self.failures.extend(other.failures);
     }
 
-    fn of(seed: u64) -> Self {
+    fn of(seed: u64, plot: Plot) -> Self {
         let mut summary = Self::default();
-        let failures = match play(seed, Plot::random(seed))
+        let failures = match play(seed, plot)
             .and_then(|(tape, played)| played.map(|()| tape.judge()))
         {
             Err(error) => vec![format!("{error:#}")],
@@ -101,14 +105,20 @@ impl Summary {
     }
 }
 
-pub fn simulate(seeds: Range<u64>, jobs: Option<usize>) -> Summary {
+pub fn simulate(
+    seeds: Range<u64>,
+    plot: impl Fn(u64) -> Plot + Sync,
+    jobs: Option<usize>,
+) -> Summary {
     let jobs = jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let shared = Mutex::new((seeds, Summary::default()));
     let lock = || shared.lock().expect("no seed runs under the lock");
     std::thread::scope(|scope| {
         for _ in 0..jobs {
             scope.spawn(|| {
-                for summary in std::iter::from_fn(|| lock().0.next()).map(Summary::of) {
+                for summary in
+                    std::iter::from_fn(|| lock().0.next()).map(|seed| Summary::of(seed, plot(seed)))
+                {
                     lock().1.add(summary);
                 }
             });
@@ -118,13 +128,17 @@ pub fn simulate(seeds: Range<u64>, jobs: Option<usize>) -> Summary {
 }
 
 pub fn main(args: SimulateArgs, mut out: impl Write) -> anyhow::Result<bool> {
+    let plot = |seed| match args.insider {
+        true => Plot::random(seed).with_insider(seed),
+        false => Plot::random(seed),
+    };
     for seed in args.seeds.clone().filter(|_| args.trace > 0) {
-        play(seed, Plot::random(seed))?
+        play(seed, plot(seed))?
             .0
             .trace(args.trace > 1)
             .try_for_each(|line| writeln!(out, "{line}"))?;
     }
-    let Summary { checked, failures } = simulate(args.seeds.clone(), args.jobs);
+    let Summary { checked, failures } = simulate(args.seeds.clone(), plot, args.jobs);
     for (seed, failures) in &failures {
         failures.iter().try_for_each(|failure| writeln!(out, "seed {seed}: {failure}"))?;
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use folkmoot_check::{Planned, SECOND, Time};
 use folkmoot_protocol::control::{Permissions, Rank};
 
+use super::treachery::Treachery;
 use crate::liar::Trick;
 
 pub const FOUNDED: Time = -50 * SECOND;
@@ -55,6 +56,8 @@ pub enum Deed {
     Rotate {
         private: bool,
     },
+    /// Attacks once, as the plot's insider.
+    Strike,
     /// Has its state compared with the rules.
     Testify,
 }
@@ -99,6 +102,7 @@ pub struct Plot {
     pub delay: Range<Time>,
     pub scenes: Vec<(Time, Scene)>,
     pub messages: Vec<Planned>,
+    pub treachery: Option<Treachery>,
     /// When the trouble ends.
     pub healed: Time,
     pub duration: Time,
@@ -114,6 +118,7 @@ impl Plot {
             delay: 200..1_000,
             scenes: Vec::new(),
             messages: Vec::new(),
+            treachery: None,
             healed,
             duration: healed + RECOVERY + 5 * SECOND,
             end: healed + RECOVERY + 25 * SECOND,

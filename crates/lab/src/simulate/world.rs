@@ -14,6 +14,8 @@ use super::member::{Member, Process};
 use super::network::{Arrival, Network, Packet};
 use super::plot::{ACCOUNTS, CHANNELS, FOUNDED, OWNER, PRIVATE, Plot, Scene};
 use super::tape::{Entry, Observation, Tape};
+use super::treachery::Treachery;
+use crate::insider::Mole;
 use crate::plan::{Seed, member_name};
 
 /// A run takes a few tens of thousands. One that takes this many is going round in circles.
@@ -30,6 +32,8 @@ pub struct World {
     pub(super) network: Network,
     pub(super) invite: Option<Box<Invite>>,
     pub(super) rng: ChaCha8Rng,
+    pub(super) treachery: Option<Treachery>,
+    pub(super) mole: Option<Mole>,
 }
 
 pub(super) fn setup(seed: u64, account: usize, rng: &mut ChaCha8Rng) -> Setup {
@@ -56,7 +60,10 @@ impl World {
             class: 0,
             independent: true,
             passive: false,
-            insider: false,
+            insider: plot
+                .treachery
+                .as_ref()
+                .is_some_and(|treachery| treachery.insider == number as usize),
             removable: true,
         };
         let others = (1..CHANNELS).map(|channel| ChannelId::random(channel == PRIVATE, &mut rng));
@@ -78,7 +85,16 @@ impl World {
         };
         let network = Network::new(plot, &script.address.control, Seed(seed).rng("network", 0));
         let tape = Tape { script, entries: Vec::new(), holdings: Vec::new() };
-        let mut world = Self { tape, now: FOUNDED, members, network, invite: None, rng };
+        let mut world = Self {
+            tape,
+            now: FOUNDED,
+            members,
+            network,
+            invite: None,
+            rng,
+            treachery: plot.treachery.clone(),
+            mole: None,
+        };
         world.opened(OWNER, Start::Warm);
         Ok(world)
     }
@@ -145,11 +161,18 @@ impl World {
 
     /// In a storm nobody is promised anything but safety.
     pub(super) fn observe_reach(&mut self, account: usize) {
-        let connected = self.members[account].is_awake() && self.network.is_calm();
-        self.observe(
-            account,
-            Observation::Reach(if connected { Reach::Connected { side: 0 } } else { Reach::Away }),
-        );
+        let reach = if self
+            .treachery
+            .as_ref()
+            .is_some_and(|treachery| treachery.excuses(account, self.now))
+        {
+            Reach::Out
+        } else if self.members[account].is_awake() && self.network.is_calm() {
+            Reach::Connected { side: 0 }
+        } else {
+            Reach::Away
+        };
+        self.observe(account, Observation::Reach(reach));
     }
 
     fn observe_status(&mut self, account: usize) {
