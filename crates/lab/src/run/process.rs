@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{
-    Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit,
+    Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit, setsid,
 };
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
@@ -23,11 +23,13 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     command.stdin(Stdio::null()).kill_on_drop(true);
     #[allow(unsafe_code)]
-    // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+    // SAFETY: the closure makes only system calls, and neither allocates nor takes a lock.
     unsafe {
         command.pre_exec(|| {
             // A limit on file size then fails writes as a full disk does, instead of killing the writer.
             libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
+            // Linux then schedules it as a group, so that a worker's many threads do not crowd out a relay's few.
+            setsid()?;
             Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
         });
     }
