@@ -2,17 +2,18 @@ TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 
 .PHONY: bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
+.PHONY: web test-web browser screenshots
 
-# Builds bin/moot.
-build: tools
+# Builds bin/moot, with the web app inside it.
+build: tools web
 	cargo build --release --locked -p moot
 	mkdir -p bin && ln -sf $(TARGET)/release/moot bin/moot
 
-# Eight relays and a small community with bots, until Ctrl-C.
+# Eight relays and a small community with bots, open in the app until Ctrl-C.
 demo: build
 	@exec bin/moot demo
 
-test: lint test-rust test-nostr-tools
+test: lint test-rust test-nostr-tools test-web
 
 lint: tools
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
@@ -46,6 +47,29 @@ $(NOSTR_RS_RELAY): | tools
 faults: tools
 	cargo build --release --locked -p moot -p moot-lab
 	scripts/faults $(TARGET)/release $(TARGET)/faults '$(ONLY)'
+
+web: web/dist/index.html
+
+web/dist/index.html: web/node_modules/.package-lock.json web/index.html web/vite.config.ts $(shell find web/src web/public)
+	cd web && npm run build
+
+web/node_modules/.package-lock.json: web/package-lock.json
+	@scripts/need npm npm
+	cd web && npm ci --no-audit --no-fund
+
+# Chromium drives the app against real relays. CHROMIUM names another browser binary.
+test-web: browser
+	cd web && npm run check && MOOT=$(TARGET)/debug/moot npm test
+
+# Retakes the pictures in docs/screenshots.
+screenshots: browser
+	@scripts/need pngquant pngquant
+	cd web && MOOT=$(TARGET)/debug/moot npx playwright test --project pictures
+	pngquant --force --ext .png docs/screenshots/*.png
+
+browser: tools web
+	@[ -n "$$CHROMIUM" ] || scripts/need chromium chromium
+	cargo build --locked -p moot
 
 # SQLite, libsecp256k1 and ring are built from C.
 tools:

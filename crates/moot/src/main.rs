@@ -1,5 +1,6 @@
 //! The `moot` command.
 
+mod app;
 mod cli;
 mod demo;
 mod relay;
@@ -20,7 +21,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Debug, Parser)]
 #[command(
     version,
-    after_help = "Start with `moot init --name NAME`, then `moot create` or `moot join`."
+    after_help = "Start with `moot app`, or with `moot init --name NAME` and then `moot create` or `moot join`."
 )]
 struct Moot {
     #[command(subcommand)]
@@ -31,6 +32,8 @@ struct Moot {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
+    /// Open the app in your browser, and stay online until interrupted
+    App(app::Args),
     #[command(flatten)]
     Member(cli::Command),
     /// Run a Nostr relay
@@ -55,6 +58,7 @@ async fn main() -> ExitCode {
     let _too_large = signal(SignalKind::from_raw(SIGXFSZ));
 
     let result = match command {
+        Command::App(args) => app::run(args, &options).await,
         Command::Member(command) => command.run(&options).await,
         Command::Relay(args) => relay::run(*args).await,
         Command::Demo(args) => demo::run(args, &options).await,

@@ -16,6 +16,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
+use crate::app::{self, App};
 use crate::cli::Options;
 
 const RELAYS: usize = 8;
@@ -29,15 +30,18 @@ const CHANNELS: [(&str, &str, bool); 3] = [
 ];
 
 #[derive(Debug, clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    app: app::Args,
+}
 
-pub async fn run(_: Args, options: &Options) -> Result<()> {
+pub async fn run(args: Args, options: &Options) -> Result<()> {
     let interrupted = pin!(crate::interrupted()?);
     let folder = tempfile::Builder::new().prefix("folkmoot-demo-").tempdir()?;
     let mut relays = Vec::new();
     let result = tokio::select! {
         () = interrupted => Ok(()),
-        result = play(folder.path(), &mut relays, options) => result,
+        result = play(folder.path(), &mut relays, &args, options) => result,
     };
     for relay in &mut relays {
         relay.kill().await?;
@@ -45,7 +49,12 @@ pub async fn run(_: Args, options: &Options) -> Result<()> {
     result
 }
 
-async fn play(folder: &Path, relays: &mut Vec<Child>, options: &Options) -> Result<()> {
+async fn play(
+    folder: &Path,
+    relays: &mut Vec<Child>,
+    args: &Args,
+    options: &Options,
+) -> Result<()> {
     let moot = std::env::current_exe()?;
     for number in 0..RELAYS {
         let mut relay = Command::new(&moot);
@@ -58,13 +67,21 @@ async fn play(folder: &Path, relays: &mut Vec<Child>, options: &Options) -> Resu
     let home = Home::create(folder.join("owner"), "demo-owner", Identity::generate(), None)?;
     let (community, invite) = found(&home, urls.clone()).await?;
     let bots = bots::join(folder, &invite).await?;
+    community.close().await?;
+    let app = App::start(home.dir(), None, &args.app).await?;
 
     let (moot, owner, guest) = (moot.display(), home.dir().display(), folder.join("you"));
     let (guest, pids) = (guest.display(), Vec::from_iter(relays.iter().filter_map(Child::id)));
     options.show(
-        json!({ "link": invite.to_string(), "owner_home": owner.to_string(), "relays": urls, "relay_pids": pids }),
+        json!({
+            "app": app.link(), "link": invite.to_string(), "owner_home": owner.to_string(),
+            "relays": urls, "relay_pids": pids,
+        }),
         format_args!(
-            "{NAME} is running on {RELAYS} relays, with {} demo bots. To join, in another terminal:\n\n  \
+            "{NAME} is running on {RELAYS} relays, with {} demo bots. The app, signed in as its owner:\n\n  \
+             {}\n\n\
+             To join as someone else, run `{moot} --home {guest} app` and paste the invite below. \
+             Or in a terminal:\n\n  \
              {moot} --home {guest} init --name you\n  \
              {moot} --home {guest} join {invite}\n  \
              {moot} --home {guest} send general hello\n  \
@@ -75,11 +92,12 @@ async fn play(folder: &Path, relays: &mut Vec<Child>, options: &Options) -> Resu
              Any three relays can be killed without stopping the chat. Their process ids are {pids:?}.\n\
              Ctrl-C stops everything, and deletes it.",
             bots.len(),
+            app.link(),
             bots::SPAMMER,
         ),
     );
     try_join_all(bots.into_iter().map(bots::Bot::run)).await?;
-    Ok(community.close().await?)
+    app.close().await
 }
 
 async fn url_of(relay: &mut Child) -> Result<String> {

@@ -1,0 +1,234 @@
+//! The identity, and which of its communities are open. All of them are, for as long as the app runs.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, OnceLock};
+
+use anyhow::{Context, Result, ensure};
+use folkmoot_client::Command;
+use folkmoot_protocol::ids::CommunityId;
+use folkmoot_protocol::invite::{Address, Invite, LinkError};
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
+use serde_json::{Value, json};
+use tokio::sync::broadcast;
+
+use super::api::{self, AccountCall, Backup, Id, Preview, Push, Pushes};
+use super::limits::PUSH_BACKLOG;
+use super::seat::Seat;
+use super::{blocking, lock};
+
+pub struct Account {
+    folder: PathBuf,
+    /// Whether the folder held an identity at the start that needed a passphrase.
+    locked: bool,
+    home: OnceLock<Home>,
+    seats: Mutex<Vec<Arc<Seat>>>,
+    pushes: Pushes,
+    /// Held through each call, so that two tabs cannot both open one community.
+    turn: tokio::sync::Mutex<()>,
+}
+
+enum Link {
+    Invite(Invite),
+    Address(Address),
+}
+
+impl Link {
+    fn parse(text: &str) -> Result<Self, LinkError> {
+        match text.parse() {
+            Err(LinkError::WrongPrefix(_)) => text.parse().map(Self::Invite),
+            address => address.map(Self::Address),
+        }
+    }
+
+    fn address(&self) -> &Address {
+        match self {
+            Self::Invite(Invite { address, .. }) | Self::Address(address) => address,
+        }
+    }
+}
+
+impl Account {
+    pub async fn open(folder: &Path, passphrase: Option<String>) -> Result<Arc<Self>> {
+        let home = open_home(folder, passphrase).await?;
+        let account = Self {
+            folder: folder.into(),
+            locked: matches!(home, Err(Error::Locked)),
+            home: OnceLock::new(),
+            seats: Mutex::default(),
+            pushes: broadcast::Sender::new(PUSH_BACKLOG),
+            turn: tokio::sync::Mutex::default(),
+        };
+        match home {
+            Err(Error::NoIdentity | Error::Locked) => {}
+            home => account.enter(home?).await?,
+        }
+        Ok(Arc::new(account))
+    }
+
+    async fn enter(&self, home: Home) -> Result<()> {
+        ensure!(self.home.get().is_none(), "an identity is already open");
+        for listing in home.communities()? {
+            // One damaged community must not keep the member out of the others.
+            match home.connect(listing.id, Duty::Steward).await {
+                Ok(community) => self.sit(&home, community, listing.name).await?,
+                Err(error) => {
+                    eprintln!("Cannot open {} ({:.8}): {error}", listing.name, listing.id)
+                }
+            }
+        }
+        _ = self.home.set(home);
+        Ok(())
+    }
+
+    async fn sit(&self, home: &Home, community: Community, name: String) -> Result<()> {
+        let seat = Seat::take(home.clone(), community, name, self.pushes.clone()).await?;
+        lock(&self.seats).push(seat);
+        Ok(())
+    }
+
+    fn home(&self) -> Result<Home> {
+        let missing = if self.locked { Error::Locked } else { Error::NoIdentity };
+        Ok(self.home.get().cloned().ok_or(missing)?)
+    }
+
+    fn seats(&self) -> Vec<Arc<Seat>> {
+        lock(&self.seats).clone()
+    }
+
+    pub fn seat(&self, id: CommunityId) -> Result<Arc<Seat>> {
+        let seat = lock(&self.seats).iter().find(|seat| seat.community.id() == id).cloned();
+        seat.context("this home has no such community")
+    }
+
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Push>> {
+        self.pushes.subscribe()
+    }
+
+    fn summary(&self) -> Push {
+        let account = match self.home.get() {
+            None if self.locked => api::Account::Locked,
+            None => api::Account::Absent,
+            Some(home) => api::Account::Ready {
+                name: home.name(),
+                npub: home.identity().npub(),
+                protected: home.is_protected(),
+                communities: self.seats().iter().map(|seat| seat.id()).collect(),
+            },
+        };
+        Push::Account { account }
+    }
+
+    /// All that a connection needs to be told if it has been told nothing. The account comes last.
+    pub async fn state(&self) -> Vec<Push> {
+        let mut pushes = Vec::new();
+        for seat in self.seats() {
+            pushes.extend(seat.state().await);
+        }
+        pushes.push(self.summary());
+        pushes
+    }
+
+    pub async fn answer(&self, call: AccountCall) -> Result<Value> {
+        let _turn = self.turn.lock().await;
+        let result = self.perform(call).await;
+        _ = self.pushes.send(Arc::new(self.summary()));
+        result
+    }
+
+    async fn perform(&self, call: AccountCall) -> Result<Value> {
+        match call {
+            AccountCall::Start { name, key, passphrase } => {
+                let folder = self.folder.clone();
+                let create = move || {
+                    let import = |key: String| Identity::import(&key, passphrase.as_deref());
+                    Home::create(
+                        folder,
+                        &name,
+                        key.map_or_else(|| Ok(Identity::generate()), import)?,
+                        None,
+                    )
+                };
+                self.enter(blocking(create).await??).await?;
+            }
+            AccountCall::Unlock { passphrase } => {
+                self.enter(open_home(&self.folder, Some(passphrase)).await??).await?;
+            }
+            AccountCall::Rename { name } => {
+                let home = self.home()?;
+                home.set_name(&name)?;
+                for seat in self.seats() {
+                    seat.community.set_name(&home.name()).await?;
+                }
+            }
+            AccountCall::Protect { passphrase } => {
+                let home = self.home()?;
+                blocking(move || home.set_passphrase(passphrase.as_deref())).await??;
+            }
+            AccountCall::Backup { passphrase } => return Ok(json!(self.backup(passphrase).await?)),
+            AccountCall::Preview { link } => {
+                let link = Link::parse(&link)?;
+                let Address { community, relays, .. } = link.address().clone();
+                let name = if let Link::Invite(invite) = link { Some(invite.name) } else { None };
+                return Ok(json!(Preview { community: Id(community), name, relays }));
+            }
+            AccountCall::Join { link } => return Ok(json!(self.join(Link::parse(&link)?).await?)),
+            AccountCall::Create { name, relays } => {
+                let home = self.home()?;
+                let community = home.found(&name, relays, Duty::Steward).await?;
+                let id = community.id();
+                self.sit(&home, community, name).await?;
+                return Ok(json!(id));
+            }
+            AccountCall::Forget { target } => self.forget(target.0).await?,
+        }
+        Ok(Value::Null)
+    }
+
+    async fn backup(&self, passphrase: String) -> Result<Backup> {
+        ensure!(!passphrase.is_empty(), "a backup needs a passphrase");
+        let (home, mut addresses) = (self.home()?, Vec::new());
+        for seat in self.seats() {
+            addresses.push(seat.community.address().await?.to_string());
+        }
+        let key = move |home: &Home| home.identity().ncryptsec(&passphrase);
+        blocking(move || Backup { name: home.name(), key: key(&home), addresses }).await
+    }
+
+    async fn join(&self, link: Link) -> Result<CommunityId> {
+        let (home, id) = (self.home()?, link.address().community);
+        match (self.seat(id), link) {
+            (Ok(seat), Link::Invite(invite)) => {
+                _ = seat.community.command(Command::Join(Box::new(invite))).await?
+            }
+            (Ok(_), Link::Address(_)) => {}
+            (Err(_), Link::Invite(invite)) => {
+                let name = invite.name.clone();
+                self.sit(&home, home.join(invite, Duty::Steward).await?, name).await?;
+            }
+            (Err(_), Link::Address(address)) => {
+                self.sit(&home, home.recover(address, Duty::Steward).await?, String::new()).await?;
+            }
+        }
+        Ok(id)
+    }
+
+    async fn forget(&self, id: CommunityId) -> Result<()> {
+        let (home, seat) = (self.home()?, self.seat(id)?);
+        lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
+        // What could not be written no longer matters.
+        _ = seat.community.close().await;
+        Ok(home.forget(id).await?)
+    }
+
+    pub async fn close(&self) -> Result<()> {
+        let seats = self.seats();
+        let closed =
+            futures_util::future::join_all(seats.iter().map(|seat| seat.community.close()));
+        Ok(closed.await.into_iter().collect::<Result<(), _>>()?)
+    }
+}
+
+async fn open_home(folder: &Path, passphrase: Option<String>) -> Result<Result<Home, Error>> {
+    let folder = folder.to_owned();
+    blocking(move || Home::open(folder, passphrase.as_deref())).await
+}

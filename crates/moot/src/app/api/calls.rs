@@ -1,0 +1,247 @@
+//! What a caller may ask.
+
+use folkmoot_protocol::ids::{
+    ChannelId, CommunityId, EventId, InviteId, MemberKey, MessageId, RoleId,
+};
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+
+use super::{Anchor, ChannelChange, Id, RoleChange, SettingsChange};
+
+/// Calls that name no community.
+#[derive(Deserialize, TS)]
+#[serde(tag = "method", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum AccountCall {
+    /// Makes a new identity, or imports `key`, which `passphrase` opens if it is encrypted.
+    Start {
+        name: String,
+        key: Option<String>,
+        passphrase: Option<String>,
+    },
+    Unlock {
+        passphrase: String,
+    },
+    Rename {
+        name: String,
+    },
+    /// Sets or removes the passphrase that the home asks for.
+    Protect {
+        passphrase: Option<String>,
+    },
+    /// The only way that the key leaves the process, and it leaves encrypted.
+    Backup {
+        passphrase: String,
+    },
+    Preview {
+        link: String,
+    },
+    /// Takes an invite, or the address of a community that this identity is already in.
+    Join {
+        link: String,
+    },
+    Create {
+        name: String,
+        relays: Vec<String>,
+    },
+    /// Deletes a community's files from this home.
+    Forget {
+        target: Id<CommunityId>,
+    },
+}
+
+/// What any member does. One connection's are carried out in order.
+#[derive(Debug, Deserialize, TS)]
+#[serde(tag = "method", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum ChatCall {
+    /// Has this channel's posts pushed to this connection.
+    Follow {
+        channel: Id<ChannelId>,
+    },
+    Unfollow {
+        channel: Id<ChannelId>,
+    },
+    MarkRead {
+        channel: Id<ChannelId>,
+        at: u64,
+    },
+    Typing,
+    Send {
+        channel: Id<ChannelId>,
+        text: String,
+        reply_to: Option<Id<MessageId>>,
+        #[serde(default)]
+        mentions: Vec<Id<MemberKey>>,
+    },
+    React {
+        channel: Id<ChannelId>,
+        post: Id<MessageId>,
+        emoji: String,
+        on: bool,
+    },
+    Edit {
+        channel: Id<ChannelId>,
+        post: Id<MessageId>,
+        text: String,
+    },
+    Delete {
+        channel: Id<ChannelId>,
+        post: Id<MessageId>,
+    },
+    /// Takes a message out of the outbox.
+    Cancel {
+        post: Id<MessageId>,
+    },
+    Leave,
+}
+
+#[derive(Debug, Deserialize, TS)]
+#[serde(tag = "method", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum ReadCall {
+    /// With `fetch`, first asks the relays for what this device may lack.
+    Posts {
+        channel: Id<ChannelId>,
+        anchor: Anchor,
+        limit: usize,
+        fetch: bool,
+    },
+    Search {
+        text: String,
+        channel: Option<Id<ChannelId>>,
+        limit: usize,
+    },
+    /// Members by role and then by name: those who can read `channel`, and whose name or key matches `query`.
+    Members {
+        channel: Option<Id<ChannelId>>,
+        query: Option<String>,
+        offset: usize,
+        limit: usize,
+    },
+    Banned {
+        query: Option<String>,
+        offset: usize,
+        limit: usize,
+    },
+    Member {
+        member: Id<MemberKey>,
+    },
+    /// Members without a role who joined in this time and by this invite, newest first.
+    Select {
+        since: Option<u64>,
+        until: Option<u64>,
+        invite: Option<Id<InviteId>>,
+    },
+    /// How many current members joined in each of `steps` equal parts of this time.
+    Arrivals {
+        since: u64,
+        until: u64,
+        steps: usize,
+    },
+    Invites,
+    Applicants,
+    Audit {
+        by: Option<Id<MemberKey>>,
+        void_only: bool,
+        offset: usize,
+        limit: usize,
+    },
+    /// What `undo` would do.
+    PlanUndo {
+        by: Id<MemberKey>,
+        since: u64,
+    },
+    Trust,
+}
+
+/// Signed actions, which every client judges for itself.
+#[derive(Debug, Deserialize, TS)]
+#[serde(tag = "method", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum StaffCall {
+    Grant {
+        member: Id<MemberKey>,
+        role: Id<RoleId>,
+    },
+    Demote {
+        member: Id<MemberKey>,
+    },
+    Resign,
+    /// With a private `channel`, removes from that channel only.
+    Kick {
+        members: Vec<Id<MemberKey>>,
+        channel: Option<Id<ChannelId>>,
+        reason: String,
+    },
+    Ban {
+        members: Vec<Id<MemberKey>>,
+        purge: bool,
+        reason: String,
+    },
+    Unban {
+        members: Vec<Id<MemberKey>>,
+    },
+    /// Zero seconds ends a timeout.
+    Timeout {
+        member: Id<MemberKey>,
+        seconds: u32,
+    },
+    RemovePost {
+        author: Id<MemberKey>,
+        post: Id<MessageId>,
+    },
+    Rotate,
+    Configure {
+        change: SettingsChange,
+    },
+    CreateChannel {
+        private: bool,
+        change: ChannelChange,
+    },
+    EditChannel {
+        channel: Id<ChannelId>,
+        change: ChannelChange,
+    },
+    DeleteChannel {
+        channel: Id<ChannelId>,
+    },
+    AddToChannel {
+        channel: Id<ChannelId>,
+        members: Vec<Id<MemberKey>>,
+    },
+    /// Makes a new role unless one is named.
+    SaveRole {
+        role: Option<Id<RoleId>>,
+        change: RoleChange,
+    },
+    DeleteRole {
+        role: Id<RoleId>,
+    },
+    CreateInvite {
+        seconds: Option<u64>,
+        max_uses: Option<u64>,
+        needs_approval: bool,
+        withholds_history: bool,
+    },
+    RevokeInvite {
+        invite: Id<InviteId>,
+    },
+    Approve {
+        members: Vec<Id<MemberKey>>,
+    },
+    Decline {
+        members: Vec<Id<MemberKey>>,
+    },
+    /// Does a void action again under this member's own grant.
+    Reissue {
+        action: Id<EventId>,
+    },
+    /// Reverses what `by` has done since then.
+    Undo {
+        by: Id<MemberKey>,
+        since: u64,
+    },
+}
+
+/// Why a call failed, in words fit for a member.
+#[derive(Debug, Serialize, TS)]
+pub struct Failure {
+    pub message: String,
+}

@@ -1,0 +1,102 @@
+//! Posts, and how the member's own are getting on.
+
+use folkmoot_protocol::ids::{ChannelId, MessageId};
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+
+use super::{Id, Person};
+
+/// A message with its edits and reactions applied. Hidden ones are never given.
+#[derive(Debug, Clone, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Post {
+    pub id: Id<MessageId>,
+    pub channel: Id<ChannelId>,
+    pub author: Person,
+    pub at: u64,
+    /// Markdown, exactly as written.
+    pub text: String,
+    pub edited: bool,
+    pub deleted: bool,
+    pub reply_to: Option<Quote>,
+    pub mentions: Vec<Person>,
+    pub reactions: Vec<Reaction>,
+    /// For the member's own posts, if this device sent them.
+    pub progress: Option<Progress>,
+}
+
+/// The start of the post that another answers.
+#[derive(Debug, Clone, Serialize, TS)]
+#[serde(tag = "state", rename_all = "camelCase")]
+pub enum Quote {
+    Known {
+        cursor: Cursor,
+        author: Person,
+        text: String,
+    },
+    /// It is deleted, hidden, or not on this device.
+    Missing,
+}
+
+#[derive(Debug, Clone, Serialize, TS)]
+pub struct Reaction {
+    pub emoji: String,
+    pub count: usize,
+    pub mine: bool,
+}
+
+/// A place in a timeline.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, TS)]
+pub struct Cursor {
+    pub at: u64,
+    pub id: Id<MessageId>,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub enum Anchor {
+    Newest,
+    Before(Cursor),
+    After(Cursor),
+    /// Like `after`, but with the post itself.
+    From(Cursor),
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct Page {
+    /// Oldest first.
+    pub posts: Vec<Post>,
+    /// Whether there may be more in the direction read.
+    pub more: bool,
+    /// Messages in this stretch under keys that this member was never given.
+    pub locked: usize,
+    /// Whether some relays did not answer, so that messages which only they hold are missing.
+    pub partial: bool,
+}
+
+#[derive(Debug, Clone, Serialize, TS)]
+pub struct Delivery {
+    pub id: Id<MessageId>,
+    pub channel: Id<ChannelId>,
+    /// Given while a post waits. Absent for a reaction, an edit or a deletion.
+    pub text: Option<String>,
+    pub progress: Progress,
+}
+
+#[derive(Debug, Clone, Serialize, TS)]
+#[serde(tag = "state", rename_all = "camelCase")]
+pub enum Progress {
+    Queued { reason: String },
+    Sending,
+    Saved { acks: usize, relays: usize },
+    Refused { reason: String },
+    Cancelled,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Unread {
+    pub channel: Id<ChannelId>,
+    pub mentions: usize,
+    pub read_at: u64,
+}

@@ -1,0 +1,195 @@
+//! A community as one member sees it.
+
+use folkmoot_protocol::ids::{ChannelId, CommunityId, EventId, InviteId, MemberKey, RoleId};
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+
+use super::Id;
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Community {
+    pub id: Id<CommunityId>,
+    pub name: String,
+    pub description: String,
+    pub me: Person,
+    pub permissions: Vec<Permission>,
+    pub membership: Membership,
+    pub joining: Option<Joining>,
+    /// What a message would wait for.
+    pub hold: Option<Hold>,
+    pub caught_up: bool,
+    pub relays: Vec<String>,
+    pub relays_reached: usize,
+    pub members: usize,
+    pub applicants: usize,
+    /// Removed accounts that are silenced but can still read, until the key changes.
+    pub awaiting_lockout: usize,
+    pub held_up_by: Vec<Person>,
+    pub locked_down: bool,
+    pub timed_out_until: Option<u64>,
+    pub withhold_history: bool,
+    /// How many relays a sender must be caught up with, or 0 for a majority.
+    pub send_quorum: u64,
+    /// Why this device cannot write to its disk.
+    pub disk_trouble: Option<String>,
+    /// Changes whenever the roster or the audit log may have.
+    pub revision: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub enum Membership {
+    Unknown,
+    Outside,
+    Joining,
+    Member,
+    Leaving,
+    Left,
+    Kicked,
+    Banned,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Joining {
+    pub reason: String,
+    /// Whether waiting can still help.
+    pub waiting: bool,
+    pub needs_approval: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+pub struct Hold {
+    pub kind: HoldKind,
+    pub reason: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub enum HoldKind {
+    Offline,
+    CatchingUp,
+    NotAdmitted,
+    NoKey,
+    AwaitingRotation,
+    SlowMode,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub enum Permission {
+    Admit,
+    Kick,
+    Ban,
+    Unban,
+    Grant,
+    Demote,
+    Rotate,
+    Channels,
+    Roles,
+    Invites,
+    Settings,
+    Moderate,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, TS)]
+pub struct Layout {
+    /// In the order to show them.
+    pub channels: Vec<Channel>,
+    /// Seniors first.
+    pub roles: Vec<Role>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Channel {
+    pub id: Id<ChannelId>,
+    pub name: String,
+    pub topic: String,
+    pub category: String,
+    pub position: u64,
+    pub private: bool,
+    /// False for a private channel that this member may manage but is not in.
+    pub readable: bool,
+    pub announcement_only: bool,
+    pub slow_mode_seconds: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+pub struct Role {
+    pub id: Id<RoleId>,
+    /// Every community has it, and it cannot be changed.
+    pub preset: bool,
+    pub name: String,
+    pub rank: u8,
+    pub permissions: Vec<Permission>,
+    /// `0xRRGGBB`.
+    pub colour: Option<u32>,
+}
+
+/// Names are chosen freely and may repeat. Only the key says who someone is.
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+pub struct Person {
+    pub key: Id<MemberKey>,
+    pub name: String,
+    pub rank: u8,
+    /// The name of the role that they hold now.
+    pub role: Option<String>,
+    pub colour: Option<u32>,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Member {
+    #[serde(flatten)]
+    pub person: Person,
+    pub present: bool,
+    pub banned: bool,
+    pub joined_at: Option<u64>,
+    pub invite: Option<Id<InviteId>>,
+    pub timed_out_until: Option<u64>,
+}
+
+/// One page of a list of people.
+#[derive(Debug, Serialize, TS)]
+pub struct Roster {
+    /// The whole list, as runs of people with the same role.
+    pub groups: Vec<Group>,
+    /// Where in the whole list `people` starts.
+    pub offset: usize,
+    pub people: Vec<Person>,
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct Group {
+    pub role: Option<String>,
+    pub size: usize,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Trust {
+    pub epoch: Option<Id<EventId>>,
+    pub epoch_by: Option<Person>,
+    pub epoch_at: Option<u64>,
+    /// A hash of the roster, ranks, bans and epoch.
+    pub fingerprint: String,
+    /// How many signed actions it was computed from.
+    pub actions: usize,
+    pub address: String,
+    pub relays: Vec<Relay>,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Relay {
+    pub url: String,
+    pub connected: bool,
+    pub caught_up: bool,
+    pub primary: bool,
+    pub round_trip_ms: Option<u64>,
+    pub withheld: u64,
+    pub damaged: u64,
+    pub refusal: Option<String>,
+}

@@ -1,0 +1,69 @@
+//! Everything that crosses the local connection. `docs/local-api.md` explains it, and the web app's types are
+//! generated from it. Times are Unix milliseconds.
+
+mod calls;
+mod chat;
+mod community;
+mod pushes;
+mod staff;
+
+pub use calls::*;
+pub use chat::*;
+pub use community::*;
+pub use pushes::*;
+use serde::{Deserialize, Serialize};
+pub use staff::*;
+use ts_rs::TS;
+
+/// A key or an id, in hex.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Id<T>(pub T);
+
+impl<T> TS for Id<T> {
+    type WithoutGenerics = Self;
+    type OptionInnerType = Self;
+
+    fn name(_: &ts_rs::Config) -> String {
+        "string".into()
+    }
+
+    fn inline(config: &ts_rs::Config) -> String {
+        Self::name(config)
+    }
+}
+
+pub fn bare<T>(ids: Vec<Id<T>>) -> Vec<T> {
+    ids.into_iter().map(|id| id.0).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Run with `UPDATE_TYPES=1` after changing the API.
+    #[test]
+    fn the_web_apps_types_are_current() {
+        let config = ts_rs::Config::new().with_large_int("number");
+        macro_rules! declare {
+            ($($name:ty),*) => { [$(format!("export {}\n", <$name>::decl(&config))),*].join("\n") };
+        }
+        #[rustfmt::skip]
+        let types = declare!(
+            AccountCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, Preview,
+            Community, Membership, Joining, Hold, HoldKind, Permission, Layout, Channel, Role, Person,
+            Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery,
+            Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
+            AuditEntry, Grant, UndoPlan
+        );
+        let text = format!("// Generated from crates/moot/src/app/api. Do not edit.\n\n{types}");
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/src/api/types.ts");
+        if std::env::var_os("UPDATE_TYPES").is_some() {
+            std::fs::write(path, &text).unwrap();
+        }
+        assert!(
+            std::fs::read_to_string(path).unwrap() == text,
+            "web/src/api/types.ts is out of date: run this test with UPDATE_TYPES=1"
+        );
+    }
+}

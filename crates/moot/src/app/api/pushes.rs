@@ -1,0 +1,76 @@
+//! What the client says unasked.
+
+use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use serde::Serialize;
+use ts_rs::TS;
+
+use super::{Community, Delivery, Id, Layout, Post, Unread};
+
+/// Where pushes go, for every connection to take its own from.
+pub type Pushes = tokio::sync::broadcast::Sender<std::sync::Arc<Push>>;
+
+#[derive(Debug, Clone, Serialize, TS)]
+#[serde(tag = "event", rename_all = "camelCase")]
+pub enum Push {
+    Account {
+        account: Account,
+    },
+    Community {
+        community: Box<Community>,
+    },
+    Layout {
+        community: Id<CommunityId>,
+        layout: Layout,
+    },
+    /// Every channel that has something unread.
+    Unread {
+        community: Id<CommunityId>,
+        channels: Vec<Unread>,
+    },
+    /// New and changed posts in a followed channel.
+    Posts {
+        community: Id<CommunityId>,
+        channel: Id<ChannelId>,
+        new: Vec<Post>,
+        changed: Vec<Post>,
+    },
+    /// A post in any channel that names this member.
+    Mention {
+        community: Id<CommunityId>,
+        post: Box<Post>,
+    },
+    Delivery {
+        community: Id<CommunityId>,
+        delivery: Delivery,
+    },
+    /// Posts already given may have been hidden or shown since, or some were not pushed: read them again.
+    Stale {
+        community: Id<CommunityId>,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+#[serde(tag = "state", rename_all = "camelCase")]
+pub enum Account {
+    Absent,
+    Locked,
+    Ready { name: String, npub: String, protected: bool, communities: Vec<Id<CommunityId>> },
+}
+
+/// With its passphrase, enough to get everything back on another device.
+#[derive(Debug, Serialize, TS)]
+pub struct Backup {
+    pub name: String,
+    /// An `ncryptsec` (NIP-49).
+    pub key: String,
+    pub addresses: Vec<String>,
+}
+
+/// What a link says about itself. Nothing in it has been checked with the relays.
+#[derive(Debug, Serialize, TS)]
+pub struct Preview {
+    pub community: Id<CommunityId>,
+    /// Absent if the link is an address and not an invite.
+    pub name: Option<String>,
+    pub relays: Vec<String>,
+}

@@ -1,0 +1,107 @@
+//! What staff change, and what they review.
+
+use folkmoot_protocol::ids::{ChannelId, EventId, InviteId};
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+
+use super::{Id, Permission, Person};
+
+/// Only the fields given are signed, so that two people's changes to different ones both stand.
+#[derive(Debug, Deserialize, TS)]
+#[serde(rename_all = "camelCase")]
+#[ts(optional_fields)]
+pub struct SettingsChange {
+    pub name: Option<String>,
+    pub description: Option<String>,
+    pub withhold_history: Option<bool>,
+    pub send_quorum: Option<u64>,
+    pub locked_down: Option<bool>,
+    pub relays: Option<Vec<String>>,
+}
+
+#[derive(Debug, Deserialize, TS)]
+#[serde(rename_all = "camelCase")]
+#[ts(optional_fields)]
+pub struct ChannelChange {
+    pub name: Option<String>,
+    pub topic: Option<String>,
+    pub category: Option<String>,
+    pub position: Option<u64>,
+    pub announcement_only: Option<bool>,
+    pub slow_mode_seconds: Option<u64>,
+}
+
+#[derive(Debug, Deserialize, TS)]
+#[ts(optional_fields)]
+pub struct RoleChange {
+    pub name: Option<String>,
+    pub rank: Option<u8>,
+    pub permissions: Option<Vec<Permission>>,
+    pub colour: Option<u32>,
+}
+
+/// The answer to a staff call.
+#[derive(Debug, Default, Serialize, TS)]
+pub struct Done {
+    /// False if a majority of the relays do not hold it yet. The client goes on trying, even after a restart.
+    pub saved: bool,
+    /// A new invite's link. It is given only this once.
+    pub link: Option<String>,
+    /// A new channel.
+    pub channel: Option<Id<ChannelId>>,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Invite {
+    pub id: Id<InviteId>,
+    pub by: Person,
+    pub expires_at: Option<u64>,
+    pub max_uses: Option<u64>,
+    pub uses: u64,
+    pub needs_approval: bool,
+    pub withholds_history: bool,
+    pub revoked: bool,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Applicant {
+    pub person: Person,
+    pub invite: Id<InviteId>,
+    pub asked_at: u64,
+    pub was_kicked: bool,
+}
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct AuditEntry {
+    pub id: Id<EventId>,
+    /// As its signer claims.
+    pub at: u64,
+    pub by: Person,
+    /// Absent for the owner, and for an action that names no grant.
+    pub under: Option<Grant>,
+    pub kind: &'static str,
+    pub summary: String,
+    pub reason: Option<String>,
+    pub counts: bool,
+    /// Why it does not count.
+    pub verdict: String,
+    pub reissuable: bool,
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct Grant {
+    pub id: Id<EventId>,
+    pub rank: u8,
+    pub by: Person,
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct UndoPlan {
+    /// What will be done, a sentence for each step.
+    pub steps: Vec<String>,
+    /// What cannot be undone.
+    pub left: Vec<AuditEntry>,
+}

@@ -1,0 +1,132 @@
+//! `moot app`: runs the member's own client, and serves the web app and its API on loopback.
+//!
+//! | Stage | What it does |
+//! | --- | --- |
+//! | `server` | checks Host and Origin, and serves the embedded files |
+//! | `session` | one connection: checks the token, takes calls, sends pushes |
+//! | `account` | the identity, and which communities are open |
+//! | `seat` | watches one community, and turns its news into pushes |
+//! | `answer` | answers the calls that name a community |
+
+mod account;
+mod answer;
+mod api;
+mod limits;
+mod seat;
+mod server;
+mod session;
+
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use folkmoot_protocol::crypto;
+use tempfile::NamedTempFile;
+use tokio::net::TcpListener;
+
+use self::account::Account;
+use crate::cli::Options;
+
+/// Tried first, because a browser keeps its settings and its permission to notify by port.
+const USUAL_PORT: u16 = 4747;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The loopback port; 0 picks a free one [default: 4747, or a free one]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Only print the link, and do not open a browser
+    #[arg(long)]
+    no_open: bool,
+}
+
+/// A running app. It serves until it is closed.
+pub struct App {
+    origin: String,
+    token: String,
+    account: Arc<Account>,
+    server: tokio::task::JoinHandle<io::Result<()>>,
+    /// The page through which the browser was sent here. It is deleted with this.
+    _launcher: Option<NamedTempFile>,
+}
+
+impl App {
+    /// A home with no identity, or whose passphrase is not given, is set up or unlocked in the browser.
+    pub async fn start(home: &Path, passphrase: Option<String>, args: &Args) -> Result<Self> {
+        let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        let listener = match (listen(args.port.unwrap_or(USUAL_PORT)).await, args.port) {
+            (Err(_), None) => listen(0).await,
+            (listener, _) => listener,
+        };
+        let listener = listener.context("cannot listen on that port")?;
+        let address = listener.local_addr()?;
+        // New at each start, so one that a browser gives to whatever next holds this port is worthless.
+        let token = hex::encode(crypto::random::<32>(&mut rand::rng()));
+        let account = Account::open(home, passphrase).await?;
+        let router = server::router(account.clone(), address.port(), &token);
+        let server = tokio::spawn(server::serve(listener, router));
+
+        let mut app = Self { origin: address.to_string(), token, account, server, _launcher: None };
+        if !server::has_web_app() {
+            eprintln!("{}", server::NOT_BUILT);
+        } else if !args.no_open {
+            // Without a browser, the printed link is all that is needed.
+            app._launcher = launch(&app.link()).ok();
+        }
+        Ok(app)
+    }
+
+    /// Opens the app, signed in.
+    pub fn link(&self) -> String {
+        format!("http://{}/#token={}", self.origin, self.token)
+    }
+
+    /// Returns once everything is on the disk.
+    pub async fn close(self) -> Result<()> {
+        self.server.abort();
+        self.account.close().await
+    }
+}
+
+/// Goes through a private file, because every user of a computer can read a command line.
+fn launch(link: &str) -> io::Result<NamedTempFile> {
+    let mut page = tempfile::Builder::new().prefix("folkmoot-").suffix(".html").tempfile()?;
+    write!(page, r#"<!doctype html><meta http-equiv="refresh" content="0;url={link}">"#)?;
+    open::that_detached(page.path())?;
+    Ok(page)
+}
+
+pub async fn run(args: Args, options: &Options) -> Result<()> {
+    let interrupted = crate::interrupted()?;
+    let app = App::start(&options.home_dir(), options.given_passphrase()?, &args).await?;
+    let (link, api) = (app.link(), format!("ws://{}/api", app.origin));
+    options.show(
+        serde_json::json!({ "link": link, "api": api, "token": app.token }),
+        format_args!(
+            "Folkmoot is running. Keep this link to yourself. Ctrl-C stops it.\n\n  {link}"
+        ),
+    );
+    interrupted.await;
+    app.close().await
+}
+
+/// No lock here guards anything that a panic could leave half changed.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+/// Runs work that may take more than a moment off the asynchronous threads.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await?)
+}
+
+fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
+
+/// Signers choose their own dates, so any number may come.
+fn to_ms(unix_s: u64) -> u64 {
+    unix_s.saturating_mul(1000)
+}

@@ -1,0 +1,169 @@
+//! The client's types in the API's words.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use foldhash::HashMap;
+use folkmoot_client::{Hold, Member, Progress, Refusal, Role, View};
+use folkmoot_protocol::control::{Permissions, Rank};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
+use folkmoot_protocol::message::{Body, Content};
+use folkmoot_runtime::{Community, Post, names, staff};
+
+use super::Roster;
+use crate::app::api::{self, Id, Permission, Person};
+use crate::app::limits::QUOTE_CHARS;
+use crate::app::to_ms;
+
+const PERMISSIONS: [(Permission, Permissions); 12] = [
+    (Permission::Admit, Permissions::ADMIT),
+    (Permission::Kick, Permissions::KICK),
+    (Permission::Ban, Permissions::BAN),
+    (Permission::Unban, Permissions::UNBAN),
+    (Permission::Grant, Permissions::GRANT),
+    (Permission::Demote, Permissions::DEMOTE),
+    (Permission::Rotate, Permissions::ROTATE),
+    (Permission::Channels, Permissions::CHANNELS),
+    (Permission::Roles, Permissions::ROLES),
+    (Permission::Invites, Permissions::INVITES),
+    (Permission::Settings, Permissions::SETTINGS),
+    (Permission::Moderate, Permissions::MODERATE),
+];
+
+pub fn permission_names(bits: Permissions) -> Vec<Permission> {
+    PERMISSIONS.iter().filter(|(_, bit)| bits.contains(*bit)).map(|(name, _)| *name).collect()
+}
+
+pub fn permission_bits(names: &[Permission]) -> Permissions {
+    PERMISSIONS.iter().filter(|(name, _)| names.contains(name)).map(|(_, bit)| *bit).collect()
+}
+
+/// What to call someone's role, unless they have none.
+pub fn title(roles: &[Role], rank: Rank, role: Option<RoleId>) -> Option<String> {
+    let mut title = (rank > Rank::MEMBER).then(|| staff::title(roles, rank, role))?;
+    if role.is_none_or(staff::is_preset) {
+        title.get_mut(..1)?.make_ascii_uppercase();
+    }
+    Some(title)
+}
+
+/// One moment of a community, for describing people and posts as they stand in it.
+pub struct Describer {
+    pub view: View,
+    pub roster: Arc<Roster>,
+    pub roles: Vec<Role>,
+}
+
+impl Describer {
+    pub fn new(view: View, roster: Arc<Roster>) -> Self {
+        Self { roles: staff::roles(&view), view, roster }
+    }
+
+    /// With the role that they hold now, which no message can claim for itself.
+    pub fn named(&self, key: MemberKey, name: String) -> Person {
+        let log = self.view.authority();
+        let (rank, role) = (log.rank(key), log.terms(key).first().and_then(|term| term.role));
+        let colour =
+            self.roles.iter().find(|known| Some(known.id) == role).and_then(|role| role.colour);
+        Person { key: Id(key), name, rank: rank.0, role: title(&self.roles, rank, role), colour }
+    }
+
+    pub fn person(&self, key: MemberKey) -> Person {
+        let listed = self.roster.name_of(key).map(str::to_owned);
+        self.named(key, listed.unwrap_or_else(|| names::account(&self.view, key).name))
+    }
+
+    pub fn member(&self, member: &Member) -> api::Member {
+        let log = self.view.authority();
+        api::Member {
+            person: self.person(member.key),
+            present: log.is_member(Scope::Community, member.key),
+            banned: log.is_banned(member.key),
+            joined_at: (member.joined_at > 0).then(|| to_ms(member.joined_at)),
+            invite: member.invite.map(Id),
+            timed_out_until: member.timed_out_until.map(to_ms),
+        }
+    }
+
+    pub async fn posts(&self, community: &Community, posts: Vec<Post>) -> Result<Vec<api::Post>> {
+        let answered: Vec<_> = posts.iter().filter_map(|post| post.reply_to).collect();
+        let answered =
+            if answered.is_empty() { Vec::new() } else { community.posts(answered).await? };
+        let answered: HashMap<_, _> = answered.into_iter().map(|post| (post.id, post)).collect();
+        Ok(posts.into_iter().map(|post| self.post(post, &answered)).collect())
+    }
+
+    fn post(&self, post: Post, answered: &HashMap<MessageId, Post>) -> api::Post {
+        // Quoting from another channel would show private words in a public place, if only on this screen.
+        let quote = |id| match answered.get(&id) {
+            Some(first) if first.channel == post.channel && !first.deleted => api::Quote::Known {
+                cursor: api::Cursor { at: first.at_ms, id: Id(id) },
+                author: self.named(first.author, first.name.clone()),
+                text: first.text.chars().take(QUOTE_CHARS).collect(),
+            },
+            _ => api::Quote::Missing,
+        };
+        let reactions = post.reactions.into_iter().map(|reaction| api::Reaction {
+            count: reaction.by.len(),
+            mine: reaction.by.contains(&self.view.me()),
+            emoji: reaction.emoji,
+        });
+        api::Post {
+            id: Id(post.id),
+            channel: Id(post.channel),
+            reply_to: post.reply_to.map(quote),
+            author: self.named(post.author, post.name),
+            at: post.at_ms,
+            text: post.text,
+            edited: post.edited,
+            deleted: post.deleted,
+            mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),
+            reactions: reactions.collect(),
+            progress: post
+                .saved
+                .map(|saved| api::Progress::Saved { acks: saved.acks, relays: saved.relays }),
+        }
+    }
+}
+
+pub fn delivery(
+    id: MessageId,
+    channel: ChannelId,
+    content: Option<&Content>,
+    progress: Progress,
+) -> api::Delivery {
+    let text = match content.map(|content| &content.body) {
+        Some(Body::Post { text, .. }) => Some(text.clone()),
+        _ => None,
+    };
+    let progress = match progress {
+        Progress::Queued(hold) => api::Progress::Queued { reason: hold.to_string() },
+        Progress::Sending { .. } => api::Progress::Sending,
+        Progress::Saved { acks, relays } => api::Progress::Saved { acks, relays },
+        Progress::Refused(Refusal::Cancelled) => api::Progress::Cancelled,
+        Progress::Refused(refusal) => api::Progress::Refused { reason: refusal.to_string() },
+    };
+    api::Delivery { id: Id(id), channel: Id(channel), text, progress }
+}
+
+pub fn hold(hold: Hold) -> api::Hold {
+    let kind = match hold {
+        Hold::Offline { .. } => api::HoldKind::Offline,
+        Hold::CatchingUp => api::HoldKind::CatchingUp,
+        Hold::NotAdmitted => api::HoldKind::NotAdmitted,
+        Hold::NoKey => api::HoldKind::NoKey,
+        Hold::AwaitingRotation => api::HoldKind::AwaitingRotation,
+        Hold::SlowMode => api::HoldKind::SlowMode,
+    };
+    api::Hold { kind, reason: hold.to_string() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_permission_has_a_name() {
+        assert_eq!(permission_bits(&permission_names(Permissions::all())), Permissions::all());
+    }
+}

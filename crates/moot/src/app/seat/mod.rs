@@ -1,0 +1,134 @@
+//! One open community, shared by every connection. Three tasks watch it, so that none holds up another:
+//! `posts` pushes messages, `state` pushes how things stand, and `roster` keeps the members sorted.
+
+mod describe;
+mod posts;
+mod roster;
+mod state;
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::Result;
+use foldhash::{HashMap, HashSet};
+use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use folkmoot_runtime::{Community, Fetched, Home};
+use tokio::sync::Notify;
+
+pub use self::describe::{Describer, permission_bits};
+pub use self::roster::{Listed, Roster};
+use super::api::{Id, Push, Pushes};
+use super::lock;
+
+pub struct Seat {
+    pub community: Community,
+    home: Home,
+    /// What its invite or its files call it, for as long as its own name cannot be read.
+    known_as: String,
+    pushes: Pushes,
+    roster: Mutex<Arc<Roster>>,
+    pushed: tokio::sync::Mutex<state::Pushed>,
+    /// How many connections follow each channel. Held while the client is told, so that it hears in order.
+    followers: tokio::sync::Mutex<HashMap<ChannelId, usize>>,
+    /// Channels that are not followed, in which the relays have something new.
+    stirring: Mutex<HashSet<ChannelId>>,
+    /// For each followed channel, the last fetch of history and the Unix second from which it went back.
+    pub fetched: Mutex<HashMap<ChannelId, (u64, Fetched)>>,
+    disk_trouble: Mutex<Option<String>>,
+    state_changed: Notify,
+    roster_changed: Notify,
+}
+
+impl Seat {
+    pub async fn take(
+        home: Home,
+        community: Community,
+        known_as: String,
+        pushes: Pushes,
+    ) -> Result<Arc<Self>> {
+        let updates = community.updates();
+        let seat = Arc::new(Self {
+            roster: Mutex::new(Arc::new(Roster::read(&community, 0).await?)),
+            community,
+            home,
+            known_as,
+            pushes,
+            pushed: tokio::sync::Mutex::default(),
+            followers: tokio::sync::Mutex::default(),
+            stirring: Mutex::default(),
+            fetched: Mutex::default(),
+            disk_trouble: Mutex::default(),
+            state_changed: Notify::new(),
+            roster_changed: Notify::new(),
+        });
+        state::push(&seat).await?;
+        let helpers =
+            [tokio::spawn(state::watch(seat.clone())), tokio::spawn(roster::watch(seat.clone()))];
+        let watched = seat.clone();
+        tokio::spawn(async move {
+            posts::watch(&watched, updates).await;
+            helpers.iter().for_each(tokio::task::JoinHandle::abort);
+        });
+        Ok(seat)
+    }
+
+    pub fn id(&self) -> Id<CommunityId> {
+        Id(self.community.id())
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        lock(&self.roster).clone()
+    }
+
+    pub async fn describer(&self) -> Result<Describer> {
+        Ok(Describer::new(self.community.view().await?, self.roster()))
+    }
+
+    fn push(&self, push: Push) {
+        _ = self.pushes.send(Arc::new(push));
+    }
+
+    /// All that a connection needs to be told if it has been told nothing.
+    pub async fn state(&self) -> Vec<Push> {
+        let mut pushes = self.pushed.lock().await.repeat(self.id());
+        for (content, progress) in self.community.outbox().await.unwrap_or_default() {
+            let delivery =
+                describe::delivery(content.id(), content.channel, Some(&content), progress);
+            pushes.push(Push::Delivery { community: self.id(), delivery });
+        }
+        pushes.push(Push::Stale { community: self.id() });
+        pushes
+    }
+
+    /// Each call must be matched by one of [`Self::unfollow`], even if it fails.
+    pub async fn follow(&self, channel: ChannelId) -> Result<()> {
+        let mut followers = self.followers.lock().await;
+        let count = followers.entry(channel).or_default();
+        *count += 1;
+        if *count == 1 {
+            self.community.follow(channel).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn unfollow(&self, channel: ChannelId) -> Result<()> {
+        let mut followers = self.followers.lock().await;
+        if let Some(count) = followers.remove(&channel).filter(|count| *count > 1) {
+            followers.insert(channel, count - 1);
+            return Ok(());
+        }
+        lock(&self.fetched).remove(&channel);
+        Ok(self.community.unfollow(channel).await?)
+    }
+
+    pub async fn mark_read(&self, channel: ChannelId, at_ms: u64) -> Result<()> {
+        self.community.mark_read(channel, at_ms).await?;
+        lock(&self.stirring).remove(&channel);
+        self.state_changed.notify_one();
+        Ok(())
+    }
+
+    /// Pushes the state now, for a caller that is about to be told that it has changed it.
+    pub async fn push_state(&self) -> Result<()> {
+        state::push(self).await
+    }
+}

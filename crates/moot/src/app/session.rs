@@ -1,0 +1,179 @@
+//! One connection: the token first, then calls in and replies and pushes out.
+
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, anyhow};
+use axum::extract::ws::{CloseFrame, Message, WebSocket};
+use foldhash::HashSet;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use futures_util::stream::{SplitSink, SplitStream};
+use futures_util::{SinkExt, StreamExt};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::account::Account;
+use super::api::{AccountCall, ChatCall, Failure, Push, ReadCall, StaffCall};
+use super::limits::{CALLS_AT_ONCE, TOKEN_PATIENCE};
+use super::{answer, lock};
+
+const WRONG_TOKEN: u16 = 4401;
+
+struct Session {
+    account: Arc<Account>,
+    follows: Mutex<HashSet<(CommunityId, ChannelId)>>,
+    replies: mpsc::Sender<Value>,
+}
+
+pub async fn run(mut socket: WebSocket, account: Arc<Account>, token: Arc<str>) {
+    let hello = timeout(TOKEN_PATIENCE, socket.recv()).await;
+    if !matches!(hello, Ok(Some(Ok(Message::Text(hello)))) if gives_token(&hello, &token)) {
+        let refusal = CloseFrame { code: WRONG_TOKEN, reason: "the token is wrong".into() };
+        _ = socket.send(Message::Close(Some(refusal))).await;
+        return;
+    }
+    let (replies, unsent) = mpsc::channel(CALLS_AT_ONCE);
+    let session = Arc::new(Session { account, follows: Mutex::default(), replies });
+    let (outgoing, incoming) = socket.split();
+    // The reader is never cut off in the middle of a call, so each follow is matched by one unfollow.
+    let writer = tokio::spawn(session.clone().write(outgoing, unsent));
+    session.read(incoming).await;
+    writer.abort();
+    let follows = std::mem::take(&mut *lock(&session.follows));
+    for (community, channel) in follows {
+        if let Ok(seat) = session.account.seat(community) {
+            _ = seat.unfollow(channel).await;
+        }
+    }
+}
+
+/// Compares hashes, so that the time taken says nothing of the token.
+fn gives_token(hello: &str, token: &str) -> bool {
+    let hash = |token: &str| crypto::hash::<32>("folkmoot/1/app-token", &[token.as_bytes()]);
+    let hello: Value = serde_json::from_str(hello).unwrap_or_default();
+    hello["token"].as_str().is_some_and(|given| hash(given) == hash(token))
+}
+
+enum Call {
+    Account(AccountCall),
+    Chat(CommunityId, ChatCall),
+    Read(CommunityId, ReadCall),
+    Staff(CommunityId, StaffCall),
+}
+
+impl Call {
+    fn parse(request: &Value) -> Result<Self> {
+        /// Nothing if the method is not one of `T`'s.
+        fn among<T: DeserializeOwned>(request: &Value) -> Option<Result<T>> {
+            let unknown = format!("unknown variant `{}`", request["method"].as_str()?);
+            match T::deserialize(request) {
+                Err(error) if error.to_string().starts_with(&unknown) => None,
+                call => Some(call.context("the call is malformed")),
+            }
+        }
+        let community = || {
+            CommunityId::deserialize(&request["community"])
+                .context("the call needs a community's id")
+        };
+        if let Some(call) = among(request) {
+            Ok(Self::Account(call?))
+        } else if let Some(call) = among(request) {
+            Ok(Self::Chat(community()?, call?))
+        } else if let Some(call) = among(request) {
+            Ok(Self::Read(community()?, call?))
+        } else if let Some(call) = among(request) {
+            Ok(Self::Staff(community()?, call?))
+        } else {
+            Err(anyhow!("a call is a JSON object with a known method"))
+        }
+    }
+}
+
+impl Session {
+    async fn read(self: &Arc<Self>, mut incoming: SplitStream<WebSocket>) {
+        let room = Arc::new(Semaphore::new(CALLS_AT_ONCE));
+        while let Some(Ok(message)) = incoming.next().await {
+            let Message::Text(text) = message else { continue };
+            let request: Value = serde_json::from_str(&text).unwrap_or_default();
+            let (id, call) = (request["id"].clone(), Call::parse(&request));
+            // Messages must keep their order, and they are quick. The rest may wait for relays.
+            if matches!(call, Ok(Call::Chat(..))) {
+                self.reply(id, call).await;
+            } else if let Ok(permit) = room.clone().acquire_owned().await {
+                let session = self.clone();
+                tokio::spawn(async move {
+                    session.reply(id, call).await;
+                    drop(permit);
+                });
+            }
+        }
+    }
+
+    async fn reply(&self, id: Value, call: Result<Call>) {
+        let reply = match async { self.answer(call?).await }.await {
+            Ok(result) => json!({ "id": id, "result": result }),
+            Err(error) => json!({ "id": id, "error": Failure { message: format!("{error:#}") } }),
+        };
+        _ = self.replies.send(reply).await;
+    }
+
+    async fn answer(&self, call: Call) -> Result<Value> {
+        match call {
+            Call::Account(call) => self.account.answer(call).await,
+            Call::Read(id, call) => answer::read(&self.account.seat(id)?, call).await,
+            Call::Staff(id, call) => {
+                Ok(json!(answer::staff(&*self.account.seat(id)?, call).await?))
+            }
+            Call::Chat(id, call) => {
+                let seat = self.account.seat(id)?;
+                // A seat counts its followers, so one connection must count only once.
+                let repeated = match &call {
+                    ChatCall::Follow { channel } => !lock(&self.follows).insert((id, channel.0)),
+                    ChatCall::Unfollow { channel } => !lock(&self.follows).remove(&(id, channel.0)),
+                    _ => false,
+                };
+                if repeated { Ok(Value::Null) } else { answer::chat(&seat, call).await }
+            }
+        }
+    }
+
+    async fn write(
+        self: Arc<Self>,
+        mut outgoing: SplitSink<WebSocket, Message>,
+        mut replies: mpsc::Receiver<Value>,
+    ) -> Result<()> {
+        loop {
+            let mut pushes = self.account.subscribe();
+            for push in self.account.state().await {
+                outgoing.send(Message::text(serde_json::to_string(&push)?)).await?;
+            }
+            loop {
+                // Pushes first, so that a caller has seen what its call changed by the time of the reply.
+                let text = tokio::select! {
+                    biased;
+                    push = pushes.recv() => match push {
+                        Ok(push) if self.wants(&push) => serde_json::to_string(&*push)?,
+                        Ok(_) => continue,
+                        Err(RecvError::Lagged(_)) => break,
+                        Err(RecvError::Closed) => return Ok(()),
+                    },
+                    Some(reply) = replies.recv() => reply.to_string(),
+                };
+                outgoing.send(Message::text(text)).await?;
+            }
+        }
+    }
+
+    fn wants(&self, push: &Push) -> bool {
+        match push {
+            Push::Posts { community, channel, .. } => {
+                lock(&self.follows).contains(&(community.0, channel.0))
+            }
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,21 @@
+import { availableParallelism } from "node:os";
+import { defineConfig } from "@playwright/test";
+
+export default defineConfig({
+  projects: [
+    { name: "tests", testDir: "tests" },
+    { name: "pictures", testDir: "tools", testMatch: "pictures.ts" },
+  ],
+  outputDir: "../target/web-tests",
+  reporter: "list",
+  // Each file runs eight relays and up to three members, each with a browser window.
+  workers: Math.max(1, Math.floor(availableParallelism() / 6)),
+  timeout: 300_000,
+  expect: { timeout: 60_000 },
+  use: {
+    actionTimeout: 60_000,
+    viewport: { width: 1280, height: 800 },
+    screenshot: "only-on-failure",
+    launchOptions: { executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" },
+  },
+});

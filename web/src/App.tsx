@@ -1,0 +1,71 @@
+import { Component, type ReactNode, useLayoutEffect } from "react";
+import { Shell } from "./shell/Shell";
+import { messageOf } from "./state/overlays";
+import { usePreferences } from "./state/preferences";
+import { useStore } from "./state/store";
+import { Button } from "./ui/Button";
+import { Toasts } from "./ui/Overlay";
+import { Loading } from "./ui/States";
+import { AddCommunity } from "./welcome/AddCommunity";
+import { BackupStep, FirstRun, Unlock } from "./welcome/FirstRun";
+import { Welcome } from "./welcome/Welcome";
+
+export function App() {
+  const theme = usePreferences((preferences) => preferences.theme);
+  useLayoutEffect(() => {
+    document.documentElement.dataset.theme = theme;
+  }, [theme]);
+  return (
+    <SafetyNet>
+      <Screen />
+      <Toasts />
+    </SafetyNet>
+  );
+}
+
+function Screen() {
+  const link = useStore((store) => store.link);
+  const account = useStore((store) => store.account);
+  const backupSeen = usePreferences((preferences) => preferences.backupSeen);
+  if (link === "unauthorised" || (!account && link === "lost")) {
+    return (
+      <Welcome title="Open Folkmoot from your terminal">
+        <p>
+          This page needs the private link that <code>moot app</code> prints when it starts. The link changes each time,
+          so that no other site or user of this computer can get in.
+        </p>
+      </Welcome>
+    );
+  }
+  if (!account) return <Loading>Opening Folkmoot…</Loading>;
+  if (account.state === "absent") return <FirstRun />;
+  if (account.state === "locked") return <Unlock />;
+  if (account.communities.length > 0) return <Shell communities={account.communities} />;
+  if (backupSeen !== account.npub) return <BackupStep npub={account.npub} />;
+  return (
+    <Welcome step={3} title="Find your people">
+      <AddCommunity />
+    </Welcome>
+  );
+}
+
+class SafetyNet extends Component<{ children: ReactNode }, { error?: string }> {
+  state: { error?: string } = {};
+
+  static getDerivedStateFromError(error: unknown) {
+    return { error: messageOf(error) };
+  }
+
+  render() {
+    if (!this.state.error) return this.props.children;
+    return (
+      <Welcome title="This page hit a bug">
+        <p>Your key and your messages are safe: they are not kept in the page.</p>
+        <p className="note trouble">{this.state.error}</p>
+        <Button tone="primary" onPress={() => location.reload()}>
+          Reload
+        </Button>
+      </Welcome>
+    );
+  }
+}

@@ -1,0 +1,102 @@
+// The app's one connection to the client: `call` and `onPush`. Nothing else here knows that it is a WebSocket.
+
+import type * as T from "./types";
+
+type CommunityCall = T.ChatCall | T.ReadCall | T.StaffCall;
+type Call = T.AccountCall | CommunityCall;
+export type AccountMethod = T.AccountCall["method"];
+export type CommunityMethod = CommunityCall["method"];
+
+/** Whatever may be null may be left out. */
+type Loose<P> = { [K in keyof P as null extends P[K] ? never : K]: P[K] } & Partial<P>;
+export type Params<M extends Call["method"]> = Loose<Omit<Extract<Call, { method: M }>, "method">>;
+
+interface Results extends Record<T.StaffCall["method"], T.Done> {
+  backup: T.Backup;
+  preview: T.Preview;
+  join: string;
+  create: string;
+  posts: T.Page;
+  search: T.Post[];
+  members: T.Roster;
+  banned: T.Roster;
+  member: T.Member;
+  select: T.Member[];
+  arrivals: number[];
+  invites: T.Invite[];
+  applicants: T.Applicant[];
+  audit: T.AuditEntry[];
+  planUndo: T.UndoPlan;
+  trust: T.Trust;
+}
+export type Result<M> = M extends keyof Results ? Results[M] : unknown;
+
+export type Link = "connecting" | "open" | "lost" | "unauthorised";
+type Reply = { id: number; result?: unknown; error?: T.Failure };
+
+const WRONG_TOKEN = 4401;
+const RETRY_MS = 1000;
+const LOST = "This page has lost touch with the Folkmoot program on your computer.";
+
+const waiting = new Map<number, PromiseWithResolvers<unknown>>();
+const listeners = new Set<(push: T.Push) => void>();
+let socket: WebSocket | undefined;
+let nextId = 1;
+
+/** Moves a token from the address bar into storage, where other tabs find it. */
+function token(): string {
+  const given = /^#token=(\w+)$/.exec(location.hash)?.[1];
+  if (given) {
+    localStorage.setItem("token", given);
+    location.replace("#/");
+  }
+  return localStorage.getItem("token") ?? "";
+}
+
+/** Connects, and reconnects for as long as the page is open. */
+export function connect(onLink: (link: Link) => void) {
+  const hello = JSON.stringify({ token: token() });
+  const attempt = new WebSocket(`ws://${location.host}/api`);
+  attempt.onopen = () => attempt.send(hello);
+  attempt.onmessage = ({ data }) => {
+    if (socket !== attempt) {
+      socket = attempt;
+      onLink("open");
+    }
+    receive(JSON.parse(data));
+  };
+  attempt.onclose = ({ code }) => {
+    socket = undefined;
+    for (const call of waiting.values()) call.reject(new Error(LOST));
+    waiting.clear();
+    onLink(code === WRONG_TOKEN ? "unauthorised" : "lost");
+    setTimeout(connect, RETRY_MS, onLink);
+  };
+}
+
+function receive(message: Reply | T.Push) {
+  if ("event" in message) {
+    for (const listener of listeners) listener(message);
+    return;
+  }
+  const call = waiting.get(message.id);
+  waiting.delete(message.id);
+  if (message.error) call?.reject(new Error(message.error.message));
+  else call?.resolve(message.result);
+}
+
+export function onPush(listener: (push: T.Push) => void): () => void {
+  listeners.add(listener);
+  return () => void listeners.delete(listener);
+}
+
+export function call<M extends AccountMethod>(method: M, params: Params<M>): Promise<Result<M>>;
+export function call<M extends CommunityMethod>(method: M, params: Params<M>, community: string): Promise<Result<M>>;
+export function call(method: string, params: object, community?: string): Promise<unknown> {
+  if (!socket) return Promise.reject(new Error(LOST));
+  const id = nextId++;
+  const reply = Promise.withResolvers<unknown>();
+  waiting.set(id, reply);
+  socket.send(JSON.stringify({ id, community, method, ...params }));
+  return reply.promise;
+}

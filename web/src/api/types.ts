@@ -1,0 +1,221 @@
+// Generated from crates/moot/src/app/api. Do not edit.
+
+export type AccountCall = { "method": "start", name: string, key: string | null, passphrase: string | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, } | { "method": "backup", passphrase: string, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, };
+
+export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "leave" };
+
+export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "invites" } | { "method": "applicants" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
+
+export type StaffCall = { "method": "grant", member: string, role: string, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate" } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | { "method": "revokeInvite", invite: string, } | { "method": "approve", members: Array<string>, } | { "method": "decline", members: Array<string>, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, };
+
+export type Failure = { message: string, };
+
+export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "stale", community: string, };
+
+export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, };
+
+export type Backup = { name: string, 
+/**
+ * An `ncryptsec` (NIP-49).
+ */
+key: string, addresses: Array<string>, };
+
+export type Preview = { community: string, 
+/**
+ * Absent if the link is an address and not an invite.
+ */
+name: string | null, relays: Array<string>, };
+
+export type Community = { id: string, name: string, description: string, me: Person, permissions: Array<Permission>, membership: Membership, joining: Joining | null, 
+/**
+ * What a message would wait for.
+ */
+hold: Hold | null, caughtUp: boolean, relays: Array<string>, relaysReached: number, members: number, applicants: number, 
+/**
+ * Removed accounts that are silenced but can still read, until the key changes.
+ */
+awaitingLockout: number, heldUpBy: Array<Person>, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
+/**
+ * How many relays a sender must be caught up with, or 0 for a majority.
+ */
+sendQuorum: number, 
+/**
+ * Why this device cannot write to its disk.
+ */
+diskTrouble: string | null, 
+/**
+ * Changes whenever the roster or the audit log may have.
+ */
+revision: number, };
+
+export type Membership = "unknown" | "outside" | "joining" | "member" | "leaving" | "left" | "kicked" | "banned";
+
+export type Joining = { reason: string, 
+/**
+ * Whether waiting can still help.
+ */
+waiting: boolean, needsApproval: boolean, };
+
+export type Hold = { kind: HoldKind, reason: string, };
+
+export type HoldKind = "offline" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "slowMode";
+
+export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
+
+export type Layout = { 
+/**
+ * In the order to show them.
+ */
+channels: Array<Channel>, 
+/**
+ * Seniors first.
+ */
+roles: Array<Role>, };
+
+export type Channel = { id: string, name: string, topic: string, category: string, position: number, private: boolean, 
+/**
+ * False for a private channel that this member may manage but is not in.
+ */
+readable: boolean, announcementOnly: boolean, slowModeSeconds: number, };
+
+export type Role = { id: string, 
+/**
+ * Every community has it, and it cannot be changed.
+ */
+preset: boolean, name: string, rank: number, permissions: Array<Permission>, 
+/**
+ * `0xRRGGBB`.
+ */
+colour: number | null, };
+
+export type Person = { key: string, name: string, rank: number, 
+/**
+ * The name of the role that they hold now.
+ */
+role: string | null, colour: number | null, };
+
+export type Member = { present: boolean, banned: boolean, joinedAt: number | null, invite: string | null, timedOutUntil: number | null, key: string, name: string, rank: number, 
+/**
+ * The name of the role that they hold now.
+ */
+role: string | null, colour: number | null, };
+
+export type Roster = { 
+/**
+ * The whole list, as runs of people with the same role.
+ */
+groups: Array<Group>, 
+/**
+ * Where in the whole list `people` starts.
+ */
+offset: number, people: Array<Person>, };
+
+export type Group = { role: string | null, size: number, };
+
+export type Trust = { epoch: string | null, epochBy: Person | null, epochAt: number | null, 
+/**
+ * A hash of the roster, ranks, bans and epoch.
+ */
+fingerprint: string, 
+/**
+ * How many signed actions it was computed from.
+ */
+actions: number, address: string, relays: Array<Relay>, };
+
+export type Relay = { url: string, connected: boolean, caughtUp: boolean, primary: boolean, roundTripMs: number | null, withheld: number, damaged: number, refusal: string | null, };
+
+export type Post = { id: string, channel: string, author: Person, at: number, 
+/**
+ * Markdown, exactly as written.
+ */
+text: string, edited: boolean, deleted: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
+/**
+ * For the member's own posts, if this device sent them.
+ */
+progress: Progress | null, };
+
+export type Quote = { "state": "known", cursor: Cursor, author: Person, text: string, } | { "state": "missing" };
+
+export type Reaction = { emoji: string, count: number, mine: boolean, };
+
+export type Cursor = { at: number, id: string, };
+
+export type Anchor = "newest" | { "before": Cursor } | { "after": Cursor } | { "from": Cursor };
+
+export type Page = { 
+/**
+ * Oldest first.
+ */
+posts: Array<Post>, 
+/**
+ * Whether there may be more in the direction read.
+ */
+more: boolean, 
+/**
+ * Messages in this stretch under keys that this member was never given.
+ */
+locked: number, 
+/**
+ * Whether some relays did not answer, so that messages which only they hold are missing.
+ */
+partial: boolean, };
+
+export type Delivery = { id: string, channel: string, 
+/**
+ * Given while a post waits. Absent for a reaction, an edit or a deletion.
+ */
+text: string | null, progress: Progress, };
+
+export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "cancelled" };
+
+export type Unread = { channel: string, mentions: number, readAt: number, };
+
+export type ChannelChange = { name?: string, topic?: string, category?: string, position?: number, announcementOnly?: boolean, slowModeSeconds?: number, };
+
+export type RoleChange = { name?: string, rank?: number, permissions?: Array<Permission>, colour?: number, };
+
+export type SettingsChange = { name?: string, description?: string, withholdHistory?: boolean, sendQuorum?: number, lockedDown?: boolean, relays?: Array<string>, };
+
+export type Done = { 
+/**
+ * False if a majority of the relays do not hold it yet. The client goes on trying, even after a restart.
+ */
+saved: boolean, 
+/**
+ * A new invite's link. It is given only this once.
+ */
+link: string | null, 
+/**
+ * A new channel.
+ */
+channel: string | null, };
+
+export type Invite = { id: string, by: Person, expiresAt: number | null, maxUses: number | null, uses: number, needsApproval: boolean, withholdsHistory: boolean, revoked: boolean, };
+
+export type Applicant = { person: Person, invite: string, askedAt: number, wasKicked: boolean, };
+
+export type AuditEntry = { id: string, 
+/**
+ * As its signer claims.
+ */
+at: number, by: Person, 
+/**
+ * Absent for the owner, and for an action that names no grant.
+ */
+under: Grant | null, kind: string, summary: string, reason: string | null, counts: boolean, 
+/**
+ * Why it does not count.
+ */
+verdict: string, reissuable: boolean, };
+
+export type Grant = { id: string, rank: number, by: Person, };
+
+export type UndoPlan = { 
+/**
+ * What will be done, a sentence for each step.
+ */
+steps: Array<string>, 
+/**
+ * What cannot be undone.
+ */
+left: Array<AuditEntry>, };

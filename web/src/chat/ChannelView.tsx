@@ -1,0 +1,77 @@
+import { Search, Settings2, Users } from "lucide-react";
+import { use, useEffect, useState } from "react";
+import { onPush } from "../api/connection";
+import type { Channel } from "../api/types";
+import { ChannelDialog } from "../manage/ChannelDialog";
+import { MemberPanel } from "../people/MemberPanel";
+import { Banner } from "../shell/Banner";
+import { channelIcon } from "../shell/ChannelList";
+import { Topbar } from "../shell/Topbar";
+import { CommunityId, may, useAsk, useSeat } from "../state/community";
+import { complain, openDialog, setPanel, useOverlays } from "../state/overlays";
+import { useRoute } from "../state/route";
+import { useStore } from "../state/store";
+import { IconButton } from "../ui/Button";
+import { Composer, type Intent } from "./Composer";
+import { Feed } from "./feed";
+import { SearchPanel } from "./SearchPanel";
+import { Timeline } from "./Timeline";
+
+function useFeed(channel: string): Feed {
+  const community = use(CommunityId);
+  const ask = useAsk();
+  const [feed] = useState(() => new Feed(ask, channel));
+  const linked = useStore((store) => store.link === "open");
+  const member = useSeat((seat) => seat.community.membership === "member");
+  const sought = useRoute((route) => route.post);
+
+  useEffect(
+    () => onPush((push) => "community" in push && push.community === community && feed.handle(push)),
+    [feed, community],
+  );
+  useEffect(() => {
+    if (!linked || !member) return;
+    ask("follow", { channel }).catch(complain);
+    // If this fails the connection has gone, and what it followed with it.
+    return () => void ask("unfollow", { channel }).catch(() => {});
+  }, [ask, channel, linked, member]);
+  useEffect(() => {
+    if (linked) sought ? feed.show(sought) : feed.showNewest();
+  }, [feed, linked, sought]);
+  return feed;
+}
+
+export function ChannelView({ channel }: { channel: Channel }) {
+  const feed = useFeed(channel.id);
+  const [intent, setIntent] = useState<Intent>();
+  const panel = useOverlays((overlays) => overlays.panel);
+  const manages = useSeat(({ community }) => may(community, "channels") || may(community, "moderate"));
+  const toggle = (which: "search" | "members") => ({
+    "aria-pressed": panel === which,
+    onPress: () => setPanel(panel === which ? null : which),
+  });
+  return (
+    <main className="place">
+      <Topbar icon={channelIcon(channel)} title={channel.name} about={channel.topic}>
+        {manages && (
+          <IconButton
+            icon={Settings2}
+            label="Channel settings"
+            onPress={() => openDialog(<ChannelDialog channel={channel} />)}
+          />
+        )}
+        <IconButton icon={Search} label="Search" {...toggle("search")} />
+        <IconButton icon={Users} label="Members" {...toggle("members")} />
+      </Topbar>
+      <Banner />
+      <div className="columns">
+        <div className="conversation">
+          <Timeline channel={channel} feed={feed} onIntent={setIntent} />
+          <Composer channel={channel} feed={feed} intent={intent} onIntent={setIntent} />
+        </div>
+        {panel === "members" && <MemberPanel channel={channel} />}
+        {panel === "search" && <SearchPanel channel={channel} />}
+      </div>
+    </main>
+  );
+}

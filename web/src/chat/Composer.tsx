@@ -1,0 +1,231 @@
+import { Lock, Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
+import { type KeyboardEvent, useCallback, useEffect, useId, useLayoutEffect, useRef, useState } from "react";
+import type { Channel, Community, Person, Post } from "../api/types";
+import { useAsk, useCommunity } from "../state/community";
+import { complain } from "../state/overlays";
+import { useNow } from "../state/time";
+import { IconButton } from "../ui/Button";
+import { duration, moment } from "../ui/format";
+import { Name, PersonLine, RoleBadge } from "../ui/Person";
+import { EmojiButton } from "./EmojiPicker";
+import type { Feed } from "./feed";
+import { useMentionChoices } from "./mentions";
+
+export interface Intent {
+  kind: "reply" | "edit";
+  post: Post;
+}
+
+interface Draft {
+  text: string;
+  /** Who each completed `@name` meant. */
+  named: Person[];
+}
+
+const EMPTY: Draft = { text: "", named: [] };
+const TYPING_MS = 5000;
+/** By channel. Kept in memory only, since the browser's storage is not protected as the home is. */
+const drafts = new Map<string, Draft>();
+
+function barrier(
+  { membership, me, timedOutUntil, lockedDown }: Community,
+  channel: Channel,
+  now: number,
+): string | undefined {
+  if (membership !== "member") return "Only members can post.";
+  if (timedOutUntil !== null && timedOutUntil > now)
+    return `A moderator timed you out. You can post again from ${moment(timedOutUntil)}.`;
+  if (me.rank === 0 && lockedDown) return "Only staff can post during a lockdown.";
+  if (me.rank === 0 && channel.announcementOnly) return "Only staff can post in this channel.";
+}
+
+interface Props {
+  channel: Channel;
+  feed: Feed;
+  intent?: Intent;
+  onIntent(intent?: Intent): void;
+}
+
+export function Composer(props: Props) {
+  const reason = barrier(useCommunity(), props.channel, useNow(1000));
+  return (
+    <div className="composer">
+      {reason ? (
+        <p className="barrier">
+          <Lock /> {reason}
+        </p>
+      ) : (
+        <Editor {...props} />
+      )}
+    </div>
+  );
+}
+
+function Editor({ channel, feed, intent, onIntent }: Props) {
+  const ask = useAsk();
+  const { me } = useCommunity();
+  const box = useRef<HTMLTextAreaElement>(null);
+  const listId = useId();
+  const typedAt = useRef(0);
+  const editing = intent?.kind === "edit" ? intent.post : undefined;
+  const [{ text, named }, setDraft] = useState(() => drafts.get(channel.id) ?? EMPTY);
+  const [caret, setCaret] = useState(0);
+  const [highlighted, setHighlighted] = useState(0);
+  const speakers = useCallback(
+    () =>
+      feed.store
+        .getState()
+        .posts.map((post) => post.author)
+        .filter(({ key }) => key !== me.key)
+        .reverse(),
+    [feed, me.key],
+  );
+  const { query, choices } = useMentionChoices(channel.id, editing ? "" : text.slice(0, caret), speakers);
+  const choice = choices[highlighted % choices.length];
+
+  const write = (draft: Draft) => {
+    setDraft(draft);
+    if (!editing) drafts.set(channel.id, draft);
+  };
+
+  useEffect(
+    () => setDraft(editing ? { text: editing.text, named: [] } : (drafts.get(channel.id) ?? EMPTY)),
+    [editing, channel.id],
+  );
+  useEffect(() => {
+    // On a phone, focus would raise the keyboard over the channel just opened.
+    if (intent || matchMedia("(pointer: fine)").matches) box.current?.focus();
+  }, [intent]);
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the box grows with its text
+  useLayoutEffect(() => {
+    if (!box.current) return;
+    box.current.style.height = "auto";
+    box.current.style.height = `${box.current.scrollHeight}px`;
+  }, [text]);
+
+  /** Replaces `back` characters before the caret. */
+  const insert = (addition: string, back = 0, person?: Person) => {
+    const area = box.current as HTMLTextAreaElement;
+    area.setRangeText(addition, area.selectionStart - back, area.selectionEnd, "end");
+    write({ text: area.value, named: person ? [...named, person] : named });
+    setCaret(area.selectionStart);
+    requestAnimationFrame(() => area.focus());
+  };
+  const complete = (person: Person) => insert(`${person.name} `, query?.length, person);
+
+  const send = () => {
+    const said = text.trim();
+    if (said === "") return;
+    const answered = intent?.kind === "reply" ? intent.post : undefined;
+    const people = [...named.filter(({ name }) => said.includes(`@${name}`)), ...(answered ? [answered.author] : [])];
+    const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
+    const sent = editing
+      ? ask("edit", { channel: channel.id, post: editing.id, text: said })
+      : ask("send", { channel: channel.id, text: said, replyTo: answered?.id, mentions });
+    write(EMPTY);
+    onIntent(undefined);
+    if (!editing && !feed.pinned) feed.showNewest();
+    sent.catch((error) => {
+      complain(error);
+      // The words go back in the box, ahead of anything typed since.
+      const since = drafts.get(channel.id) ?? EMPTY;
+      write({ text: `${text}\n${since.text}`.trim(), named: [...named, ...since.named] });
+    });
+  };
+
+  const editLast = () => {
+    const post = feed.store.getState().posts.findLast((each) => each.author.key === me.key && !each.deleted);
+    if (post) onIntent({ kind: "edit", post });
+  };
+
+  const keyAction = ({ key, shiftKey, altKey }: KeyboardEvent) => {
+    if (altKey || shiftKey) return;
+    if (choice) {
+      if (key === "ArrowDown") return () => setHighlighted(highlighted + 1);
+      if (key === "ArrowUp") return () => setHighlighted(highlighted + choices.length - 1);
+      if (key === "Enter" || key === "Tab") return () => complete(choice);
+      if (key === "Escape") return () => setCaret(0);
+    }
+    if (key === "Enter") return send;
+    if (key === "Escape") return () => (intent ? onIntent(undefined) : feed.pinned || feed.showNewest());
+    if (key === "ArrowUp" && text === "") return editLast;
+  };
+
+  return (
+    <>
+      {choice && (
+        <div className="popover menu completions" role="listbox" id={listId} aria-label="People to mention">
+          {choices.map((person) => (
+            <div
+              key={person.key}
+              id={`${listId}${person.key}`}
+              role="option"
+              tabIndex={-1}
+              className="menu-item"
+              aria-selected={person === choice}
+              data-focused={person === choice || undefined}
+              onMouseDown={(event) => {
+                event.preventDefault();
+                complete(person);
+              }}
+            >
+              <PersonLine person={person} /> <RoleBadge role={person.role} colour={person.colour} />
+            </div>
+          ))}
+        </div>
+      )}
+      <div className="composer-box">
+        {intent && (
+          <p className="intent">
+            {editing ? <Pencil /> : <Reply />}
+            <span>
+              {editing ? "Editing your message" : "Replying to "}
+              {!editing && <Name person={intent.post.author} />}
+            </span>
+            <IconButton icon={X} label="Cancel" onPress={() => onIntent(undefined)} />
+          </p>
+        )}
+        <textarea
+          ref={box}
+          rows={1}
+          dir="auto"
+          value={text}
+          aria-label={`Message #${channel.name}`}
+          placeholder={`Message #${channel.name}`}
+          aria-autocomplete="list"
+          aria-controls={choice && listId}
+          aria-activedescendant={choice && `${listId}${choice.key}`}
+          onKeyDown={(event) => {
+            const action = event.nativeEvent.isComposing ? undefined : keyAction(event);
+            if (action) event.preventDefault();
+            action?.();
+          }}
+          onBlur={() => setCaret(0)}
+          onChange={({ target }) => {
+            write({ text: target.value, named });
+            setCaret(target.selectionStart);
+            setHighlighted(0);
+            if (Date.now() - typedAt.current < TYPING_MS) return;
+            typedAt.current = Date.now();
+            // Only a hint, so that the send is quicker. Whatever stops it will stop the send too, and be shown then.
+            ask("typing", {}).catch(() => {});
+          }}
+        />
+        <EmojiButton label="Add an emoji" onPick={(emoji) => insert(emoji)} />
+        <IconButton
+          icon={SendHorizontal}
+          label="Send"
+          className="send"
+          isDisabled={text.trim() === ""}
+          onPress={send}
+        />
+      </div>
+      {channel.slowModeSeconds > 0 && (
+        <p className="slow-mode">
+          <Timer /> Slow mode: one message every {duration(channel.slowModeSeconds)}
+          {me.rank > 0 && ", except for staff"}
+        </p>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,57 @@
+import { Copy, Ellipsis, Pencil, Reply, ShieldX, Trash2, UserRound } from "lucide-react";
+import { Toolbar } from "react-aria-components";
+import type { Post } from "../api/types";
+import { showProfile } from "../people/Profile";
+import { may, report, useAsk, useCommunity } from "../state/community";
+import { complain, openDialog } from "../state/overlays";
+import { IconButton } from "../ui/Button";
+import { FormDialog, Menu, MenuItem } from "../ui/Overlay";
+import type { Intent } from "./Composer";
+import { EmojiButton } from "./EmojiPicker";
+
+export function PostActions({ post, onIntent }: { post: Post; onIntent(intent: Intent): void }) {
+  const community = useCommunity();
+  const ask = useAsk();
+  const mine = post.author.key === community.me.key;
+  const about = { channel: post.channel, post: post.id };
+  const excerpt = <blockquote className="excerpt">{post.text}</blockquote>;
+  const remove = () => ask("removePost", { author: post.author.key, post: post.id }).then(report("Message removed."));
+  const deleting = (
+    <FormDialog title="Delete your message?" submit="Delete" tone="danger" onSubmit={() => ask("delete", about)}>
+      {excerpt}
+      <p>Everyone’s app will stop showing it. People who have already read it may have kept a copy.</p>
+    </FormDialog>
+  );
+  const removing = (
+    <FormDialog title="Remove this message?" submit="Remove" tone="danger" onSubmit={remove}>
+      {excerpt}
+      <p>Everyone’s app will hide it. The removal goes in the audit log under your name.</p>
+    </FormDialog>
+  );
+  if (community.membership !== "member") return null;
+  return (
+    <Toolbar className="post-actions" aria-label="Message actions">
+      <EmojiButton label="React" onPick={(emoji) => ask("react", { ...about, emoji, on: true }).catch(complain)} />
+      <IconButton icon={Reply} label="Reply" onPress={() => onIntent({ kind: "reply", post })} />
+      {mine && <IconButton icon={Pencil} label="Edit" onPress={() => onIntent({ kind: "edit", post })} />}
+      <Menu trigger={<IconButton icon={Ellipsis} label="More" />}>
+        <MenuItem icon={Copy} onAction={() => navigator.clipboard.writeText(post.text).catch(complain)}>
+          Copy text
+        </MenuItem>
+        <MenuItem icon={UserRound} onAction={() => showProfile(post.author)}>
+          About the author
+        </MenuItem>
+        {mine && (
+          <MenuItem icon={Trash2} danger onAction={() => openDialog(deleting)}>
+            Delete
+          </MenuItem>
+        )}
+        {may(community, "moderate", post.author) && (
+          <MenuItem icon={ShieldX} danger onAction={() => openDialog(removing)}>
+            Remove for everyone
+          </MenuItem>
+        )}
+      </Menu>
+    </Toolbar>
+  );
+}

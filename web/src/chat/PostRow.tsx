@@ -1,0 +1,177 @@
+import { CircleAlert, Clock, CornerUpRight } from "lucide-react";
+import { memo, use, useState } from "react";
+import type { Delivery, Person, Post, Progress, Quote } from "../api/types";
+import { showProfile } from "../people/Profile";
+import { CommunityId, useAsk, useSeat } from "../state/community";
+import { complain } from "../state/overlays";
+import { go } from "../state/route";
+import { dismissDelivery } from "../state/store";
+import { moment, number, time } from "../ui/format";
+import { Arms, Name, RoleBadge } from "../ui/Person";
+import { Ring, Spinner } from "../ui/Ring";
+import type { Intent } from "./Composer";
+import { Markdown } from "./Markdown";
+import { PostActions } from "./PostActions";
+
+interface Props {
+  post: Post;
+  me: string;
+  /** Follows another by the same author, so it needs no heading. */
+  continued: boolean;
+  progress: Progress | null;
+  sought: boolean;
+  onIntent(intent: Intent): void;
+}
+
+/** Hundreds are made each second in a busy channel, so a row is plain elements until it is pointed at or focused. */
+export const PostRow = memo(function PostRow({ post, me, continued, progress, sought, onIntent }: Props) {
+  const [hovered, setHovered] = useState(false);
+  const [focused, setFocused] = useState(false);
+  const tabIndex = focused ? 0 : -1;
+  const mentioned = !post.deleted && post.mentions.some(({ key }) => key === me);
+  return (
+    <article
+      className="post"
+      data-post={post.id}
+      data-continued={continued || undefined}
+      data-mentioned={mentioned || undefined}
+      data-sought={sought || undefined}
+      tabIndex={-1}
+      onPointerMove={(event) => setHovered(event.pointerType === "mouse")}
+      onPointerLeave={() => setHovered(false)}
+      onFocus={() => setFocused(true)}
+      onBlur={({ currentTarget, relatedTarget }) =>
+        setFocused(currentTarget.contains(relatedTarget) || Boolean(relatedTarget?.closest(".popover")))
+      }
+    >
+      {post.replyTo && !post.deleted && <QuoteLine quote={post.replyTo} channel={post.channel} tabIndex={tabIndex} />}
+      {continued ? (
+        (hovered || focused) && <time className="margin-time">{time(post.at)}</time>
+      ) : (
+        <Heading author={post.author} tabIndex={tabIndex}>
+          <time title={hovered ? moment(post.at) : undefined}>{time(post.at)}</time>
+        </Heading>
+      )}
+      <div className="post-body">
+        {post.deleted ? (
+          <p className="deleted">Deleted by its author</p>
+        ) : (
+          <Markdown text={post.text} mentions={post.mentions} edited={post.edited} />
+        )}
+        {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
+        {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}
+      </div>
+      {progress?.state === "saved" && (
+        <span className="saved">
+          <Ring filled={progress.acks} of={progress.relays} />
+          <span>
+            Saved on {progress.acks} of {progress.relays}
+          </span>
+        </span>
+      )}
+      {(hovered || focused) && !post.deleted && <PostActions post={post} onIntent={onIntent} />}
+    </article>
+  );
+});
+
+export function Heading({
+  author,
+  tabIndex,
+  children,
+}: {
+  author: Person;
+  tabIndex?: number;
+  children?: React.ReactNode;
+}) {
+  return (
+    <header>
+      <button type="button" className="author" tabIndex={tabIndex} onClick={() => showProfile(author)}>
+        <Arms id={author.key} />
+        <Name person={author} />
+      </button>
+      <RoleBadge role={author.role} colour={author.colour} />
+      {children}
+    </header>
+  );
+}
+
+function QuoteLine({ quote, channel, tabIndex }: { quote: Quote; channel: string; tabIndex: number }) {
+  const community = use(CommunityId);
+  if (quote.state === "missing") {
+    return (
+      <p className="quote">
+        <CornerUpRight /> <i>Replying to a message that is gone, or not loaded yet</i>
+      </p>
+    );
+  }
+  return (
+    <button type="button" className="quote" tabIndex={tabIndex} onClick={() => go(community, channel, quote.cursor)}>
+      <CornerUpRight /> <span className="unseen">Replying to</span> <Name person={quote.author} />{" "}
+      <bdi>{quote.text}</bdi>
+    </button>
+  );
+}
+
+function Reactions({ post, tabIndex }: { post: Post; tabIndex: number }) {
+  const ask = useAsk();
+  return (
+    <div className="reactions">
+      {post.reactions.map(({ emoji, count, mine }) => (
+        <button
+          key={emoji}
+          type="button"
+          tabIndex={tabIndex}
+          aria-pressed={mine}
+          onClick={() => ask("react", { channel: post.channel, post: post.id, emoji, on: !mine }).catch(complain)}
+        >
+          <bdi>{emoji}</bdi> {number(count)}
+        </button>
+      ))}
+    </div>
+  );
+}
+
+/** One of the member's own messages that no one else has seen yet. */
+export function PendingRow({ delivery, continued }: { delivery: Delivery; continued: boolean }) {
+  const me = useSeat((seat) => seat.community.me);
+  return (
+    <article className="post pending" data-continued={continued || undefined} tabIndex={-1}>
+      {!continued && <Heading author={me} tabIndex={-1} />}
+      <div className="post-body">
+        <Markdown text={delivery.text ?? ""} />
+        <Waiting id={delivery.id} progress={delivery.progress} />
+      </div>
+    </article>
+  );
+}
+
+function Waiting({ id, progress }: { id: string; progress: Progress }) {
+  const ask = useAsk();
+  const community = use(CommunityId);
+  switch (progress.state) {
+    case "sending":
+      return (
+        <p className="progress sending">
+          <Spinner /> Sending…
+        </p>
+      );
+    case "queued":
+      return (
+        <p className="progress queued">
+          <Clock /> Queued: {progress.reason}
+          <button type="button" className="link" onClick={() => ask("cancel", { post: id }).catch(complain)}>
+            Cancel
+          </button>
+        </p>
+      );
+    case "refused":
+      return (
+        <p className="progress refused">
+          <CircleAlert /> Not sent: {progress.reason}
+          <button type="button" className="link" onClick={() => dismissDelivery(community, id)}>
+            Dismiss
+          </button>
+        </p>
+      );
+  }
+}

@@ -1,0 +1,162 @@
+import { ArrowDown, KeyRound } from "lucide-react";
+import { Fragment, useEffect, useRef, useState } from "react";
+import { useStore as useFeed } from "zustand";
+import type { Channel, Post } from "../api/types";
+import { InviteDialog } from "../manage/InviteDialog";
+import { channelIcon } from "../shell/ChannelList";
+import { may, useAsk, useCommunity, useSeat } from "../state/community";
+import { openDialog } from "../state/overlays";
+import { useSettled } from "../state/time";
+import { Button } from "../ui/Button";
+import { count, day, sameDay } from "../ui/format";
+import { Failed, Loading } from "../ui/States";
+import type { Intent } from "./Composer";
+import type { Feed, FeedState } from "./feed";
+import { PendingRow, PostRow } from "./PostRow";
+import { Scroller } from "./Scroller";
+
+const GROUP_MS = 5 * 60_000;
+const MARK_READ_MS = 500;
+
+const continues = (before: Post | undefined, post: Post) =>
+  before?.author.key === post.author.key &&
+  before.author.name === post.author.name &&
+  post.at - before.at < GROUP_MS &&
+  !post.replyTo;
+
+export function Timeline({
+  channel,
+  feed,
+  onIntent,
+}: {
+  channel: Channel;
+  feed: Feed;
+  onIntent(intent: Intent): void;
+}) {
+  const state = useFeed(feed.store);
+  const { posts, atEnd, missed, target } = state;
+  const me = useSeat((seat) => seat.community.me.key);
+  const deliveries = useSeat((seat) => seat.deliveries);
+  const [readAt] = useState(useSeat((seat) => seat.unread.get(channel.id)?.readAt));
+  const [pinned, setPinned] = useState(true);
+  const newest = posts.at(-1);
+  useMarkRead(channel.id, pinned ? (newest?.at ?? 0) : undefined);
+  // Spoken only in a lull, so that a flood does not bury a screen reader.
+  const spoken = useSettled(newest, 600);
+
+  const pending = [...deliveries.values()].filter(
+    ({ id, channel: where, text, progress }) =>
+      where === channel.id && text !== null && progress.state !== "saved" && !posts.some((post) => post.id === id),
+  );
+  const firstNew =
+    readAt === undefined
+      ? undefined
+      : posts.find((post, i) => post.at > readAt && post.author.key !== me && (i > 0 || !state.hasOlder));
+
+  return (
+    <div className="timeline-frame">
+      <Scroller feed={feed} target={target} onPinned={setPinned}>
+        <Beginning channel={channel} feed={feed} state={state} />
+        {posts.map((post, i) => {
+          const before = posts[i - 1];
+          const newDay = !before || !sameDay(before.at, post.at);
+          const news = post === firstNew && (!before || before.at <= (readAt ?? 0));
+          return (
+            <Fragment key={post.id}>
+              {newDay && <p className="divider">{day(post.at)}</p>}
+              {news && <p className="divider news">New</p>}
+              <PostRow
+                post={post}
+                me={me}
+                continued={!newDay && !news && continues(before, post)}
+                progress={deliveries.get(post.id)?.progress ?? post.progress}
+                sought={post.id === target?.id}
+                onIntent={onIntent}
+              />
+            </Fragment>
+          );
+        })}
+        {atEnd && pending.map((delivery, i) => <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} />)}
+      </Scroller>
+      {!pinned && (
+        <div className="jump">
+          <Button tone="primary" icon={ArrowDown} onPress={() => feed.showNewest()}>
+            {missed > 0 ? count(missed, "new message") : "Jump to newest"}
+          </Button>
+        </div>
+      )}
+      <p className="unseen" aria-live="polite">
+        {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${spoken.text.slice(0, 300)}`}
+      </p>
+    </div>
+  );
+}
+
+/** Marks the channel read up to `at`, but only while the member can see it. */
+function useMarkRead(channel: string, at: number | undefined) {
+  const ask = useAsk();
+  const seen = useRef(at);
+  seen.current = at;
+  useEffect(() => {
+    let marked: number | undefined;
+    let shown: number | undefined;
+    const mark = () => {
+      if (shown === undefined || shown === marked) return;
+      marked = shown;
+      ask("markRead", { channel, at: shown }).catch(() => (marked = undefined));
+    };
+    const look = () => {
+      if (document.hasFocus()) shown = seen.current;
+      mark();
+    };
+    const timer = setInterval(look, MARK_READ_MS);
+    return () => {
+      clearInterval(timer);
+      // Past the last post too, or a later reaction would bring the channel back as unread.
+      if (seen.current !== undefined) seen.current = Math.max(seen.current, Date.now());
+      look();
+    };
+  }, [ask, channel]);
+}
+
+/** What lies above the oldest post in the window. */
+function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; state: FeedState }) {
+  const { posts, hasOlder, locked, partial, error } = state;
+  const community = useCommunity();
+  const Icon = channelIcon(channel);
+  const retry = () => (posts.length > 0 ? feed.loadOlder() : feed.showNewest());
+  if (error) return <Failed error={error} retry={retry} />;
+  return (
+    <>
+      {hasOlder ? (
+        <Loading>{posts.length > 0 ? "Looking for earlier messages…" : "Loading messages…"}</Loading>
+      ) : (
+        <div className="beginning">
+          <Icon />
+          <h2>{partial ? `That’s all of #${channel.name} for now` : `This is where #${channel.name} begins`}</h2>
+          <p>
+            {partial
+              ? "Some relays did not answer, so there may be earlier messages that this device has not seen."
+              : channel.topic ||
+                (channel.private
+                  ? "Only the people added to it hold its key."
+                  : "Only members hold the key to what is said here.")}
+          </p>
+          {community.members === 1 && may(community, "invites") && (
+            <Button tone="primary" onPress={() => openDialog(<InviteDialog />)}>
+              Invite the first people
+            </Button>
+          )}
+        </div>
+      )}
+      {locked > 0 && (
+        <p className="note locked">
+          <KeyRound />
+          {community.hold?.kind === "noKey"
+            ? "Some messages are waiting for a key that your app has asked a moderator for."
+            : "Some messages here were sent while you were not a member, and you have not been given the keys to that time."}
+        </p>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,205 @@
+// A window of at most a few hundred posts that slides over a channel's timeline.
+//
+// Only the window is ever in the page, so its rows are laid out by the browser at their true heights. Nothing is
+// estimated, which is what makes paging back free of jumps.
+
+import { createStore } from "zustand";
+import type { Anchor, Cursor, Page, Post, Push } from "../api/types";
+import type { Ask } from "../state/community";
+import { messageOf } from "../state/overlays";
+
+const PAGE = 50;
+/** While the reader follows the newest posts, more than a tall screenful is wasted work. */
+const LIVE_ROWS = 60;
+const MOST_ROWS = 250;
+
+export interface FeedState {
+  posts: Post[];
+  /** The window ends at the newest post, and grows as more come. */
+  atEnd: boolean;
+  hasOlder: boolean;
+  loading: boolean;
+  /** Posts that came while the reader was looking at older ones. */
+  missed: number;
+  locked: number;
+  partial: boolean;
+  error?: string;
+  /** A post to bring into view. */
+  target?: Cursor;
+}
+
+const compare = (a: Cursor, b: Cursor) => a.at - b.at || (a.id < b.id ? -1 : a.id > b.id ? 1 : 0);
+const cursor = ({ at, id }: Cursor): Cursor => ({ at, id });
+
+/** Of two copies of a post, the later list's wins. */
+function merge(...lists: Post[][]): Post[] {
+  return [...new Map(lists.flat().map((post) => [post.id, post])).values()].sort(compare);
+}
+
+const FRESH: FeedState = {
+  posts: [],
+  atEnd: true,
+  hasOlder: true,
+  loading: true,
+  missed: 0,
+  locked: 0,
+  partial: false,
+};
+
+export class Feed {
+  readonly store = createStore<FeedState>(() => FRESH);
+  /** Whether the reader is at the bottom, so that new posts should scroll into view. */
+  pinned = true;
+  /** The last posts pushed. They cover the moment between reading the last page and growing again. */
+  private tail: Post[] = [];
+  /** Answers to requests made before the last jump are dropped. */
+  private generation = 0;
+
+  constructor(
+    private readonly ask: Ask,
+    private readonly channel: string,
+  ) {}
+
+  private get state() {
+    return this.store.getState();
+  }
+
+  private read(anchor: Anchor, fetch: boolean, limit = PAGE) {
+    return this.ask("posts", { channel: this.channel, anchor, limit, fetch });
+  }
+
+  private async load<T>(request: Promise<T>, apply: (answer: T) => Partial<FeedState>) {
+    const generation = this.generation;
+    this.store.setState({ loading: true, error: undefined });
+    const outcome = await request.then(
+      (answer) => () => apply(answer),
+      (error) => () => ({ error: messageOf(error) }),
+    );
+    if (generation === this.generation) this.store.setState({ loading: false, ...outcome() });
+  }
+
+  /** Shows what this device has at once, and then what the relays add to it. */
+  async showNewest() {
+    const generation = ++this.generation;
+    this.pinned = true;
+    if (!this.state.atEnd) this.store.setState({ ...FRESH, posts: this.tail });
+    this.store.setState({ missed: 0, target: undefined, locked: 0 });
+    await this.load(this.read("newest", false), (page) => ({
+      posts: merge(page.posts, this.state.posts),
+      loading: true,
+    }));
+    if (generation !== this.generation) return;
+    await this.load(this.read("newest", true), (page) => {
+      // What the device had may be older than this page, with a gap between.
+      const [first] = page.posts;
+      const kept = page.more && first ? this.state.posts.filter((post) => compare(post, first) >= 0) : this.state.posts;
+      return { ...this.withOlder(page), posts: merge(page.posts, kept) };
+    });
+  }
+
+  async show(target: Cursor) {
+    this.pinned = false;
+    if (this.state.posts.some((post) => post.id === target.id)) return this.store.setState({ target: cursor(target) });
+    this.generation++;
+    this.store.setState({ ...FRESH, atEnd: false });
+    const pages = Promise.all([
+      this.read({ before: cursor(target) }, true),
+      this.read({ from: cursor(target) }, false),
+    ]);
+    await this.load(pages, ([before, after]) => ({
+      ...this.withOlder(before),
+      posts: merge(before.posts, after.posts, after.more ? [] : this.tail),
+      atEnd: !after.more,
+      target: cursor(target),
+    }));
+  }
+
+  private withOlder({ more, locked, partial }: Page) {
+    return { hasOlder: more, locked: this.state.locked + locked, partial };
+  }
+
+  loadOlder() {
+    const { posts, hasOlder, loading } = this.state;
+    if (loading || !hasOlder) return;
+    const [first] = posts;
+    this.load(this.read(first ? { before: cursor(first) } : "newest", true), (page) => {
+      // A flood may have carried the window on meanwhile.
+      if (first && this.state.posts[0]?.id !== first.id) return {};
+      const all = merge(page.posts, this.state.posts);
+      return {
+        ...this.withOlder(page),
+        posts: all.slice(0, MOST_ROWS),
+        atEnd: this.state.atEnd && all.length <= MOST_ROWS,
+      };
+    });
+  }
+
+  loadNewer() {
+    const { posts, atEnd, loading } = this.state;
+    const last = posts.at(-1);
+    if (loading || atEnd || !last) return;
+    this.load(this.read({ after: cursor(last) }, false), (page) => {
+      const all = merge(
+        this.state.posts,
+        page.posts,
+        page.more ? [] : this.tail.filter((post) => compare(post, last) > 0),
+      );
+      return {
+        posts: all.slice(-MOST_ROWS),
+        atEnd: !page.more,
+        hasOlder: this.state.hasOlder || all.length > MOST_ROWS,
+      };
+    });
+  }
+
+  /** Reads the window again, since staff may have hidden some of it. */
+  private async refresh() {
+    const { generation } = this;
+    const before = this.state.posts;
+    const [first] = before;
+    this.tail = [];
+    const page = await this.read(first ? { from: cursor(first) } : "newest", false, before.length + PAGE).catch(
+      () => undefined,
+    );
+    if (!page || generation !== this.generation) return;
+    const fresh = new Set(page.posts.map((post) => post.id));
+    const gone = new Set(before.filter((post) => !fresh.has(post.id)).map((post) => post.id));
+    const end = page.posts.at(-1);
+    const behind = first !== undefined && page.more && this.state.atEnd;
+    // Past a page that was cut short, nothing is known to be gone, and nothing is known to follow without a gap.
+    const kept = this.state.posts.filter((post) => !gone.has(post.id) && !(behind && end && compare(post, end) > 0));
+    const untouched = new Set(before);
+    this.store.setState({
+      posts: merge(
+        kept,
+        page.posts,
+        kept.filter((post) => !untouched.has(post)),
+      ).slice(0, MOST_ROWS + PAGE),
+      atEnd: this.state.atEnd && !behind,
+    });
+    if (behind && this.pinned) this.showNewest();
+  }
+
+  handle(push: Push) {
+    if (push.event === "stale") this.refresh();
+    if (push.event !== "posts" || push.channel !== this.channel) return;
+    const changes = new Map(push.changed.map((post) => [post.id, post]));
+    const changed = (posts: Post[]) => posts.map((post) => changes.get(post.id) ?? post);
+    this.tail = changed(merge(this.tail, push.new)).slice(-LIVE_ROWS);
+
+    const { posts, atEnd, hasOlder, missed } = this.state;
+    const [first, last] = [posts[0], posts.at(-1)];
+    const newer = (post: Post) => !last || compare(post, last) > 0;
+    const fits = (post: Post) => (newer(post) ? atEnd : !hasOlder || !first || compare(post, first) > 0);
+    const all = changed(merge(posts, push.new.filter(fits)));
+    if (this.pinned && atEnd) {
+      this.store.setState({ posts: all.slice(-LIVE_ROWS), hasOlder: hasOlder || all.length > LIVE_ROWS, missed: 0 });
+    } else {
+      this.store.setState({
+        posts: all.slice(0, MOST_ROWS),
+        atEnd: atEnd && all.length <= MOST_ROWS,
+        missed: missed + push.new.filter(newer).length,
+      });
+    }
+  }
+}

@@ -1,0 +1,29 @@
+import "@fontsource-variable/fraunces/soft.css";
+import "@fontsource-variable/instrument-sans/index.css";
+import "@fontsource-variable/instrument-sans/wght-italic.css";
+import "./styles/base.css";
+import "./styles/controls.css";
+import "./styles/overlays.css";
+import "./styles/people.css";
+import "./styles/welcome.css";
+import "./styles/shell.css";
+import "./styles/timeline.css";
+import "./styles/composer.css";
+import "./styles/manage.css";
+import "./styles/phone.css";
+import { StrictMode } from "react";
+import { createRoot } from "react-dom/client";
+import { App } from "./App";
+import { connect, onPush } from "./api/connection";
+import { notify } from "./state/notifications";
+import { applyPush, setLink } from "./state/store";
+
+onPush(applyPush);
+onPush(notify);
+connect(setLink);
+
+createRoot(document.getElementById("app") as HTMLElement).render(
+  <StrictMode>
+    <App />
+  </StrictMode>,
+);

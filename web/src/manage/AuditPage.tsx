@@ -1,0 +1,120 @@
+import { ListFilter, RotateCw, ScrollText, Undo2, X } from "lucide-react";
+import { useState } from "react";
+import type { AuditEntry, Person } from "../api/types";
+import { showProfile } from "../people/Profile";
+import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
+import { messageOf, openDialog } from "../state/overlays";
+import { Button, IconButton } from "../ui/Button";
+import { Segments } from "../ui/Form";
+import { moment, short } from "../ui/format";
+import { Arms, Name } from "../ui/Person";
+import { Empty, Loaded } from "../ui/States";
+import { OWNER_RANK } from "./permissions";
+import { Section } from "./Section";
+import { UndoDialog } from "./UndoDialog";
+
+const PAGE = 50;
+const VIEWS = [
+  ["all", "Everything"],
+  ["void", "Did not count"],
+] as const;
+
+export function AuditPage() {
+  const community = useCommunity();
+  const [view, setView] = useState<"all" | "void">("all");
+  const [by, setBy] = useState<Person>();
+  const [page, setPage] = useState(0);
+  const query = useQuery("audit", { by: by?.key, voidOnly: view === "void", offset: page * PAGE, limit: PAGE + 1 });
+  const fromTop =
+    <T,>(set: (value: T) => void) =>
+    (value: T) => {
+      set(value);
+      setPage(0);
+    };
+  return (
+    <Section
+      title="Who did what"
+      about="Every staff action is signed, and your own app has judged each one."
+      action={<Segments label="Show" options={VIEWS} value={view} onChange={fromTop(setView)} />}
+    >
+      {by && (
+        <div className="row">
+          <Button icon={X} onPress={() => fromTop(setBy)(undefined)}>
+            Only <Name person={by} />
+          </Button>
+          {may(community, "demote", by) && (
+            <Button tone="danger" icon={Undo2} onPress={() => openDialog(<UndoDialog person={by} />)}>
+              Undo their actions
+            </Button>
+          )}
+        </div>
+      )}
+      <Loaded query={query}>
+        {(entries) => (
+          <>
+            {entries.length === 0 ? (
+              <div className="card">
+                <Empty icon={ScrollText} title={view === "void" ? "Every action has counted" : "Nothing here"}>
+                  {view === "void" && (
+                    <p>An action does not count if, say, its signer was being demoted at that very moment.</p>
+                  )}
+                </Empty>
+              </div>
+            ) : (
+              <ol className="card rows">
+                {entries.slice(0, PAGE).map((entry) => (
+                  <Entry key={entry.id} entry={entry} onFilter={fromTop(setBy)} />
+                ))}
+              </ol>
+            )}
+            <div className="form-actions">
+              {page > 0 && <Button onPress={() => setPage(page - 1)}>Newer</Button>}
+              {entries.length > PAGE && <Button onPress={() => setPage(page + 1)}>Older</Button>}
+            </div>
+          </>
+        )}
+      </Loaded>
+    </Section>
+  );
+}
+
+function authority({ under, by }: AuditEntry): string {
+  if (!under) return by.rank === OWNER_RANK ? "as the owner" : "under no grant";
+  return `at rank ${under.rank}, under grant ${short(under.id)} from ${under.by.name}`;
+}
+
+function Entry({ entry, onFilter }: { entry: AuditEntry; onFilter(by: Person): void }) {
+  const ask = useAsk();
+  const { id, by, at, summary, reason, counts, verdict, reissuable } = entry;
+  return (
+    <li className="entry" data-void={!counts}>
+      <Arms id={by.key} />
+      <div className="grow">
+        <p>
+          <button type="button" className="author" onClick={() => showProfile(by)}>
+            <Name person={by} />
+          </button>{" "}
+          <bdi className="summary">{summary}</bdi>
+        </p>
+        {reason && <q>{reason}</q>}
+        <p className="help">
+          {moment(at)} · {authority(entry)}
+        </p>
+        {!counts && (
+          <p className="verdict">
+            <span className="chip trouble">Did not count</span> {messageOf(verdict)}
+          </p>
+        )}
+      </div>
+      {reissuable && (
+        <Button
+          icon={RotateCw}
+          action={() => ask("reissue", { action: id }).then(report("Done again, under your name."))}
+        >
+          Reissue
+        </Button>
+      )}
+      <IconButton icon={ListFilter} label={`Only actions by ${by.name}`} onPress={() => onFilter(by)} />
+    </li>
+  );
+}

@@ -1,0 +1,67 @@
+import { useState } from "react";
+import { useAsk, useCommunity } from "../state/community";
+import { CopyButton } from "../ui/Button";
+import { Form, Select, Switch, useDraft } from "../ui/Form";
+import { count, DAY, duration, HOUR } from "../ui/format";
+import { Dialog } from "../ui/Overlay";
+
+const LIFETIMES = [HOUR, DAY, 7 * DAY, 30 * DAY, 0].map(
+  (seconds) => [seconds, seconds ? `After ${duration(seconds)}` : "Never"] as const,
+);
+const LIMITS = [0, 1, 10, 100, 1000].map((uses) => [uses, uses ? count(uses, "use") : "No limit"] as const);
+
+export function InviteDialog() {
+  const ask = useAsk();
+  const { name } = useCommunity();
+  const [link, setLink] = useState<string>();
+  const { values, bind } = useDraft({ seconds: 7 * DAY, maxUses: 0, needsApproval: false, withholdsHistory: false });
+  const create = async () => {
+    const { link } = await ask("createInvite", {
+      ...values,
+      seconds: values.seconds || null,
+      maxUses: values.maxUses || null,
+    });
+    if (link === null)
+      throw new Error("Too few relays are in reach to save the invite. Try again when you are back online.");
+    setLink(link);
+  };
+  return (
+    <Dialog title={`Invite people to ${name}`}>
+      {link ? (
+        <>
+          <textarea
+            className="input code"
+            aria-label="Invite link"
+            rows={5}
+            readOnly
+            autoFocus
+            value={link}
+            onFocus={({ target }) => target.select()}
+          />
+          <p className="help">
+            They paste it into Folkmoot. Copy it now: it is not stored. It holds no key to the messages, so a leaked
+            link can simply be revoked.
+          </p>
+          <div className="form-actions">
+            <CopyButton tone="primary" text={link}>
+              Copy link
+            </CopyButton>
+          </div>
+        </>
+      ) : (
+        <Form submit="Create link" onSubmit={create}>
+          <div className="pair">
+            <Select label="Expires" options={LIFETIMES} {...bind("seconds")} />
+            <Select label="Uses" options={LIMITS} {...bind("maxUses")} />
+          </div>
+          <Switch label="A moderator approves each person" {...bind("needsApproval")} />
+          <Switch
+            label="Keep history from them"
+            help="They are not given the keys from before they joined."
+            {...bind("withholdsHistory")}
+          />
+        </Form>
+      )}
+    </Dialog>
+  );
+}

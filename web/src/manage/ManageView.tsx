@@ -1,0 +1,36 @@
+import { Banner } from "../shell/Banner";
+import { Topbar } from "../shell/Topbar";
+import { AuditPage } from "./AuditPage";
+import { ChannelsPage } from "./ChannelsPage";
+import { InvitesPage } from "./InvitesPage";
+import { MembersPage } from "./MembersPage";
+import type { ManagePage } from "./pages";
+import { RaidPage } from "./RaidPage";
+import { RolesPage } from "./RolesPage";
+import { SettingsPage } from "./SettingsPage";
+import { TrustPage } from "./TrustPage";
+
+const VIEWS = {
+  settings: SettingsPage,
+  channels: ChannelsPage,
+  roles: RolesPage,
+  members: MembersPage,
+  invites: InvitesPage,
+  raid: RaidPage,
+  audit: AuditPage,
+  trust: TrustPage,
+};
+
+export function ManageView({ page }: { page: ManagePage }) {
+  const View = VIEWS[page.slug];
+  return (
+    <main className="place">
+      <Topbar icon={page.icon} title={page.title} />
+      <Banner />
+      {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it */}
+      <div className="page" key={page.slug} tabIndex={0}>
+        <View />
+      </div>
+    </main>
+  );
+}

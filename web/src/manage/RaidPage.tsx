@@ -1,0 +1,180 @@
+import { Ban, KeyRound, Lock, LockOpen, SearchX } from "lucide-react";
+import { useState } from "react";
+import type { Member } from "../api/types";
+import { BanDialog } from "../people/Moderate";
+import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
+import { openDialog } from "../state/overlays";
+import { useNow } from "../state/time";
+import { Button } from "../ui/Button";
+import { Checkbox, Select } from "../ui/Form";
+import { count, DAY, duration, HOUR, MINUTE, moment, number, short } from "../ui/format";
+import { PersonLine } from "../ui/Person";
+import { Empty, Loaded } from "../ui/States";
+import { VirtualList } from "../ui/VirtualList";
+import { Arrivals, STEPS, type Window } from "./Arrivals";
+import { Section } from "./Section";
+
+const SPANS = [10 * MINUTE, HOUR, DAY, 30 * DAY].map(
+  (seconds) => [seconds, `The last ${duration(seconds).replace(/^1 /, "")}`] as const,
+);
+const ANY_TIME = 0;
+const ANY_INVITE = "any";
+const height = () => 40;
+
+export function RaidPage() {
+  const community = useCommunity();
+  const ask = useAsk();
+  const [banned, setBanned] = useState(0);
+  const { lockedDown } = community;
+  const lock = (
+    <Button
+      tone={lockedDown ? "plain" : "danger"}
+      icon={lockedDown ? LockOpen : Lock}
+      action={() =>
+        ask("configure", { change: { lockedDown: !lockedDown } }).then(
+          report(lockedDown ? "Lockdown lifted." : "Locked down."),
+        )
+      }
+    >
+      {lockedDown ? "Lift lockdown" : "Lock down"}
+    </Button>
+  );
+  return (
+    <>
+      {may(community, "moderate") && (
+        <Section
+          title="Stop it spreading"
+          about="In a lockdown only staff can post, and nobody joins without approval."
+          action={lock}
+        />
+      )}
+      {may(community, "ban") && <Selection onBanned={(more) => setBanned(banned + more)} />}
+      <Lockout banned={banned} />
+    </>
+  );
+}
+
+function Selection({ onBanned }: { onBanned(accounts: number): void }) {
+  const [span, setSpan] = useState(HOUR);
+  const [invite, setInvite] = useState(ANY_INVITE);
+  const [window, setWindow] = useState<Window>({ since: null, until: null });
+  const [spared, setSpared] = useState<ReadonlySet<string>>(new Set());
+  const invites = useQuery("invites", {}).data ?? [];
+  // The chart ends on a whole step, so that it moves on only now and then.
+  const stepMs = (span * 1000) / STEPS;
+  const now = useNow(1000);
+  const end = Math.ceil(now / stepMs) * stepMs;
+  const start = span === ANY_TIME ? null : end - span * 1000;
+  const since = window.since ?? start;
+  const nothingChosen = since === null && invite === ANY_INVITE;
+
+  const query = useQuery("select", {
+    since: nothingChosen ? Number.MAX_SAFE_INTEGER : since,
+    until: window.until,
+    invite: invite === ANY_INVITE ? null : invite,
+  });
+  const chosen = (query.data ?? []).filter(({ key }) => !spared.has(key));
+  const choose = (key: string, on: boolean) =>
+    setSpared(new Set(on ? [...spared].filter((other) => other !== key) : [...spared, key]));
+  const used = invites.filter(({ uses }) => uses > 0).sort((a, b) => b.uses - a.uses);
+
+  return (
+    <Section
+      title="Pick out the raiders"
+      about="Choose everyone who joined in a stretch of time, by one invite, or both. Staff are never chosen."
+    >
+      <div className="card padded">
+        <div className="pair">
+          <Select
+            label="Joined in"
+            options={[...SPANS, [ANY_TIME, "Any time"]]}
+            value={span}
+            onChange={(seconds) => {
+              setSpan(seconds);
+              setWindow({ since: null, until: null });
+            }}
+          />
+          <Select
+            label="By invite"
+            options={[
+              [ANY_INVITE, "Any invite"],
+              ...used.map(({ id, by, uses }) => [id, `${short(id)} by ${by.name}, ${count(uses, "use")}`] as const),
+            ]}
+            value={invite}
+            onChange={setInvite}
+          />
+        </div>
+        {start !== null && <Arrivals start={start} end={end} window={window} onChange={setWindow} />}
+        <div className="list-box">
+          <Loaded query={query}>
+            {(members) =>
+              members.length === 0 ? (
+                <Empty icon={SearchX} title={nothingChosen ? "Choose a time or an invite" : "Nobody joined that way"} />
+              ) : (
+                <VirtualList label="Accounts to ban" count={members.length} height={height}>
+                  {(index, tabIndex) => {
+                    const member = members[index] as Member;
+                    return (
+                      <div className="line">
+                        <Checkbox
+                          excludeFromTabOrder={tabIndex < 0}
+                          isSelected={!spared.has(member.key)}
+                          onChange={(on) => choose(member.key, on)}
+                        >
+                          <PersonLine person={member} />
+                        </Checkbox>
+                        <span className="help end">{moment(member.joinedAt ?? 0)}</span>
+                      </div>
+                    );
+                  }}
+                </VirtualList>
+              )
+            }
+          </Loaded>
+        </div>
+        <div className="form-actions">
+          <span className="help">Untick anyone who should stay.</span>
+          <Button
+            tone="danger"
+            icon={Ban}
+            isDisabled={chosen.length === 0}
+            onPress={() => openDialog(<BanDialog people={chosen} onBanned={() => onBanned(chosen.length)} />)}
+          >
+            Ban {count(chosen.length, "account")}
+          </Button>
+        </div>
+      </div>
+    </Section>
+  );
+}
+
+function Lockout({ banned }: { banned: number }) {
+  const community = useCommunity();
+  const ask = useAsk();
+  const silenced = community.awaitingLockout;
+  const rotate = may(community, "rotate") && (
+    <Button
+      tone={silenced > 0 ? "primary" : "plain"}
+      icon={KeyRound}
+      action={() => ask("rotate", {}).then(report("The key has changed."))}
+    >
+      Change the key now
+    </Button>
+  );
+  return (
+    <Section
+      title="See them out"
+      about="A ban silences at once. In a wave of bans, the key changes about every 40 seconds, and that locks them out."
+      action={rotate}
+    >
+      <div className="stages" role="status">
+        <p className="card padded" data-state={silenced > 0 ? "waiting" : undefined}>
+          <strong>{number(silenced)}</strong> silenced, but can still read
+        </p>
+        <p className="card padded" data-state={banned > silenced ? "good" : undefined}>
+          <strong>{number(Math.max(0, banned - silenced))}</strong> locked out, of those you banned here
+        </p>
+      </div>
+    </Section>
+  );
+}

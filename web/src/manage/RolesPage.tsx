@@ -1,0 +1,146 @@
+import { Plus, Trash2 } from "lucide-react";
+import { CheckboxGroup, ColorSwatch, ColorSwatchPicker, ColorSwatchPickerItem, Label } from "react-aria-components";
+import type { Permission, Role } from "../api/types";
+import { may, report, useAsk, useCommunity, useSeat } from "../state/community";
+import { closeDialog, openDialog } from "../state/overlays";
+import { Button } from "../ui/Button";
+import { Checkbox, NumberField, TextField, useDraft } from "../ui/Form";
+import { hexColour } from "../ui/format";
+import { FormDialog } from "../ui/Overlay";
+import { RoleBadge } from "../ui/Person";
+import { grantable, OWNER_RANK, PERMISSIONS } from "./permissions";
+import { Section } from "./Section";
+
+const COLOURS = [0x3f7fd0, 0x2f9e6b, 0xd9a023, 0xd9662b, 0xcc4444, 0xc2569b, 0x8560c9, 0x7d8794];
+const ALL = Object.keys(PERMISSIONS) as Permission[];
+
+function describe(permissions: Permission[]): string {
+  if (permissions.length === ALL.length) return "Everything, to anyone of a lower rank";
+  return (
+    ALL.filter((each) => permissions.includes(each))
+      .map((each) => PERMISSIONS[each])
+      .join(" · ") || "No permissions"
+  );
+}
+
+export function RolesPage() {
+  const community = useCommunity();
+  const ask = useAsk();
+  const roles = useSeat((seat) => seat.layout.roles);
+  const edits = may(community, "roles");
+  const { rank, role } = community.me;
+  const add = edits && (
+    <Button tone="primary" icon={Plus} onPress={() => openDialog(<RoleEditor />)}>
+      New role
+    </Button>
+  );
+  const resigning = (
+    <FormDialog
+      title="Step down?"
+      submit="Step down"
+      tone="danger"
+      onSubmit={() => ask("resign", {}).then(report("You have asked to step down."))}
+    >
+      <p>Your role ends once the app of someone senior confirms it. What you have done so far stands.</p>
+    </FormDialog>
+  );
+  return (
+    <>
+      <Section
+        title="Who can do what"
+        about="Staff can act only on people of a lower rank. Every member’s app checks this, and ignores an action that breaks it."
+        action={add}
+      >
+        <ul className="card rows">
+          {[
+            { id: "owner", preset: true, name: "Owner", rank: OWNER_RANK, permissions: ALL, colour: null },
+            ...roles,
+          ].map((each) => (
+            <li key={each.id}>
+              <span className="rank">
+                <span className="unseen">Rank </span>
+                {each.rank}
+              </span>
+              <div className="grow">
+                <RoleBadge role={each.name} colour={each.colour} />
+                <p className="help">{describe(each.permissions)}</p>
+              </div>
+              {!each.preset && edits && grantable(community, each) && (
+                <Button aria-label={`Edit ${each.name}`} onPress={() => openDialog(<RoleEditor role={each} />)}>
+                  Edit
+                </Button>
+              )}
+            </li>
+          ))}
+        </ul>
+      </Section>
+      {rank > 0 && rank < OWNER_RANK && (
+        <Section title={`You are ${role}`} action={<Button onPress={() => openDialog(resigning)}>Step down</Button>} />
+      )}
+    </>
+  );
+}
+
+function RoleEditor({ role }: { role?: Role }) {
+  const ask = useAsk();
+  const { me, permissions } = useCommunity();
+  const { values, changes, bind } = useDraft({
+    name: role?.name ?? "",
+    rank: role?.rank ?? 1,
+    permissions: role?.permissions ?? [],
+    colour: role?.colour ?? (COLOURS[0] as number),
+  });
+  const save = () => ask("saveRole", { role: role?.id, change: role ? changes : values }).then(report("Role saved."));
+  const remove = (id: string) => (
+    <Button
+      tone="quiet"
+      icon={Trash2}
+      action={() => ask("deleteRole", { role: id }).then(report("Role deleted.")).then(closeDialog)}
+    >
+      Delete role
+    </Button>
+  );
+  return (
+    <FormDialog
+      title={role ? `Edit ${role.name}` : "New role"}
+      submit="Save role"
+      onSubmit={save}
+      beside={role && remove(role.id)}
+    >
+      <div className="pair">
+        <TextField label="Name" isRequired autoFocus {...bind("name")} />
+        <NumberField label={`Rank, 1 to ${me.rank - 1}`} minValue={1} maxValue={me.rank - 1} {...bind("rank")} />
+      </div>
+      <ColorSwatchPicker
+        className="swatches"
+        aria-label="Colour"
+        value={hexColour(values.colour)}
+        onChange={(colour) => bind("colour").onChange(colour.toHexInt())}
+      >
+        {COLOURS.map((colour) => (
+          <ColorSwatchPickerItem key={colour} color={hexColour(colour)}>
+            <ColorSwatch />
+          </ColorSwatchPickerItem>
+        ))}
+      </ColorSwatchPicker>
+      <CheckboxGroup
+        className="field checks"
+        value={values.permissions}
+        onChange={(chosen) => bind("permissions").onChange(chosen as Permission[])}
+      >
+        <Label>Permissions</Label>
+        {ALL.map((each) => (
+          <Checkbox key={each} value={each} isDisabled={!permissions.includes(each)}>
+            {PERMISSIONS[each]}
+          </Checkbox>
+        ))}
+      </CheckboxGroup>
+      {role && (
+        <p className="note">
+          Those who hold this role keep the rank and permissions that they were given, until it is given to them again
+          or taken away.
+        </p>
+      )}
+    </FormDialog>
+  );
+}

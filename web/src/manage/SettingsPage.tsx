@@ -1,0 +1,37 @@
+import { report, useAsk, useCommunity } from "../state/community";
+import { Form, Select, Switch, TextField, useDraft } from "../ui/Form";
+import { Section } from "./Section";
+
+const QUORUMS = [
+  [0, "A majority of the relays (safest)"],
+  [3, "Any 3 relays"],
+] as const;
+
+export function SettingsPage() {
+  const ask = useAsk();
+  const { name, description, withholdHistory, sendQuorum } = useCommunity();
+  const { bind, changes, changed, reset } = useDraft({ name, description, withholdHistory, sendQuorum });
+  const save = () => ask("configure", { change: changes }).then(report("Settings saved.")).then(reset);
+  const known = QUORUMS.some(([relays]) => relays === sendQuorum);
+  return (
+    <Section title="About this community" about="Relays cannot read any of this.">
+      <div className="card padded">
+        <Form submit="Save changes" disabled={!changed} onSubmit={save}>
+          <TextField label="Name" isRequired {...bind("name")} />
+          <TextField label="Description" rows={3} {...bind("description")} />
+          <Switch
+            label="Keep history from newcomers"
+            help="They are not given the keys from before they joined."
+            {...bind("withholdHistory")}
+          />
+          <Select
+            label="Members may send when in touch with"
+            help="With 3, a group that is cut off keeps talking, but may miss a ban and go on using a key that the banned account holds."
+            options={known ? QUORUMS : [...QUORUMS, [sendQuorum, `Any ${sendQuorum} relays`]]}
+            {...bind("sendQuorum")}
+          />
+        </Form>
+      </div>
+    </Section>
+  );
+}

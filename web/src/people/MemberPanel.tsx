@@ -1,0 +1,49 @@
+import { UserPlus } from "lucide-react";
+import { useState } from "react";
+import type { Channel, Person } from "../api/types";
+import { may, report, useAsk, useSeat } from "../state/community";
+import { complain, openDialog } from "../state/overlays";
+import { Button } from "../ui/Button";
+import { SearchField } from "../ui/Form";
+import { Dialog } from "../ui/Overlay";
+import { PeopleList } from "./PeopleList";
+import { showProfile } from "./Profile";
+
+export function MemberPanel({ channel }: { channel: Channel }) {
+  const [query, setQuery] = useState("");
+  const manages = useSeat(({ community }) => may(community, "channels"));
+  const within = channel.private ? channel : undefined;
+  return (
+    <aside className="panel" aria-label="Members">
+      <div className="panel-head">
+        <h2 className="unseen">Members</h2>
+        <SearchField label="Find a member" value={query} onChange={setQuery} />
+        {within && manages && (
+          <Button icon={UserPlus} onPress={() => openDialog(<AddPeopleDialog channel={channel} />)}>
+            Add people
+          </Button>
+        )}
+      </div>
+      <PeopleList of="members" channel={within?.id} query={query} onChoose={(person) => showProfile(person, within)} />
+    </aside>
+  );
+}
+
+export function AddPeopleDialog({ channel }: { channel: Channel }) {
+  const ask = useAsk();
+  const [query, setQuery] = useState("");
+  const add = ({ key, name }: Person) =>
+    ask("addToChannel", { channel: channel.id, members: [key] }).then(
+      report(`Added ${name} to #${channel.name}.`),
+      complain,
+    );
+  return (
+    <Dialog title={`Add people to #${channel.name}`}>
+      <p>Each person you choose is given the channel’s key.</p>
+      <SearchField label="Find a member" autoFocus value={query} onChange={setQuery} />
+      <div className="list-box">
+        <PeopleList of="members" query={query} onChoose={add} />
+      </div>
+    </Dialog>
+  );
+}

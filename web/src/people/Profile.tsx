@@ -1,0 +1,124 @@
+import { Ban, Clock, DoorOpen, Shield, Undo2 } from "lucide-react";
+import type { Channel, Member, Person } from "../api/types";
+import { UndoDialog } from "../manage/UndoDialog";
+import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
+import { openDialog } from "../state/overlays";
+import { Button } from "../ui/Button";
+import { moment, short } from "../ui/format";
+import { Dialog } from "../ui/Overlay";
+import { Arms, Name, RoleBadge } from "../ui/Person";
+import { Loaded } from "../ui/States";
+import { BanDialog, KickDialog, RoleDialog, TimeoutDialog } from "./Moderate";
+
+/** `within` is the private channel in whose member list they were chosen. */
+export function showProfile(person: Person, within?: Channel) {
+  openDialog(<Profile person={person} within={within} />);
+}
+
+const timedOut = ({ timedOutUntil }: Member) => timedOutUntil !== null && timedOutUntil > Date.now();
+
+function standing(member: Member): string {
+  if (member.banned) return "Banned";
+  if (!member.present) return "No longer a member";
+  return timedOut(member) ? `Timed out until ${moment(member.timedOutUntil ?? 0)}` : "Member";
+}
+
+function Profile({ person, within }: { person: Person; within?: Channel }) {
+  const query = useQuery("member", { member: person.key });
+  const { role, colour } = query.data ?? person;
+  const title = (
+    <span className="profile">
+      <Arms id={person.key} size="large" />
+      <Name person={person} />
+      <RoleBadge role={role} colour={colour} />
+    </span>
+  );
+  return (
+    <Dialog title={title}>
+      <Loaded query={query}>
+        {(member) => (
+          <>
+            <dl className="facts">
+              <dt>Standing</dt>
+              <dd>{standing(member)}</dd>
+              {member.joinedAt !== null && (
+                <>
+                  <dt>Joined</dt>
+                  <dd>
+                    {moment(member.joinedAt)}
+                    {member.invite && `, by invite ${short(member.invite)}`}
+                  </dd>
+                </>
+              )}
+              <dt>Key</dt>
+              <dd>
+                <code>{member.key}</code>
+                <p className="help">Anyone can take any name. The shield and the tag come from this key.</p>
+              </dd>
+            </dl>
+            <Actions member={member} within={within} />
+          </>
+        )}
+      </Loaded>
+    </Dialog>
+  );
+}
+
+function Actions({ member, within }: { member: Member; within?: Channel }) {
+  const community = useCommunity();
+  const ask = useAsk();
+  const { key, name, present, banned } = member;
+  const can = (permission: Parameters<typeof may>[1]) => may(community, permission, member);
+  const opens = (dialog: React.ReactNode) => ({ onPress: () => openDialog(dialog) });
+  return (
+    <div className="row">
+      {present && (can("grant") || (can("demote") && member.rank > 0)) && (
+        <Button icon={Shield} {...opens(<RoleDialog member={member} />)}>
+          Change role
+        </Button>
+      )}
+      {present &&
+        can("moderate") &&
+        (timedOut(member) ? (
+          <Button
+            icon={Clock}
+            action={() => ask("timeout", { member: key, seconds: 0 }).then(report(`${name} can post again.`))}
+          >
+            End timeout
+          </Button>
+        ) : (
+          <Button icon={Clock} {...opens(<TimeoutDialog person={member} />)}>
+            Time out
+          </Button>
+        ))}
+      {present && within && can("channels") && (
+        <Button icon={DoorOpen} {...opens(<KickDialog person={member} channel={within} />)}>
+          Remove from #{within.name}
+        </Button>
+      )}
+      {present && can("kick") && (
+        <Button icon={DoorOpen} {...opens(<KickDialog person={member} />)}>
+          Kick
+        </Button>
+      )}
+      {!banned && can("ban") && (
+        <Button icon={Ban} {...opens(<BanDialog people={[member]} />)}>
+          Ban
+        </Button>
+      )}
+      {banned && can("unban") && (
+        <Button
+          icon={Undo2}
+          action={() => ask("unban", { members: [key] }).then(report(`${name} may ask to join again.`))}
+        >
+          Lift ban
+        </Button>
+      )}
+      {member.rank > 0 && can("demote") && (
+        <Button icon={Undo2} {...opens(<UndoDialog person={member} />)}>
+          Undo their actions
+        </Button>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,100 @@
+// Says plainly whatever stands between the member and the conversation.
+
+import {
+  Ban,
+  DoorOpen,
+  HardDrive,
+  KeyRound,
+  type LucideIcon,
+  RefreshCw,
+  ShieldAlert,
+  Unplug,
+  WifiOff,
+} from "lucide-react";
+import type { Community } from "../api/types";
+import { useCommunity } from "../state/community";
+import { messageOf } from "../state/overlays";
+import { useStore } from "../state/store";
+import { useSettled } from "../state/time";
+import { short } from "../ui/format";
+
+interface Notice {
+  icon: LucideIcon;
+  tone: "trouble" | "waiting";
+  title: string;
+  detail: string;
+}
+
+/** A change of key holds messages for a moment, which is not worth a banner. */
+const BLINK_MS = 800;
+const KEPT = "What you write is kept, and sent as soon as it can be.";
+const AFTERWARDS = "You can read what was already on this device, but nothing new.";
+
+const trouble = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "trouble", title, detail });
+const waiting = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "waiting", title, detail });
+
+function standing({ membership, diskTrouble }: Community): Notice | undefined {
+  if (membership === "banned") return trouble(Ban, "You were banned from this community.", AFTERWARDS);
+  if (membership === "kicked")
+    return trouble(
+      DoorOpen,
+      "You were removed from this community.",
+      `${AFTERWARDS} A new invite lets you ask to return.`,
+    );
+  if (membership === "left") return waiting(DoorOpen, "You left this community.", AFTERWARDS);
+  if (membership === "leaving")
+    return waiting(DoorOpen, "You are leaving.", "It takes effect when a moderator’s app is next online.");
+  if (diskTrouble) return trouble(HardDrive, "Folkmoot cannot write to this computer’s disk.", messageOf(diskTrouble));
+}
+
+function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice | undefined {
+  const names = heldUpBy.map(({ name, key }) => `${name} (${short(key)})`).join(", ");
+  const blame = names && ` It is held up by ${names}.`;
+  switch (hold?.kind) {
+    case "offline":
+      return waiting(
+        WifiOff,
+        "You’re offline.",
+        `${relaysReached} of ${relays.length} relays are in reach, too few to send safely. ${KEPT}`,
+      );
+    case "catchingUp":
+      return waiting(RefreshCw, "Catching up.", `Your app is checking what it missed.${blame} ${KEPT}`);
+    case "noKey":
+      return waiting(
+        KeyRound,
+        "You don’t have the newest key yet.",
+        `Your app has asked for it, and any moderator’s app that is online will answer. New messages appear then.${blame}`,
+      );
+    case "awaitingRotation":
+      return waiting(
+        KeyRound,
+        "Waiting for a new key.",
+        `Someone was removed, and a moderator’s app has to change the key.${blame} ${KEPT}`,
+      );
+  }
+}
+
+export function Banner() {
+  const community = useCommunity();
+  const lost = useStore((store) => store.link !== "open");
+  const held = useSettled(community.hold !== null, BLINK_MS);
+  const notice = lost
+    ? trouble(Unplug, "Folkmoot has stopped on this computer.", "Run “moot app” again to carry on.")
+    : (standing(community) ??
+      (held ? holding(community) : undefined) ??
+      (community.lockedDown
+        ? waiting(ShieldAlert, "Locked down.", "For now only staff can post, and newcomers need approval.")
+        : undefined));
+  return (
+    <div role="status">
+      {notice && (
+        <p className={`banner ${notice.tone}`}>
+          <notice.icon />
+          <span>
+            <strong>{notice.title}</strong> {notice.detail}
+          </span>
+        </p>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,86 @@
+import { ChevronRight, Hash, Lock, Megaphone } from "lucide-react";
+import { use, useCallback, useEffect, useMemo } from "react";
+import type { Channel } from "../api/types";
+import { CommunityId, useChannels, useSeat } from "../state/community";
+import { setDrawer } from "../state/overlays";
+import { prefer, usePreferences } from "../state/preferences";
+import { go, href } from "../state/route";
+import { Count } from "../ui/States";
+import { VirtualList } from "../ui/VirtualList";
+
+export const channelIcon = (channel: Channel) => (channel.private ? Lock : channel.announcementOnly ? Megaphone : Hash);
+
+/** A channel, or the name of a category. */
+type Row = Channel | string;
+
+export function ChannelList({ current }: { current?: string }) {
+  const id = use(CommunityId);
+  const channels = useChannels();
+  const unread = useSeat((seat) => seat.unread);
+  const collapsed = usePreferences((preferences) => preferences.collapsed);
+
+  const rows = useMemo(() => {
+    const categories = Map.groupBy(
+      channels.filter((channel) => channel.readable),
+      (channel) => channel.category,
+    );
+    return [...categories].flatMap(([category, all]): Row[] => {
+      const closed = collapsed[`${id}/${category}`];
+      const shown = closed ? all.filter((channel) => channel.id === current || unread.get(channel.id)?.mentions) : all;
+      return category ? [category, ...shown] : shown;
+    });
+  }, [id, channels, collapsed, current, unread]);
+  const height = useCallback((index: number) => (typeof rows[index] === "string" ? 42 : 32), [rows]);
+  const position = rows.findIndex((row) => typeof row !== "string" && row.id === current);
+
+  useEffect(() => {
+    const onKeyDown = (event: KeyboardEvent) => {
+      if (!event.altKey || (event.key !== "ArrowDown" && event.key !== "ArrowUp")) return;
+      event.preventDefault();
+      const onward = event.key === "ArrowDown" ? rows.slice(position + 1) : rows.slice(0, position).reverse();
+      const next = onward.filter((row) => typeof row !== "string").find((row) => !event.shiftKey || unread.has(row.id));
+      if (next) go(id, next.id);
+    };
+    addEventListener("keydown", onKeyDown, true);
+    return () => removeEventListener("keydown", onKeyDown, true);
+  }, [id, rows, position, unread]);
+
+  return (
+    <VirtualList label="Channels" count={rows.length} height={height} reveal={position} revealKey={current}>
+      {(index, tabIndex) => {
+        const row = rows[index] as Row;
+        if (typeof row === "string") {
+          const key = `${id}/${row}`;
+          const toggle = () => prefer({ collapsed: { ...collapsed, [key]: !collapsed[key] } });
+          return (
+            <button
+              type="button"
+              className="category"
+              tabIndex={tabIndex}
+              aria-expanded={!collapsed[key]}
+              onClick={toggle}
+            >
+              <bdi>{row}</bdi> <ChevronRight />
+            </button>
+          );
+        }
+        const Icon = channelIcon(row);
+        const news = unread.get(row.id);
+        return (
+          <a
+            className="nav-link"
+            href={href(id, row.id)}
+            tabIndex={tabIndex}
+            aria-current={row.id === current ? "page" : undefined}
+            data-unread={news !== undefined}
+            onClick={() => setDrawer(false)}
+          >
+            <Icon /> <bdi>{row.name}</bdi>
+            {news && <span className="unseen">, unread</span>}
+            <Count of={news?.mentions ?? 0} label="mentions" />
+          </a>
+        );
+      }}
+    </VirtualList>
+  );
+}

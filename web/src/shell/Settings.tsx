@@ -1,0 +1,96 @@
+import { Download } from "lucide-react";
+import { Fragment, useState } from "react";
+import { call } from "../api/connection";
+import { notificationPermission } from "../state/notifications";
+import { closeDialog, openDialog, toast } from "../state/overlays";
+import { prefer, usePreferences } from "../state/preferences";
+import { useStore } from "../state/store";
+import { Button, CopyButton } from "../ui/Button";
+import { Form, Segments, Switch, TextField, useDraft } from "../ui/Form";
+import { Dialog } from "../ui/Overlay";
+import { BackupForm } from "../welcome/Backup";
+
+const THEMES = [
+  ["system", "Match my system"],
+  ["light", "Light"],
+  ["dark", "Dark"],
+] as const;
+
+const SHORTCUTS = [
+  ["Ctrl K", "Go to a channel or page"],
+  ["Alt ↑ ↓", "Previous or next channel; with Shift, unread ones only"],
+  ["↑", "In an empty message box, edit your last message"],
+  ["Shift Tab", "From the message box to the messages; then ↑ ↓ to move and Tab for actions"],
+  ["Esc", "Cancel a reply, or return to the newest message"],
+];
+
+const backingUp = (
+  <Dialog title="Save a backup">
+    <p>It holds your key and the addresses of your communities. Save a new one after you join another.</p>
+    <BackupForm onSaved={closeDialog} />
+  </Dialog>
+);
+
+export function SettingsDialog() {
+  const account = useStore((store) => (store.account?.state === "ready" ? store.account : undefined));
+  const theme = usePreferences((preferences) => preferences.theme);
+  const { values, bind, changed, reset } = useDraft({ name: account?.name ?? "" });
+  const rename = async () => {
+    await call("rename", { name: values.name.trim() });
+    reset();
+    toast("Your next messages will carry the new name.");
+  };
+  return (
+    <Dialog title="Your settings">
+      <div className="inline-form">
+        <Form submit="Rename" tone="plain" disabled={!changed} onSubmit={rename}>
+          <TextField label="Your name" isRequired {...bind("name")} />
+        </Form>
+      </div>
+      <Segments label="Theme" options={THEMES} value={theme} onChange={(theme) => prefer({ theme })} />
+      <Notifications />
+      <h3 className="eyebrow">Your key</h3>
+      <div className="row">
+        <Button icon={Download} onPress={() => openDialog(backingUp)}>
+          Save a backup
+        </Button>
+        <CopyButton text={account?.npub ?? ""}>Copy public key</CopyButton>
+        {account?.protected && <Button action={() => call("protect", {})}>Stop asking for a passphrase</Button>}
+      </div>
+      <h3 className="eyebrow">Keyboard</h3>
+      <dl className="facts">
+        {SHORTCUTS.map(([keys, effect]) => (
+          <Fragment key={keys}>
+            <dt>
+              <kbd>{keys}</kbd>
+            </dt>
+            <dd>{effect}</dd>
+          </Fragment>
+        ))}
+      </dl>
+    </Dialog>
+  );
+}
+
+function Notifications() {
+  const wanted = usePreferences((preferences) => preferences.notify);
+  const [permission, setPermission] = useState(notificationPermission);
+  const change = async (notify: boolean) => {
+    prefer({ notify });
+    if (notify) setPermission(await Notification.requestPermission());
+  };
+  const blocked = permission === "denied";
+  return (
+    <Switch
+      label="Desktop notifications"
+      help={
+        blocked
+          ? "Your browser blocks them for this page. Its site settings can allow them."
+          : "When someone mentions you or replies to you, in any channel."
+      }
+      isDisabled={blocked}
+      value={wanted && permission === "granted"}
+      onChange={change}
+    />
+  );
+}

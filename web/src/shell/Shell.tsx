@@ -1,0 +1,105 @@
+import { Hash } from "lucide-react";
+import { useEffect } from "react";
+import { ChannelView } from "../chat/ChannelView";
+import { ManageView } from "../manage/ManageView";
+import { pagesFor } from "../manage/pages";
+import { CommunityId, useChannels, useCommunity } from "../state/community";
+import { openDialog, setDrawer, useOverlays } from "../state/overlays";
+import { prefer, usePreferences } from "../state/preferences";
+import { useRoute } from "../state/route";
+import { mentionsIn, useStore } from "../state/store";
+import { DialogHost } from "../ui/Overlay";
+import { Empty, Loading } from "../ui/States";
+import { Threshold } from "../welcome/Threshold";
+import { Banner } from "./Banner";
+import { Rail } from "./Rail";
+import { Sidebar } from "./Sidebar";
+import { Switcher } from "./Switcher";
+import { Topbar } from "./Topbar";
+
+export function Shell({ communities }: { communities: string[] }) {
+  const routed = useRoute((route) => route.community);
+  const last = usePreferences((preferences) => preferences.lastCommunity);
+  const id = [routed, last].find((each) => each && communities.includes(each)) ?? (communities[0] as string);
+  const known = useStore((store) => id in store.seats);
+  const drawer = useOverlays((overlays) => overlays.drawer);
+
+  useEffect(() => void prefer({ lastCommunity: id }), [id]);
+  useEffect(() => {
+    const onKeyDown = (event: KeyboardEvent) => {
+      if (event.key === "Escape") setDrawer(false);
+      if (event.key !== "k" || !(event.ctrlKey || event.metaKey)) return;
+      event.preventDefault();
+      openDialog(<Switcher />);
+    };
+    addEventListener("keydown", onKeyDown, true);
+    return () => removeEventListener("keydown", onKeyDown, true);
+  }, []);
+
+  if (!known) return <Loading>Opening your community…</Loading>;
+  return (
+    <CommunityId value={id}>
+      <div className="shell" data-drawer={drawer}>
+        <Rail communities={communities} current={id} />
+        <CommunityScreen key={id} />
+        <button
+          type="button"
+          className="drawer-scrim"
+          aria-label="Close the channel list"
+          onClick={() => setDrawer(false)}
+        />
+      </div>
+      <DialogHost />
+    </CommunityId>
+  );
+}
+
+function CommunityScreen() {
+  const community = useCommunity();
+  const channels = useChannels();
+  const place = useRoute((route) => route.place);
+  const last = usePreferences((preferences) => preferences.lastChannel[community.id]);
+  const mentions = useStore((store) => Object.values(store.seats).reduce((sum, seat) => sum + mentionsIn(seat), 0));
+
+  const pages = pagesFor(community);
+  const page = pages.find(({ slug }) => slug === place);
+  const readable = channels.filter((each) => each.readable);
+  const channel =
+    readable.find(({ id }) => id === place) ??
+    readable.find(({ id }) => id === last) ??
+    readable.find(({ name }) => name === "general") ??
+    readable[0];
+
+  const title = [page?.title ?? (channel && `#${channel.name}`), community.name, "Folkmoot"]
+    .filter(Boolean)
+    .join(" · ");
+  useEffect(() => {
+    document.title = mentions ? `(${mentions}) ${title}` : title;
+  }, [title, mentions]);
+  useEffect(() => {
+    if (channel) prefer(({ lastChannel }) => ({ lastChannel: { ...lastChannel, [community.id]: channel.id } }));
+  }, [community.id, channel]);
+
+  // Without a key, not even the channels' names can be read.
+  const { membership, hold } = community;
+  const neverIn = channels.length === 0 && (membership === "banned" || (membership === "member" && hold !== null));
+  if (neverIn || membership === "unknown" || membership === "outside" || membership === "joining") return <Threshold />;
+  return (
+    <>
+      <Sidebar pages={page && pages} current={page?.slug ?? channel?.id} />
+      {page ? (
+        <ManageView page={page} />
+      ) : channel ? (
+        <ChannelView key={channel.id} channel={channel} />
+      ) : (
+        <main className="place">
+          <Topbar title={community.name} />
+          <Banner />
+          <Empty icon={Hash} title="No channels yet">
+            <p>They will appear on the left as soon as staff make some.</p>
+          </Empty>
+        </main>
+      )}
+    </>
+  );
+}

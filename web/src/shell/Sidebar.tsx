@@ -1,0 +1,119 @@
+import { ArrowLeft, CheckCheck, ChevronDown, DoorOpen, Plus, Search, UserPlus } from "lucide-react";
+import { Button, Separator } from "react-aria-components";
+import { ChannelDialog } from "../manage/ChannelDialog";
+import { InviteDialog } from "../manage/InviteDialog";
+import { type ManagePage, pagesFor } from "../manage/pages";
+import { OWNER_RANK } from "../manage/permissions";
+import { may, useAsk, useCommunity, useSeat } from "../state/community";
+import { complain, openDialog, setDrawer } from "../state/overlays";
+import { go, href } from "../state/route";
+import { Menu, MenuItem } from "../ui/Overlay";
+import { Arms, Name } from "../ui/Person";
+import { Ring } from "../ui/Ring";
+import { Count } from "../ui/States";
+import { ChannelList } from "./ChannelList";
+import { ForgetDialog, LeaveDialog } from "./Leave";
+import { Switcher } from "./Switcher";
+
+const SHORTCUT = /Mac|iPhone|iPad/.test(navigator.userAgent) ? "⌘K" : "Ctrl K";
+const closeDrawer = () => setDrawer(false);
+
+/** Lists the channels, or `pages` while one of those is open. */
+export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: string }) {
+  const community = useCommunity();
+  const { id, me, applicants, relays, relaysReached, hold } = community;
+  return (
+    <nav className="sidebar" aria-label={pages ? "Community pages" : "Channels"}>
+      <CommunityMenu />
+      {pages ? (
+        <div className="page-links">
+          <a className="nav-link" href={href(id)} onClick={closeDrawer}>
+            <ArrowLeft /> Back to channels
+          </a>
+          {pages.map(({ slug, title, icon: Icon }) => (
+            <a
+              key={slug}
+              className="nav-link"
+              href={href(id, slug)}
+              aria-current={slug === current ? "page" : undefined}
+              onClick={closeDrawer}
+            >
+              <Icon /> <span>{title}</span>
+              {slug === "invites" && <Count of={applicants} label="waiting" />}
+            </a>
+          ))}
+        </div>
+      ) : (
+        <>
+          <Button className="find" onPress={() => openDialog(<Switcher />)}>
+            <Search /> Go to… <kbd>{SHORTCUT}</kbd>
+          </Button>
+          {applicants > 0 && may(community, "admit") && (
+            <a className="nav-link waiting" href={href(id, "invites")} onClick={closeDrawer}>
+              <UserPlus /> <span>Waiting to join</span> <Count of={applicants} label="people" />
+            </a>
+          )}
+          <ChannelList current={current} />
+        </>
+      )}
+      <div className="me">
+        <Arms id={me.key} />
+        <Name person={me} />
+        <a
+          href={href(id, "trust")}
+          className={hold?.kind === "offline" ? "reach offline" : "reach"}
+          onClick={closeDrawer}
+        >
+          <Ring filled={relaysReached} of={relays.length} />
+          {relaysReached} of {relays.length} relays
+        </a>
+      </div>
+    </nav>
+  );
+}
+
+function CommunityMenu() {
+  const community = useCommunity();
+  const unread = useSeat((seat) => seat.unread);
+  const ask = useAsk();
+  const markAllRead = () =>
+    Promise.all([...unread.keys()].map((channel) => ask("markRead", { channel, at: Date.now() }))).catch(complain);
+  const member = community.membership === "member";
+  const trigger = (
+    <Button className="community-name" aria-label={`${community.name} menu`}>
+      <bdi>{community.name}</bdi>
+      <ChevronDown />
+    </Button>
+  );
+  return (
+    <Menu trigger={trigger}>
+      {may(community, "invites") && (
+        <MenuItem icon={UserPlus} onAction={() => openDialog(<InviteDialog />)}>
+          Invite people
+        </MenuItem>
+      )}
+      {may(community, "channels") && (
+        <MenuItem icon={Plus} onAction={() => openDialog(<ChannelDialog />)}>
+          New channel
+        </MenuItem>
+      )}
+      <MenuItem icon={CheckCheck} onAction={markAllRead}>
+        Mark all as read
+      </MenuItem>
+      <Separator />
+      {pagesFor(community).map(({ slug, title, icon }) => (
+        <MenuItem key={slug} icon={icon} onAction={() => go(community.id, slug)}>
+          {title}
+        </MenuItem>
+      ))}
+      {community.me.rank < OWNER_RANK && (
+        <>
+          <Separator />
+          <MenuItem icon={DoorOpen} danger onAction={() => openDialog(member ? <LeaveDialog /> : <ForgetDialog />)}>
+            {member ? "Leave community" : "Remove from this device"}
+          </MenuItem>
+        </>
+      )}
+    </Menu>
+  );
+}

@@ -1,0 +1,53 @@
+// The dialog and the toasts above the screen, and the panels beside it.
+
+import type { ReactNode } from "react";
+import { create } from "zustand";
+
+export interface Toast {
+  id: number;
+  text: string;
+  tone: "good" | "trouble";
+}
+
+interface Overlays {
+  dialog: ReactNode;
+  toasts: Toast[];
+  /** Whether the channel list covers the screen, which it does only at phone width. */
+  drawer: boolean;
+  panel: "members" | "search" | null;
+}
+
+const TOAST_MS = { good: 4000, trouble: 9000 };
+let nextToast = 0;
+
+export const roomForPanel = () => matchMedia("(min-width: 1100px)").matches;
+
+export const useOverlays = create<Overlays>(() => ({
+  dialog: null,
+  toasts: [],
+  drawer: false,
+  panel: roomForPanel() ? "members" : null,
+}));
+
+export const openDialog = (dialog: ReactNode) => useOverlays.setState({ dialog });
+export const closeDialog = () => openDialog(null);
+export const setDrawer = (drawer: boolean) => useOverlays.setState({ drawer });
+export const setPanel = (panel: Overlays["panel"]) => useOverlays.setState({ panel });
+
+export function toast(text: string, tone: Toast["tone"] = "good") {
+  const id = nextToast++;
+  useOverlays.setState(({ toasts }) => ({
+    toasts: [...toasts.filter((old) => old.text !== text), { id, text, tone }],
+  }));
+  setTimeout(
+    () => useOverlays.setState(({ toasts }) => ({ toasts: toasts.filter((old) => old.id !== id) })),
+    TOAST_MS[tone],
+  );
+}
+
+export function messageOf(error: unknown): string {
+  const text = error instanceof Error ? error.message : String(error);
+  return `${text.charAt(0).toUpperCase()}${text.slice(1)}${/[.?]$/.test(text) ? "" : "."}`;
+}
+
+export const complain = (error: unknown) => toast(messageOf(error), "trouble");

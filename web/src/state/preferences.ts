@@ -1,0 +1,25 @@
+// What this browser remembers. None of it is secret, and none leaves the device.
+
+import { create } from "zustand";
+import { persist } from "zustand/middleware";
+
+export type Theme = "system" | "light" | "dark";
+
+interface Preferences {
+  theme: Theme;
+  notify: boolean;
+  /** The identity whose backup has been saved or put off. */
+  backupSeen?: string;
+  lastCommunity?: string;
+  lastChannel: Record<string, string>;
+  /** Closed categories, as COMMUNITY/CATEGORY. */
+  collapsed: Record<string, boolean>;
+}
+
+export const usePreferences = create<Preferences>()(
+  persist((): Preferences => ({ theme: "system", notify: true, lastChannel: {}, collapsed: {} }), {
+    name: "preferences",
+  }),
+);
+
+export const prefer = usePreferences.setState;

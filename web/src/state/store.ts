@@ -1,0 +1,83 @@
+// What the client has pushed, kept for the screens to draw.
+
+import { create } from "zustand";
+import type { Link } from "../api/connection";
+import type { Account, Community, Delivery, Layout, Push, Unread } from "../api/types";
+import { toast } from "./overlays";
+
+export interface Seat {
+  community: Community;
+  layout: Layout;
+  unread: ReadonlyMap<string, Unread>;
+  /** The member's recent messages, oldest first. */
+  deliveries: ReadonlyMap<string, Delivery>;
+}
+
+interface Store {
+  link: Link;
+  account?: Account;
+  /** A forgotten community stays here, so that screens on their way out have something to draw. */
+  seats: Record<string, Seat>;
+}
+
+/** Saved deliveries are kept only while more acknowledgements may come. */
+const SAVED_KEPT = 200;
+
+export const useStore = create<Store>(() => ({ link: "connecting", seats: {} }));
+
+export function setLink(link: Link) {
+  useStore.setState({ link });
+  // The client repeats its outbox to each new connection.
+  if (link === "open")
+    for (const id of Object.keys(useStore.getState().seats)) change(id, () => ({ deliveries: new Map() }));
+}
+
+function change(id: string, patch: (seat: Seat) => Partial<Seat>) {
+  useStore.setState(({ seats }) => {
+    const seat = seats[id];
+    return seat ? { seats: { ...seats, [id]: { ...seat, ...patch(seat) } } } : {};
+  });
+}
+
+export function dismissDelivery(community: string, id: string) {
+  change(community, ({ deliveries }) => ({ deliveries: new Map([...deliveries].filter(([other]) => other !== id)) }));
+}
+
+function deliver(community: string, delivery: Delivery) {
+  const { id, progress } = delivery;
+  change(community, (seat) => {
+    const text = delivery.text ?? seat.deliveries.get(id)?.text ?? null;
+    const deliveries = new Map(seat.deliveries).set(id, { ...delivery, text });
+    const saved = [...deliveries.values()].filter((each) => each.progress.state === "saved");
+    for (const old of saved.slice(0, -SAVED_KEPT)) deliveries.delete(old.id);
+    if (progress.state === "cancelled") deliveries.delete(id);
+    if (progress.state === "refused" && text === null) toast(`A change was not sent: ${progress.reason}.`, "trouble");
+    return { deliveries };
+  });
+}
+
+export function applyPush(push: Push) {
+  switch (push.event) {
+    case "account":
+      return useStore.setState({ account: push.account });
+    case "community": {
+      const { community } = push;
+      const empty = { layout: { channels: [], roles: [] }, unread: new Map(), deliveries: new Map() };
+      return useStore.setState(({ seats }) => ({
+        seats: { ...seats, [community.id]: { ...(seats[community.id] ?? empty), community } },
+      }));
+    }
+    case "layout":
+      return change(push.community, () => ({ layout: push.layout }));
+    case "unread":
+      return change(push.community, () => ({ unread: new Map(push.channels.map((each) => [each.channel, each])) }));
+    case "delivery":
+      return deliver(push.community, push.delivery);
+  }
+}
+
+export function mentionsIn(seat: Seat): number {
+  let total = 0;
+  for (const { mentions } of seat.unread.values()) total += mentions;
+  return total;
+}

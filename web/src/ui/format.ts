@@ -1,0 +1,30 @@
+const numbers = new Intl.NumberFormat();
+const times = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
+const days = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
+const moments = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+export const MINUTE = 60;
+export const HOUR = 60 * MINUTE;
+export const DAY = 24 * HOUR;
+
+/** Signers choose their own dates, and `Intl` throws on one that it cannot represent. */
+const valid = (ms: number) => Math.min(ms, 8.64e15);
+
+export const number = (n: number) => numbers.format(n);
+export const count = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const time = (ms: number) => times.format(valid(ms));
+export const day = (ms: number) => days.format(valid(ms));
+export const moment = (ms: number) => moments.format(valid(ms));
+export const sameDay = (a: number, b: number) => new Date(a).setHours(0, 0, 0, 0) === new Date(b).setHours(0, 0, 0, 0);
+
+export function duration(seconds: number): string {
+  if (seconds >= DAY) return count(Math.round(seconds / DAY), "day");
+  if (seconds >= HOUR) return count(Math.round(seconds / HOUR), "hour");
+  return seconds >= MINUTE ? count(Math.round(seconds / MINUTE), "minute") : count(seconds, "second");
+}
+
+/** The start of a key or an id, as the command line also accepts it. */
+export const short = (id: string) => id.slice(0, 6);
+export const host = (url: string) => url.replace(/^wss?:\/\//, "").replace(/\/$/, "");
+export const hexColour = (rgb: number) => `#${(rgb & 0xffffff).toString(16).padStart(6, "0")}`;
+export const words = (text: string) => text.split(/[\s,]+/).filter(Boolean);

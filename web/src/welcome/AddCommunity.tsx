@@ -1,0 +1,114 @@
+import { useEffect, useState } from "react";
+import { call } from "../api/connection";
+import type { Preview } from "../api/types";
+import { closeDialog, messageOf } from "../state/overlays";
+import { go } from "../state/route";
+import { useStore } from "../state/store";
+import { Form, Segments, TextField, useDraft } from "../ui/Form";
+import { count, host, short, words } from "../ui/format";
+import { Seal } from "../ui/Person";
+
+const WAYS = [
+  ["join", "Join a community"],
+  ["create", "Start your own"],
+] as const;
+
+export function AddCommunity() {
+  const [way, setWay] = useState<"join" | "create">("join");
+  return (
+    <>
+      <Segments label="Join or start" options={WAYS} value={way} onChange={setWay} />
+      {way === "join" ? <JoinForm /> : <CreateForm />}
+    </>
+  );
+}
+
+function enter(community: string) {
+  closeDialog();
+  go(community);
+}
+
+export function JoinForm() {
+  const [link, setLink] = useState("");
+  const [read, setRead] = useState<{ preview?: Preview; error?: string }>({});
+  useEffect(() => {
+    let live = true;
+    const show = (next: typeof read) => live && setRead(next);
+    if (link.trim() === "") show({});
+    else
+      call("preview", { link }).then(
+        (preview) => show({ preview }),
+        (error) => show({ error: messageOf(error) }),
+      );
+    return () => {
+      live = false;
+    };
+  }, [link]);
+  const { preview, error } = read;
+  return (
+    <Form
+      submit={preview?.name === null ? "Restore" : "Ask to join"}
+      disabled={!preview}
+      onSubmit={() => call("join", { link }).then(enter)}
+    >
+      <TextField
+        label="Invite link"
+        placeholder="folkmoot:invite/…"
+        help="Ask a moderator for one."
+        code
+        autoFocus
+        value={link}
+        onChange={setLink}
+      />
+      <div aria-live="polite" className="contents">
+        {error && <p className="note trouble">{error}</p>}
+        {preview && <PreviewCard preview={preview} />}
+      </div>
+    </Form>
+  );
+}
+
+function PreviewCard({ preview: { community, name, relays } }: { preview: Preview }) {
+  return (
+    <div className="preview">
+      <Seal id={community} name={name ?? ""} />
+      <div>
+        <h2>
+          {name ?? "A community of yours"} <span className="tag">{short(community)}</span>
+        </h2>
+        <p className="help">
+          Runs on {count(relays.length, "relay")}, which will see your network address but not your name or messages:{" "}
+          {relays.map(host).join(", ")}.
+        </p>
+      </div>
+    </div>
+  );
+}
+
+function CreateForm() {
+  const known = Object.values(useStore.getState().seats)[0]?.community.relays ?? [];
+  const { values, bind } = useDraft({ name: "", relays: known.join("\n") });
+  const help = (
+    <>
+      One on each line. Relays carry your messages but cannot read them. Any Nostr relay will do, and{" "}
+      <code>moot relay</code> runs one. With eight run by different people, three can fail or lie.
+    </>
+  );
+  return (
+    <Form
+      submit="Create community"
+      onSubmit={() => call("create", { name: values.name.trim(), relays: words(values.relays) }).then(enter)}
+    >
+      <TextField label="Community name" isRequired autoFocus {...bind("name")} />
+      <TextField
+        label="Relays"
+        placeholder="wss://relay.example.org"
+        rows={4}
+        help={help}
+        code
+        isRequired
+        {...bind("relays")}
+      />
+    </Form>
+  );
+}

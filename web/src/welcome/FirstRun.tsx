@@ -1,0 +1,100 @@
+import { useState } from "react";
+import { FileTrigger } from "react-aria-components";
+import { call } from "../api/connection";
+import type { Backup } from "../api/types";
+import { complain } from "../state/overlays";
+import { prefer } from "../state/preferences";
+import { Button } from "../ui/Button";
+import { Form, Segments, TextField, useDraft } from "../ui/Form";
+import { BackupForm, readBackup } from "./Backup";
+import { Welcome } from "./Welcome";
+
+const WAYS = [
+  ["new", "I’m new"],
+  ["import", "I have a key"],
+] as const;
+
+export function FirstRun() {
+  const [way, setWay] = useState<"new" | "import">("new");
+  const [backup, setBackup] = useState<Backup>();
+  const { values, bind } = useDraft({ name: backup?.name ?? "", key: backup?.key ?? "", passphrase: "" });
+  const importing = way === "import";
+  const encrypted = importing && values.key.trim().startsWith("ncryptsec");
+
+  const start = async () => {
+    const key = importing ? values.key.trim() : null;
+    await call("start", { name: values.name.trim(), key, passphrase: encrypted ? values.passphrase : null });
+    for (const link of (importing && backup?.addresses) || []) call("join", { link }).catch(complain);
+  };
+  const choose = (files: FileList | null) => files?.[0]?.text().then(readBackup).then(setBackup).catch(complain);
+
+  return (
+    <Welcome step={1} title="What should people call you?">
+      <p>There is no sign-up. Your account is a key that stays on this computer.</p>
+      <Segments label="How to start" options={WAYS} value={way} onChange={setWay} />
+      <Form submit="Continue" onSubmit={start}>
+        <TextField
+          label="Your name"
+          help="You can change it whenever you like."
+          isRequired
+          autoFocus
+          {...bind("name")}
+        />
+        {importing && (
+          <TextField
+            label="Secret key"
+            type="password"
+            placeholder="nsec1… or ncryptsec1…"
+            help={backup ? "Your communities will be restored with it." : "Any Nostr key will do."}
+            code
+            isRequired
+            {...bind("key")}
+          />
+        )}
+        {importing && (
+          <FileTrigger onSelect={choose} acceptedFileTypes={[".json"]}>
+            <Button>Use a backup file…</Button>
+          </FileTrigger>
+        )}
+        {encrypted && <TextField label="The key’s passphrase" type="password" isRequired {...bind("passphrase")} />}
+      </Form>
+    </Welcome>
+  );
+}
+
+export function BackupStep({ npub }: { npub: string }) {
+  const next = () => prefer({ backupSeen: npub });
+  const skip = (
+    <Button tone="quiet" onPress={next}>
+      Later
+    </Button>
+  );
+  return (
+    <Welcome step={2} title="Save a backup">
+      <p>
+        Nobody can reset your key for you. If this computer is lost, a backup is the only way back into your
+        communities.
+      </p>
+      <BackupForm beside={skip} onSaved={next} />
+    </Welcome>
+  );
+}
+
+export function Unlock() {
+  const [passphrase, setPassphrase] = useState("");
+  return (
+    <Welcome title="Welcome back">
+      <Form submit="Unlock" onSubmit={() => call("unlock", { passphrase })}>
+        <TextField
+          label="Passphrase"
+          type="password"
+          autoComplete="current-password"
+          isRequired
+          autoFocus
+          value={passphrase}
+          onChange={setPassphrase}
+        />
+      </Form>
+    </Welcome>
+  );
+}

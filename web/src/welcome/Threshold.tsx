@@ -1,0 +1,96 @@
+// What someone sees of a community that they are not in yet.
+
+import { Check, X } from "lucide-react";
+import type { Community } from "../api/types";
+import { ForgetDialog } from "../shell/Leave";
+import { Topbar } from "../shell/Topbar";
+import { useCommunity } from "../state/community";
+import { messageOf, openDialog } from "../state/overlays";
+import { Button } from "../ui/Button";
+import { Dialog } from "../ui/Overlay";
+import { Seal } from "../ui/Person";
+import { Spinner } from "../ui/Ring";
+import { JoinForm } from "./AddCommunity";
+
+interface Step {
+  title: string;
+  detail?: string;
+  done: boolean;
+  failed?: boolean;
+}
+
+function steps({ relays, relaysReached, hold, caughtUp, joining, membership }: Community): Step[] {
+  const admitted = membership === "member";
+  const reached = hold?.kind !== "offline" && (relaysReached > 0 || caughtUp);
+  const answer = (): Omit<Step, "done"> => {
+    if (membership === "banned") return { title: "You are banned from this community", failed: true };
+    if (membership === "outside")
+      return { title: "You are not a member", detail: "An address is not enough. You need an invite.", failed: true };
+    if (joining?.waiting === false)
+      return { title: "You were not let in", detail: messageOf(joining.reason), failed: true };
+    if (joining?.needsApproval)
+      return {
+        title: "Waiting for a moderator to approve",
+        detail: "A person has to say yes, so this can take a while. Your request stands if you close Folkmoot.",
+      };
+    return {
+      title: "Waiting for a moderator",
+      detail:
+        "Any moderator’s app lets you in by itself, as soon as one is online. Your request stands if you close Folkmoot.",
+    };
+  };
+  return [
+    {
+      title: "Reaching the relays",
+      detail: `${relaysReached} of ${relays.length} have answered. Folkmoot keeps trying.`,
+      done: reached,
+    },
+    {
+      title: "Checking the community’s records",
+      detail: "Your app verifies every role and ban for itself.",
+      done: reached && membership !== "unknown",
+    },
+    { ...answer(), done: admitted },
+    { title: "Receiving the key", done: false },
+  ];
+}
+
+export function Threshold() {
+  const community = useCommunity();
+  const all = steps(community);
+  const current = all.findIndex((step) => !step.done);
+  const failed = all[current]?.failed;
+  const anotherInvite = (
+    <Dialog title="Join with another invite">
+      <JoinForm />
+    </Dialog>
+  );
+  return (
+    <main className="place">
+      <Topbar title={community.name || "Community"} />
+      <div className="threshold">
+        <Seal id={community.id} name={community.name} />
+        <h2>{failed ? "The door stayed shut" : `Joining ${community.name || "your community"}`}</h2>
+        <ol className="steps" aria-live="polite">
+          {all.map((step, i) => (
+            <li key={step.title} data-state={i < current ? "done" : i > current ? "later" : failed ? "failed" : "now"}>
+              <span className="step-mark">
+                {i < current ? <Check /> : i === current && (failed ? <X /> : <Spinner />)}
+              </span>
+              <strong>{step.title}</strong>
+              {i === current && <span className="help">{step.detail}</span>}
+            </li>
+          ))}
+        </ol>
+        <div className="row">
+          {failed && community.membership !== "banned" && (
+            <Button onPress={() => openDialog(anotherInvite)}>Try another invite</Button>
+          )}
+          <Button tone="quiet" onPress={() => openDialog(<ForgetDialog />)}>
+            Remove from this device
+          </Button>
+        </div>
+      </div>
+    </main>
+  );
+}

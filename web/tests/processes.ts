@@ -1,0 +1,112 @@
+// Real `moot` processes, and a bot's connection to one.
+
+import { type ChildProcess, spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { WebSocket } from "ws";
+import type { AccountMethod, CommunityMethod, Params, Result } from "../src/api/connection.ts";
+import type { Account, Community, Layout, Push } from "../src/api/types.ts";
+
+const MOOT = process.env.MOOT ?? "../target/debug/moot";
+
+abstract class Process {
+  private child?: ChildProcess;
+
+  /** Starts `moot`, and gives the first line that it prints. */
+  protected async run(args: string[]): Promise<string> {
+    const child = spawn(MOOT, args, { stdio: ["ignore", "pipe", "inherit"], env: { MOOT_LOG: "error" } });
+    this.child = child;
+    for await (const line of createInterface(child.stdout)) return line;
+    throw new Error(`moot ${args.join(" ")} ended without a word`);
+  }
+
+  pause() {
+    this.child?.kill("SIGSTOP");
+  }
+
+  /** As a crash would. */
+  async kill() {
+    if (this.child?.kill("SIGKILL")) await once(this.child, "exit");
+  }
+}
+
+export class Relay extends Process {
+  url = "ws://127.0.0.1:0";
+
+  constructor(private readonly data: string) {
+    super();
+  }
+
+  /** Comes back at the same address. */
+  async start() {
+    const line = await this.run(["relay", "--listen", new URL(this.url).host, "--data", this.data, "--threads", "1"]);
+    this.url = /ws:\/\/[\d.:]+/.exec(line)?.[0] ?? line;
+  }
+}
+
+export class App extends Process {
+  link = "http://127.0.0.1:0";
+  api = "";
+  token = "";
+
+  constructor(private readonly home: string) {
+    super();
+  }
+
+  /** Comes back at the same port, with a new token. */
+  async start() {
+    const args = ["app", "--home", this.home, "--json", "--no-open", "--port", new URL(this.link).port];
+    Object.assign(this, JSON.parse(await this.run(args)));
+  }
+}
+
+/** Speaks the local API as docs/local-api.md describes it. */
+export class Bot {
+  account?: Account;
+  community?: Community;
+  layout?: Layout;
+  private readonly waiting = new Map<number, (reply: { result?: never; error?: Error }) => void>();
+  private nextId = 0;
+
+  private constructor(private readonly socket: WebSocket) {
+    socket.on("error", () => socket.terminate());
+    socket.on("message", (data) => {
+      const message = JSON.parse(data.toString());
+      if ("event" in message) this.note(message);
+      else this.waiting.get(message.id)?.(message);
+    });
+  }
+
+  static async connect({ api, token }: { api: string; token: string }): Promise<Bot> {
+    const socket = new WebSocket(api);
+    const bot = new Bot(socket);
+    await once(socket, "open");
+    socket.send(JSON.stringify({ token }));
+    while (!bot.account) await once(socket, "message");
+    return bot;
+  }
+
+  private note(push: Push) {
+    if (push.event === "community") this.community = push.community;
+    if (push.event === "layout") this.layout = push.layout;
+    if (push.event === "account") this.account = push.account;
+  }
+
+  call<M extends AccountMethod | CommunityMethod>(method: M, params: Params<M>): Promise<Result<M>> {
+    const id = this.nextId++;
+    this.socket.send(JSON.stringify({ id, method, community: this.community?.id, ...params }));
+    return new Promise((resolve, reject) => {
+      this.waiting.set(id, ({ result, error }) =>
+        error ? reject(new Error(error.message)) : resolve(result as never),
+      );
+    });
+  }
+
+  channel(name: string): string {
+    return this.layout?.channels.find((channel) => channel.name === name)?.id ?? "";
+  }
+
+  say(text: string, channel = "general") {
+    return this.call("send", { channel: this.channel(channel), text, mentions: [] });
+  }
+}

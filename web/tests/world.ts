@@ -1,0 +1,178 @@
+// Eight relays, and members who each have a `moot app` and a browser window of their own.
+
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { AxeBuilder } from "@axe-core/playwright";
+import { type Browser, test as base, expect, type Page } from "@playwright/test";
+import { App, Bot, Relay } from "./processes.ts";
+
+export { expect };
+
+export class Member {
+  constructor(
+    readonly app: App,
+    readonly page: Page,
+    public bot: Bot,
+  ) {}
+
+  get key() {
+    return this.bot.community?.me.key ?? "";
+  }
+
+  get box() {
+    return this.page.getByRole("textbox", { name: /^Message #/ });
+  }
+
+  get dialog() {
+    return this.page.getByRole("dialog");
+  }
+
+  button(name: string | RegExp) {
+    return this.page.getByRole("button", { name, exact: true });
+  }
+
+  text(text: string | RegExp) {
+    return this.page.getByText(text);
+  }
+
+  post(text: string | RegExp) {
+    return this.page.getByRole("article").filter({ has: this.page.locator(".post-body", { hasText: text }) });
+  }
+
+  channel(name: string) {
+    return this.page.getByRole("navigation", { name: "Channels" }).getByRole("link", { name });
+  }
+
+  async say(text: string) {
+    await this.box.fill(text);
+    await this.box.press("Enter");
+  }
+
+  /** Chooses from the community's menu. */
+  async menu(item: string) {
+    await this.button(/ menu$/).click();
+    await this.page.getByRole("menuitem", { name: item }).click();
+  }
+
+  async choose(select: string, option: string | RegExp) {
+    await this.page.getByRole("button", { name: select }).click();
+    await this.page.getByRole("option", { name: option }).click();
+  }
+
+  async actOn(post: string, action: string) {
+    await this.post(post).hover();
+    await this.post(post).getByRole("button", { name: action, exact: true }).click();
+  }
+
+  async profile(name: string) {
+    await this.page.getByRole("list", { name: "Members" }).getByRole("button", { name }).click();
+  }
+
+  async submit(name: string) {
+    await this.dialog.getByRole("button", { name, exact: true }).click();
+    await expect(this.dialog).toBeHidden();
+  }
+
+  /** Starts the app again after it was killed, and opens its new link. */
+  async restart() {
+    await this.app.start();
+    this.bot = await Bot.connect(this.app);
+    await this.page.goto(this.app.link);
+  }
+
+  /** Checks the screen with axe, light and dark. With SCREENSHOTS set to a folder, also saves both there. */
+  async inspect(screen: string) {
+    for (const colorScheme of ["dark", "light"] as const) {
+      await this.page.emulateMedia({ colorScheme, reducedMotion: "reduce" });
+      if (process.env.SCREENSHOTS)
+        await this.page.screenshot({ path: join(process.env.SCREENSHOTS, `${screen}-${colorScheme}.png`) });
+      const { violations } = await new AxeBuilder({ page: this.page }).analyze();
+      const grave = violations.filter(({ impact }) => impact === "serious" || impact === "critical");
+      expect
+        .soft(
+          grave.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`)),
+          `${screen}, ${colorScheme}`,
+        )
+        .toEqual([]);
+    }
+    const overflow = await this.page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
+    expect.soft(overflow, `${screen} fits the window`).toBe(0);
+  }
+}
+
+export class World {
+  readonly folder = mkdtempSync(join(tmpdir(), "folkmoot-web-"));
+  readonly relays = Array.from({ length: 8 }, (_, i) => new Relay(join(this.folder, `relay-${i}`)));
+  private readonly apps: App[] = [];
+  /** Script errors, breaches of the content security policy, and requests to anywhere else. */
+  readonly complaints: string[] = [];
+
+  constructor(private readonly browser: Browser) {}
+
+  async app(): Promise<App> {
+    const app = new App(join(this.folder, `home-${this.apps.length}`));
+    this.apps.push(app);
+    await app.start();
+    return app;
+  }
+
+  /** Someone who has just run `moot app` for the first time. */
+  async newcomer(): Promise<Member> {
+    const app = await this.app();
+    const context = await this.browser.newContext({
+      permissions: ["clipboard-read", "clipboard-write", "notifications"],
+    });
+    const page = await context.newPage();
+    page.on("pageerror", (error) => this.complaints.push(String(error)));
+    page.on(
+      "console",
+      (message) => /Content Security Policy|Trusted/.test(message.text()) && this.complaints.push(message.text()),
+    );
+    page.on(
+      "request",
+      (request) => new URL(request.url()).origin === new URL(app.link).origin || this.complaints.push(request.url()),
+    );
+    await page.goto(app.link);
+    return new Member(app, page, await Bot.connect(app));
+  }
+
+  /** Makes a community through the API. The first of `names` owns it, and the rest have joined. */
+  async community<const N extends string[]>(...names: N): Promise<{ [K in keyof N]: Member }> {
+    const members = await Promise.all(names.map(() => this.newcomer()));
+    let link: string | undefined;
+    for (const [i, { bot }] of members.entries()) {
+      await bot.call("start", { name: names[i] as string });
+      if (link) await bot.call("join", { link });
+      else await bot.call("create", { name: "Tidewater Commons", relays: this.relays.map(({ url }) => url) });
+      await expect.poll(() => bot.community?.hold).toBeNull();
+      link ??= await invite(bot);
+    }
+    for (const member of members) await expect(member.box).toBeVisible();
+    return members as { [K in keyof N]: Member };
+  }
+
+  async end() {
+    for (const context of this.browser.contexts()) await context.close();
+    await Promise.all([...this.apps, ...this.relays].map((process) => process.kill()));
+    rmSync(this.folder, { recursive: true });
+  }
+}
+
+export async function invite(bot: Bot): Promise<string> {
+  const { link } = await bot.call("createInvite", { needsApproval: false, withholdsHistory: false });
+  return link ?? "";
+}
+
+export const test = base.extend<{ world: World }>({
+  world: async ({ browser }, use) => {
+    const world = new World(browser);
+    try {
+      await Promise.all(world.relays.map((relay) => relay.start()));
+      await use(world);
+    } finally {
+      await world.end();
+    }
+    expect(world.complaints).toEqual([]);
+  },
+});
