@@ -45,6 +45,8 @@ struct Flight {
 pub struct Outbox {
     queued: VecDeque<Intent>,
     flights: Vec<Flight>,
+    /// Messages that are done with, but still on offer to relays that were out of reach and may be about to return.
+    lingering: Vec<Flight>,
     /// What every queued message has been told that it waits for.
     hold: Option<Hold>,
     last_sent_ms: u64,
@@ -52,6 +54,18 @@ pub struct Outbox {
     pub last_posts: BTreeMap<ChannelId, (MessageId, u64)>,
     /// Signs envelopes. Each epoch gets another, and none is known to anyone else.
     throwaway: Option<(EventId, SecretKey)>,
+}
+
+impl Flight {
+    /// Whether the fold has just changed so that no more copies may go out under its key.
+    fn is_stale(&self, core: &mut Core, epochs: &Epochs) -> bool {
+        let scope = self.intent.content.channel.scope();
+        core.news.in_fold()
+            && (current_key(core, scope) != Some(self.message.key)
+                || [Scope::Community, scope]
+                    .iter()
+                    .any(|&scope| epochs.hold(core, scope).is_some()))
+    }
 }
 
 impl Intent {
@@ -151,6 +165,7 @@ impl Outbox {
         hold: Option<Hold>,
         outside: Option<Refusal>,
     ) {
+        self.watch_lingering(core, parts.0);
         if self.flights.is_empty() && self.queued.is_empty() {
             return;
         }
@@ -188,6 +203,20 @@ impl Outbox {
         waiting.into_iter().rev().for_each(|intent| self.queued.push_front(intent));
     }
 
+    fn watch_lingering(&mut self, core: &mut Core, epochs: &Epochs) {
+        self.lingering.retain_mut(|flight| {
+            let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
+            flight.intent.tell(core, Progress::Saved { acks, relays });
+            let over = acks == relays
+                || flight.is_stale(core, epochs)
+                || core.io.due(flight.sealed + CHAT_LIFETIME);
+            if over {
+                core.net.withdraw(&flight.envelope);
+            }
+            !over
+        });
+    }
+
     fn watch_flights(&mut self, core: &mut Core, epochs: &Epochs) {
         let mut again = Vec::new();
         for mut flight in std::mem::take(&mut self.flights) {
@@ -206,12 +235,7 @@ impl Outbox {
                 }
                 flight.intent.tell(core, Progress::Saved { acks, relays });
             }
-            let scope = flight.intent.content.channel.scope();
-            let stale = core.news.in_fold()
-                && (current_key(core, scope) != Some(flight.message.key)
-                    || [Scope::Community, scope]
-                        .iter()
-                        .any(|&scope| epochs.hold(core, scope).is_some()));
+            let stale = flight.is_stale(core, epochs);
             if core.io.now <= flight.sealed + CHAT_LIFETIME * 2 {
                 flight.prompt_acks = acks;
             }
@@ -231,7 +255,11 @@ impl Outbox {
                 && (flight.prompt_acks >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED)
             {
                 core.io.delete(Key::Outbox(flight.intent.id));
-                core.net.withdraw(&flight.envelope);
+                if acks < relays && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
+                    self.lingering.push(flight);
+                } else {
+                    core.net.withdraw(&flight.envelope);
+                }
             } else {
                 core.net.withdraw(&flight.envelope);
                 flight.intent.reseals += u32::from(saved);
