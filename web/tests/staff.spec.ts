@@ -161,7 +161,7 @@ test("the audit log undoes a compromised moderator, and reissues a ban that race
   await ada.menu("Audit log");
   await ada.button("Only actions by Bede").first().click();
   await ada.button("Undo their actions").click();
-  await expect(ada.dialog).toContainText("Lift the ban on Cole");
+  await expect(ada.dialog).toContainText("Unban: Cole");
   await ada.inspect("undo");
   await ada.submit("Undo");
   await expect.poll(() => [bede.bot.community?.me.rank, bede.bot.community?.lockedDown]).toEqual([0, false]);

@@ -16,6 +16,8 @@ interface Results extends Record<T.StaffCall["method"], T.Done> {
   preview: T.Preview;
   join: string;
   create: string;
+  send: string;
+  edit: string;
   posts: T.Page;
   search: T.Post[];
   members: T.Roster;

@@ -11,10 +11,8 @@ import { EmojiButton } from "./EmojiPicker";
 import type { Feed } from "./feed";
 import { useMentionChoices } from "./mentions";
 
-export interface Intent {
-  kind: "reply" | "edit";
-  post: Post;
-}
+type Editable = Pick<Post, "id" | "text">;
+export type Intent = { kind: "reply"; post: Post } | { kind: "edit"; post: Editable };
 
 interface Draft {
   text: string;
@@ -67,6 +65,7 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
   const box = useRef<HTMLTextAreaElement>(null);
   const listId = useId();
   const typedAt = useRef(0);
+  const lastSent = useRef<Promise<Editable | undefined>>(undefined);
   const editing = intent?.kind === "edit" ? intent.post : undefined;
   const [{ text, named }, setDraft] = useState(() => drafts.get(channel.id) ?? EMPTY);
   const [caret, setCaret] = useState(0);
@@ -122,6 +121,10 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
     const sent = editing
       ? ask("edit", { channel: channel.id, post: editing.id, text: said })
       : ask("send", { channel: channel.id, text: said, replyTo: answered?.id, mentions });
+    lastSent.current = sent.then(
+      (id) => ({ id: editing?.id ?? id, text: said }),
+      () => undefined,
+    );
     write(EMPTY);
     onIntent(undefined);
     if (!editing && !feed.pinned) feed.showNewest();
@@ -133,8 +136,11 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
     });
   };
 
-  const editLast = () => {
-    const post = feed.store.getState().posts.findLast((each) => each.author.key === me.key && !each.deleted);
+  /** The last message sent may not be in the timeline yet, and the one before must not be taken for it. */
+  const editLast = async () => {
+    const sent = await lastSent.current;
+    const own = feed.store.getState().posts.filter((post) => post.author.key === me.key);
+    const post = sent && !own.some(({ id }) => id === sent.id) ? sent : own.findLast(({ deleted }) => !deleted);
     if (post) onIntent({ kind: "edit", post });
   };
 
@@ -180,7 +186,7 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
             {editing ? <Pencil /> : <Reply />}
             <span>
               {editing ? "Editing your message" : "Replying to "}
-              {!editing && <Name person={intent.post.author} />}
+              {intent.kind === "reply" && <Name person={intent.post.author} />}
             </span>
             <IconButton icon={X} label="Cancel" onPress={() => onIntent(undefined)} />
           </p>

@@ -48,6 +48,13 @@ function draw(tokens: Token[], mentions: Person[]): ReactNode[] {
   return level.children;
 }
 
+/** The words alone, for places that show only a line. */
+export function plain(text: string): string {
+  const words = ({ children, content, type }: Token): string =>
+    children?.map(words).join("") ?? (type.endsWith("break") ? " " : content);
+  return parser.parse(text, {}).map(words).filter(Boolean).join(" ");
+}
+
 const group = (children: ReactNode[]) => createElement(Fragment, null, ...children);
 
 function enclose(open: Token, children: ReactNode[]): ReactNode {

@@ -10,7 +10,7 @@ import { moment, number, time } from "../ui/format";
 import { Arms, Name, RoleBadge } from "../ui/Person";
 import { Ring, Spinner } from "../ui/Ring";
 import type { Intent } from "./Composer";
-import { Markdown } from "./Markdown";
+import { Markdown, plain } from "./Markdown";
 import { PostActions } from "./PostActions";
 
 interface Props {
@@ -61,7 +61,7 @@ export const PostRow = memo(function PostRow({ post, me, continued, progress, so
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
         {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}
       </div>
-      {progress?.state === "saved" && (
+      {progress?.state === "saved" && !post.deleted && (
         <span className="saved">
           <Ring filled={progress.acks} of={progress.relays} />
           <span>
@@ -107,7 +107,7 @@ function QuoteLine({ quote, channel, tabIndex }: { quote: Quote; channel: string
   return (
     <button type="button" className="quote" tabIndex={tabIndex} onClick={() => go(community, channel, quote.cursor)}>
       <CornerUpRight /> <span className="unseen">Replying to</span> <Name person={quote.author} />{" "}
-      <bdi>{quote.text}</bdi>
+      <bdi>{plain(quote.text)}</bdi>
     </button>
   );
 }

@@ -11,6 +11,7 @@ import { SearchField, Segments } from "../ui/Form";
 import { moment } from "../ui/format";
 import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
+import { plain } from "./Markdown";
 
 const PAGE = 30;
 const EXCERPT = { before: 80, length: 280 };
@@ -75,7 +76,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
                   #{channels.find(({ id }) => id === post.channel)?.name} · {moment(post.at)}
                 </span>
                 <PersonLine person={post.author} />
-                <Excerpt text={post.text} query={text} />
+                <Excerpt text={plain(post.text)} query={text} />
               </button>
             ))}
             {posts.length >= limit && <Button onPress={() => setLimit(limit + PAGE)}>Show older results</Button>}

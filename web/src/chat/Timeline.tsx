@@ -45,8 +45,7 @@ export function Timeline({
   const spoken = useSettled(newest, 600);
 
   const pending = [...deliveries.values()].filter(
-    ({ id, channel: where, text, progress }) =>
-      where === channel.id && text !== null && progress.state !== "saved" && !posts.some((post) => post.id === id),
+    ({ id, channel: where, text }) => where === channel.id && text !== null && !posts.some((post) => post.id === id),
   );
   const firstNew =
     readAt === undefined

@@ -7,7 +7,7 @@ import { messageOf, openDialog } from "../state/overlays";
 import { Button, IconButton } from "../ui/Button";
 import { Segments } from "../ui/Form";
 import { moment, short } from "../ui/format";
-import { Arms, Name } from "../ui/Person";
+import { Arms, Name, Tagged } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { OWNER_RANK } from "./permissions";
 import { Section } from "./Section";
@@ -94,15 +94,18 @@ function Entry({ entry, onFilter }: { entry: AuditEntry; onFilter(by: Person): v
           <button type="button" className="author" onClick={() => showProfile(by)}>
             <Name person={by} />
           </button>{" "}
-          <bdi className="summary">{summary}</bdi>
+          <bdi className="summary">
+            <Tagged text={summary} />
+          </bdi>
         </p>
         {reason && <q>{reason}</q>}
         <p className="help">
           {moment(at)} · {authority(entry)}
         </p>
-        {!counts && (
+        {verdict !== "counts" && (
           <p className="verdict">
-            <span className="chip trouble">Did not count</span> {messageOf(verdict)}
+            {!counts && <span className="chip trouble">Did not count</span>}{" "}
+            <Tagged text={messageOf(verdict.replace(/^void: /, ""))} />
           </p>
         )}
       </div>

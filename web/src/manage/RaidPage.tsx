@@ -1,5 +1,5 @@
 import { Ban, KeyRound, Lock, LockOpen, SearchX } from "lucide-react";
-import { useState } from "react";
+import { useEffect, useRef, useState } from "react";
 import type { Member } from "../api/types";
 import { BanDialog } from "../people/Moderate";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
@@ -152,6 +152,10 @@ function Lockout({ banned }: { banned: number }) {
   const community = useCommunity();
   const ask = useAsk();
   const silenced = community.awaitingLockout;
+  const stages = useRef<HTMLDivElement>(null);
+  useEffect(() => {
+    if (banned > 0) stages.current?.scrollIntoView();
+  }, [banned]);
   const rotate = may(community, "rotate") && (
     <Button
       tone={silenced > 0 ? "primary" : "plain"}
@@ -167,7 +171,7 @@ function Lockout({ banned }: { banned: number }) {
       about="A ban silences at once. In a wave of bans, the key changes about every 40 seconds, and that locks them out."
       action={rotate}
     >
-      <div className="stages" role="status">
+      <div ref={stages} className="stages" role="status">
         <p className="card padded" data-state={silenced > 0 ? "waiting" : undefined}>
           <strong>{number(silenced)}</strong> silenced, but can still read
         </p>

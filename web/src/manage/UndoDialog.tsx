@@ -4,7 +4,7 @@ import { report, useAsk, useQuery } from "../state/community";
 import { Select, Switch } from "../ui/Form";
 import { DAY, duration, HOUR, MINUTE } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
-import { PersonLine } from "../ui/Person";
+import { PersonLine, Tagged } from "../ui/Person";
 import { Loaded } from "../ui/States";
 
 const SPANS = [10 * MINUTE, HOUR, DAY, 7 * DAY, 0].map(
@@ -56,7 +56,7 @@ function Listing({ title, lines }: { title: string; lines: string[] }) {
       <ul>
         {[...Map.groupBy(lines, (line) => line)].map(([line, { length }]) => (
           <li key={line}>
-            {line}
+            <Tagged text={line} />
             {length > 1 && ` (${length} times)`}
           </li>
         ))}

@@ -22,6 +22,8 @@ interface Store {
 
 /** Saved deliveries are kept only while more acknowledgements may come. */
 const SAVED_KEPT = 200;
+/** News that a post is saved can come just before the post, so its text stays on screen a little longer. */
+const HANDOVER_MS = 1000;
 
 export const useStore = create<Store>(() => ({ link: "connecting", seats: {} }));
 
@@ -43,10 +45,18 @@ export function dismissDelivery(community: string, id: string) {
   change(community, ({ deliveries }) => ({ deliveries: new Map([...deliveries].filter(([other]) => other !== id)) }));
 }
 
+function handOver(community: string, id: string) {
+  change(community, ({ deliveries }) => {
+    const delivery = deliveries.get(id);
+    return delivery ? { deliveries: new Map(deliveries).set(id, { ...delivery, text: null }) } : {};
+  });
+}
+
 function deliver(community: string, delivery: Delivery) {
   const { id, progress } = delivery;
   change(community, (seat) => {
     const text = delivery.text ?? seat.deliveries.get(id)?.text ?? null;
+    if (progress.state === "saved" && text !== null) setTimeout(handOver, HANDOVER_MS, community, id);
     const deliveries = new Map(seat.deliveries).set(id, { ...delivery, text });
     const saved = [...deliveries.values()].filter((each) => each.progress.state === "saved");
     for (const old of saved.slice(0, -SAVED_KEPT)) deliveries.delete(old.id);

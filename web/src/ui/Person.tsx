@@ -39,6 +39,14 @@ export function Name({ person }: { person: Person }) {
   );
 }
 
+/** A sentence from the client, which writes people as name#key. */
+export function Tagged({ text }: { text: string }) {
+  return text.split(/#([0-9a-f]{8})\b/).map((piece, i) =>
+    // biome-ignore lint/suspicious/noArrayIndexKey: the pieces have no identity but their order
+    i % 2 ? <span key={i} className="tag">{`\u00a0${short(piece)}`}</span> : piece,
+  );
+}
+
 export function RoleBadge({ role, colour }: { role: string | null; colour: number | null }) {
   if (role === null) return null;
   return (
