@@ -173,6 +173,15 @@ test("three members join, talk, promote, ban, go offline and return", async ({ w
     await expect(ada.text("They match.")).toBeVisible();
     await expect(ada.text("Out of reach")).toHaveCount(1);
     await ada.inspect("trust");
+    await ada.button("Change relays").click();
+    await ada.dialog.getByLabel("Relays").fill(
+      world.relays
+        .toSpliced(2, 1)
+        .map(({ url }) => url)
+        .join("\n"),
+    );
+    await ada.submit("Save");
+    await expect(bede.text("7 of 7 relays")).toBeVisible();
     await ada.menu("Audit log");
     const ban = ada.page.getByRole("listitem").filter({ hasText: "Selling coins" });
     await expect(ban).toContainText(/Bede.*banned Cole.*under grant \w+ from Ada/);

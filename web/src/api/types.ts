@@ -6,7 +6,7 @@ export type ChatCall = { "method": "follow", channel: string, } | { "method": "u
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "invites" } | { "method": "applicants" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
 
-export type StaffCall = { "method": "grant", member: string, role: string, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate" } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | { "method": "revokeInvite", invite: string, } | { "method": "approve", members: Array<string>, } | { "method": "decline", members: Array<string>, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, };
+export type StaffCall = { "method": "grant", member: string, role: string, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate" } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | { "method": "revokeInvite", invite: string, } | { "method": "approve", members: Array<string>, } | { "method": "decline", members: Array<string>, } | { "method": "setRelays", relays: Array<string>, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, };
 
 export type Failure = { message: string, };
 
@@ -128,7 +128,11 @@ export type Post = { id: string, channel: string, author: Person, at: number,
 /**
  * Markdown, exactly as written.
  */
-text: string, edited: boolean, deleted: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
+text: string, edited: boolean, deleted: boolean, 
+/**
+ * Its author had been removed by the time this device saw it, so they could have backdated it.
+ */
+unverified: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
 /**
  * For the member's own posts, if this device sent them.
  */
@@ -174,7 +178,7 @@ export type ChannelChange = { name?: string, topic?: string, category?: string, 
 
 export type RoleChange = { name?: string, rank?: number, permissions?: Array<Permission>, colour?: number, };
 
-export type SettingsChange = { name?: string, description?: string, withholdHistory?: boolean, sendQuorum?: number, lockedDown?: boolean, relays?: Array<string>, };
+export type SettingsChange = { name?: string, description?: string, withholdHistory?: boolean, sendQuorum?: number, lockedDown?: boolean, };
 
 export type Done = { 
 /**

@@ -50,6 +50,14 @@ export const PostRow = memo(function PostRow({ post, me, continued, progress, so
       ) : (
         <Heading author={post.author} tabIndex={tabIndex}>
           <time title={hovered ? moment(post.at) : undefined}>{time(post.at)}</time>
+          {post.unverified && (
+            <span
+              className="chip waiting"
+              title="They had been removed before this device saw the message, so they could have written it later than its date says."
+            >
+              Since removed
+            </span>
+          )}
         </Heading>
       )}
       <div className="post-body">

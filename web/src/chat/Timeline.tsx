@@ -21,6 +21,7 @@ const MARK_READ_MS = 500;
 const continues = (before: Post | undefined, post: Post) =>
   before?.author.key === post.author.key &&
   before.author.name === post.author.name &&
+  before.unverified === post.unverified &&
   post.at - before.at < GROUP_MS &&
   !post.replyTo;
 

@@ -165,7 +165,7 @@ function Relays({ relays }: { relays: Relay[] }) {
 function RelaysDialog() {
   const ask = useAsk();
   const [text, setText] = useState(useCommunity().relays.join("\n"));
-  const save = () => ask("configure", { change: { relays: words(text) } }).then(report("Relays changed."));
+  const save = () => ask("setRelays", { relays: words(text) }).then(report("Relays changed."));
   return (
     <FormDialog title="Change relays" submit="Save" onSubmit={save}>
       <TextField

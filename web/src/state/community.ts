@@ -32,7 +32,7 @@ export function useAsk(): Ask {
 export function report(text: string) {
   return ({ saved }: Done) => {
     if (saved) toast(text);
-    else toast("Queued. It takes effect once most of the relays are in reach.", "trouble");
+    else toast("Not finished yet. Folkmoot keeps at it until most of the relays have it.", "trouble");
   };
 }
 

@@ -16,13 +16,20 @@ use crate::app::seat::{Seat, permission_bits};
 type Edits = Vec<(Field, Setting)>;
 
 pub async fn staff(seat: &Seat, call: StaffCall) -> Result<Done> {
-    let mut done = Done::default();
-    let commands = commands(&seat.community.view().await?, call, &mut done)?;
-    // All are handed over at once and in order, so none is lost if the wait runs out.
-    let work = try_join_all(commands.into_iter().map(|command| seat.community.staff(command)));
+    let (community, mut done) = (seat.community.clone(), Done::default());
+    let work = plan(&community.view().await?, call, &mut done)?;
+    // A task of its own, so that it goes on if the wait runs out.
+    let work = tokio::spawn(async move {
+        match work {
+            Work::Relays(relays) => community.set_relays(relays).await.map(|()| Vec::new()),
+            Work::Commands(commands) => {
+                try_join_all(commands.into_iter().map(|command| community.staff(command))).await
+            }
+        }
+    });
     if let Ok(outcomes) = timeout(STAFF_PATIENCE, work).await {
         done.saved = true;
-        if let Some(Outcome::Invite(invite)) = outcomes?.pop() {
+        if let Some(Outcome::Invite(invite)) = outcomes??.pop() {
             done.link = Some(invite.to_string());
         }
     }
@@ -30,14 +37,21 @@ pub async fn staff(seat: &Seat, call: StaffCall) -> Result<Done> {
     Ok(done)
 }
 
-fn commands(view: &View, call: StaffCall, done: &mut Done) -> Result<Vec<StaffCommand>> {
+enum Work {
+    /// Handed over all at once and in order, so that a crash loses none.
+    Commands(Vec<StaffCommand>),
+    Relays(Vec<String>),
+}
+
+fn plan(view: &View, call: StaffCall, done: &mut Done) -> Result<Work> {
     let set = |field, setting| StaffCommand::Edit(vec![(field, setting)]);
     let raise = |field| set(field, Setting::Flag(true));
     let edit = |edits: Edits| {
         ensure!(!edits.is_empty(), "nothing was changed");
         Ok(StaffCommand::Edit(edits))
     };
-    Ok(vec![match call {
+    let command = match call {
+        StaffCall::SetRelays { relays } => return Ok(Work::Relays(relays)),
         StaffCall::Grant { member, role } => {
             let role = staff::roles(view).into_iter().find(|known| known.id == role.0);
             staff::grant(member.0, &role.context("there is no such role")?)
@@ -66,7 +80,7 @@ fn commands(view: &View, call: StaffCall, done: &mut Done) -> Result<Vec<StaffCo
             let (channel, commands) =
                 staff::create_channel(view, &name, private, |id| channel_fields(id, change))?;
             done.channel = Some(Id(channel));
-            return Ok(commands);
+            return Ok(Work::Commands(commands));
         }
         StaffCall::EditChannel { channel, mut change } => {
             let name = change
@@ -108,8 +122,11 @@ fn commands(view: &View, call: StaffCall, done: &mut Done) -> Result<Vec<StaffCo
         StaffCall::Approve { members } => StaffCommand::Approve(bare(members)),
         StaffCall::Decline { members } => StaffCommand::Decline(bare(members)),
         StaffCall::Reissue { action } => audit::reissue(view, action.0)?,
-        StaffCall::Undo { by, since } => return Ok(audit::undo(view, by.0, since / 1000).commands),
-    }])
+        StaffCall::Undo { by, since } => {
+            return Ok(Work::Commands(audit::undo(view, by.0, since / 1000).commands));
+        }
+    };
+    Ok(Work::Commands(vec![command]))
 }
 
 fn given<const N: usize>(fields: [(Field, Option<Setting>); N]) -> Edits {
@@ -128,7 +145,6 @@ fn settings(change: SettingsChange) -> Edits {
         (Field::WithholdHistory, change.withhold_history.map(Setting::Flag)),
         (Field::SendQuorum, change.send_quorum.map(Setting::Number)),
         (Field::Lockdown, change.locked_down.map(from_now)),
-        (Field::Relays, change.relays.map(|urls| Setting::Text(urls.join("\n")))),
     ])
 }
 

@@ -229,6 +229,10 @@ pub enum StaffCall {
     Decline {
         members: Vec<Id<MemberKey>>,
     },
+    /// Only the owner may. The old relays stay listed until the new ones hold everything.
+    SetRelays {
+        relays: Vec<String>,
+    },
     /// Does a void action again under this member's own grant.
     Reissue {
         action: Id<EventId>,

@@ -16,7 +16,6 @@ pub struct SettingsChange {
     pub withhold_history: Option<bool>,
     pub send_quorum: Option<u64>,
     pub locked_down: Option<bool>,
-    pub relays: Option<Vec<String>>,
 }
 
 #[derive(Debug, Deserialize, TS)]

@@ -117,6 +117,7 @@ impl Describer {
             text: post.text,
             edited: post.edited,
             deleted: post.deleted,
+            unverified: post.unverified,
             mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),
             reactions: reactions.collect(),
             progress: post
