@@ -348,8 +348,11 @@ impl Client {
     }
 
     fn report(&mut self, hold: Option<Hold>) {
-        let flags =
-            [self.catch_up.is_behind(&self.core), self.is_busy(), self.steward.has_company()];
+        let flags = [
+            self.catch_up.is_behind(&self.core),
+            self.is_busy(),
+            self.steward.has_company(&self.core),
+        ];
         let epoch = self.core.authority.epoch(Scope::Community);
         let summary = Some((
             self.standing.membership,
@@ -382,7 +385,7 @@ impl Client {
             held_up_by: self.catch_up.held_up_by.clone(),
             unsaved: self.unsaved(),
             busy: self.is_busy(),
-            steward_online: self.steward.has_company(),
+            steward_online: self.steward.has_company(&self.core),
             relays: self.core.net.status(),
         }
     }

@@ -42,6 +42,8 @@ pub enum Error {
     Stopped(#[from] Stopped),
     #[error("the disk is full, or will take no more; nothing already saved or queued is lost")]
     DiskFull,
+    #[error("another program has kept these files locked; is it suspended?")]
+    Busy,
     #[error("these files were written by a newer version of Folkmoot")]
     NewerFormat,
     #[error("the stored {0} is damaged, or belongs to another identity")]
@@ -74,6 +76,7 @@ impl From<rusqlite::Error> for Error {
         let full = [SQLITE_FULL, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_WRITE];
         match error.sqlite_error() {
             Some(failure) if full.contains(&failure.extended_code) => Self::DiskFull,
+            Some(failure) if failure.code == rusqlite::ErrorCode::DatabaseBusy => Self::Busy,
             _ => Self::Database(Arc::new(error)),
         }
     }

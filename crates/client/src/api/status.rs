@@ -20,7 +20,7 @@ pub struct Status {
     pub unsaved: usize,
     /// Something is still on its way to a connected relay, or this steward has work in hand.
     pub busy: bool,
-    /// Another steward, or this member's on another device, has lately said that it is online. Only staff know.
+    /// A steward that may rotate, other than this device, has lately said that it is online. Only staff know.
     pub steward_online: bool,
     pub relays: Vec<RelayStatus>,
 }

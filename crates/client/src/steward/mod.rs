@@ -84,8 +84,8 @@ impl Steward {
         self.desk.version
     }
 
-    pub fn has_company(&self) -> bool {
-        self.presence.has_company()
+    pub fn has_company(&self, core: &Core) -> bool {
+        self.presence.has_company(core)
     }
 
     pub fn is_busy(&self, core: &Core) -> bool {

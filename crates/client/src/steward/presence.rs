@@ -50,8 +50,8 @@ impl Presence {
         self.informed
     }
 
-    pub fn has_company(&self) -> bool {
-        !self.others.is_empty()
+    pub fn has_company(&self, core: &Core) -> bool {
+        self.others.keys().any(|other| rules::may(&core.authority, other.0, Permissions::ROTATE))
     }
 
     fn is_before(core: &Core, a: Device, b: Device) -> bool {

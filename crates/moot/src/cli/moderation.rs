@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use folkmoot_client::{Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
-use folkmoot_runtime::{Update, names};
+use folkmoot_runtime::names;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep};
 
 use super::roster::Raid;
 use super::settings::{Switch, since_now};
@@ -160,7 +160,8 @@ pub async fn remove(
 ) -> Result<()> {
     let community = &session.community;
     let events = session.save([removal]).await?;
-    let locked_out = lock_out(session, scope, now).await?;
+    let locked_out =
+        lock_out(session, scope, if now { Urgency::Now } else { Urgency::Ours }).await?;
     let text = match locked_out {
         true => "The key has been changed, so they can read nothing new.",
         false => "They are silenced, and will be locked out by a steward's next change of key.",
@@ -172,25 +173,33 @@ pub async fn remove(
     Ok(())
 }
 
-/// Rotates after a kick or a ban, unless a steward is there to do it. Says whether the removed are locked out.
-pub async fn lock_out(session: &Session<'_>, scope: Scope, now: bool) -> Result<bool> {
-    let community = &session.community;
-    let rotated = async {
-        let mut updates = community.updates();
-        while is_exposed(&community.view().await?, scope) {
-            while !matches!(updates.next().await, Some(Update::Control(_) | Update::Lagged) | None)
-            {
-            }
+/// When to rotate rather than leave it to a steward.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Urgency {
+    /// If no steward does within a moment.
+    Now,
+    /// If none is online. One that is gets a moment, so that the command can report its rotation.
+    Ours,
+    /// If none is online.
+    LeftOver,
+}
+
+/// Says whether the kicked and the banned are locked out.
+async fn lock_out(session: &Session<'_>, scope: Scope, urgency: Urgency) -> Result<bool> {
+    let (community, began) = (&session.community, Instant::now());
+    loop {
+        let (status, view) = (community.status().await?, community.view().await?);
+        let waited = began.elapsed() >= STEWARD_PATIENCE;
+        if !is_exposed(&view, scope) {
+            return Ok(true);
+        } else if waited || urgency == Urgency::LeftOver && status.steward_online {
+            let ours = (urgency == Urgency::Now || !status.steward_online)
+                && view.may(Permissions::ROTATE);
+            session.save(ours.then_some(StaffCommand::Rotate(scope))).await?;
+            return Ok(ours);
         }
-        anyhow::Ok(true)
-    };
-    if let Ok(rotated) = timeout(STEWARD_PATIENCE, rotated).await {
-        return rotated;
+        sleep(STEWARD_PATIENCE / 100).await;
     }
-    let stewarded = community.has_resident_steward() || community.status().await?.steward_online;
-    let ours = (now || !stewarded) && community.view().await?.may(Permissions::ROTATE);
-    session.save(ours.then_some(StaffCommand::Rotate(scope))).await?;
-    Ok(ours)
 }
 
 /// Whether someone who was kicked or banned holds the current key.
@@ -202,9 +211,11 @@ fn is_exposed(view: &View, scope: Scope) -> bool {
 /// For after any command: a removal may have been queued, or its command killed before the rotation.
 pub async fn finish_removals(session: &Session<'_>) -> Result<()> {
     let (status, view) = (session.community.status().await?, session.community.view().await?);
-    let unattended = !session.community.has_resident_steward() && !status.steward_online;
-    if unattended && status.caught_up && view.may(Permissions::ROTATE) {
-        lock_out(session, Scope::Community, false).await?;
+    if !session.community.has_resident_steward()
+        && status.caught_up
+        && view.may(Permissions::ROTATE)
+    {
+        lock_out(session, Scope::Community, Urgency::LeftOver).await?;
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! Reading: history, following, and search.
 
+use std::time::Instant;
+
 use anyhow::{Result, bail};
 use folkmoot_client::{Channel, Membership};
 use folkmoot_protocol::ids::ChannelId;
@@ -7,6 +9,7 @@ use folkmoot_runtime::{Page, Post, Update, names};
 use serde_json::json;
 
 use super::output::{count, indented, note, remarks};
+use super::session::EXPLAIN;
 use super::status::standing;
 use super::{Session, chat, time};
 
@@ -104,7 +107,7 @@ async fn fetch(
         return Ok(false);
     }
     let mut until = if let Page::Before(cursor) = page { Some(cursor.at_ms / 1000) } else { None };
-    let (mut locked, mut unanswered) = (0, 0);
+    let (mut locked, mut unanswered, mut told) = (0, 0, Instant::now());
     let more = loop {
         let fetching = community.fetch_history(channel, until, limit.min(FETCH));
         let Some(fetched) = session.wait(session.patience(), fetching).await?.transpose()? else {
@@ -118,7 +121,10 @@ async fn fetch(
         if stored.iter().filter(|post| post.at_ms / 1000 > next).count() >= limit {
             break true;
         }
-        note(format_args!("fetched back to {}…", time::written(next)));
+        if told.elapsed() >= EXPLAIN {
+            note(format_args!("fetched back to {}…", time::written(next)));
+            told = Instant::now();
+        }
         until = Some(next);
     };
     if locked > 0 {

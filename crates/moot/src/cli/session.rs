@@ -20,7 +20,7 @@ const CATCH_UP: (Duration, Duration) = (Duration::from_secs(2), Duration::from_s
 /// How long a finished command stays to give its work to the slower relays.
 const LINGER: Duration = Duration::from_secs(3);
 /// A wait longer than this is explained, and the explanation is kept up to date this often.
-const EXPLAIN: Duration = Duration::from_secs(1);
+pub const EXPLAIN: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(100);
 
 /// The work is on the disk and will go out, but the relays have not saved it yet.

@@ -79,7 +79,7 @@ fn one_identity_works_on_two_devices_at_once() {
 fn commands_share_a_home_with_each_other_and_with_a_steward_even_a_frozen_one() {
     let mut world = World::new();
     let olive = world.owner.clone();
-    let [ana] = world.admit(["ana"]);
+    let [ana, _] = world.admit(["ana", "spam"]);
     let (steward, follower) = (olive.steward(), ana.follow());
     together(0..12, |number| olive.say(&format!("together {number}")));
     assert_eq!(olive.read().len(), 12);
@@ -93,6 +93,7 @@ fn commands_share_a_home_with_each_other_and_with_a_steward_even_a_frozen_one() 
     until("the steward has finished", || olive.status()["queued"] == 0);
     steward.signal(Signal::STOP);
     olive.say("past the frozen steward");
+    assert_eq!(olive.json(["ban", "spam"])["locked_out"], true);
     steward.signal(Signal::CONT);
     follower.prints("past the frozen steward");
     steward.signal(Signal::TERM);

@@ -59,6 +59,7 @@ fn relays_that_come_back_empty_are_refilled() {
     let steward = olive.steward();
     for relay in &mut world.relays {
         let held = kept(relay);
+        assert!(!held.is_empty());
         relay.restore(&[]);
         until("the relay has been refilled", || kept(relay).is_superset(&held));
     }

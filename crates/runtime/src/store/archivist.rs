@@ -71,7 +71,7 @@ impl Archivist {
             checkpoint: None,
         };
         let this = Self { jobs, backlog: backlog.clone() };
-        Ok((this, thread::spawn(move || desk.work(&queue, &backlog))))
+        Ok((this, super::spawn("archivist", move || desk.work(&queue, &backlog))))
     }
 
     pub fn send(&self, job: Job) {
@@ -175,7 +175,8 @@ impl<F: Fn(Update)> Desk<F> {
             && self.checkpoint.as_ref().is_none_or(JoinHandle::is_finished)
         {
             let (folder, me) = (archive.folder.clone(), archive.me);
-            self.checkpoint = Some(thread::spawn(move || Archive::open(&folder, me)?.checkpoint()));
+            self.checkpoint =
+                Some(super::spawn("checkpoint", move || Archive::open(&folder, me)?.checkpoint()));
             self.commits = 0;
         }
         Ok(())

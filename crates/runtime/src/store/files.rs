@@ -1,8 +1,8 @@
 //! Files and databases that only their owner can read.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use rusqlite::{Connection, TransactionBehavior};
@@ -14,6 +14,10 @@ const FORMAT: u32 = 1;
 
 pub(crate) fn create_folder(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))?;
+    // An empty folder was made for us. One with other things in it is not ours to close.
+    if fs::read_dir(path).map_err(Error::at(path))?.next().is_none() {
+        _ = fs::set_permissions(path, Permissions::from_mode(0o700));
+    }
     sync_name(path).map_err(Error::at(path))
 }
 

@@ -19,6 +19,8 @@ mod sqlite;
 #[cfg(test)]
 mod tests;
 
+use std::thread::{self, JoinHandle};
+
 pub(crate) use archive::Archive;
 pub(crate) use archivist::{Archivist, Job};
 pub(crate) use files::{create_folder, write_file};
@@ -29,7 +31,11 @@ pub(crate) use query::{Hides, Reader};
 pub(crate) use scribe::Scribe;
 pub use sqlite::Sqlite;
 
-use crate::Error;
+use crate::Result;
+
+fn spawn(name: &str, work: impl FnOnce() -> Result<()> + Send + 'static) -> JoinHandle<Result<()>> {
+    thread::Builder::new().name(name.into()).spawn(work).expect("the system has no more threads")
+}
 
 /// Called once all that was queued before it is stored, or storing it has failed.
-pub(crate) type Callback = Box<dyn FnOnce(Result<(), Error>) + Send>;
+pub(crate) type Callback = Box<dyn FnOnce(Result<()>) + Send>;

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
 use folkmoot_client::Write;
 use tokio::sync::oneshot;
@@ -42,7 +42,7 @@ impl Scribe {
         health: impl Fn(Option<&Error>) + Send + 'static,
     ) -> (Self, JoinHandle<Result<()>>) {
         let (jobs, queue) = mpsc::channel();
-        let thread = thread::spawn(move || {
+        let thread = super::spawn("scribe", move || {
             let result = work(&ledger, &seat, &queue, health);
             // The seat is held until the files are closed, for whoever waits to delete them.
             drop(ledger);

@@ -14,7 +14,7 @@ use tempfile::tempdir;
 
 use super::*;
 use crate::driver::{Clock, Storage, SystemClock};
-use crate::{Result, Update};
+use crate::{Error, Update};
 
 const ANA: MemberKey = PublicKey([1; 32]);
 const BO: MemberKey = PublicKey([2; 32]);
@@ -174,6 +174,21 @@ async fn amendments_apply_in_any_order_and_only_from_the_author_in_the_channel()
         );
         assert_eq!(process.reader.names().unwrap()[&ANA], "name 12");
     }
+}
+
+#[tokio::test]
+async fn the_removed_cannot_announce_posts_or_rewrite_old_ones_by_backdating() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    let unverified = |arrival| Arrival { hidden: Some(Hidden::Unverified), ..arrival };
+    let (seen, late) = (post(1, "seen in time"), unverified(post(2, "fetched late")));
+    let edit = |of: &Arrival| {
+        unverified(arrival(ANA, HALL, 3, Body::Edit { of: of.message.id, text: "edited".into() }))
+    };
+    assert_eq!(process.keep([edit(&seen), edit(&late), seen, late]).await, ["seen in time"]);
+    let posts = process.reader.page(HALL, Page::Newest, 9).unwrap();
+    let shown = Vec::from_iter(posts.iter().map(|post| (&*post.text, post.unverified)));
+    assert_eq!(shown, [("seen in time", false), ("edited", true)]);
 }
 
 #[tokio::test]

@@ -1,0 +1,74 @@
+//! What docs/bots.md promises a bot, against a real relay.
+
+use std::time::Duration;
+
+use folkmoot_relay::{Config, Relay};
+use folkmoot_runtime::client::{InviteTerms, Outcome, StaffCommand};
+use folkmoot_runtime::protocol::ids::ChannelId;
+use folkmoot_runtime::protocol::message::Body;
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Result, Update, Updates, names};
+
+async fn say(community: &Community, channel: ChannelId, text: &str) -> Result<()> {
+    community.send_tracked(channel, Body::text(text)).await?.saved().await.map(drop)
+}
+
+/// The posts that come before `last` accepts an update.
+async fn posts_until(updates: &mut Updates, last: impl Fn(&Update) -> bool) -> Vec<String> {
+    let mut texts = Vec::new();
+    loop {
+        let update = updates.next().await.unwrap();
+        if let Update::Posted { post, .. } = &update {
+            texts.push(post.text.clone());
+        }
+        if last(&update) {
+            return texts;
+        }
+    }
+}
+
+async fn story() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let home = |name| Home::create(folder.path().join(name), name, Identity::generate(), None);
+    let owner =
+        home("owner")?.found("Commons", vec![relay.url().to_string()], Duty::Steward).await?;
+    let Outcome::Invite(invite) = owner.staff(StaffCommand::Invite(InviteTerms::default())).await?
+    else {
+        panic!("no invite");
+    };
+    let general = names::channel(&owner.view().await?, "general")?.id;
+    let following = |update: &Update| matches!(update, Update::Following(_));
+
+    let home = home("bot")?;
+    let bot = home.join(*invite, Duty::Member).await?;
+    let mut updates = bot.updates();
+    bot.until(|status| status.hold.is_none()).await?;
+    bot.follow(general).await?;
+    posts_until(&mut updates, following).await;
+    say(&owner, general, "while it ran").await?;
+    assert_eq!(
+        posts_until(&mut updates, |update| matches!(update, Update::Posted { .. })).await,
+        ["while it ran"]
+    );
+    assert!(matches!(home.forget(bot.id()).await, Err(Error::InUse)));
+    bot.close().await?;
+    while updates.next().await.is_some() {}
+    assert!(matches!(bot.status().await, Err(Error::Stopped(_))));
+
+    say(&owner, general, "while it was away").await?;
+    owner.staff(StaffCommand::Rotate(general.scope())).await?;
+    say(&owner, general, "under a new key").await?;
+    let bot = home.connect(bot.id(), Duty::Member).await?;
+    let mut updates = bot.updates();
+    bot.follow(general).await?;
+    let mut missed = posts_until(&mut updates, following).await;
+    missed.sort();
+    assert_eq!(missed, ["under a new key", "while it was away"]);
+    assert_eq!(bot.stored_after(0, 9).await?.len(), 3);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restarted_bot_hears_what_it_missed_and_nothing_twice() {
+    tokio::time::timeout(Duration::from_secs(120), story()).await.unwrap().unwrap();
+}
