@@ -165,8 +165,9 @@ fn events_pass_through_import_a_mirror_and_export() {
     assert_eq!(output.stdout, b"100 stored, 0 skipped, 1 invalid\n");
 
     let upstream = Process::start(source.path(), &[]);
+    let without_tls = upstream.url.replace("ws:", "wss:");
     let mirror =
-        Process::start(copy.path(), &["--mirror=ws://127.0.0.1:1", "--mirror", &upstream.url]);
+        Process::start(copy.path(), &["--mirror", &without_tls, "--mirror", &upstream.url]);
     assert_eq!(Client::connect(&mirror.url).query(json!({})).len(), 100);
     drop((upstream, mirror));
     assert_eq!(export(copy.path()), export(source.path()));

@@ -44,7 +44,7 @@ fn upstream(complaint: impl ToString) -> MirrorError {
 }
 
 /// Fetches what the relay at `url` has and the stopped relay in `data` lacks, within `limits`.
-/// The other relay is trusted with nothing. What was fetched before an error is kept.
+/// Every event is verified. What was fetched before an error is kept.
 pub fn mirror(data: &Path, url: &str, limits: &Limits) -> Result<Imported, MirrorError> {
     let store = Store::open(data)?;
     let mut mirror = Mirror { socket: connect(url)?, store, limits, imported: Imported::default() };
@@ -120,7 +120,10 @@ impl Mirror<'_> {
             to_hex(&negentropy.initiate().map_err(broken)?)
         ]))?;
         loop {
-            let (verb, body) = self.receive("sync", Instant::now() + PATIENCE)?;
+            // Some relays ignore what they do not know. If the connection is dead, paging finds out.
+            let Ok((verb, body)) = self.receive("sync", Instant::now() + PATIENCE) else {
+                return Ok(Reconciled::Unsupported);
+            };
             let message = match &*verb {
                 "NEG-MSG" => {
                     sync_message(&body).map_err(|why| upstream(format_args!("sent {why}")))?

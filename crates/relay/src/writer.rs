@@ -35,7 +35,7 @@ pub struct Writer<'a> {
     shared: &'a Shared,
     /// Why the last write failed, until the store has been opened afresh.
     failure: Option<Refusal>,
-    /// Every event before this second is gone.
+    /// Every event before this second is gone, so sweeps need not wade through its tombstones.
     expired_before: u64,
     next_upkeep: Instant,
 }
@@ -66,6 +66,10 @@ impl<'a> Writer<'a> {
     }
 
     fn save(&mut self, group: &[Submission]) {
+        // An event admitted just before it came of age may belong to a second that has been swept.
+        let dates = group.iter().map(|submission| submission.event.position.created_at());
+        self.expired_before = dates.fold(self.expired_before, u64::min);
+
         let verdicts = match self.failure.clone() {
             Some(failure) => Err(failure),
             None => self.commit(group).map_err(|error| self.fail(error)),
@@ -132,10 +136,7 @@ impl<'a> Writer<'a> {
 
     /// Removes one commit's worth of the events before `second`, oldest first.
     fn expire(&mut self, second: u64) -> Result<(), Error> {
-        // An event admitted just before it came of age may be committed after its second was swept.
-        const LATE_SECONDS: u64 = 60;
-
-        let from = self.expired_before.saturating_sub(LATE_SECONDS);
+        let from = self.expired_before;
         if second <= from {
             return Ok(());
         }
