@@ -214,11 +214,10 @@ impl Audit {
             if self.copying.is_none() && core.io.due(self.audited.0 + wait) {
                 self.audited = (core.io.now, open);
                 // The very newest may still be on their way.
-                let settled = core
-                    .authority
-                    .events()
-                    .rev()
-                    .find(|event| event.at() + RUMOUR.as_secs() < core.io.unix_s());
+                let settled = core.authority.events().rev().find(|event| {
+                    event.at().saturating_add(RUMOUR.as_secs()) < core.io.unix_s()
+                        && core.authority.event_rank(event.id()).is_some()
+                });
                 let recent = settled.map(|event| event.id()).into_iter().chain([epoch]);
                 let ids: Vec<_> =
                     [core.address.community.genesis()].into_iter().chain(recent).collect();
@@ -323,7 +322,7 @@ fn chat_addresses(core: &Core) -> Vec<Tag> {
 /// Puts a copied parcel in an envelope of today, for a relay that takes no old dates. It goes only where it will be
 /// looked for, so that nobody takes it for news.
 fn redate(core: &mut Core, link: usize, envelope: &Envelope) {
-    let old = envelope.created_at + STALE_S < core.io.unix_s();
+    let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
     let Some(event) = Received::parse(envelope.json()).ok().filter(|_| old) else { return };
     let live = match Cargo::open(&event.content, &core.address) {
         Some(Cargo::Piece(_)) => {

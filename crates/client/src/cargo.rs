@@ -6,6 +6,7 @@ use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::Piece;
+use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
 use folkmoot_protocol::pack::unpack;
 use folkmoot_protocol::wire::Parcel;
 
@@ -16,6 +17,7 @@ pub enum Cargo {
     Pack {
         events: Vec<Unverified>,
         needs: Vec<EventId>,
+        weight: usize,
     },
     Piece(Piece),
     Delivery(Box<[u8]>),
@@ -35,7 +37,8 @@ impl Cargo {
                 let inside: BTreeSet<_> = events.iter().map(Unverified::id).collect();
                 let cited: BTreeSet<_> =
                     events.iter().flat_map(Unverified::parents).copied().collect();
-                Self::Pack { needs: cited.difference(&inside).copied().collect(), events }
+                let weight = events.iter().map(|event| size_of_val(event) + event.size()).sum();
+                Self::Pack { needs: cited.difference(&inside).copied().collect(), events, weight }
             }
             Parcel::Piece(bytes) => Self::Piece(Piece::new(&bytes)),
             Parcel::Delivery(payload) => Self::Delivery(payload),
@@ -49,6 +52,14 @@ impl Cargo {
             Self::Event(event) => std::slice::from_ref(event),
             Self::Pack { events, .. } => events,
             _ => &[],
+        }
+    }
+
+    /// About the memory that a pack takes, which can be 15 times its size. None counts for less than a full one's size.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Pack { weight, .. } => MAX_PAYLOAD_BYTES.max(*weight),
+            _ => 0,
         }
     }
 

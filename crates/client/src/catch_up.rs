@@ -273,7 +273,8 @@ impl CatchUp {
             self.complain_at = None;
             let events: Vec<_> =
                 self.missing(core, &Log::default()).into_iter().take(MAX_PARENTS).collect();
-            if core.is_member() && !self.waited_for.is_empty() {
+            // A newcomer's own admission may be among what waits.
+            if !self.waited_for.is_empty() {
                 core.ask(Ask::Stuck { events });
             }
         }

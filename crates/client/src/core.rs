@@ -90,10 +90,11 @@ impl Core {
         SAVED_ACKS.min(self.net.majority())
     }
 
+    /// Never above a majority: staff need a quorum too, so with one relay down nobody could undo the setting.
     pub fn update_quorum(&mut self) {
         self.quorum = match rules::number(&self.authority, Field::SendQuorum) {
             0 => self.net.majority(),
-            set => (set as usize).clamp(self.saved_acks(), self.net.count()),
+            set => (set as usize).clamp(self.saved_acks(), self.net.majority()),
         };
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_protocol::authority::Removal;
 use folkmoot_protocol::authority::{Rotation, Verdict, Void};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, Scope};
@@ -134,7 +135,7 @@ impl Epochs {
         let behind = earlier.any(|&earlier| {
             core.authority.is_placed(earlier) && !core.authority.covers(epoch, earlier)
         });
-        if behind || core.authority.sendable(scope).is_err() {
+        if behind || core.authority.sendable(scope).is_err() || is_reopened(core, scope) {
             Some(Hold::AwaitingRotation)
         } else {
             core.keyring.secret(epoch).is_none().then_some(Hold::NoKey)
@@ -276,6 +277,15 @@ impl Epochs {
         }
         core.io.emit(Event::Adopted { scope, epoch });
     }
+}
+
+/// Whether someone whom only the community's key kept out of a private channel is entitled to that key again.
+fn is_reopened(core: &Core, scope: Scope) -> bool {
+    let is_back = |removal: &Removal<'_>| {
+        !matches!(removal.event.action(), Action::Kick { scope: Scope::Channel(_), .. })
+            && core.authority.is_member(Scope::Community, removal.target)
+    };
+    scope != Scope::Community && core.authority.pending_removals(scope).iter().any(is_back)
 }
 
 fn accept(core: &mut Core, epoch: EventId, secret: &EpochSecret) {

@@ -117,12 +117,10 @@ pub const SEARCH_AGAIN: (Duration, Duration) = (ms(250), secs(30));
 pub const PATIENT_PASSES: u32 = 12;
 /// Buckets of packs and of loose events asked for at once.
 pub const CLIMB_BUCKETS: (u64, u64) = (512, 32);
-/// Packs kept until the ones before them arrive.
-pub const STASHED_PACKS: usize = 512;
+/// Memory for packs that wait for the ones before them: all that one search can bring.
+pub const STASH_BYTES: usize = 32 << 20;
 /// Envelopes from outside the staff after which a client asks for staff authors only.
 pub const JUNK: u32 = 8;
-/// Void events remembered in case something comes to cite them.
-pub const UNSTORED: usize = 4_096;
 /// The time between searches for a control event that only a message has named.
 pub const RUMOUR: Duration = secs(2);
 
@@ -146,6 +144,8 @@ pub const STUCK: Duration = secs(5);
 pub const SHOWN_WHEN_STUCK: usize = 8;
 /// Bytes of envelopes waiting for a key, and messages waiting for their author's admission or pardon.
 pub const HELD: (usize, usize) = (8 << 20, 4_096);
+/// Of those messages, the length above which one is long, and the most bytes that it may find ahead of it.
+pub const HELD_TEXT: (usize, usize) = (1_000, 4 << 20);
 /// How long a message waits for the admission of its author.
 pub const STRANGERS_WAIT: Duration = secs(120);
 /// Pages of history fetched at once. The rest wait their turn.
@@ -183,6 +183,8 @@ pub const ENDING_WAITS: Duration = ms(1_500);
 pub const PIECES_HEAD_START: Duration = ms(150);
 /// The least time between rotations that members' requests bring about.
 pub const REPAIR_ROTATION: Duration = secs(3);
+/// How often a member's word that it is stuck may bring a batch of removals forward. Nobody can check that word.
+pub const STUCK_HEEDED: Duration = secs(300);
 /// Members reporting rubbish in one epoch at which it is replaced, and at which nothing of its maker's is kept.
 pub const COMPLAINTS: (usize, usize) = (16, 128);
 /// Epoch keys handed over with one batch of admissions. In a rush, newcomers ask for earlier ones as they need them.

@@ -64,7 +64,7 @@ pub struct Consignment {
 pub struct Log {
     /// Packs that came before those that they follow.
     stash: Vec<Consignment>,
-    /// Void events go to disk only once something authorised cites them, or anyone could fill it.
+    /// Void events go to disk only once something authorised cites them, or anyone could fill it. The fold bounds them.
     unstored: BTreeSet<EventId>,
     junk: u32,
     /// Goes up whenever events are placed or begin to wait.
@@ -82,11 +82,12 @@ impl Log {
             }
         }
         if !is_ready(&consignment, &core.authority) {
-            if self.stash.len() >= STASHED_PACKS {
-                self.stash.remove(0);
-                self.note_junk(core, consignment.publisher);
+            self.stash.push(consignment);
+            while self.stash.iter().map(|pack| pack.cargo.weight()).sum::<usize>() > STASH_BYTES {
+                let oldest = self.stash.remove(0);
+                self.note_junk(core, oldest.publisher);
             }
-            return self.stash.push(consignment);
+            return;
         }
         self.fold(core, &consignment);
         while let Some(next) =
@@ -135,7 +136,7 @@ impl Log {
         for (event, authorised) in &step.placed {
             if *authorised {
                 self.store(core, event.clone());
-            } else if self.unstored.len() < UNSTORED {
+            } else {
                 self.unstored.insert(event.id());
             }
             core.io.emit(Event::Control(event.clone()));

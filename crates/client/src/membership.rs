@@ -56,7 +56,7 @@ impl Standing {
         let invite = Box::new(Endorsement::new(&invite.key(), core.address.community, core.key()));
         let declined =
             rules::number(&core.authority, folkmoot_protocol::control::Field::Declined(core.key()));
-        self.set(core, Wish::Join { invite, at: core.io.unix_s().max(declined + 1) });
+        self.set(core, Wish::Join { invite, at: core.io.unix_s().max(declined.saturating_add(1)) });
         Ok(())
     }
 

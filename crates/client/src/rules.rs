@@ -42,11 +42,9 @@ pub fn is_leave(action: &Action) -> bool {
     matches!(action, Action::Kick { left: true, .. })
 }
 
-/// An edition about a member binds only someone who ranks below its editor.
+/// Only those who outrank a member can make an edition about them, or undo one.
 fn binding(authority: &Authority, field: Field, member: MemberKey) -> Option<(&Value, EventId)> {
-    authority
-        .edition(field)
-        .filter(|(_, edit)| authority.event_rank(*edit) > Some(authority.rank(member)))
+    authority.edition_above(field, authority.rank(member))
 }
 
 /// From when and until when a member may not post.

@@ -185,6 +185,19 @@ impl View {
         })
     }
 
+    /// The rank and permissions with which a field was set.
+    fn editor(&self, field: Field) -> (Rank, Permissions) {
+        let authority = &self.authority;
+        let edit = authority.edition(field).and_then(|(_, edit)| authority.event(edit));
+        let under = edit
+            .filter(|edit| Some(edit.signer()) != authority.owner())
+            .and_then(|edit| edit.under());
+        match under.and_then(|grant| authority.event(grant)).map(|grant| grant.action()) {
+            Some(&Action::Grant { rank, permissions, .. }) => (rank, permissions),
+            _ => (Rank::OWNER, Permissions::all()),
+        }
+    }
+
     /// The community's own roles, seniors first. Admin and moderator are presets, and are not listed.
     pub fn roles(&self) -> Vec<Role> {
         let all = self
@@ -192,17 +205,19 @@ impl View {
             .editions_in(Field::RoleName(RoleId([0; 16]))..=Field::RoleName(RoleId([0xff; 16])));
         let role = |(field, ..): (Field, &Value, EventId)| match field {
             Field::RoleName(id) if !rules::flag(&self.authority, Field::RoleDeleted(id)) => {
+                // Or a junior could raise a role, and wait for a senior to give it to them.
+                let (below, _) = self.editor(Field::RoleRank(id));
+                let (_, within) = self.editor(Field::RolePermissions(id));
                 Some(Role {
                     id,
                     name: self.words(field),
                     rank: Rank(
-                        self.number(Field::RoleRank(id))
-                            .unwrap_or(1)
-                            .min(u64::from(Rank::OWNER.0 - 1)) as u8,
+                        self.number(Field::RoleRank(id)).unwrap_or(1).min(u64::from(below.0 - 1))
+                            as u8,
                     ),
                     permissions: Permissions::from_bits_truncate(
                         self.number(Field::RolePermissions(id)).unwrap_or(0) as u32,
-                    ),
+                    ) & within,
                     colour: self
                         .number(Field::RoleColour(id))
                         .map(|colour| colour as u32 & 0xff_ffff),

@@ -154,6 +154,14 @@ impl SecretKey {
         Secret(self.pair.secret_bytes())
     }
 
+    /// Of the two secrets that have this x-only key, the one that BIP-340 signs with.
+    pub fn even_secret(&self) -> Secret {
+        match self.pair.x_only_public_key().1 {
+            Parity::Even => self.secret(),
+            Parity::Odd => Secret(self.pair.secret_key().negate().secret_bytes()),
+        }
+    }
+
     /// This identity's member key in a community that someone else founded.
     pub fn member_key(&self, community: CommunityId) -> Self {
         Self::from_seed(&self.secret().derive("folkmoot/1/member", &[&community.0]))

@@ -3,7 +3,7 @@
 use rand::CryptoRng;
 
 use crate::codec::{Codec, DecodeError};
-use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
+use crate::crypto::{self, CryptoError, SecretKey, Signature};
 use crate::ids::{CommunityId, EventId, IdentityTag, MemberKey, PublicKey};
 use crate::limits::{MAX_EPOCHS_ASKED, MAX_NAME_BYTES, MAX_PARENTS};
 use crate::wire::EnvelopeError;
@@ -134,7 +134,7 @@ impl Door {
     }
 
     pub fn identity_tag(&self, identity: PublicKey) -> IdentityTag {
-        IdentityTag(Secret::tag(&self.0.secret(), "folkmoot/1/identity", &[&identity.0]))
+        IdentityTag(self.0.even_secret().tag("folkmoot/1/identity", &[&identity.0]))
     }
 
     /// Opens a request and checks every signature in it.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
-use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message, epoch_ref};
+use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, Tag};
 
 use crate::catch_up::CatchUp;
@@ -58,14 +58,17 @@ pub struct Reader {
     /// Envelopes under keys that we lack, or that came while we were catching up.
     locked: BTreeMap<(EpochRef, Option<EpochRef>), VecDeque<Locked>>,
     locked_bytes: usize,
+    /// Whether anything has happened that could open one of them.
+    retry: bool,
     /// Envelopes of history that there was no room to keep.
     pub overflowed: usize,
     /// Messages whose authors' admissions have not arrived.
     strangers: VecDeque<Held>,
     /// Messages of the removed, with the removal, which may yet turn out void.
     silenced: VecDeque<(Held, EventId)>,
-    /// Who posted in which turn of a channel in slow mode.
-    turns: Recent<(ChannelId, MemberKey, u64), MessageId>,
+    /// Who posted in which turn of a channel in slow mode. Late posts have turns of their own, since any relay can
+    /// replay one.
+    turns: Recent<(ChannelId, MemberKey, u64, bool), MessageId>,
     known_head: Option<EventId>,
     /// Envelopes that were no use since addresses last moved.
     pub junk: u64,
@@ -77,6 +80,7 @@ impl Reader {
             keys: Map::default(),
             locked: BTreeMap::new(),
             locked_bytes: 0,
+            retry: false,
             overflowed: 0,
             strangers: VecDeque::new(),
             silenced: VecDeque::new(),
@@ -105,7 +109,8 @@ impl Reader {
         if core.informed && (self.keys.contains_key(&key) || self.find_key(core, key).is_ok()) {
             return self.open(core, catch_up, key, &envelope);
         }
-        core.net.stirred |= !self.locked.contains_key(&(key.community, key.channel));
+        self.retry |= !self.locked.contains_key(&(key.community, key.channel));
+        core.net.stirred |= self.retry && core.informed;
         self.locked_bytes += envelope.content.len();
         self.locked.entry((key.community, key.channel)).or_default().push_back(envelope);
         self.make_room(core);
@@ -175,6 +180,13 @@ impl Reader {
     fn judge(&mut self, core: &mut Core, held: Held) {
         let (message, authority) = (&held.message, &core.authority);
         let (content, sent) = (&message.content, message.sent_ms / 1000);
+        // A live message is judged by our clock, or backdating would get round every rule.
+        let now = core.io.unix_ms();
+        let at = if held.way == Way::Live {
+            sent.max((now / 1000).saturating_sub(CHAT_LIFETIME.as_secs()))
+        } else {
+            sent
+        };
         let (mut hidden, mut unverified) = (None, false);
         if !authority.is_member(content.channel.scope(), content.author) {
             let removals = authority.removals(content.channel.scope(), content.author);
@@ -184,13 +196,13 @@ impl Reader {
                 .map(|removal| removal.event)
                 .peekable();
             if standing.peek().is_none() {
-                return push_bounded(&mut self.strangers, held);
+                return self.junk += push_bounded(&mut self.strangers, held, |held| held);
             }
             let epoch = self.keys.get(&message.key).map(|key| key.epoch);
             // Those who leave of their own accord do not take back what they had said.
             let silences = |removal: &&Arc<folkmoot_protocol::control::ControlEvent>| {
                 !rules::is_leave(removal.action())
-                    || sent > removal.at().saturating_add(RESUME_SLACK_S)
+                    || at > removal.at().saturating_add(RESUME_SLACK_S)
                     || epoch.is_none_or(|epoch| authority.in_past(removal.id(), epoch))
             };
             if let Some(removal) = standing.find(silences) {
@@ -199,19 +211,13 @@ impl Reader {
                 if held.way != Way::History {
                     self.junk += 1;
                     let removal = removal.id();
-                    return push_bounded(&mut self.silenced, (held, removal));
+                    push_bounded(&mut self.silenced, (held, removal), |(held, _)| held);
+                    return;
                 }
                 hidden = (!before).then_some(Hidden::AuthorRemoved);
                 unverified = true;
             }
         }
-        // A live message is judged by our clock, or backdating would get round every rule.
-        let now = core.io.unix_ms();
-        let at = if held.way == Way::Live {
-            sent.max((now / 1000).saturating_sub(CHAT_LIFETIME.as_secs()))
-        } else {
-            sent
-        };
         let hidden = rules::hides(authority, content.author, message.id)
             .or(hidden)
             .or_else(|| match rules::forbids(authority, content, at.min(now / 1000))? {
@@ -219,11 +225,12 @@ impl Reader {
                 _ => Some(Hidden::StaffOnly),
             })
             .or_else(|| {
-                let at = at.min(now / 1000 + CHAT_LIFETIME.as_secs());
+                let (late, at) = (at > sent, at.min(now / 1000 + CHAT_LIFETIME.as_secs()));
                 let turn = (
                     content.channel,
                     content.author,
-                    at / rules::slow_mode(authority, content, sent)?,
+                    at / rules::slow_mode(authority, content, at)?,
+                    late,
                 );
                 let taken = self.turns.get(&turn).is_some_and(|&first| first != message.id);
                 if !taken {
@@ -242,7 +249,8 @@ impl Reader {
     }
 
     pub fn drive(&mut self, core: &mut Core, catch_up: &mut CatchUp, epochs: &mut Epochs) {
-        if !self.locked.is_empty() && core.informed {
+        self.retry |= core.news.keys || core.news.in_fold() || !core.informed;
+        if core.informed && std::mem::take(&mut self.retry) {
             self.unlock(core, catch_up, epochs);
         }
         if core.news.revised {
@@ -314,16 +322,21 @@ impl Reader {
 }
 
 fn find_epoch(core: &Core, scope: Scope, named: EpochRef) -> Option<EventId> {
-    core.authority
-        .rotations(scope)
-        .rev()
-        .map(|rotation| rotation.event.id())
-        .find(|&id| epoch_ref(id) == named)
+    core.authority.rotation_starting_with(scope, &named)
 }
 
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
-    if queue.len() >= HELD.1 {
-        queue.pop_front();
+/// Returns how many were dropped to make room.
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, held: fn(&T) -> &Held) -> u64 {
+    let length = |item: &T| match &held(item).message.content.body {
+        Body::Post { text, .. } | Body::Edit { text, .. } => text.len(),
+        _ => 0,
+    };
+    let mut ahead = if length(&item) > HELD_TEXT.0 { queue.iter().map(length).sum() } else { 0 };
+    let mut dropped = 0;
+    while queue.len() >= HELD.1 || ahead > HELD_TEXT.1 {
+        ahead = ahead.saturating_sub(queue.pop_front().as_ref().map_or(0, length));
+        dropped += 1;
     }
     queue.push_back(item);
+    dropped
 }

@@ -118,6 +118,14 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
             }
             match (field, setting) {
                 (Field::Timeout(member) | Field::MessageRemoved(member, _), _) => above(member),
+                (Field::RoleRank(_), &Setting::Number(rank))
+                    if rank >= authority.rank(me).0.into() =>
+                {
+                    invalid("a role must rank below whoever edits it")
+                }
+                (Field::RolePermissions(_), &Setting::Number(bits)) => {
+                    permitted(Permissions::from_bits_truncate(bits as u32))
+                }
                 (Field::Relays, Setting::Text(list)) => {
                     Ok(check_relays(&list.lines().map(str::to_owned).collect::<Vec<_>>())?)
                 }

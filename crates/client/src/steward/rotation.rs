@@ -76,6 +76,8 @@ pub struct Rotor {
     complaints: BTreeSet<MemberKey>,
     distrusted: BTreeSet<MemberKey>,
     stuck: bool,
+    /// When a member who says so will next be believed.
+    heed_stuck: Duration,
     /// We have ended a term ourselves, so there is no turn to wait for.
     own: bool,
     demand: Demand,
@@ -237,7 +239,9 @@ impl Rotor {
         if held {
             self.urgent = self.urgent.min(Some(core.io.now)).or(Some(core.io.now));
         }
-        if std::mem::take(&mut self.stuck) && self.schedule.forced {
+        if std::mem::take(&mut self.stuck) && self.schedule.forced && self.heed_stuck <= core.io.now
+        {
+            self.heed_stuck = core.io.now + STUCK_HEEDED;
             self.someone_is_left_out(core);
         }
         let Some(epoch) = epoch else { return };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{EventId, Scope};
 
 use crate::core::Core;
 use crate::limits::*;
@@ -18,6 +18,9 @@ pub struct Schedule {
     due: Option<i64>,
     /// Whether any of those is a kick or a ban, and not a leave.
     pub forced: bool,
+    /// One of those that the last epoch came without. It waits for one more batch, and no later epoch puts it off again.
+    passed_over: Option<EventId>,
+    epoch: Option<EventId>,
     started: bool,
 }
 
@@ -40,12 +43,11 @@ impl Schedule {
         let claimed = |event: &ControlEvent| {
             now - 1000 * core.io.unix_s().saturating_sub(event.at()).min(24 * 3600) as i64
         };
+        let epoch = core.authority.epoch(scope);
+        let moved = std::mem::replace(&mut self.epoch, epoch) != epoch;
         if !std::mem::replace(&mut self.started, true) {
-            self.last_rotation = core
-                .authority
-                .epoch(scope)
-                .and_then(|id| core.authority.event(id))
-                .map(|event| claimed(event));
+            self.last_rotation =
+                epoch.and_then(|id| core.authority.event(id)).map(|event| claimed(event));
             let pending = core.authority.pending_removals(scope);
             let answered = |event: &&std::sync::Arc<ControlEvent>| {
                 pending.iter().all(|removal| removal.event.id() != event.id())
@@ -59,14 +61,22 @@ impl Schedule {
             self.last_removal = earlier.find(answered).map(|event| claimed(event));
             return self.reconsider(core, scope, |event| claimed(event));
         }
-        let rotated = |event: &ControlEvent| matches!(event.action(), Action::Rotate { scope: rotated, .. } if *rotated == scope);
-        if let Some(rotation) = core.news.placed.iter().rfind(|event| rotated(event)) {
+        // Anyone can sign a rotation. Only one that becomes the epoch has answered anything.
+        if let Some(rotation) = epoch.filter(|_| moved).and_then(|id| core.authority.event(id)) {
             if rotation.signer() != core.key()
                 || self.last_rotation.is_none_or(|last| now - last > ms(ROTATING_CLAIM.1))
             {
                 self.last_rotation = Some(now);
             }
-            (self.due, self.forced) = (None, false);
+            let pending = core.authority.pending_removals(scope);
+            let mut missed = pending
+                .iter()
+                .map(|removal| removal.event)
+                .filter(|event| is_forced(event.action()));
+            if !missed.clone().any(|event| Some(event.id()) == self.passed_over) {
+                (self.due, self.passed_over) = (None, missed.next().map(|event| event.id()));
+            }
+            self.forced = false;
         }
         if core.news.has(|action| {
             matches!(action, Action::Kick { .. } | Action::Ban { .. } | Action::Rotate { .. })

@@ -21,7 +21,8 @@ use std::sync::Mutex;
 use anyhow::{Context, anyhow};
 use folkmoot_check::Promise;
 
-pub use plot::{Deed, Plot};
+pub use plot::{Deed, Plot, RelayPlot};
+pub use relay::Relay;
 pub use tape::{Entry, Observation, Tape};
 
 use self::world::World;

@@ -111,6 +111,11 @@ impl Relay {
         self.events.clear();
     }
 
+    /// What a NIP-09 request can do to all that a key published.
+    pub fn delete_by(&mut self, author: PublicKey) {
+        self.events.retain(|_, event| event.pubkey != author);
+    }
+
     pub fn disconnect(&mut self, link: usize) {
         self.subscriptions.retain(|(of, _), _| *of != link);
     }

@@ -10,7 +10,7 @@ use super::graph::{Graph, Node, Slots, extended};
 use super::trie::Trie;
 use super::view::View;
 use crate::codec::Codec;
-use crate::control::{Action, Edit, Field, Value};
+use crate::control::{Action, Edit, Field, Rank, Value};
 use crate::crypto;
 use crate::ids::EventId;
 
@@ -43,12 +43,18 @@ impl Editions {
         }
     }
 
+    fn winner_above(&self, view: View<'_>, field: Field, rank: Rank) -> Option<Slot> {
+        let graph = view.graph;
+        let candidates = self.candidates.get(&field)?.iter().rev().copied();
+        let counting =
+            candidates.filter(|&slot| graph[slot].rank() > rank && view.is_authorised(slot));
+        let newest = graph.newest(counting).0.into_iter();
+        newest.max_by_key(|&slot| (graph[slot].rank(), Reverse(graph.id(slot))))
+    }
+
     pub fn update(&mut self, view: View<'_>, field: Field) {
         let graph = view.graph;
-        let counting =
-            self.candidates[&field].iter().rev().copied().filter(|&slot| view.is_authorised(slot));
-        let newest = graph.newest(counting).0.into_iter();
-        let winner = newest.max_by_key(|&slot| (graph[slot].rank(), Reverse(graph.id(slot))));
+        let winner = self.winner_above(view, field, Rank::MEMBER);
         let loser = match winner {
             Some(winner) => self.winners.insert(field, winner),
             None => self.winners.remove(&field),
@@ -66,6 +72,15 @@ impl Authority {
     /// A field's value, and the event that set it.
     pub fn edition(&self, field: Field) -> Option<(&Value, EventId)> {
         let node = &self.graph[*self.editions.winners.get(&field)?];
+        Some((&edit_of(node, field).value, node.event.id()))
+    }
+
+    /// What [`edition`](Self::edition) would be if nobody of this rank or below had edited the field.
+    pub fn edition_above(&self, field: Field, rank: Rank) -> Option<(&Value, EventId)> {
+        if rank == Rank::MEMBER {
+            return self.edition(field);
+        }
+        let node = &self.graph[self.editions.winner_above(self.view(), field, rank)?];
         Some((&edit_of(node, field).value, node.event.id()))
     }
 

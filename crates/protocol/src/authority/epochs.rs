@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
@@ -50,6 +50,7 @@ pub(super) struct Realm {
     pub sendable: OnceLock<Result<(), Unsendable>>,
     rotations: OrdMap<Precedence, Slot>,
     heights: OrdMap<Slot, u32>,
+    ids: OrdSet<EventId>,
     counting: OrdMap<Precedence, Slot>,
 }
 
@@ -72,6 +73,7 @@ impl Realm {
         let highest = self.rotations.iter().rev().find(|(_, other)| graph.in_past(**other, slot));
         let height = highest.map_or(u32::from(slot > 0), |((height, ..), _)| height + 1);
         self.heights.insert(slot, height);
+        self.ids.insert(graph.id(slot));
         self.rotations.insert(self.precedence(graph, slot), slot);
     }
 
@@ -205,6 +207,12 @@ impl Authority {
             height,
             verdict: self.view().verdict(slot),
         })
+    }
+
+    /// The placed rotation of a scope, void or not, whose id starts this way.
+    pub fn rotation_starting_with(&self, scope: Scope, start: &[u8]) -> Option<EventId> {
+        let least = EventId(std::array::from_fn(|i| start.get(i).copied().unwrap_or(0)));
+        self.realms.get(scope)?.ids.get_next(&least).copied().filter(|id| id.0.starts_with(start))
     }
 
     /// The height of a placed rotation, among those of its own scope.

@@ -63,6 +63,9 @@ impl Authority {
             }
         }
         self.apply(&changes, &terms_before);
+        if !changes.terms.is_empty() {
+            self.sponsor_again(&changes);
+        }
         let placed = first..self.graph.nodes.len() as Slot;
         inserted.placed = placed.map(|slot| self.graph[slot].event.clone()).collect();
         inserted.revised = self.revised(first, &changes, &terms_before);
@@ -94,6 +97,21 @@ impl Authority {
                 cited.extend(event.parents());
                 self.parking.park(&self.graph, event, sponsor);
             }
+        }
+    }
+
+    /// Has those who turn out to be staff answer for the events that they signed before we knew it.
+    fn sponsor_again(&mut self, changes: &Changes) {
+        let by_new_staff = |parked: &&Parked| {
+            let signer = parked.event.signer();
+            changes.terms.contains_key(&signer)
+                && self.is_sitting(Some(signer))
+                && !self.is_sitting(parked.sponsor)
+        };
+        let parked = self.parking.events.iter().map(|(_, parked)| parked).filter(by_new_staff);
+        for event in parked.map(|parked| parked.event.clone()).collect::<Vec<_>>() {
+            self.parking.take(event.id());
+            self.park(event.clone(), Some(event.signer()));
         }
     }
 

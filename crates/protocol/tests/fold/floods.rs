@@ -181,3 +181,17 @@ fn forking_without_end_costs_the_same_for_each_fork() {
     assert!(fold.insert(log.events.pop().unwrap()).unwrap().revised);
     assert_eq!((fold.heads().len(), fold.banned_count()), (1, 0));
 }
+
+/// A newcomer hears the newest events first, before it can know that their signers are staff.
+#[test]
+fn void_events_are_placed_for_staff_whose_grant_came_after_their_events() {
+    let mut log = Log::new();
+    let mut fold = log.fold();
+    flood_by_strangers(&mut fold, 10_000, |_| log.last());
+    let meg = log.appoint(MEG, Rank::MODERATOR, Permissions::MODERATOR);
+    log.then(Actor(YUL, None), rotate(ALL));
+    log.then(Actor(YUL, None), rotate(ALL));
+    log.then(meg, ban(&[XAN]));
+    deliver(&mut fold, &log, [4, 3, 1, 2].map(|n| &log.events[n]).to_vec());
+    assert!(fold.is_banned(XAN));
+}

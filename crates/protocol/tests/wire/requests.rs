@@ -58,3 +58,15 @@ fn a_relay_cannot_be_counted_twice() {
     let relays = ["wss://a.example".to_owned(), "ws://A.example/".to_owned()];
     assert_eq!(check_relays(&relays), Err(LinkError::RepeatedRelay(relays[1].clone())));
 }
+
+/// A secret key and its negation have the same x-only public key.
+#[test]
+fn a_grant_cannot_make_its_holder_blind_to_banned_identities() {
+    let (door, holder, label) = (Door::of_owner(&key(1)), key(4), "folkmoot/1/door-seal");
+    let granted = door.for_grant(holder.public(), COMMUNITY, &mut rng()).unwrap();
+    let secret = holder.open_sealed(label, COMMUNITY, &granted).unwrap();
+    let negated = secp256k1::SecretKey::from_slice(&secret).unwrap().negate().secret_bytes();
+    let granted = holder.public().seal_to(label, COMMUNITY, &negated, &mut rng()).unwrap();
+    let theirs = Door::from_grant(&holder, COMMUNITY, &granted, door.public()).unwrap();
+    assert_eq!(theirs.identity_tag(key(3).public()), door.identity_tag(key(3).public()));
+}

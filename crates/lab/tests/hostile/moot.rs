@@ -1,0 +1,313 @@
+//! A small community on a virtual clock, whose members can also sign and publish whatever they like.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_client::{
+    Arrival, Client, Command, Connection, Event, InviteTerms, Membership, Now, Outcome, Output,
+    Saved, Setting, Setup, StaffCommand, Write,
+};
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field, Permissions, Rank};
+use folkmoot_protocol::crypto::{self, Secret, SecretKey};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
+use folkmoot_protocol::invite::{Address, Invite};
+use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::Envelope;
+use moot_lab::simulate::{Relay, RelayPlot};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+pub const OWNER: usize = 0;
+pub const ANN: usize = 1;
+pub const MEG: usize = 2;
+pub const XAN: usize = 3;
+pub const YUL: usize = 4;
+
+const RELAYS: usize = 3;
+const TICK: Duration = Duration::from_millis(20);
+
+/// The link over which hostile envelopes arrive. Nobody hears its answers.
+const ATTACKER: usize = usize::MAX - 1;
+
+pub struct Member {
+    pub client: Client,
+    pub events: Vec<Event>,
+    /// What it wrote to its control log on disk.
+    pub log: Vec<Arc<ControlEvent>>,
+    pub running: bool,
+}
+
+pub struct Moot {
+    pub members: Vec<Member>,
+    /// `None` for one that is down.
+    pub relays: Vec<Option<Relay>>,
+    pub address: Address,
+    pub rng: ChaCha20Rng,
+    /// The member, connection and relay of each link.
+    links: Vec<(usize, Connection, usize)>,
+    numbers: BTreeMap<(usize, Connection), usize>,
+    elapsed: Duration,
+}
+
+fn identity(member: usize) -> SecretKey {
+    SecretKey::from_seed(&Secret([member as u8; 32]))
+}
+
+fn setup(member: usize) -> Setup {
+    let (identity, name, seed) = (identity(member), format!("m{member}"), [member as u8; 32]);
+    Setup { identity, name, seed, steward: member == OWNER, shared: None }
+}
+
+fn clocks(elapsed: Duration) -> Now {
+    Now { elapsed, unix_ms: 1_800_000_000_000 + elapsed.as_millis() as u64 }
+}
+
+impl Moot {
+    /// Ann is an admin, Meg a moderator, and Xan and Yul members. All follow #general, and only the owner is a steward.
+    pub fn new() -> Self {
+        let urls = (0..RELAYS).map(|relay| format!("ws://{relay}")).collect();
+        let owner = Client::found(clocks(Duration::ZERO), setup(OWNER), "Moot", urls).unwrap();
+        let plot = RelayPlot { announces: false, page: 500, tricks: Vec::new() };
+        let mut moot = Self {
+            address: owner.address(),
+            members: Vec::new(),
+            relays: (0..RELAYS).map(|_| Some(Relay::new(&plot))).collect(),
+            rng: ChaCha20Rng::seed_from_u64(0),
+            links: Vec::new(),
+            numbers: BTreeMap::new(),
+            elapsed: Duration::ZERO,
+        };
+        moot.add(owner);
+        let invite = moot.invite();
+        (ANN..=YUL).for_each(|_| _ = moot.arrive(&invite));
+        moot.wait(10);
+        for (to, rank, permissions) in
+            [(ANN, Rank::ADMIN, Permissions::ADMIN), (MEG, Rank::MODERATOR, Permissions::MODERATOR)]
+        {
+            moot.order(
+                OWNER,
+                StaffCommand::Grant { to: moot.key(to), rank, permissions, role: None },
+            );
+        }
+        for member in OWNER..=YUL {
+            assert_eq!(moot.members[member].client.status().membership, Membership::Member);
+            moot.command(member, Command::Follow { channel: moot.general(), since_ms: None });
+        }
+        moot.wait(1);
+        moot
+    }
+
+    fn add(&mut self, client: Client) {
+        self.members.push(Member { client, events: Vec::new(), log: Vec::new(), running: true });
+    }
+
+    pub fn invite(&mut self) -> Invite {
+        match self.order(OWNER, StaffCommand::Invite(InviteTerms::default())) {
+            Outcome::Invite(invite) => *invite,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Starts a newcomer's client, which asks to join.
+    pub fn arrive(&mut self, invite: &Invite) -> usize {
+        let (member, saved) = (self.members.len(), Saved::empty(self.address.community));
+        self.add(Client::open(self.now(), setup(member), self.address.clone(), saved).unwrap());
+        self.command(member, Command::Join(Box::new(invite.clone())));
+        member
+    }
+
+    pub fn now(&self) -> Now {
+        clocks(self.elapsed)
+    }
+
+    pub fn unix_s(&self) -> u64 {
+        self.now().unix_ms / 1000
+    }
+
+    pub fn secret_key(&self, member: usize) -> SecretKey {
+        self.address.member_key(&identity(member))
+    }
+
+    pub fn key(&self, member: usize) -> MemberKey {
+        self.secret_key(member).public()
+    }
+
+    pub fn fold(&self, member: usize) -> Arc<Authority> {
+        self.members[member].client.view().authority().clone()
+    }
+
+    pub fn epoch(&self) -> EventId {
+        self.fold(OWNER).epoch(Scope::Community).unwrap()
+    }
+
+    pub fn general(&self) -> ChannelId {
+        self.members[OWNER]
+            .client
+            .view()
+            .channels()
+            .iter()
+            .find(|c| c.name == "general")
+            .unwrap()
+            .id
+    }
+
+    pub fn command(&mut self, member: usize, command: Command) {
+        let now = self.now();
+        self.members[member].client.handle_command(now, command).unwrap();
+    }
+
+    /// Gives a staff command, which must be saved within half a minute.
+    pub fn order(&mut self, member: usize, command: StaffCommand) -> Outcome {
+        let from = self.members[member].events.len();
+        self.command(member, Command::Staff(command.clone()));
+        for _ in 0..30 {
+            self.wait(1);
+            for event in &self.members[member].events[from..] {
+                if let Event::Finished { result, .. } = event {
+                    return result.clone().unwrap();
+                }
+            }
+        }
+        panic!("{command:?} was never carried out")
+    }
+
+    pub fn set(&mut self, member: usize, field: Field, setting: Setting) {
+        self.order(member, StaffCommand::Edit(vec![(field, setting)]));
+    }
+
+    pub fn ban(&mut self, member: usize, target: MemberKey) -> EventId {
+        let ban = StaffCommand::Ban { targets: vec![target], purge: false, reason: String::new() };
+        match self.order(member, ban) {
+            Outcome::Saved(events) => events[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// An event after all that the owner holds, under the signer's term or else under something that is no grant.
+    pub fn draft(&self, member: usize, action: Action) -> Draft {
+        let fold = self.fold(OWNER);
+        let under =
+            fold.terms(self.key(member)).first().map_or(EventId([1; 32]), |term| term.grant);
+        let (community, parents) = (Some(fold.community()), fold.heads().collect());
+        Draft { community, under: Some(under), parents, at: self.unix_s(), action }
+    }
+
+    /// Signs and publishes an event that no honest client would.
+    pub fn forge(&mut self, member: usize, draft: Draft) -> EventId {
+        let event = draft.sign(&self.secret_key(member)).unwrap();
+        self.publish(member, |publisher, rng| publisher.control(&event, 0, rng));
+        event.id()
+    }
+
+    /// A post under the newest key that its author holds.
+    pub fn seal(&mut self, member: usize, text: &str, sent_ms: u64) -> (Content, Vec<u8>, Secret) {
+        let view = self.members[member].client.view();
+        let mut epochs = view.authority().rotations(Scope::Community).rev().map(|r| r.event.id());
+        let epoch = epochs.find(|&epoch| view.keyring().secret(epoch).is_some()).unwrap();
+        let content = Content {
+            author: self.key(member),
+            name: String::new(),
+            channel: self.general(),
+            written_ms: sent_ms,
+            nonce: crypto::random(&mut self.rng),
+            body: Body::text(text),
+        };
+        let key = KeyRef { community: epoch_ref(epoch), channel: None };
+        let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(
+            &self.secret_key(member),
+            self.address.community,
+            &self.address.control,
+            (key, &view.keyring().chat_key(epoch, None).unwrap()),
+            &mut self.rng,
+        );
+        (content, sealed, view.keyring().address(view.authority(), epoch).unwrap())
+    }
+
+    /// Posts without the checks of the author's own client, claiming any time.
+    pub fn post(&mut self, member: usize, text: &str, sent_ms: u64) {
+        let (content, sealed, address) = self.seal(member, text, sent_ms);
+        self.publish(member, |publisher, _| publisher.message(&content, &sealed, &address));
+    }
+
+    /// The posts that a member's client has passed on to be shown.
+    pub fn shown(&self, member: usize) -> Vec<&str> {
+        let events = self.members[member].events.iter();
+        let shown = events.filter_map(|event| match event {
+            Event::Message(Arrival { message, hidden: None, .. }) => match &message.content.body {
+                Body::Post { text, .. } => Some(text.as_str()),
+                _ => None,
+            },
+            _ => None,
+        });
+        shown.collect()
+    }
+
+    /// Gives every relay an envelope signed with a member's key.
+    pub fn publish(
+        &mut self,
+        member: usize,
+        make: impl FnOnce(Publisher<'_>, &mut ChaCha20Rng) -> Envelope,
+    ) {
+        let (key, date) = (self.secret_key(member), self.unix_s());
+        let envelope =
+            make(Publisher { control: &self.address.control, key: &key, date }, &mut self.rng);
+        (0..RELAYS).for_each(|relay| self.send(relay, ATTACKER, &envelope.frame));
+    }
+
+    fn send(&mut self, relay: usize, link: usize, frame: &str) {
+        let (now, date) = (self.now(), self.unix_s());
+        let Some(relay) = &mut self.relays[relay] else { return };
+        for reply in relay.handle(date, link, frame).unwrap() {
+            if let Some(&(member, connection, _)) = self.links.get(reply.link)
+                && self.members[member].running
+            {
+                self.members[member].client.handle_frame(now, connection, &reply.frame);
+            }
+        }
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        let until = self.elapsed + Duration::from_secs(seconds);
+        while self.elapsed < until {
+            self.elapsed += TICK;
+            for member in 0..self.members.len() {
+                if self.members[member].running {
+                    self.run(member);
+                }
+            }
+        }
+    }
+
+    fn run(&mut self, member: usize) {
+        let now = self.now();
+        if self.members[member].client.poll_timeout() <= now.elapsed {
+            self.members[member].client.handle_timeout(now);
+        }
+        while let Some(output) = self.members[member].client.poll_output() {
+            match output {
+                Output::Connect { connection, url } => {
+                    let relay: usize = url["ws://".len()..].parse().unwrap();
+                    self.numbers.insert((member, connection), self.links.len());
+                    self.links.push((member, connection, relay));
+                    let client = &mut self.members[member].client;
+                    match &self.relays[relay] {
+                        Some(relay) => {
+                            client.handle_connected(now, connection, relay.info(now.unix_ms / 1000))
+                        }
+                        None => client.handle_disconnected(now, connection),
+                    }
+                }
+                Output::Send { connection, frame } => {
+                    let link = self.numbers[&(member, connection)];
+                    self.send(self.links[link].2, link, &frame);
+                }
+                Output::Store(Write::Control(event)) => self.members[member].log.push(event),
+                Output::Event(event) => self.members[member].events.push(event),
+                Output::Disconnect(_) | Output::Store(_) => {}
+            }
+        }
+    }
+}

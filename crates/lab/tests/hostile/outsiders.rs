@@ -1,0 +1,111 @@
+//! What anyone who ever had an invite has tried, and what relays have.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use folkmoot_client::StaffCommand;
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Draft};
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
+use folkmoot_protocol::pack::pack;
+use folkmoot_protocol::wire::{Parcel, Place};
+
+use crate::moot::*;
+
+fn rotation() -> Action {
+    Action::Rotate { scope: Scope::Community, keys: Box::default() }
+}
+
+/// Publishes `count` void events by Xan, in packs.
+fn flood(moot: &mut Moot, count: u64, action: &Action) {
+    let (key, draft) = (moot.secret_key(XAN), moot.draft(XAN, action.clone()));
+    let sign = |at| Arc::new(Draft { at, ..draft.clone() }.sign(&key).unwrap());
+    for piece in pack(&(0..count).map(sign).collect::<Vec<Arc<ControlEvent>>>()) {
+        let parcel = Parcel::Pack(piece.bytes.into());
+        moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, &[Place::Control], rng));
+    }
+    moot.wait(1);
+}
+
+#[test]
+fn void_rotations_do_not_put_off_a_lockout() {
+    let mut moot = Moot::new();
+    // After one ban the next waits for its batch.
+    moot.ban(OWNER, PublicKey([9; 32]));
+    moot.wait(3);
+    let ban = moot.ban(OWNER, moot.key(XAN));
+    for _ in 0..3 {
+        moot.forge(XAN, moot.draft(XAN, rotation()));
+        moot.wait(14);
+    }
+    assert!(moot.fold(OWNER).in_past(ban, moot.epoch()));
+}
+
+#[test]
+fn an_event_dated_at_the_end_of_time_does_not_crash_stewards() {
+    let mut moot = Moot::new();
+    moot.forge(XAN, Draft { at: u64::MAX, ..moot.draft(XAN, Action::Resign) });
+    moot.wait(40);
+}
+
+#[test]
+fn a_flood_of_void_events_does_not_make_a_restart_lose_a_ban() {
+    let mut moot = Moot::new();
+    flood(&mut moot, 4_200, &Action::Resign);
+    // Meg's event races her demotion, and Ann, who saw only the former, cites it.
+    let raced = moot.draft(MEG, Action::Merge { packed: false });
+    let raced = raced.sign(&moot.secret_key(MEG)).unwrap();
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.publish(ANN, |publisher, rng| publisher.control(&raced, 0, rng));
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    moot.forge(ANN, Draft { parents: vec![raced.id()], ..moot.draft(ANN, ban) });
+    moot.wait(5);
+    assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+
+    let mut restarted = Authority::new(moot.address.community);
+    moot.members[YUL].log.iter().for_each(|event| _ = restarted.insert(event.clone()));
+    assert_eq!(restarted.fingerprint(), moot.fold(YUL).fingerprint());
+}
+
+#[test]
+fn junk_at_a_channels_address_is_not_worked_through_again_and_again() {
+    let mut moot = Moot::new();
+    flood(&mut moot, 200, &rotation());
+    let turns = |moot: &mut Moot| {
+        let (now, began) = (moot.now(), Instant::now());
+        for _ in 0..200 {
+            moot.members[YUL].client.handle_timeout(now);
+            while moot.members[YUL].client.poll_output().is_some() {}
+        }
+        began.elapsed()
+    };
+    let (content, _, address) = moot.seal(XAN, "", 0);
+    let began = Instant::now();
+    for _ in 0..1_000 {
+        let junk: [u8; 64] = crypto::random(&mut moot.rng);
+        moot.publish(XAN, |publisher, _| publisher.message(&content, &junk, &address));
+    }
+    let making = began.elapsed();
+    moot.wait(1);
+    // Measured against the attacker's own effort, so that a slow machine slows both.
+    let turning = (0..3).map(|_| turns(&mut moot)).min().unwrap();
+    assert!(turning < making / 4, "{turning:?} against {making:?}");
+}
+
+#[test]
+fn packs_that_follow_nothing_take_little_memory() {
+    let mut moot = Moot::new();
+    (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+    let parents = (0..32).map(|n| EventId([n; 32])).collect();
+    let draft = Draft { parents, ..moot.draft(XAN, Action::Resign) };
+    let event = Arc::new(draft.sign(&moot.secret_key(XAN)).unwrap());
+    let parcel = Parcel::Pack(pack(&vec![event; 500]).remove(0).bytes.into());
+    let held = allocation_counter::measure(|| {
+        for _ in 0..200 {
+            moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, &[Place::Control], rng));
+            moot.relays.iter_mut().flatten().for_each(|relay| relay.wipe());
+        }
+    });
+    assert!(held.bytes_current < 40 << 20, "{} MB", held.bytes_current >> 20);
+}
