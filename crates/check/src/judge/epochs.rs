@@ -233,15 +233,20 @@ fn batching(case: &Case<'_>, rotations: &[usize], decisive: &Events, tally: &mut
             .past(rotation)
             .difference(log.past(previous))
             .filter(|&event| is_forced(log.action(event)));
-        // A steward that has just started may be a command that is about to end.
-        let just_started = case.signer(rotation).is_some_and(|rotator| {
-            rotator.presence.catch_ups.iter().any(|start| {
-                (published - BATCH..=published).contains(&start.from) && start.from > 0
-            })
+        // A steward that has just arrived may be a command that is about to end.
+        let spell = case.signer(rotation).and_then(|rotator| rotator.presence.at(published));
+        let just_started =
+            spell.is_some_and(|spell| spell.during.start > (published - BATCH).max(0));
+        // One whose past is withheld is in no log, and holds sends until a steward rotates past it.
+        let provoked = case.archive.events.values().any(|(event, provenance)| {
+            matches!(event.action(), Action::Rotate { .. })
+                && log.number(short(&event.id().0)).is_none()
+                && (published - BATCH..=published).contains(&provenance.published)
         });
         let batched = !plain.contains_key(&previous)
             || gap >= LEAST_BATCH
             || just_started
+            || provoked
             || removals.any(quiet_before);
         tally.check(Promise::BansBatch, batched, || {
             let (rotation, previous) = (case.name(rotation), case.name(previous));

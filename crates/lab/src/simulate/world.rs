@@ -287,7 +287,12 @@ impl World {
             Event::Finished { result: Ok(Outcome::Invite(invite)), .. } => {
                 self.invite = Some(invite)
             }
-            Event::Finished { task, result: Ok(Outcome::History { next, .. }) } => {
+            // A fetch that is refused has shown nothing, which is a violation unless its reader was removed.
+            Event::Finished { task, result } => {
+                let next = match result {
+                    Ok(Outcome::History { next, .. }) => next,
+                    _ => None,
+                };
                 let fetch =
                     self.members[account].awake().and_then(|process| process.fetches.remove(&task));
                 match (fetch, next) {
