@@ -53,7 +53,12 @@ async fn main() -> ExitCode {
         _ => "warn",
     };
     let filter = EnvFilter::try_from_env("MOOT_LOG").unwrap_or_else(|_| level.into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    // Reporting that the log cannot be written would panic, and the log is often on the very disk that is full.
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .init();
     // Under `ulimit -f` a write then fails as on a full disk, instead of killing the process.
     let _too_large = signal(SignalKind::from_raw(SIGXFSZ));
 
