@@ -50,6 +50,8 @@ pub struct Client {
     pub(crate) last_written_ms: u64,
     /// What the control stream was last set up for.
     pub(crate) listening: Option<(Vec<Scope>, Option<[u8; 32]>)>,
+    /// The version of the staff, and whether we were flooded, when the benches were last worked out.
+    pub(crate) seated: Option<([u8; 32], bool)>,
     pub(crate) reported: Option<Summary>,
 }
 
@@ -96,6 +98,13 @@ impl Client {
                 self.steward.receive(core, &mut self.catch_up, incoming, cargo)
             }
             (Lane::Desk, None) => {}
+            // Only control events belong there, and anything else could be there to bury them.
+            (_, cargo)
+                if !matches!(cargo, Some(Cargo::Event(_)))
+                    && incoming.event.addresses.contains(&core.net.control_address) =>
+            {
+                log.note_junk(core, publisher)
+            }
             (_, Some(Cargo::Event(_) | Cargo::Pack { .. })) => {
                 cargo
                     .into_iter()
@@ -243,6 +252,21 @@ impl Client {
         }
     }
 
+    /// Waits until we are caught up, since on the way the staff may change hundreds of times.
+    fn vet_relays(&mut self) {
+        let (caught_up, core) = (!self.catch_up.is_behind(&self.core), &mut self.core);
+        let seated = Some((core.authority.staff_version(), self.signer.log.is_flooded()));
+        if self.seated != seated && (caught_up || self.seated.is_none()) {
+            core.net.set_benches(rules::benches(&core.authority));
+            if self.seated.is_some() {
+                core.net.vet_again();
+            }
+            self.seated = seated;
+        } else if caught_up {
+            core.net.confirm_benches();
+        }
+    }
+
     /// Moves to the relays that the owner has named, once the old ones have been told so and have told us all they know.
     fn follow_relay_list(&mut self) {
         let core = &mut self.core;
@@ -277,6 +301,7 @@ impl Client {
         self.core.net.drive(&mut self.core.io);
         let was_settled = self.core.settled;
         self.catch_up.drive(&mut self.core, &mut self.signer.log);
+        self.vet_relays();
 
         let core = &mut self.core;
         self.epochs.drive(core, &mut self.pieces);
@@ -388,6 +413,12 @@ impl Client {
             steward_online: self.steward.has_company(&self.core),
             relays: self.core.net.status(),
         }
+    }
+
+    /// Up to when the followed channels have been received, by the corrected clock, if that is known at the moment.
+    /// Give it to [`Command::Follow`] at the next start, and nothing is missed.
+    pub fn followed_until_ms(&self) -> Option<u64> {
+        self.following.until_ms(&self.core).filter(|_| self.hold().is_none())
     }
 
     pub fn me(&self) -> MemberKey {

@@ -69,6 +69,8 @@ pub const UNCORRECTED_SLACK_S: u64 = 300;
 pub const RESUME_EVENTS: usize = 100_000;
 /// Control events asked of each relay on connecting, and by each probe. Older ones are found through their parents.
 pub const NEWEST_CONTROL: (usize, usize) = (32, 2);
+/// Ranks whose newest control events are asked for apart. Any more share the last of these questions.
+pub const BENCHES: usize = 8;
 /// Announced events waiting to be fetched, from one relay.
 pub const WANTS_PER_RELAY: usize = 30_000;
 /// Ids remembered in each of two generations, for chat and for the rest. A forgotten one costs a download.

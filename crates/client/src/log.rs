@@ -73,13 +73,11 @@ pub struct Log {
 
 impl Log {
     pub fn receive(&mut self, core: &mut Core, consignment: Consignment) {
-        if let Cargo::Event(event) = &*consignment.cargo {
-            if core.authority.holds(event.id()) {
-                return;
-            }
-            if is_nobodys(core, event) {
-                return self.note_junk(core, consignment.publisher);
-            }
+        // Replays count too: enough of them would bury the newest events.
+        if let Cargo::Event(event) = &*consignment.cargo
+            && (core.authority.holds(event.id()) || is_nobodys(core, event))
+        {
+            return self.note_junk(core, consignment.publisher);
         }
         if !is_ready(&consignment, &core.authority) {
             self.stash.push(consignment);

@@ -5,6 +5,7 @@ use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{ChannelId, EventId, InviteId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::{Body, Content};
 
+use crate::limits::{BENCHES, FILTER_AUTHORS};
 use crate::{Hidden, Joining, Refusal};
 
 pub fn number(authority: &Authority, field: Field) -> u64 {
@@ -137,4 +138,19 @@ pub fn was_kicked(authority: &Authority, member: MemberKey) -> bool {
     authority.removals(Scope::Community, member).iter().any(|removal| {
         removal.stands && matches!(removal.event.action(), Action::Kick { left: false, .. })
     })
+}
+
+/// The staff in benches of equal rank, seniors first. Whoever removes a member of staff sits on an earlier bench,
+/// unless there are more ranks than benches.
+pub fn benches(authority: &Authority) -> Vec<Vec<MemberKey>> {
+    let mut benches: Vec<Vec<MemberKey>> = Vec::new();
+    for rank in authority.staff().chunk_by(|a, b| a.1 == b.1) {
+        if benches.len() < BENCHES {
+            benches.push(Vec::new());
+        }
+        if let Some(bench) = benches.last_mut() {
+            bench.extend(rank.iter().map(|&(key, _)| key).take(FILTER_AUTHORS - bench.len()));
+        }
+    }
+    benches
 }

@@ -194,6 +194,7 @@ impl Client {
             tasks: 0,
             last_written_ms: 0,
             listening: None,
+            seated: None,
             reported: None,
         };
         client.set_name(&setup.name);

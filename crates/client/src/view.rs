@@ -318,6 +318,14 @@ impl View {
             .unwrap_or_default()
     }
 
+    /// Whether staff have removed this author from where `channel` is read, so that nothing new of theirs is shown.
+    pub fn silences(&self, author: MemberKey, channel: ChannelId) -> bool {
+        let scope = channel.scope();
+        !self.authority.is_member(scope, author)
+            && (self.authority.removals(scope, author).iter())
+                .any(|removal| removal.stands && !rules::is_leave(removal.event.action()))
+    }
+
     /// Whether staff have hidden a message since it was stored. Apply it whenever one is drawn.
     pub fn hides(&self, author: MemberKey, id: MessageId) -> Option<Hidden> {
         rules::hides(&self.authority, author, id)

@@ -51,8 +51,8 @@ pub const MAX_UNREAD_COUNTED: usize = 100;
 /// How often a community notes how far it has followed, and looks for work left by a process that has ended.
 pub const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How far before its last moment a follow resumes, for messages that were then still on their way.
-pub const FOLLOW_OVERLAP_MS: u64 = 30_000;
+/// Posts that a removal overtook on their way to the disk, kept back in case it turns out void.
+pub const MAX_OVERTAKEN_POSTS: usize = 1_000;
 
 /// How often a wait looks again at the parts of the status that change without notice.
 pub const STATUS_POLL: Duration = Duration::from_millis(25);

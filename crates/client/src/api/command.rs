@@ -10,7 +10,8 @@ pub enum Command {
     /// Asks to join, and goes on asking after a restart. [`super::Status`] says how it stands.
     Join(Box<Invite>),
     Leave,
-    /// Receives a channel's messages from now on, and also those since `since_ms` if that is given.
+    /// Receives a channel's messages from now on, and also those since `since_ms` if that is given, with any that
+    /// were then still on their way.
     Follow {
         channel: ChannelId,
         since_ms: Option<u64>,

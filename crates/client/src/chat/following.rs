@@ -60,13 +60,21 @@ pub struct Following {
 
 impl Following {
     pub fn follow(&mut self, channel: ChannelId, since_ms: Option<u64>) {
-        self.channels.insert(channel, Follow::New(since_ms.map(|ms| ms / 1000)));
-        self.since = self.since.into_iter().chain(since_ms.map(|ms| ms / 1000)).min();
+        let since = since_ms.map(|ms| (ms / 1000).saturating_sub(RESUME_SLACK_S));
+        self.channels.insert(channel, Follow::New(since));
+        self.since = self.since.into_iter().chain(since).min();
         (self.changed, self.starting) = (true, true);
     }
 
     pub fn unfollow(&mut self, channel: ChannelId) {
         self.changed |= self.channels.remove(&channel).is_some();
+    }
+
+    /// Not the present: a connection may have been dead for a while before anything shows it.
+    pub fn until_ms(&self, core: &Core) -> Option<u64> {
+        let complete = !self.starting && self.backlogs.is_empty();
+        let heard = core.net.heard_until(Lane::Chat, core.quorum).filter(|_| complete)?;
+        core.io.unix_ms().checked_sub((core.io.now - heard).as_millis() as u64)
     }
 
     /// The secret behind the addresses that `scope` now uses, as far as we know.

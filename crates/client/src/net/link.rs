@@ -8,6 +8,7 @@ use folkmoot_protocol::wire::{Filter, NostrId, close_frame, req_frame};
 use rand::Rng;
 
 use super::Lane;
+use super::probe::Vetting;
 use super::stream::{Listening, STREAMS};
 use crate::io::Io;
 use crate::limits::*;
@@ -113,6 +114,7 @@ pub struct Link {
     pub shown: bool,
     pub probe: Option<super::SearchId>,
     pub probe_soon: bool,
+    pub vetting: Vetting,
     pub questions: BTreeMap<Subscription, Question>,
     pub listening: [Listening; STREAMS],
     pub unsent: VecDeque<NostrId>,
@@ -158,6 +160,7 @@ impl Link {
             shown: false,
             probe: None,
             probe_soon: false,
+            vetting: Vetting::Due,
             questions: BTreeMap::new(),
             listening: Default::default(),
             unsent: VecDeque::new(),

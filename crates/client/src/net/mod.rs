@@ -4,6 +4,7 @@
 mod fetch;
 mod link;
 mod listing;
+mod probe;
 mod publish;
 mod search;
 mod stream;
@@ -11,6 +12,7 @@ mod stream;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{
     Envelope, EnvelopeError, FromRelay, NostrId, Received, ShortId, Tag,
 };
@@ -18,6 +20,7 @@ use folkmoot_protocol::wire::{
 use self::fetch::{Cause, Wants};
 pub use self::link::Links;
 use self::link::{Asker, Link, State, Subscription};
+use self::probe::Vetting;
 use self::publish::Publication;
 use self::search::Running;
 pub use self::search::{Found, Search, SearchId};
@@ -68,7 +71,9 @@ pub struct Net {
     links: Vec<Link>,
     /// The links, best first.
     order: Vec<usize>,
-    control_address: Tag,
+    pub control_address: Tag,
+    /// The staff by rank, seniors first.
+    benches: Vec<Vec<MemberKey>>,
     streams: [Stream; STREAMS],
     seen: [Recent<ShortId>; Lane::ALL.len()],
     wants: Wants,
@@ -91,6 +96,7 @@ impl Net {
             links: Vec::new(),
             order: Vec::new(),
             control_address,
+            benches: Vec::new(),
             streams: Default::default(),
             seen: Lane::ALL.map(|lane| {
                 Recent::new(if matches!(lane, Lane::Chat | Lane::History | Lane::Copy) {
@@ -164,7 +170,9 @@ impl Net {
 
     /// The relays that have shown the newest rotation we knew, and every control event that they had at `time`.
     pub fn vouching_since(&self, time: Duration) -> Links {
-        self.links_where(|link| link.shown && link.fresh >= Some(time))
+        self.links_where(|link| {
+            link.shown && matches!(link.vetting, Vetting::Done) && link.fresh >= Some(time)
+        })
     }
 
     /// The relays that have yet to show the newest rotation on this connection.
@@ -293,7 +301,7 @@ impl Net {
         let link = &mut self.links[index];
         let own =
             link.listening.iter().filter_map(|listening| listening.resuming).chain(link.probe);
-        own.for_each(|search| _ = self.searches.remove(&search));
+        own.chain(link.vetting.reset()).for_each(|search| _ = self.searches.remove(&search));
         let was_open = link.is_open();
         link.closed(io);
         if was_open {

@@ -132,6 +132,15 @@ impl Net {
         })
     }
 
+    /// The time up to which `quorum` relays are known to have told of everything in a stream.
+    pub fn heard_until(&self, lane: Lane, quorum: usize) -> Option<Duration> {
+        let hearing = self.hearing(lane);
+        let links = self.links.iter().enumerate().filter(|(index, _)| hearing.has(*index));
+        let mut answered: Vec<_> = links.filter_map(|(_, link)| link.answered).collect();
+        answered.sort_unstable();
+        answered.into_iter().nth_back(quorum.saturating_sub(1))
+    }
+
     pub(super) fn drive_streams(&mut self, io: &mut Io) {
         let mut announcers = 0;
         for place in 0..self.order.len() {
@@ -214,43 +223,6 @@ impl Net {
         let listening = &mut self.links[index].listening[lane as usize];
         (listening.resuming, listening.gap) = (resuming, resuming.map(|_| gap));
         self.stirred = true;
-    }
-
-    /// Asks each relay for its newest control events, on connecting and whenever we need to know that we are not behind.
-    pub(super) fn drive_probes(&mut self, io: &mut Io) {
-        let attentive = io.now < self.attentive_until;
-        for index in 0..self.links.len() {
-            let link = &self.links[index];
-            if !link.is_open() || link.listening[Lane::Control as usize].subscription.is_none() {
-                continue;
-            }
-            if let Some(probe) = link.probe {
-                let Some(found) = self.finished(probe) else { continue };
-                let link = &mut self.links[index];
-                link.probe = None;
-                match found.answered.is_empty() {
-                    true => link.refused("it would not show its newest control events", io),
-                    false => link.fresh = link.fresh.max(Some(found.began)),
-                }
-                self.stirred = true;
-            }
-            let link = &mut self.links[index];
-            let (due, count) = match link.fresh {
-                Some(fresh) if !link.probe_soon => (
-                    fresh + if attentive { REFRESH.min(link.keepalive) } else { link.keepalive },
-                    NEWEST_CONTROL.1,
-                ),
-                _ => (io.now, NEWEST_CONTROL.0),
-            };
-            if io.due(due.max(link.paused_until)) {
-                link.probe_soon = false;
-                let search = Search::new(Lane::Control, vec![self.control_address])
-                    .by(self.streams[Lane::Control as usize].authors.clone());
-                let probe =
-                    self.search(search.sample(count).on(Links::only(index)).patiently(), io);
-                self.links[index].probe = Some(probe);
-            }
-        }
     }
 
     /// Notes that the primary did not deliver something that another relay did, and replaces it if that is a habit.

@@ -45,6 +45,12 @@ impl Storage for Store {
         }
     }
 
+    fn folded(&self, client: &Client) {
+        if let Self::Sqlite(sqlite, _) = self {
+            sqlite.folded(client);
+        }
+    }
+
     fn commit(&mut self) {
         if let Self::Sqlite(sqlite, _) = self {
             sqlite.commit();

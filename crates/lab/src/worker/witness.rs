@@ -141,6 +141,10 @@ impl<S: Storage> Storage for Witnessed<S> {
         self.0.keep(arrival)
     }
 
+    fn folded(&self, client: &Client) {
+        self.0.folded(client);
+    }
+
     fn commit(&mut self) {
         self.0.commit();
     }

@@ -41,13 +41,13 @@ impl Dispatch {
     }
 
     /// Stores what the next start needs beside the client's records: the card, and how far each follow has got.
-    pub fn take_notes(&self, client: &Client, unix_ms: u64) {
+    pub fn take_notes(&self, client: &Client) {
         self.refresh_card(client);
         let waiting = lock(&self.waiting);
-        if !waiting.follows.is_empty() && client.status().hold.is_none() {
+        if let Some(until_ms) = client.followed_until_ms() {
             let complete = waiting.follows.iter().filter(|(_, complete)| **complete);
             complete.for_each(|(&channel, _)| {
-                self.store.archivist.send(Job::Followed(channel, unix_ms))
+                self.store.archivist.send(Job::Followed(channel, until_ms))
             });
         }
     }
@@ -109,10 +109,7 @@ impl Sink for Arc<Dispatch> {
                     .archivist
                     .then(move |_| _ = updates.send(Update::Following(channel)));
             }
-            Event::Control(event) => {
-                self.store.set_view(client.view());
-                Update::Control(event)
-            }
+            Event::Control(event) => Update::Control(event),
             Event::Adopted { scope, epoch } => {
                 if scope == Scope::Community {
                     self.refresh_card(client);

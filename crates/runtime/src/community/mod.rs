@@ -194,7 +194,7 @@ impl Community {
     /// Disconnects, and returns once everything is on the disk. Unsent work goes on at the next opening.
     pub async fn close(&self) -> Result<()> {
         let dispatch = self.0.dispatch.clone();
-        _ = self.0.handle.post(move |client, now| dispatch.take_notes(client, now.unix_ms));
+        _ = self.0.handle.post(move |client, _| dispatch.take_notes(client));
         self.0.handle.stop();
         let mut closed = self.0.closed.clone();
         let outcome = closed.wait_for(Option::is_some).await.map_err(|_| Stopped)?;

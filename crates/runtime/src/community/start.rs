@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::dispatch::{Dispatch, Waiting};
 use super::{Community, Inner};
-use crate::driver::{Clock, Driver, Handle, Stopped, SystemClock};
+use crate::driver::{Clock, Driver, Handle, Stopped, Storage, SystemClock};
 use crate::limits::{CHORE_INTERVAL, UPDATE_BACKLOG};
 use crate::store::{Archive, Card, Ledger, Reader, Stewardship};
 use crate::{Error, Home, Result, Sqlite, blocking, lock};
@@ -101,7 +101,7 @@ impl Community {
             None => Client::open(clock.now(), setup(home, steward), address, saved)?,
         };
         let me = client.me();
-        store.set_view(client.view());
+        store.folded(&client);
         let reader = Reader { archive: Archive::open(&folder, me)?, hides: store.hides.clone() };
 
         let dispatch = Arc::new(Dispatch {
@@ -153,7 +153,7 @@ async fn chores(handle: &Handle, dispatch: &Arc<Dispatch>) -> Result<(), Stopped
         let work = dispatch.store.scribe.ask(Ledger::inherit).await.unwrap_or_default();
         let dispatch = dispatch.clone();
         handle.post(move |client, now| {
-            dispatch.take_notes(client, now.unix_ms);
+            dispatch.take_notes(client);
             if let Err(error) = client.resume(now, &work) {
                 tracing::warn!("cannot take over unsent work: {error}");
             }

@@ -5,7 +5,6 @@ use folkmoot_protocol::ids::{ChannelId, MessageId};
 
 use super::Community;
 use super::dispatch::Dispatch;
-use crate::limits::FOLLOW_OVERLAP_MS;
 use crate::store::{Job, Reader};
 use crate::{Mark, Page, Post, Result, blocking, lock, names};
 
@@ -31,8 +30,7 @@ impl Community {
 
     /// Receives a channel's messages: those since this home last followed it, if it ever did, and all new ones.
     pub async fn follow(&self, channel: ChannelId) -> Result<()> {
-        let last = self.read(move |reader| reader.followed_ms(channel)).await?;
-        let since_ms = last.map(|last| last.saturating_sub(FOLLOW_OVERLAP_MS));
+        let since_ms = self.read(move |reader| reader.followed_ms(channel)).await?;
         let note = move |_, dispatch: &Dispatch| {
             _ = lock(&dispatch.waiting).follows.entry(channel).or_default()
         };

@@ -65,6 +65,9 @@ pub trait Storage: Send + Unpin + 'static {
     /// Storage that has to ask a disk gives back nothing, and announces new messages itself.
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival>;
 
+    /// Comes before the sink hears of a control event. Storage that announces later must heed removals from now on.
+    fn folded(&self, _client: &Client) {}
+
     /// Ends a batch of writes, which must become durable together.
     fn commit(&mut self) {}
 }

@@ -90,7 +90,12 @@ impl<C: Connector, T: Clock, S: Storage, K: Sink> Driver<C, T, S, K> {
                         self.sink.event(&self.client, Event::Message(new));
                     }
                 }
-                Output::Event(event) => self.sink.event(&self.client, event),
+                Output::Event(event) => {
+                    if let Event::Control(_) = event {
+                        self.storage.folded(&self.client);
+                    }
+                    self.sink.event(&self.client, event);
+                }
             }
         }
         self.storage.commit();

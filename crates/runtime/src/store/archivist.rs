@@ -2,23 +2,25 @@
 //!
 //! It announces by reading back, so each process on a home tells of each post once, whichever of them stored it.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use folkmoot_client::Arrival;
+use folkmoot_client::{Arrival, View};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
 use tokio::sync::oneshot;
 
-use super::{Acks, Archive, Callback, Reader};
+use super::{Acks, Archive, Callback, Post, Reader};
 use crate::driver::Stopped;
 use crate::limits::{
-    COMMIT_GAP, COMMITS_PER_CHECKPOINT, DISK_RETRY, MAX_UNSTORED_BYTES, POSTS_PER_INDEXING,
+    COMMIT_GAP, COMMITS_PER_CHECKPOINT, DISK_RETRY, MAX_OVERTAKEN_POSTS, MAX_UNSTORED_BYTES,
+    POSTS_PER_INDEXING,
 };
-use crate::{Result, Update};
+use crate::{Result, Update, lock};
 
 pub(crate) enum Job {
     Keep(Arrival),
@@ -57,6 +59,7 @@ pub(crate) struct Archivist {
 impl Archivist {
     pub fn start(
         reader: Reader,
+        view: Arc<Mutex<Option<View>>>,
         announce: impl Fn(Update) + Send + 'static,
     ) -> Result<(Self, JoinHandle<Result<()>>)> {
         let (jobs, queue) = mpsc::channel();
@@ -64,6 +67,8 @@ impl Archivist {
         let announced = reader.last_serials()?;
         let desk = Desk {
             reader,
+            view,
+            overtaken: VecDeque::new(),
             announce,
             announced,
             indexed: announced.0,
@@ -100,6 +105,9 @@ impl Archivist {
 
 struct Desk<F> {
     reader: Reader,
+    view: Arc<Mutex<Option<View>>>,
+    /// Stored, but not announced, because their authors' removals were announced first.
+    overtaken: VecDeque<Post>,
     announce: F,
     /// The serials of the last post and amendment announced.
     announced: (u64, u64),
@@ -190,9 +198,16 @@ impl<F: Fn(Update)> Desk<F> {
         let mut new = self.reader.stored_after(self.announced.0, usize::MAX)?;
         new.retain(|post| post.serial <= posts && !post.unverified);
         self.announced = (posts, amendments);
-        for post in new {
-            (self.announce)(Update::Posted { live: post.live, post: Arc::new(post) });
+        for post in std::mem::take(&mut self.overtaken).into_iter().chain(new) {
+            // Held while announcing, so that no removal can be announced in between.
+            let view = lock(&self.view);
+            if view.as_ref().is_some_and(|view| view.silences(post.author, post.channel)) {
+                self.overtaken.push_back(post);
+            } else {
+                (self.announce)(Update::Posted { live: post.live, post: Arc::new(post) });
+            }
         }
+        self.overtaken.drain(..self.overtaken.len().saturating_sub(MAX_OVERTAKEN_POSTS));
         changed.into_iter().for_each(|post| (self.announce)(Update::Changed(Arc::new(post))));
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
-use folkmoot_client::{Arrival, Hidden, Saved, View, Write};
+use folkmoot_client::{Arrival, Client, Hidden, Saved, View, Write};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::invite::Address;
 
@@ -46,18 +46,16 @@ impl Sqlite {
         let archive = Archive::open(folder, address.member_key(identity).public())?;
         let news = Arc::new(announce);
         let health = news.clone();
-        let (archivist, archiving) =
-            Archivist::start(Reader { archive, hides: hides.clone() }, move |update| news(update))?;
+        let (archivist, archiving) = Archivist::start(
+            Reader { archive, hides: hides.clone() },
+            view.clone(),
+            move |update| news(update),
+        )?;
         let (scribe, scribing) = Scribe::start(ledger, seat, move |error| {
             health(Update::Disk(error.map(ToString::to_string)));
         });
         let threads = Arc::new(Mutex::new(Some((archiving, scribing))));
         Ok((Self { scribe, archivist, hides, view, threads }, saved))
-    }
-
-    /// The view by which to hide the messages that staff have removed.
-    pub(crate) fn set_view(&self, view: View) {
-        *lock(&self.view) = Some(view);
     }
 
     /// Blocks until all that was committed is on the disk, and the files are closed.
@@ -81,6 +79,10 @@ impl Storage for Sqlite {
             self.archivist.send(Job::Keep(arrival));
         }
         None
+    }
+
+    fn folded(&self, client: &Client) {
+        *lock(&self.view) = Some(client.view());
     }
 
     fn commit(&mut self) {

@@ -1,0 +1,141 @@
+//! Learning from each relay that it holds no control event newer than ours.
+//!
+//! A probe takes the newest few, whose parents lead to the rest. But someone who was removed while we were away can
+//! bury that removal under replays, and we would still take them for staff. So once a connection we also take the
+//! newest of each *bench* of seniors, where no junior can bury anything (journal/bugs-found-by-faults.md).
+
+use folkmoot_protocol::ids::MemberKey;
+
+use super::link::{Link, Links};
+use super::{Lane, Net, Search, SearchId};
+use crate::io::Io;
+use crate::limits::*;
+
+/// How far one connection has got with showing what each bench last published.
+#[derive(Debug, Default)]
+pub enum Vetting {
+    /// The lowest bench is left out: it is long, and the probe has shown its newest unless someone else buried them.
+    #[default]
+    Due,
+    Again,
+    Asked(Vec<SearchId>),
+    /// What it showed may yet lead to other staff, and so to other benches.
+    Answered,
+    /// From here on the live subscription misses nothing.
+    Done,
+}
+
+impl Vetting {
+    /// Starts over, and gives the searches that are no longer of use.
+    pub fn reset(&mut self) -> Vec<SearchId> {
+        match std::mem::take(self) {
+            Self::Asked(searches) => searches,
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Net {
+    pub fn set_benches(&mut self, benches: Vec<Vec<MemberKey>>) {
+        self.benches = benches;
+        self.stirred = true;
+    }
+
+    /// What the relays showed may have been chosen by someone who turns out not to be staff.
+    pub fn vet_again(&mut self) {
+        let unvetted = |link: &&mut Link| link.is_open() && !matches!(link.vetting, Vetting::Done);
+        for link in self.links.iter_mut().filter(unvetted) {
+            link.vetting.reset().iter().for_each(|search| _ = self.searches.remove(search));
+            link.vetting = Vetting::Again;
+        }
+    }
+
+    /// Everything that the relays have shown so far is in the fold, and the benches are those of that fold.
+    pub fn confirm_benches(&mut self) {
+        for link in &mut self.links {
+            if matches!(link.vetting, Vetting::Answered) && link.fresh.is_some() {
+                link.vetting = Vetting::Done;
+                self.stirred = true;
+            }
+        }
+    }
+
+    fn newest_control(
+        &mut self,
+        index: usize,
+        authors: Vec<MemberKey>,
+        count: usize,
+        io: &Io,
+    ) -> SearchId {
+        let search = Search::new(Lane::Control, vec![self.control_address]).by(authors);
+        self.search(search.sample(count).on(Links::only(index)).patiently(), io)
+    }
+
+    fn vet(&mut self, index: usize, io: &mut Io) {
+        self.links[index].vetting = match std::mem::take(&mut self.links[index].vetting) {
+            due @ (Vetting::Due | Vetting::Again) if io.due(self.links[index].paused_until) => {
+                let mut benches = self.benches.clone();
+                if matches!(due, Vetting::Due) {
+                    benches.pop();
+                }
+                self.stirred |= benches.is_empty();
+                let ask = |bench| self.newest_control(index, bench, NEWEST_CONTROL.1, io);
+                Vetting::Asked(benches.into_iter().map(ask).collect())
+            }
+            Vetting::Asked(mut searches) => {
+                let mut refused = false;
+                searches.retain(|&search| {
+                    self.finished(search)
+                        .map(|found| refused |= found.answered.is_empty())
+                        .is_none()
+                });
+                if refused {
+                    searches.into_iter().for_each(|search| self.cancel(search));
+                    self.links[index].refused("it would not show its newest control events", io);
+                    self.stirred = true;
+                    Vetting::Again
+                } else if searches.is_empty() {
+                    Vetting::Answered
+                } else {
+                    Vetting::Asked(searches)
+                }
+            }
+            other => other,
+        };
+    }
+
+    /// Asks each relay for its newest control events, on connecting and whenever we need to know that we are not behind.
+    pub(super) fn drive_probes(&mut self, io: &mut Io) {
+        let attentive = io.now < self.attentive_until;
+        for index in 0..self.links.len() {
+            let link = &self.links[index];
+            if !link.is_open() || link.listening[Lane::Control as usize].subscription.is_none() {
+                continue;
+            }
+            self.vet(index, io);
+            if let Some(probe) = self.links[index].probe {
+                let Some(found) = self.finished(probe) else { continue };
+                let link = &mut self.links[index];
+                link.probe = None;
+                match found.answered.is_empty() {
+                    true => link.refused("it would not show its newest control events", io),
+                    false => link.fresh = link.fresh.max(Some(found.began)),
+                }
+                self.stirred = true;
+            }
+            let link = &mut self.links[index];
+            let (due, count) = match link.fresh {
+                Some(fresh) if !link.probe_soon => (
+                    fresh + if attentive { REFRESH.min(link.keepalive) } else { link.keepalive },
+                    NEWEST_CONTROL.1,
+                ),
+                _ => (io.now, NEWEST_CONTROL.0),
+            };
+            if io.due(due.max(link.paused_until)) {
+                link.probe_soon = false;
+                let authors = self.streams[Lane::Control as usize].authors.clone();
+                self.links[index].probe = Some(self.newest_control(index, authors, count, io));
+            }
+        }
+    }
+}
