@@ -19,7 +19,7 @@ pub use derived::{Seed, channel_id, member_name};
 use self::cast::Cast;
 use self::load::Stream;
 use self::timeline::Timeline;
-use crate::scenario::{Scenario, StaffRank, State};
+use crate::scenario::{RelayBehaviour, Relays, Scenario, StaffRank, State};
 use crate::time::{Micros, micros};
 
 /// An index into [`Plan::members`]. The owner is 0.
@@ -339,6 +339,25 @@ impl Plan {
             let reached = partition.relays[side].count_ones() as usize;
             (side as u8 + 1, reached >= self.scenario.population.quorum())
         })
+    }
+
+    /// When so many relays have been destroyed that nobody can reach a quorum again.
+    pub fn stranded_at(&self) -> Option<Micros> {
+        let population = &self.scenario.population;
+        let mut lost = BTreeMap::new();
+        for (fault, cast) in self.scenario.relay_faults.iter().zip(&self.relay_faults) {
+            if let (RelayBehaviour::Destroyed, Relays::Numbered(relays)) =
+                (fault.behaviour, &fault.relays)
+            {
+                for &relay in relays {
+                    let at = lost.entry(relay).or_insert(Micros::MAX);
+                    *at = cast.during.start.min(*at);
+                }
+            }
+        }
+        let mut times = Vec::from_iter(lost.into_values());
+        times.sort_unstable();
+        times.get(population.relays - population.quorum()).copied()
     }
 
     /// Whether what belongs to this step, or to none, may come later than planned.

@@ -44,9 +44,10 @@ fn planned(plan: &Plan, send: &Send) -> Planned {
     let (side, quorate) = plan.side(partition, member);
     let excused = plan.insiders.iter().any(|insider| {
         let among = |members: &[_]| members.binary_search(&member).is_ok();
-        insider.during.contains(&at) && (among(&insider.who) || among(&insider.victims))
+        among(&insider.who) || insider.during.contains(&at) && among(&insider.victims)
     });
-    let timed = connected && quorate && !excused && !plan.waits(send.step());
+    let stranded = plan.stranded_at().is_some_and(|since| since <= at);
+    let timed = connected && quorate && !stranded && !excused && !plan.waits(send.step());
     Planned { at, sender: member, channel, bytes, side, timed }
 }
 

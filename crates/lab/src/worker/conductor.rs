@@ -23,6 +23,8 @@ pub enum Prompt {
     Excuse(bool),
     /// The plan's partition of this number is now in force.
     Partition(usize),
+    /// Too few relays are left for a quorum.
+    Stranded,
     /// From now on, its next rotation is the cue for this step.
     WatchRotation(usize),
     /// The timed part starts.
@@ -71,6 +73,7 @@ impl Conductor {
 
     fn hand_out_known_times(&self) {
         let (plan, now) = (&self.worker.run.plan, self.worker.run.clock.now());
+        let stranded_at = plan.stranded_at();
         for (place, &number) in self.members.keys().enumerate() {
             let member = &plan.members[number as usize];
             if member.origin == Origin::Online {
@@ -84,6 +87,7 @@ impl Conductor {
                     self.prompt(number, cast.at, Prompt::WatchRotation(step));
                 }
             }
+            stranded_at.into_iter().for_each(|at| self.prompt(number, at, Prompt::Stranded));
             self.prompt(number, plan.end(), Prompt::Finish);
         }
         for insider in &plan.insiders {

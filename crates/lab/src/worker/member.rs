@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use folkmoot_check::{Reach, Recorder, Start};
-use folkmoot_client::{Client, Setup};
+use folkmoot_client::{Accepted, Client, Command, Setup};
 use folkmoot_runtime::driver::{Clock, Driver};
 use futures_util::future::OptionFuture;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -20,7 +20,7 @@ use super::wiretap::Wiretap;
 use super::witness::{Posture, Witness, Witnessed};
 use crate::heap::uncharged;
 use crate::network::SkewedClock;
-use crate::plan::{ChannelNo, Deed, MemberNo, Origin, member_name};
+use crate::plan::{ChannelNo, Deed, MemberNo, Origin, channel_id, member_name};
 use crate::scenario::State;
 use crate::time::Micros;
 
@@ -39,6 +39,7 @@ struct Troubles {
     crashed: i32,
     deaf: i32,
     excused: i32,
+    stranded: bool,
 }
 
 pub struct Member {
@@ -139,6 +140,7 @@ impl Member {
             Prompt::Recover(deed) => return self.trouble(&deed, -1),
             Prompt::Excuse(begins) => self.troubles.excused += if begins { 1 } else { -1 },
             Prompt::Partition(index) => self.partition = self.partition.max(Some(index)),
+            Prompt::Stranded => self.troubles.stranded = true,
             Prompt::WatchRotation(step) => self.wiretap.watch_rotation(step),
             Prompt::RollCall => {
                 let late = !self.witness.posture().borrow().ready;
@@ -186,8 +188,14 @@ impl Member {
                 }
             }
             Deed::Unfollow(channel) => {
-                if self.follows.remove(&channel) && self.life.is_some() {
+                let followed = self.follows.remove(&channel);
+                if followed && self.life.is_some() {
                     self.errand(step, async move |hands| hands.unfollow(channel).await);
+                } else if followed {
+                    // Its next life will not ask for the channel, which the recorder would take for a loss.
+                    let unfollow = Command::Unfollow(channel_id(channel));
+                    self.witness
+                        .note(|recorder, now| recorder.asked(now, &unfollow, &Ok(Accepted::Done)));
                 }
             }
             Deed::FetchHistory(channels) => {
@@ -229,7 +237,7 @@ impl Member {
             if state == State::OldDisk { self.device.restore()? } else { self.device.wipe()? }
         }
         let origin = self.worker.run.plan.members[self.number as usize].origin;
-        self.open(if self.device.is_empty() {
+        self.open(if self.device.is_empty() || state == State::OldDisk {
             Start::Empty
         } else if self.lives == 0 && origin == Origin::Online {
             Start::Warm
@@ -313,7 +321,7 @@ impl Member {
     }
 
     fn follow_again(&mut self) {
-        let (channels, since_ms) = (self.follows.clone(), self.followed_until_ms.take());
+        let (channels, since_ms) = (self.follows.clone(), self.followed_until_ms);
         self.errand(None, async move |hands| hands.follow(channels, since_ms).await);
     }
 
@@ -323,13 +331,16 @@ impl Member {
         self.witness.posture().send_replace(Posture::CLOSED);
         self.tell_reach();
         self.witness.note(|recorder, now| recorder.believes(now, client.view().authority()));
-        self.followed_until_ms = Some(self.worker.run.clock.unix_ms(self.worker.run.clock.now()));
+        self.followed_until_ms = client
+            .followed_until_ms()
+            .or(self.followed_until_ms)
+            .or(Some(self.worker.run.args.start));
         self.device.close(store, &client)
     }
 
     fn tell_reach(&mut self) {
         let (plan, troubles) = (&self.worker.run.plan, &self.troubles);
-        let troubled = troubles.cut + troubles.suspended + troubles.deaf > 0;
+        let troubled = troubles.cut + troubles.suspended + troubles.deaf > 0 || troubles.stranded;
         let (side, quorate) = plan.side(self.partition, self.number);
         let reach = if self.removed || troubles.excused > 0 {
             Reach::Out
