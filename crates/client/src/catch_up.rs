@@ -175,7 +175,8 @@ impl CatchUp {
         core.net.cancel(search);
         let climbed = (core.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
         match phase {
-            Phase::Glance => self.begin(core, log, Phase::Packs, from),
+            // Asking for the packs costs a relay a look-up for each bucket, and a busy moment has everyone asking.
+            Phase::Glance => self.begin(core, log, Phase::Loose, from),
             Phase::Packs if climbed > CLIMB_BUCKETS.0 * 3 / 4 => {
                 self.begin(core, log, Phase::Packs, (from.0, core.authority.frontier()))
             }
