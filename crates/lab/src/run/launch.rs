@@ -117,6 +117,12 @@ async fn play(
     let cores = std::thread::available_parallelism()?.get();
     let workers = args.workers.map_or(workers_needed(plan, raise_open_files()?), usize::from);
     let warm_up = args.warm_up.unwrap_or_else(|| warm_up_s(plan, cores));
+    let mut program = args.program.clone();
+    if program.relay_command.is_none() {
+        // Each relay would otherwise take the whole machine for its own.
+        let share = NonZeroUsize::new(cores / 2 / relays).unwrap_or(NonZeroUsize::MIN);
+        program.relay_threads.get_or_insert(share);
+    }
     let hosted: Vec<_> = (args.relays.len()..relays).map(|_| private_address()).collect();
     let run = RunArgs {
         plan: args.plan.clone(),
@@ -132,7 +138,7 @@ async fn play(
     };
     for (index, listen) in hosted.iter().enumerate() {
         let mut host = subcommand("relay")?;
-        host.args(run.to_args()).args(args.program.to_args());
+        host.args(run.to_args()).args(program.to_args());
         host.args([format!("--index={index}"), format!("--listen={listen}")]);
         let name = format!("relay-{index}");
         start(children, name.clone(), host.arg("--data").arg(folder.join(name)))?;

@@ -26,7 +26,7 @@ pub struct RelayProgram {
     /// Run this instead of `moot relay`, with {host}, {port} and {data} filled in
     #[arg(long, value_name = "COMMAND")]
     pub relay_command: Option<String>,
-    /// Threads for each `moot relay` [default: its own]
+    /// Threads for each `moot relay`
     #[arg(long, value_name = "N", conflicts_with = "relay_command")]
     pub relay_threads: Option<NonZeroUsize>,
 }
