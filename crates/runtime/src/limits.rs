@@ -32,6 +32,9 @@ pub const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 /// The pause before a write that failed is tried again.
 pub const DISK_RETRY: Duration = Duration::from_secs(1);
 
+/// How long a message that the disk has refused is given to be saved by the relays instead.
+pub const SAVE_WITHOUT_DISK: Duration = Duration::from_secs(5);
+
 /// The least time between two commits of messages. A commit costs as much as many messages, and this is under
 /// one frame of a screen. A message after a quiet spell does not wait.
 pub const COMMIT_GAP: Duration = Duration::from_millis(10);

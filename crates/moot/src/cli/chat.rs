@@ -8,7 +8,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
 use folkmoot_runtime::{Acks, Post, names};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
 
 use super::output::{count, note, table};
@@ -133,7 +133,8 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
 
 async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> Result<()> {
     let queue = bodies.into_iter().map(|body| session.community.send_tracked(channel, body));
-    for mut sent in try_join_all(queue).await? {
+    for sent in join_all(queue).await {
+        let mut sent = sent?;
         let Some(saved) = session.wait(session.patience(), sent.saved()).await? else {
             let reason =
                 sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use folkmoot_client::{Command as Order, Membership, Status};
 use folkmoot_protocol::invite::{Address, Invite};
-use folkmoot_runtime::{Community, Duty, Home, names};
+use folkmoot_runtime::{Duty, Home, names};
 use serde_json::json;
 
 use super::output::{count, note, table};
@@ -49,7 +49,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, options: &Options) -> Result<()> {
         let home = &options.open_home()?;
-        let session = |community: Community| Session { options, community };
+        let session = |community| Session::new(options, community);
         match self {
             Self::Create { name, relays } => {
                 let community = home.found(&name, relays, Duty::StandIn).await?;
@@ -73,11 +73,7 @@ impl Command {
                 home.set_current(names::community(home.communities()?, &name)?.id)?;
                 list(options, home)
             }
-            Self::Leave => {
-                session(home.connect(options.chosen(home)?.id, Duty::StandIn).await?)
-                    .run(leave)
-                    .await
-            }
+            Self::Leave => Session::open(options, home).await?.run(leave).await,
             Self::Forget { name, force } => {
                 let listing = names::community(home.communities()?, &name)?;
                 if !force {

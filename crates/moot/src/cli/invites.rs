@@ -82,6 +82,13 @@ impl Command {
         let view = session.community.view().await?;
         match self {
             Self::Invite { expires, never_expires, max_uses, approval, no_history } => {
+                // Queued, it would be made when nobody is there to be given the link.
+                let online = session.until(session.patience(), |status| status.caught_up).await?;
+                ensure!(
+                    online.is_some(),
+                    "cannot make an invite: {}",
+                    session.queued().await?.reason
+                );
                 let valid_for_s =
                     expires.map(|time| time.as_secs()).or(InviteTerms::default().valid_for_s);
                 let terms = InviteTerms {

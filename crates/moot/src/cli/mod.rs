@@ -62,7 +62,7 @@ impl Command {
             Self::Identity(command) => command.run(options),
             Self::Communities(command) => command.run(options).await,
             Self::Inside(command) => {
-                Session::current(options)
+                Session::open(options, &options.open_home()?)
                     .await?
                     .run(async |session| command.run(session).await)
                     .await

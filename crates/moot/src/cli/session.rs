@@ -1,12 +1,13 @@
 //! A community that is open for the length of one command, and the waiting that such a command does.
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
 use folkmoot_client::{Channel, Hold, Membership, Outcome, StaffCommand, Status};
 use folkmoot_protocol::ids::{EventId, MemberKey, MessageId};
-use folkmoot_runtime::{Community, Duty, names};
+use folkmoot_runtime::{Community, Duty, Home, names};
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
@@ -35,6 +36,8 @@ pub struct Queued {
 pub struct Session<'a> {
     pub options: &'a Options,
     pub community: Community,
+    /// The last reason given for a wait, so that it is not repeated.
+    explanation: RefCell<String>,
 }
 
 /// What the client is waiting for.
@@ -54,12 +57,13 @@ pub fn obstacle(status: &Status) -> String {
 }
 
 impl<'a> Session<'a> {
-    pub async fn current(options: &'a Options) -> Result<Self> {
-        let home = options.open_home()?;
-        Ok(Self {
-            options,
-            community: home.connect(options.chosen(&home)?.id, Duty::StandIn).await?,
-        })
+    pub fn new(options: &'a Options, community: Community) -> Self {
+        Self { options, community, explanation: RefCell::default() }
+    }
+
+    /// Opens the community that the options name.
+    pub async fn open(options: &'a Options, home: &Home) -> Result<Self> {
+        Ok(Self::new(options, home.connect(options.chosen(home)?.id, Duty::StandIn).await?))
     }
 
     /// Does `work`, and closes the community cleanly however that ends.
@@ -71,9 +75,12 @@ impl<'a> Session<'a> {
             _ = super::moderation::finish_removals(&self).await;
             _ = idle().await;
         }
-        // What the relays have saved is done, and must not be reported as something to try again.
-        if let (Err(error), Ok(())) = (self.community.close().await, &result) {
-            note(format_args!("warning: {error}"));
+        match (self.community.close().await, &result) {
+            (Ok(()), _) => {}
+            (Err(error), Err(queued)) if queued.is::<Queued>() => return Err(error.into()),
+            // What the relays have saved is done, and must not be reported as something to try again.
+            (Err(error), Ok(())) => note(format_args!("warning: {error}")),
+            (Err(_), Err(_)) => {}
         }
         result
     }
@@ -90,7 +97,7 @@ impl<'a> Session<'a> {
         work: impl Future<Output = T>,
     ) -> Result<Option<T>> {
         let (mut work, mut moved, mut entries) = (pin!(work), Instant::now(), 0);
-        let (mut explained, mut explanation) = (Instant::now(), String::new());
+        let mut explained = Instant::now();
         loop {
             if let Ok(done) = timeout(TICK, &mut work).await {
                 return Ok(Some(done));
@@ -107,9 +114,10 @@ impl<'a> Session<'a> {
             if moved.elapsed() >= patience {
                 return Ok(None);
             }
-            if explained.elapsed() >= EXPLAIN && now != explanation {
+            if explained.elapsed() >= EXPLAIN && now != *self.explanation.borrow() {
                 note(format_args!("{now}…"));
-                (explained, explanation) = (Instant::now(), now);
+                self.explanation.replace(now);
+                explained = Instant::now();
             }
         }
     }

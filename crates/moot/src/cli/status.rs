@@ -96,7 +96,10 @@ async fn status(session: &Session<'_>) -> Result<()> {
     let (log, me) = (view.authority(), names::account(&view, community.me()));
     let (fingerprint, epoch) = (hex::encode(log.fingerprint()), log.epoch(Scope::Community));
     let rotations = epoch.and_then(|epoch| log.height(epoch));
-    let role = staff::title(&staff::roles(&view), me.rank, me.role);
+    let role = match log.is_member(Scope::Community, me.key) {
+        true => staff::title(&staff::roles(&view), me.rank, me.role),
+        false => keyword(status.membership).into(),
+    };
     let held_up_by: Vec<_> =
         status.held_up_by.iter().map(|key| names::describe(&view, *key)).collect();
 

@@ -144,18 +144,23 @@ fn a_full_disk_refuses_a_send_and_keeps_what_was_queued() {
     world.only([]);
     olive.queue("queued before");
 
-    // No file may grow past 64 KB, and these messages need more.
-    let mut limited = Command::new("sh");
-    limited.args(["-c", r#"ulimit -f 128 && exec "$0" "$@""#, env!("CARGO_BIN_EXE_moot")]);
-    let lines = vec!["x".repeat(30_000); 3].join("\n");
-    let errors = olive
-        .start_with(limited, ["send", "general", "-", "--lines"])
-        .input(&lines)
-        .exits(1)
-        .errors();
+    // No file may grow past 64 KB, and the messages need more.
+    let send = |letter: &str| {
+        let mut limited = Command::new("sh");
+        limited.args(["-c", r#"ulimit -f 128 && exec "$0" "$@""#, env!("CARGO_BIN_EXE_moot")]);
+        let lines = vec![letter.repeat(30_000); 3].join("\n");
+        olive.start_with(limited, ["send", "general", "-", "--lines"]).input(&lines)
+    };
+    let errors = send("x").exits(1).errors();
     assert!(errors.contains("the disk is full"), "{errors}");
 
     world.only(0..3);
     until("the outbox has drained", || olive.status()["queued"] == 0);
     assert_eq!(olive.read()[0], "queued before");
+
+    // With the relays in reach a message may be saved all the same, and then it must not be said to have failed.
+    let mut online = send("y");
+    online.wait();
+    let arrived = world.readable_by(&olive).iter().any(|text| text.starts_with('y'));
+    assert_eq!(online.output().contains("saved on"), arrived, "{}", online.errors());
 }

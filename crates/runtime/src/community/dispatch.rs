@@ -7,7 +7,7 @@ use folkmoot_client::{Client, Event, Hold, Outcome, Progress, Task};
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 use tokio::sync::{Notify, broadcast, oneshot, watch};
 
-use crate::driver::Sink;
+use crate::driver::{Sink, Stopped};
 use crate::store::{Card, Job};
 use crate::{Acks, Result, Sqlite, Update, lock};
 
@@ -28,6 +28,13 @@ pub(super) struct Waiting {
 }
 
 impl Dispatch {
+    /// Ready once the client's reaction to all that it has been given is on the disk. Call it on the driver's task.
+    pub fn durable(&self) -> impl Future<Output = Result<()>> + use<> {
+        let (reply, answer) = oneshot::channel();
+        self.store.scribe.then(|result| _ = reply.send(result));
+        async { answer.await.map_err(|_| Stopped)? }
+    }
+
     pub fn await_task(&self, task: Task) -> oneshot::Receiver<Result<Outcome>> {
         let (reply, answer) = oneshot::channel();
         lock(&self.waiting).tasks.insert(task, reply);

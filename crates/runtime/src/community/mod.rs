@@ -14,7 +14,7 @@ use folkmoot_client::{
 use folkmoot_protocol::ids::{ChannelId, CommunityId, MemberKey, MessageId};
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::message::{Body, Content};
-use tokio::sync::{broadcast, oneshot, watch};
+use tokio::sync::{broadcast, watch};
 use tokio::time::timeout;
 
 use self::dispatch::Dispatch;
@@ -23,7 +23,7 @@ pub(crate) use self::start::Origin;
 pub use self::timeline::Fetched;
 pub use self::update::{Sent, Update, Updates};
 use crate::driver::{Handle, Stopped};
-use crate::limits::STATUS_POLL;
+use crate::limits::{SAVE_WITHOUT_DISK, STATUS_POLL};
 use crate::store::Reader;
 use crate::{Result, lock};
 
@@ -126,42 +126,25 @@ impl Community {
 
     /// Gives the client any command, and waits until whatever it has to remember of it is on the disk.
     pub async fn command(&self, command: Command) -> Result<Accepted> {
-        self.submit(command, |accepted, _| accepted).await
+        if matches!(command, Command::Typing | Command::WatchUnread(_)) {
+            return self.submit(command, |accepted, _| accepted).await;
+        }
+        let (accepted, durable) =
+            self.submit(command, |accepted, dispatch| (accepted, dispatch.durable())).await?;
+        durable.await.map(|()| accepted)
     }
 
-    /// `register` runs before any event that the command causes.
+    /// `register` runs before the client reacts to the command.
     async fn submit<T: Send + 'static>(
         &self,
         command: Command,
         register: impl FnOnce(Accepted, &Dispatch) -> T + Send + 'static,
     ) -> Result<T> {
-        let (dispatch, handle) = (self.0.dispatch.clone(), self.0.handle.clone());
-        let must_last = matches!(
-            command,
-            Command::Join(_)
-                | Command::Leave
-                | Command::Send { .. }
-                | Command::Cancel(_)
-                | Command::Staff(_)
-        );
-        let (reply, answer) = oneshot::channel();
-        self.0.handle.post(move |client, now| match client.handle_command(now, command) {
-            Err(refusal) => _ = reply.send(Err(refusal.into())),
-            Ok(accepted) if !must_last => _ = reply.send(Ok(register(accepted, &dispatch))),
-            Ok(accepted) => {
-                let registered = register(accepted, &dispatch);
-                dispatch.store.scribe.then(move |durable| {
-                    // Someone who is told that a send failed will send it again.
-                    if let (Err(_), Accepted::Message(id)) = (&durable, accepted) {
-                        _ = handle.post(move |client, now| {
-                            _ = client.handle_command(now, Command::Cancel(id))
-                        });
-                    }
-                    _ = reply.send(durable.map(|()| registered));
-                });
-            }
-        })?;
-        answer.await.map_err(|_| Stopped)?
+        let dispatch = self.0.dispatch.clone();
+        let submit = move |client: &mut Client, now| {
+            client.handle_command(now, command).map(|accepted| register(accepted, &dispatch))
+        };
+        Ok(self.0.handle.call(submit).await??)
     }
 
     /// Queues a message, and returns once it would survive a power cut. [`Update::Outbox`] tells the rest.
@@ -172,10 +155,20 @@ impl Community {
     /// Like [`Self::send`], for a caller that wants to wait until the relays have saved it.
     pub async fn send_tracked(&self, channel: ChannelId, body: Body) -> Result<Sent> {
         let track = |accepted, dispatch: &Dispatch| match accepted {
-            Accepted::Message(id) => Sent::new(id, dispatch.track(id)),
+            Accepted::Message(id) => (Sent::new(id, dispatch.track(id)), dispatch.durable()),
             _ => unreachable!("a send gives a message id"),
         };
-        self.submit(Command::Send { channel, body }, track).await
+        let (mut sent, durable) = self.submit(Command::Send { channel, body }, track).await?;
+        let Err(error) = durable.await else { return Ok(sent) };
+        // Whoever is told that a send failed will send it again, so it has to fail. But frames do not wait for
+        // the disk: it may be on its way, and once the relays have it, it needs no disk.
+        if sent.hold().is_none() {
+            _ = timeout(SAVE_WITHOUT_DISK, sent.saved()).await;
+        }
+        match self.0.handle.command(Command::Cancel(sent.id)).await? {
+            Ok(_) => Err(error),
+            Err(_) => sent.saved().await.map(|_| sent),
+        }
     }
 
     /// Returns once a majority of the relays hold the action. If the caller stops waiting, the work goes on.
@@ -186,7 +179,7 @@ impl Community {
     async fn task(&self, command: Command) -> Result<Outcome> {
         let wait = |accepted, dispatch: &Dispatch| match accepted {
             Accepted::Task(task) => dispatch.await_task(task),
-            _ => unreachable!("staff work and history are tasks"),
+            _ => unreachable!("staff work, history and refills are tasks"),
         };
         self.submit(command, wait).await?.await.map_err(|_| Stopped)?
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use folkmoot_client::{Client, Now, Setup};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::CommunityId;
-use tokio::sync::{Notify, broadcast, oneshot, watch};
+use tokio::sync::{Notify, broadcast, watch};
 use tokio::time::sleep;
 
 use super::dispatch::{Dispatch, Waiting};
@@ -72,12 +72,12 @@ impl Community {
         let is_new = !matches!(origin, Origin::Stored(_));
         let community = blocking(move || Self::launch(&home, origin, duty)).await?;
         if is_new {
-            let (dispatch, (reply, durable)) = (community.0.dispatch.clone(), oneshot::channel());
-            community.0.handle.post(move |_, _| {
+            let dispatch = community.0.dispatch.clone();
+            let file = move |_: &mut Client, _| {
                 dispatch.store.scribe.set_card(lock(&dispatch.card).clone());
-                dispatch.store.scribe.then(|result| _ = reply.send(result));
-            })?;
-            durable.await.map_err(|_| Stopped)??;
+                dispatch.durable()
+            };
+            community.0.handle.call(file).await?.await?;
         }
         Ok(community)
     }
