@@ -18,6 +18,7 @@ pub struct Publication {
     refused: Links,
     /// When to stop offering it. `None` while someone is waiting for its acknowledgements.
     expires: Option<Duration>,
+    ephemeral: bool,
 }
 
 impl Net {
@@ -32,6 +33,12 @@ impl Net {
         self.offer(envelope, links, Some(expires));
     }
 
+    /// Posts an ephemeral event, which some relays pass on without a word of answer.
+    pub fn post_ephemeral(&mut self, envelope: Envelope, expires: Duration) {
+        let id = self.offer(envelope, Links::ALL, Some(expires));
+        self.publications.entry(id).and_modify(|publication| publication.ephemeral = true);
+    }
+
     fn offer(&mut self, envelope: Envelope, links: Links, expires: Option<Duration>) -> NostrId {
         let (id, none) = (envelope.id, Links::default());
         let publication = self.publications.entry(id).or_insert(Publication {
@@ -40,6 +47,7 @@ impl Net {
             acks: none,
             refused: none,
             expires,
+            ephemeral: false,
         });
         for (index, link) in self.links.iter_mut().enumerate() {
             if links.has(index) && !publication.targets.has(index) {
@@ -190,8 +198,10 @@ impl Net {
                         break;
                     }
                     let frame = publication.envelope.frame.clone();
-                    link.in_flight.insert(id, (io.now, frame.len()));
-                    link.in_flight_bytes += frame.len();
+                    if !publication.ephemeral || link.announces() {
+                        link.in_flight.insert(id, (io.now, frame.len()));
+                        link.in_flight_bytes += frame.len();
+                    }
                     link.send(frame, io);
                 }
                 link.unsent.pop_front();

@@ -180,7 +180,18 @@ impl Net {
                 have,
                 ..Filter::default()
             };
-            let new = link.ask(Asker::Stream, lane, true, &filters(&base, &stream.addresses), io);
+            let mut filters = filters(&base, &stream.addresses);
+            if !link.announces() {
+                // Some relays never confirm a request for no stored events, so it also asks for one that cannot exist.
+                let addresses = stream.addresses[..1].to_vec();
+                filters.push(Filter {
+                    addresses,
+                    until: Some(1),
+                    limit: Some(1),
+                    ..Filter::default()
+                });
+            }
+            let new = link.ask(Asker::Stream, lane, true, &filters, io);
             link.listening[lane as usize].subscription = Some(new);
         }
         // Only now, so that nothing falls between the two.

@@ -11,7 +11,7 @@ use folkmoot_protocol::wire::{Parcel, Place};
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Incoming, Lane, Links};
+use crate::net::{Incoming, Lane};
 use crate::rules;
 
 type Device = (MemberKey, [u8; 8]);
@@ -179,5 +179,5 @@ fn say(core: &mut Core, device: [u8; 8], claim_ms: u32) {
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.parcel(&Parcel::Presence { device, claim_ms }, &[Place::Desk], rng);
     core.net.ignore(Lane::Desk, envelope.id);
-    core.net.post(envelope, Links::ALL, core.io.now + PRESENCE / 2);
+    core.net.post_ephemeral(envelope, core.io.now + PRESENCE / 2);
 }

@@ -30,6 +30,7 @@ const CHANNELS: [(&str, &str, bool); 3] = [
 ];
 
 #[derive(Debug, clap::Args)]
+#[group(skip)]
 pub struct Args {
     #[command(flatten)]
     app: app::Args,

@@ -146,7 +146,7 @@ fn one_home_holds_several_communities() {
 #[test]
 fn the_demo_can_be_joined_and_leaves_nothing_behind() {
     let world = World::empty(Kind::Ours, 0);
-    let demo = world.home("unused").start(["demo", "--json"]);
+    let demo = world.home("unused").start(["demo", "--json", "--no-open", "--port", "0"]);
     let started: Value = eventually("the demo is up", || serde_json::from_str(&demo.output()).ok());
     let you = &world.owner;
     you.ok(["join", started["link"].as_str().unwrap()]);
