@@ -32,7 +32,7 @@ enum Phase {
 struct Pass {
     phase: Phase,
     search: SearchId,
-    /// The log's version and frontier when the pass began.
+    /// The log's finds and frontier when the pass began.
     from: (u64, u64),
 }
 
@@ -157,7 +157,7 @@ impl CatchUp {
                 let phase =
                     if core.settled && self.passes == 0 { Phase::Glance } else { Phase::Packs };
                 self.passes += 1;
-                self.begin(core, log, phase, (log.version, core.authority.frontier()));
+                self.begin(core, log, phase, (log.finds, core.authority.frontier()));
             }
             return;
         };
@@ -187,7 +187,7 @@ impl CatchUp {
                 core.net.stirred = true;
                 // Passes that keep finding something must still end, or a flood could hold sends for ever.
                 let progressed =
-                    log.version != from.0 && (climbed > 0 || self.passes < PATIENT_PASSES);
+                    log.finds != from.0 && (climbed > 0 || self.passes < PATIENT_PASSES);
                 self.stalled = !progressed;
                 if progressed {
                     self.next_pass = core.io.now;

@@ -67,8 +67,8 @@ pub struct Log {
     /// Void events go to disk only once something authorised cites them, or anyone could fill it. The fold bounds them.
     unstored: BTreeSet<EventId>,
     junk: u32,
-    /// Goes up whenever events are placed or begin to wait.
-    pub version: u64,
+    /// Goes up whenever an authorised event is placed or a missing one arrives. Junk must not look like progress.
+    pub finds: u64,
 }
 
 impl Log {
@@ -105,6 +105,8 @@ impl Log {
     }
 
     fn fold(&mut self, core: &mut Core, Consignment { id, publisher, cargo }: &Consignment) {
+        let brings = |missing| cargo.events().iter().any(|event| event.id() == missing);
+        self.finds += u64::from(core.authority.waiting_for().any(brings));
         let step = match &core.shared {
             None => Arc::new(fold(&mut core.authority, cargo, &None)),
             shared => {
@@ -133,6 +135,7 @@ impl Log {
     fn record(&mut self, core: &mut Core, step: &Step) {
         for (event, authorised) in &step.placed {
             if *authorised {
+                self.finds += 1;
                 self.store(core, event.clone());
             } else {
                 self.unstored.insert(event.id());
@@ -148,7 +151,6 @@ impl Log {
         }
         core.news.revised |= step.revised;
         core.net.stirred = true;
-        self.version += 1;
     }
 
     /// Stores an event, after whatever in its past is not stored yet.

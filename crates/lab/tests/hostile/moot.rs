@@ -269,6 +269,15 @@ impl Moot {
         }
     }
 
+    /// Starts a member that was stopped, on new connections.
+    pub fn wake(&mut self, member: usize) {
+        let now = self.now();
+        for &(_, connection, _) in self.links.iter().filter(|link| link.0 == member) {
+            self.members[member].client.handle_disconnected(now, connection);
+        }
+        self.members[member].running = true;
+    }
+
     pub fn wait(&mut self, seconds: u64) {
         let until = self.elapsed + Duration::from_secs(seconds);
         while self.elapsed < until {

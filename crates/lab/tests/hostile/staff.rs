@@ -125,3 +125,26 @@ fn coming_back_to_the_community_does_not_reopen_a_private_channel() {
     });
     assert_eq!(told, Some(&Progress::Queued(Hold::AwaitingRotation)));
 }
+
+#[test]
+fn the_banned_cannot_bury_their_ban_under_replays() {
+    for (by, banned) in [(OWNER, ANN), (ANN, MEG), (MEG, YUL)] {
+        let mut moot = Moot::new();
+        moot.members[XAN].running = false;
+        moot.ban(by, moot.key(banned));
+        moot.members[banned].running = false;
+        moot.wait(20);
+        let old = moot.fold(XAN).events().next_back().unwrap().clone();
+        for _ in 0..100 {
+            moot.publish(banned, |publisher, rng| publisher.control(&old, 0, rng));
+        }
+        moot.wake(XAN);
+        moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("back") });
+        moot.wait(5);
+        let sealed = moot.members[XAN].events.iter().filter_map(|event| match event {
+            Event::Outbox { progress: Progress::Sending { epoch }, .. } => Some(*epoch),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(sealed), [moot.epoch()], "member {banned} was banned");
+    }
+}
