@@ -8,6 +8,12 @@ fn every_promise_holds_on_three_hundred_seeds() {
 }
 
 #[test]
+fn every_promise_holds_on_a_hundred_seeds_with_an_insider() {
+    let summary = simulate(0..100, |seed| Plot::random(seed).with_insider(seed), None);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+#[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 0..4 {
         let trace = || play(seed, Plot::random(seed)).unwrap().0.trace(true).collect::<Vec<_>>();

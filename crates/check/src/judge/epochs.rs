@@ -119,6 +119,11 @@ impl Keys<'_> {
                     names()
                 )
             });
+        } else if let Some(removal) = fallen_behind(case, epochs[0], witness, run.last) {
+            tally.violate(Promise::NoStaleKey, || {
+                let (epoch, removal) = (names(), case.name(removal));
+                format!("at {at} s account {account} sealed under epoch {epoch}, having once held a key after removal {removal}")
+            });
         } else if let Some((rotation, saved)) = self.long_superseded(&epochs, witness, run.last) {
             tally.violate(Promise::NoStaleKey, || {
                 let (epoch, rotation, saved) = (names(), case.name(rotation), seconds(saved));
@@ -169,6 +174,27 @@ impl Keys<'_> {
                 && could_know(self.case, sender, at)
         })
     }
+}
+
+/// A standing removal that an epoch which the sender adopted earlier is after, and this one is not.
+fn fallen_behind(case: &Case<'_>, epoch: usize, sender: &Witness, at: Time) -> Option<usize> {
+    let Case { log, whole, .. } = case;
+    let stands = |removal: usize| {
+        let stands_for = |account| {
+            whole.standing_removals(Scope::Community, account).any(|other| other == removal)
+        };
+        accounts(log.action(removal)).into_iter().any(stands_for) && whole.is_firm(removal)
+    };
+    let adopted = sender
+        .adoptions
+        .iter()
+        .filter(|adoption| adoption.at < at && sender.presence.kept_disk(adoption.at, at));
+    let mut rivals = adopted
+        .filter_map(|adoption| log.number(adoption.epoch))
+        .filter(|&earlier| !log.in_past(earlier, epoch));
+    rivals.find_map(|earlier| {
+        log.past(earlier).difference(log.past(epoch)).find(|&event| stands(event))
+    })
 }
 
 /// Whether a sender's quorum must have included an honest relay that has whatever was saved.
@@ -233,10 +259,11 @@ fn batching(case: &Case<'_>, rotations: &[usize], decisive: &Events, tally: &mut
             .past(rotation)
             .difference(log.past(previous))
             .filter(|&event| is_forced(log.action(event)));
-        // A steward that has just arrived may be a command that is about to end.
+        // A steward that has just arrived, or is cut off, cannot tell when the removals came.
         let spell = case.signer(rotation).and_then(|rotator| rotator.presence.at(published));
-        let just_started =
-            spell.is_some_and(|spell| spell.during.start > (published - BATCH).max(0));
+        let just_started = spell.is_some_and(|spell| {
+            spell.reach == Reach::Away || spell.during.start > (published - BATCH).max(0)
+        });
         // One whose past is withheld is in no log, and holds sends until a steward rotates past it.
         let provoked = case.archive.events.values().any(|(event, provenance)| {
             matches!(event.action(), Action::Rotate { .. })

@@ -126,10 +126,10 @@ fn lockouts(
         let Some(saved) = case.firmly_saved(removal) else { continue };
         let targets = accounts(case.log.action(removal));
         let near = |(&other, &other_at): (&usize, &Time)| {
-            let others = accounts(case.log.action(other));
+            let others = || accounts(case.log.action(other));
             (at - BATCH..=at + TOGETHER).contains(&other_at)
-                && others != targets
-                && others.iter().any(|&target| case.whole.counts_against(other, target))
+                && others() != targets
+                && others().iter().any(|&target| case.whole.counts_against(other, target))
         };
         let isolated = !asked.iter().any(near);
         let had_steward = case.had_steward(saved..saved + LOCKOUT);
