@@ -94,7 +94,8 @@ impl CatchUp {
             self.stalled = false;
         } else if self.gap_since.is_none() {
             self.gap_since = Some(core.io.now);
-            self.next_pass = core.io.now + if core.settled { GAP_GRACE } else { Duration::ZERO };
+            let grace = GAP_GRACE.max(core.net.grace(Lane::Control));
+            self.next_pass = core.io.now + if core.settled { grace } else { Duration::ZERO };
         }
         if gap {
             self.search(core, log);

@@ -18,8 +18,10 @@ pub const RECONNECT: (Duration, Duration) = (ms(100), secs(4));
 pub const SILENCE: Duration = secs(10);
 /// A relay that talks but leaves a question unanswered for this long is asked again on a new connection.
 pub const STALLING: Duration = secs(45);
-/// The shortest and the usual time between probes of an idle connection. Relays close idle ones.
-pub const KEEPALIVE: (Duration, Duration) = (secs(3), secs(25));
+/// The shortest and the usual time between probes of an idle connection. Relays close idle ones, often after a minute.
+pub const KEEPALIVE: (Duration, Duration) = (secs(3), secs(50));
+/// The same while chat is busy, since what came after the last answer is listed again if the connection is lost.
+pub const BUSY_KEEPALIVE: Duration = secs(15);
 /// Clocks this close to the relays' are left alone: their `Date` headers count whole seconds.
 pub const CLOCK_TOLERANCE_MS: u64 = 2_000;
 /// The two clocks drifting apart by this much at once means a sleep, or that someone set the time.
@@ -43,12 +45,24 @@ pub const REFUSED_PAUSE: (Duration, Duration) = (ms(100), secs(5));
 
 /// Relays that announce ids promptly beside the primary. With three liars, one of the four is honest.
 pub const PROMPT_RELAYS: usize = 3;
-/// How late prompt and other relays may announce chat. The first bounds what a lying primary can cost.
-pub const CHAT_HAVE_MS: (u64, u64) = (100, 1_000);
-/// The same for control events, which go to everyone: a ban must silence within a second.
-pub const CONTROL_HAVE_MS: (u64, u64) = (400, 3_000);
-/// How long the primary has to deliver what another relay has announced, on top of half a round trip.
-pub const PRIMARY_GRACE: Duration = ms(30);
+/// In milliseconds: how long the primary may keep chat back, and how late the prompt and the other relays may announce
+/// it, in a calm stream and in a busy one. The prompt ones bound what a lying primary can cost.
+pub const CHAT_PACE: [(u64, u64, u64); 2] = [(0, 100, 1_000), (0, 400, 1_000)];
+/// The same for control events, which go to everyone. A ban must silence within a second.
+pub const CONTROL_PACE: [(u64, u64, u64); 2] =
+    [(0, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+/// No announcement is asked to be later than this.
+pub const SLOWEST_HAVE_MS: u64 = 3_000;
+/// Events a second that make a stream of chat, or of control events, busy.
+pub const BUSY_PER_S: (f64, f64) = (30.0, 4.0);
+/// The least time over which that is counted.
+pub const PACE_WINDOW: Duration = secs(3);
+/// How long the primary has to deliver what another relay has announced, on top of half a round trip. It doubles with
+/// each primary that fails after as many as could be liars, up to the second, since the trouble is then overload and
+/// fetching only adds to it.
+pub const PRIMARY_GRACE: (Duration, Duration) = (ms(30), secs(4));
+/// It halves again in this time.
+pub const GRACE_SHRINKS: Duration = secs(10);
 /// The primary is replaced once it is this many events behind...
 pub const PRIMARY_MISSES: u32 = 150;
 /// ...where each one that it withholds counts this much, and each one that it delivers earns one back.
@@ -148,6 +162,8 @@ pub const SHOWN_WHEN_STUCK: usize = 8;
 pub const HELD: (usize, usize) = (8 << 20, 4_096);
 /// Of those messages, the length above which one is long, and the most bytes that it may find ahead of it.
 pub const HELD_TEXT: (usize, usize) = (1_000, 4 << 20);
+/// The first and the longest wait before asking the relays for a rotation that only an envelope has named.
+pub const UNKNOWN_KEY: (Duration, Duration) = (ms(80), secs(60));
 /// How long a message waits for the admission of its author.
 pub const STRANGERS_WAIT: Duration = secs(120);
 /// Pages of history fetched at once. The rest wait their turn.

@@ -70,6 +70,8 @@ pub struct Reader {
     /// replay one.
     turns: Recent<(ChannelId, MemberKey, u64, bool), MessageId>,
     known_head: Option<EventId>,
+    /// When to ask the relays for a rotation that only envelopes have named, and how often we have since the last one.
+    unknown_key: (Option<Duration>, u32),
     /// Envelopes that were no use since addresses last moved.
     pub junk: u64,
 }
@@ -86,6 +88,7 @@ impl Reader {
             silenced: VecDeque::new(),
             turns: Recent::new(SLOW_MODE_POSTS),
             known_head: None,
+            unknown_key: (None, 0),
             junk: 0,
         }
     }
@@ -111,6 +114,16 @@ impl Reader {
         }
         self.retry |= !self.locked.contains_key(&(key.community, key.channel));
         core.net.stirred |= self.retry && core.informed;
+        if way == Way::Live
+            && self.unknown_key.0.is_none()
+            && find_epoch(core, Scope::Community, key.community).is_none()
+        {
+            let due = core.io.now
+                + core.io.backoff(UNKNOWN_KEY, self.unknown_key.1)
+                + core.net.round_trip();
+            self.unknown_key.0 = Some(due);
+            core.io.wake_at(due);
+        }
         self.locked_bytes += envelope.content.len();
         self.locked.entry((key.community, key.channel)).or_default().push_back(envelope);
         self.make_room(core);
@@ -252,6 +265,14 @@ impl Reader {
         self.retry |= core.news.keys || core.news.in_fold() || !core.informed;
         if core.informed && std::mem::take(&mut self.retry) {
             self.unlock(core, catch_up, epochs);
+        }
+        if core.news.has(|action| matches!(action, Action::Rotate { .. })) {
+            self.unknown_key = (None, 0);
+        }
+        // The primary may be keeping a rotation from us, and the others are in no hurry to announce it.
+        if self.unknown_key.0.is_some_and(|due| core.io.due(due)) {
+            self.unknown_key = (None, self.unknown_key.1 + 2);
+            core.net.probe_all();
         }
         if core.news.revised {
             let counts = |held: &Held, removal: &EventId| {

@@ -1,6 +1,7 @@
 //! Fetching events that relays have announced by id: each from one relay, and from the next if that one fails.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::wire::{Filter, ShortId};
@@ -24,6 +25,8 @@ pub enum Cause {
 #[derive(Debug)]
 pub struct Want {
     pub cause: Cause,
+    /// The primary that should have delivered it.
+    pub answerable: Option<usize>,
     holders: Links,
     tried: Links,
     /// The link whose allowance this takes up.
@@ -46,7 +49,7 @@ struct Fetch {
 pub struct Wants {
     all: Map<WantId, Want>,
     /// Live announcements, until the primary has had its chance.
-    graced: VecDeque<(Duration, WantId)>,
+    graced: BinaryHeap<Reverse<(Duration, WantId)>>,
     ready: VecDeque<WantId>,
     parked: Vec<WantId>,
     fetches: BTreeMap<(usize, Subscription), Fetch>,
@@ -103,8 +106,11 @@ impl Net {
             return false;
         }
         link.wanted += 1;
+        let half_trip = link.round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
+        let answerable = self.answerable(index, id.0, io.now).filter(|_| cause == Cause::Live);
         let want = Want {
             cause,
+            answerable,
             holders: Links::only(index),
             tried: Links::default(),
             first: index,
@@ -112,10 +118,8 @@ impl Net {
         };
         self.wants.all.insert(id, want);
         if cause == Cause::Live {
-            let due = io.now
-                + PRIMARY_GRACE
-                + link.round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
-            self.wants.graced.push_back((due, id));
+            let due = io.now + self.grace(id.0) + half_trip;
+            self.wants.graced.push(Reverse((due, id)));
             io.wake_at(due);
         } else {
             self.wants.ready.push_back(id);
@@ -165,14 +169,14 @@ impl Net {
     }
 
     pub(super) fn drive_fetches(&mut self, io: &mut Io) {
-        while let Some(&(due, id)) = self.wants.graced.front() {
+        while let Some(&Reverse((due, id))) = self.wants.graced.peek() {
             if self.wants.all.contains_key(&id) {
                 if !io.due(due) {
                     break;
                 }
                 self.wants.ready.push_back(id);
             }
-            self.wants.graced.pop_front();
+            self.wants.graced.pop();
         }
         self.hedge(io);
         if !self.wants.ready.is_empty() {
@@ -182,13 +186,14 @@ impl Net {
 
     /// Gives the ids of a slow fetch to other relays. It stays open, in case the slow one is the only honest one.
     fn hedge(&mut self, io: &mut Io) {
+        let overload = self.grace(Lane::Chat) * 2;
         for (&(index, _), fetch) in
             self.wants.fetches.iter_mut().filter(|(_, fetch)| !fetch.overdue)
         {
             let least = if fetch.lane == Lane::Bulk { FETCH_PATIENCE.1 } else { FETCH_PATIENCE.0 };
             let patience =
                 least + self.links[index].round_trip.unwrap_or_default().min(FETCH_PATIENCE.1) * 3;
-            if io.due(fetch.progress + patience) {
+            if io.due(fetch.progress + patience.max(overload)) {
                 fetch.overdue = true;
                 self.wants.ready.extend(fetch.ids.iter().map(|&id| (fetch.lane, id)));
             }

@@ -4,6 +4,7 @@
 mod fetch;
 mod link;
 mod listing;
+mod pace;
 mod probe;
 mod publish;
 mod search;
@@ -71,6 +72,10 @@ pub struct Net {
     links: Vec<Link>,
     /// The links, best first.
     order: Vec<usize>,
+    /// The primary as the streams were last set up.
+    last_primary: Option<usize>,
+    /// How many have lately been replaced for missing events, and when that number last changed.
+    failed_primaries: (u32, Duration),
     pub control_address: Tag,
     /// The staff by rank, seniors first.
     benches: Vec<Vec<MemberKey>>,
@@ -95,6 +100,8 @@ impl Net {
         Self {
             links: Vec::new(),
             order: Vec::new(),
+            last_primary: None,
+            failed_primaries: (0, Duration::ZERO),
             control_address,
             benches: Vec::new(),
             streams: Default::default(),
@@ -126,7 +133,7 @@ impl Net {
         for (lane, seconds) in Lane::ALL.into_iter().zip(missed) {
             self.rewind(lane, seconds, Links::ALL, io);
         }
-        self.wants = Wants::default();
+        (self.wants, self.last_primary) = (Wants::default(), None);
         self.searches.clear();
         self.refused.clear();
         self.retarget_publications();
@@ -381,9 +388,14 @@ impl Net {
         let want = if self.wants.is_empty() { None } else { self.arrived(&(lane, id)) };
         if live {
             self.links[index].misses = self.links[index].misses.saturating_sub(1);
+            if let Some(stream) = self.streams.get_mut(lane as usize) {
+                stream.pace.events += 1;
+                // Nothing else may wake a client that only reads.
+                self.stirred |= stream.pace.events % 64 == 0;
+            }
         }
         let announced_live = want.as_ref().is_some_and(|want| want.cause == Cause::Live);
-        if want.is_some() {
+        if let Some(want) = want {
             // A search may have been waiting for nothing else.
             self.stirred |= live && !self.searches.is_empty();
             if !live {
@@ -391,9 +403,10 @@ impl Net {
                 self.fetch_progressed(index, io.now);
             }
             if announced_live && !live {
-                match event.created_at.saturating_add(STALE_S) < io.unix_s() {
-                    true => self.links[index].charge(1, io.now),
-                    false => self.missed(index),
+                if event.created_at.saturating_add(STALE_S) < io.unix_s() {
+                    self.links[index].charge(1, io.now);
+                } else if let Some(primary) = want.answerable.filter(|&primary| primary != index) {
+                    self.missed(primary, lane, io);
                 }
             }
         }

@@ -106,7 +106,11 @@ impl Net {
 
     /// Asks each relay for its newest control events, on connecting and whenever we need to know that we are not behind.
     pub(super) fn drive_probes(&mut self, io: &mut Io) {
-        let attentive = io.now < self.attentive_until;
+        let interval = match self.streams[Lane::Chat as usize].pace.busy {
+            _ if io.now < self.attentive_until => REFRESH,
+            true => BUSY_KEEPALIVE,
+            false => KEEPALIVE.1,
+        };
         for index in 0..self.links.len() {
             let link = &self.links[index];
             if !link.is_open() || link.listening[Lane::Control as usize].subscription.is_none() {
@@ -125,10 +129,9 @@ impl Net {
             }
             let link = &mut self.links[index];
             let (due, count) = match link.fresh {
-                Some(fresh) if !link.probe_soon => (
-                    fresh + if attentive { REFRESH.min(link.keepalive) } else { link.keepalive },
-                    NEWEST_CONTROL.1,
-                ),
+                Some(fresh) if !link.probe_soon => {
+                    (fresh + interval.min(link.keepalive), NEWEST_CONTROL.1)
+                }
                 _ => (io.now, NEWEST_CONTROL.0),
             };
             if io.due(due.max(link.paused_until)) {

@@ -146,7 +146,7 @@ impl Net {
             link.heard_back(sent, io);
             link.accepted();
             // By now the relay has announced whatever it held one interval before it got this.
-            let lag = Duration::from_millis(if link.announces() { CONTROL_HAVE_MS.1 } else { 0 });
+            let lag = Duration::from_millis(if link.announces() { SLOWEST_HAVE_MS } else { 0 });
             if link.fresh.is_some() && link.wanted == 0 {
                 link.fresh = link.fresh.max(sent.checked_sub(lag));
             }

@@ -384,7 +384,7 @@ impl Net {
                 since: page.since,
                 until: page.until,
                 limit: Some(page.limit),
-                have: as_ids.then_some(CONTROL_HAVE_MS.1),
+                have: as_ids.then_some(SLOWEST_HAVE_MS),
                 ..Filter::default()
             };
             let addresses =

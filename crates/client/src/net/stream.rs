@@ -6,6 +6,7 @@ use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{Filter, Tag};
 
 use super::link::{Asker, Links, Subscription};
+use super::pace::{Manner, Pace};
 use super::{Lane, Net, Search, SearchId};
 use crate::Event;
 use crate::io::Io;
@@ -20,14 +21,17 @@ pub struct Stream {
     pub addresses: Vec<Tag>,
     pub authors: Vec<MemberKey>,
     version: u64,
+    pub pace: Pace,
 }
 
 /// How one stream stands on one link.
 #[derive(Debug, Default)]
 pub struct Listening {
     pub subscription: Option<Subscription>,
-    /// The stream's version and the `have` interval that the subscription was made with.
-    terms: (u64, Option<u64>),
+    /// The stream's version and the manner that the subscription was made with.
+    terms: (u64, Manner),
+    /// Since when the relay has been asked for whole events at the present addresses.
+    whole_since: Option<Duration>,
     /// The relay has confirmed the subscription.
     pub confirmed: bool,
     /// What the relay received from this moment on has yet to be asked for.
@@ -54,7 +58,7 @@ impl Listening {
         if self.subscription.take().is_some() && self.gap.is_none() {
             self.gap = answered.map(|at| Gap { at, before_s: 0 });
         }
-        (self.confirmed, self.resuming) = (false, None);
+        (self.confirmed, self.resuming, self.whole_since) = (false, None, None);
     }
 
     /// So much time may have passed that the client's own clock did not count.
@@ -85,7 +89,8 @@ impl Net {
         }
         // Another set of authors may have written what we have not asked for.
         let reread = stream.authors != authors;
-        *stream = Stream { addresses, authors, version: stream.version + 1 };
+        (stream.addresses, stream.authors) = (addresses, authors);
+        stream.version += 1;
         self.stirred = true;
         for link in &mut self.links {
             if link.listening[lane as usize].subscription.is_none() {
@@ -142,34 +147,73 @@ impl Net {
     }
 
     pub(super) fn drive_streams(&mut self, io: &mut Io) {
+        let primary = self.primary();
+        let new_primary = std::mem::replace(&mut self.last_primary, primary) != primary;
+        // Staff who heard of each other's events late would fork the log more.
+        let is_staff = !self.streams[Lane::Desk as usize].addresses.is_empty();
+        for (lane, stream) in Lane::ALL.into_iter().zip(&mut self.streams) {
+            if new_primary {
+                stream.pace.distrust(io);
+            } else if lane == Lane::Chat || !is_staff {
+                stream.pace.update(lane, io);
+            }
+        }
+        if self.failed_primaries.0 > 0 && io.now >= self.failed_primaries.1 + GRACE_SHRINKS {
+            self.failed_primaries = (self.failed_primaries.0 - 1, io.now);
+        }
         let mut announcers = 0;
         for place in 0..self.order.len() {
             let index = self.order[place];
             if !self.links[index].is_open() {
                 continue;
             }
-            let tier = self.links[index].announces().then_some(announcers).filter(|&tier| tier > 0);
-            announcers += usize::from(self.links[index].announces());
+            let announces = self.links[index].announces();
             for lane in [Lane::Control, Lane::Desk, Lane::Chat] {
-                let (prompt, other) =
-                    if lane == Lane::Chat { CHAT_HAVE_MS } else { CONTROL_HAVE_MS };
-                let have = tier.map(|tier| if tier <= PROMPT_RELAYS { prompt } else { other });
-                self.subscribe(index, lane, have, io);
+                let manner = self.streams[lane as usize].pace.manner(lane, announcers);
+                self.subscribe(index, lane, if announces { manner } else { Manner::Whole(0) }, io);
                 self.resume(index, lane, io);
             }
+            announcers += usize::from(announces);
         }
     }
 
-    fn subscribe(&mut self, index: usize, lane: Lane, have: Option<u64>, io: &mut Io) {
+    /// How long the primary may take over a live event that we have heard of in another way.
+    pub fn grace(&self, lane: Lane) -> Duration {
+        let doublings = self.failed_primaries.0.saturating_sub(PROMPT_RELAYS as u32).min(8);
+        let linger =
+            self.streams.get(lane as usize).map(|stream| stream.pace.manner(lane, 0).lag());
+        (PRIMARY_GRACE.0 * (1 << doublings)).min(PRIMARY_GRACE.1) + linger.unwrap_or_default()
+    }
+
+    /// The primary, if it was already sending whole events when what `announcer` announces now can have happened.
+    pub(super) fn answerable(&self, announcer: usize, lane: Lane, now: Duration) -> Option<usize> {
+        let primary = self.last_primary.filter(|&primary| primary != announcer)?;
+        let round_trips =
+            [primary, announcer].map(|link| self.links[link].round_trip.unwrap_or_default());
+        let lag = self.links[announcer].listening.get(lane as usize)?.terms.1.lag()
+            + round_trips[0]
+            + round_trips[1];
+        (self.links[primary].listening[lane as usize].whole_since? + lag < now).then_some(primary)
+    }
+
+    fn subscribe(&mut self, index: usize, lane: Lane, manner: Manner, io: &mut Io) {
         let (link, stream) = (&mut self.links[index], &self.streams[lane as usize]);
         let listening = &mut link.listening[lane as usize];
-        let (old, terms) = (listening.subscription, (stream.version, have));
-        if stream.addresses.is_empty() {
+        let (old, terms) = (listening.subscription, (stream.version, manner));
+        if stream.addresses.is_empty() && old.is_none() && listening.gap.is_none() {
+            return;
+        } else if stream.addresses.is_empty() {
             *listening = Listening::default();
         } else if (old.is_some() && listening.terms == terms) || !io.due(link.paused_until) {
             return;
         } else {
             listening.confirmed &= listening.terms.0 == stream.version;
+            let (have, linger) = match manner {
+                Manner::Ids(ms) => (Some(ms), None),
+                Manner::Whole(ms) => (None, Some(ms).filter(|&ms| ms > 0)),
+            };
+            let unbroken = listening.whole_since.filter(|_| listening.terms.0 == stream.version);
+            listening.whole_since = have.is_none().then(|| unbroken.unwrap_or(io.now));
             listening.terms = terms;
             let base = Filter {
                 authors: stream.authors.clone(),
@@ -178,6 +222,7 @@ impl Net {
                 limit: Some(0),
                 ephemeral_too: lane == Lane::Desk,
                 have,
+                linger,
                 ..Filter::default()
             };
             let mut filters = filters(&base, &stream.addresses);
@@ -237,13 +282,18 @@ impl Net {
     }
 
     /// Notes that the primary did not deliver something that another relay did, and replaces it if that is a habit.
-    pub(super) fn missed(&mut self, supplier: usize) {
-        let Some(primary) = self.primary().filter(|&primary| primary != supplier) else { return };
+    pub(super) fn missed(&mut self, primary: usize, lane: Lane, io: &mut Io) {
         let link = &mut self.links[primary];
         link.withheld += 1;
+        if self.last_primary != Some(primary) {
+            return;
+        }
         link.misses += MISS_WEIGHT;
         if link.misses >= PRIMARY_MISSES {
+            self.failed_primaries = (self.failed_primaries.0 + 1, io.now);
             self.demote(primary);
+        } else if link.misses > MISS_WEIGHT {
+            self.streams[lane as usize].pace.distrust(io);
         }
     }
 

@@ -23,6 +23,8 @@ pub struct Filter {
     pub ephemeral_too: bool,
     /// Asks for short ids instead of events, live ones at most this many milliseconds late.
     pub have: Option<u64>,
+    /// Lets whole events wait this many milliseconds to be written together.
+    pub linger: Option<u64>,
     pub short_ids: Vec<ShortId>,
 }
 
@@ -37,9 +39,13 @@ impl Filter {
         let buckets = self.buckets.clone().into_iter().flatten();
         write_list(out, "#y", buckets, |out, bucket| _ = write!(out, "\"{bucket:02x}\""));
         let limit = self.limit.map(|limit| limit as u64);
-        for (name, number) in
-            [("since", self.since), ("until", self.until), ("limit", limit), ("have", self.have)]
-        {
+        for (name, number) in [
+            ("since", self.since),
+            ("until", self.until),
+            ("limit", limit),
+            ("have", self.have),
+            ("linger", self.linger),
+        ] {
             if let Some(number) = number {
                 let _ = write!(out, ",\"{name}\":{number}");
             }

@@ -1,0 +1,77 @@
+//! How promptly relays are asked to speak.
+//!
+//! A write to a socket costs both ends more than the event in it, and in a ban wave every member is sent every ban by
+//! eight relays. But a busy stream shows up a lying primary within a few events, so while it is busy and the primary
+//! has missed nothing, the others can afford to speak seldom.
+
+use std::time::Duration;
+
+use super::Lane;
+use crate::io::Io;
+use crate::limits::*;
+
+/// What one relay is asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    /// Whole events, which may wait this many milliseconds for company.
+    Whole(u64),
+    /// Ids, at most this many milliseconds late.
+    Ids(u64),
+}
+
+impl Default for Manner {
+    fn default() -> Self {
+        Self::Whole(0)
+    }
+}
+
+impl Manner {
+    pub fn lag(self) -> Duration {
+        let (Self::Whole(ms) | Self::Ids(ms)) = self;
+        Duration::from_millis(ms)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Pace {
+    pub busy: bool,
+    /// Events that have come live since `since`, and when to look at that number.
+    pub events: u32,
+    since: Duration,
+    until: Duration,
+}
+
+impl Pace {
+    /// What to ask of the relay that is `place`th among those that can send ids.
+    pub fn manner(&self, lane: Lane, place: usize) -> Manner {
+        let paces = if lane == Lane::Chat { CHAT_PACE } else { CONTROL_PACE };
+        let (linger, prompt, other) = paces[usize::from(self.busy)];
+        match place {
+            0 => Manner::Whole(linger),
+            1..=PROMPT_RELAYS => Manner::Ids(prompt),
+            _ => Manner::Ids(other),
+        }
+    }
+
+    /// The primary has missed something, or is a new one.
+    pub fn distrust(&mut self, io: &mut Io) {
+        self.busy = false;
+        self.restart(io);
+    }
+
+    pub fn update(&mut self, lane: Lane, io: &mut Io) {
+        // A calm stream is looked at when something happens anyway.
+        if self.until <= io.now || (self.busy && io.due(self.until)) {
+            let rate = f64::from(self.events) / (io.now - self.since).as_secs_f64().max(1.0);
+            let busy_at = if lane == Lane::Chat { BUSY_PER_S.0 } else { BUSY_PER_S.1 };
+            self.busy = rate >= if self.busy { busy_at / 3.0 } else { busy_at };
+            self.restart(io);
+        }
+    }
+
+    fn restart(&mut self, io: &mut Io) {
+        // Of different lengths, so that not everyone subscribes anew at the same moment.
+        (self.events, self.since, self.until) =
+            (0, io.now, io.now + PACE_WINDOW + io.up_to(PACE_WINDOW));
+    }
+}
