@@ -1,4 +1,4 @@
-//! NIP-01 filters, with the `have` and `short_ids` fields.
+//! NIP-01 filters, with the `have`, `linger` and `short_ids` fields.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -118,11 +118,17 @@ pub struct Filter {
     pub until: u64,
     pub limit: Option<usize>,
     pub have: Option<Duration>,
+    pub linger: Option<Duration>,
 }
 
 impl Filter {
     pub fn parse(json: &str, limits: &Limits) -> Result<Self, Refusal> {
-        let (mut since, mut until, mut limit, mut have) = (0, u64::MAX, None, None);
+        let (mut since, mut until, mut limit) = (0, u64::MAX, None);
+        let (mut have, mut linger) = (None, None);
+        let wait = |json| match serde_json::from_str(json)? {
+            ms @ 0..=MAX_HAVE_MS => Ok(Some(Duration::from_millis(ms))),
+            _ => Err(Refusal::TooMany("ms in `have` or `linger`", MAX_HAVE_MS as usize)),
+        };
         let mut residue = Residue::default();
         for (name, value) in serde_json::from_str::<BTreeMap<String, Option<&RawValue>>>(json)? {
             let Some(json) = value.map(RawValue::get) else { continue };
@@ -130,17 +136,15 @@ impl Filter {
                 "since" => since = serde_json::from_str(json)?,
                 "until" => until = serde_json::from_str(json)?,
                 "limit" => limit = Some(serde_json::from_str(json)?),
-                "have" => match serde_json::from_str(json)? {
-                    ms @ 0..=MAX_HAVE_MS => have = Some(Duration::from_millis(ms)),
-                    _ => return Err(Refusal::TooMany("ms in `have`", MAX_HAVE_MS as usize)),
-                },
+                "have" => have = wait(json)?,
+                "linger" => linger = wait(json)?,
                 _ => residue.add(&name, json, limits)?,
             }
         }
         residue.conditions.sort_by_key(|condition| Reverse(condition.breadth));
         let lookup = residue.conditions.pop();
         residue.conditions.shrink_to_fit();
-        Ok(Self { lookup, residue: residue.into(), since, until, limit, have })
+        Ok(Self { lookup, residue: residue.into(), since, until, limit, have, linger })
     }
 
     /// Every match has one of these terms. `None` if the filter asks only about dates.

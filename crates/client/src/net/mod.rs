@@ -386,7 +386,14 @@ impl Net {
         }
         self.seen[lane as usize].insert(id, ());
         let want = if self.wants.is_empty() { None } else { self.arrived(&(lane, id)) };
-        if live {
+        let stale = event.created_at.saturating_add(STALE_S.max(self.links[index].slack_s() * 4))
+            < io.unix_s();
+        if live && stale {
+            self.links[index].charge(1, io.now);
+            if self.last_primary == Some(index) && !self.links[index].has_credit(io.now) {
+                self.demote(index);
+            }
+        } else if live {
             self.links[index].misses = self.links[index].misses.saturating_sub(1);
             if let Some(stream) = self.streams.get_mut(lane as usize) {
                 stream.pace.events += 1;
@@ -403,7 +410,7 @@ impl Net {
                 self.fetch_progressed(index, io.now);
             }
             if announced_live && !live {
-                if event.created_at.saturating_add(STALE_S) < io.unix_s() {
+                if stale {
                     self.links[index].charge(1, io.now);
                 } else if let Some(primary) = want.answerable.filter(|&primary| primary != index) {
                     self.missed(primary, lane, io);

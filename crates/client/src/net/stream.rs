@@ -149,12 +149,13 @@ impl Net {
     pub(super) fn drive_streams(&mut self, io: &mut Io) {
         let primary = self.primary();
         let new_primary = std::mem::replace(&mut self.last_primary, primary) != primary;
+        let blameless = primary.is_some_and(|primary| self.links[primary].misses == 0);
         // Staff who heard of each other's events late would fork the log more.
         let is_staff = !self.streams[Lane::Desk as usize].addresses.is_empty();
         for (lane, stream) in Lane::ALL.into_iter().zip(&mut self.streams) {
             if new_primary {
                 stream.pace.distrust(io);
-            } else if lane == Lane::Chat || !is_staff {
+            } else if blameless && (lane == Lane::Chat || !is_staff) {
                 stream.pace.update(lane, io);
             }
         }
@@ -292,7 +293,7 @@ impl Net {
         if link.misses >= PRIMARY_MISSES {
             self.failed_primaries = (self.failed_primaries.0 + 1, io.now);
             self.demote(primary);
-        } else if link.misses > MISS_WEIGHT {
+        } else {
             self.streams[lane as usize].pace.distrust(io);
         }
     }

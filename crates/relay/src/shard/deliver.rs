@@ -11,13 +11,13 @@ use super::output::{Schedule, Urgency};
 use super::subscriptions::{Subscription, Subscriptions};
 use super::{ConnectionKey, Shard, SubscriptionKey};
 use crate::event::Verified;
-use crate::limits::MAX_IDS_PER_HAVE;
+use crate::limits::{MAX_IDS_PER_HAVE, SLICE_BYTES};
 use crate::query::Query;
 
 /// Deadlines are brought forward onto a grid, so that thousands of them share a wake-up.
 const GRID: Duration = Duration::from_millis(8);
 
-/// The subscriptions that have short ids gathered, by when those are due.
+/// The subscriptions that have short ids gathered or events lingering, by when those are due.
 #[derive(Debug)]
 pub struct HaveTimers {
     origin: Instant,
@@ -85,16 +85,26 @@ impl Fanout<'_> {
         } else {
             self.events += 1;
             output.frames.event(&subscription.name, &event.json);
+            let wait = subscription
+                .linger
+                .and_then(|linger| linger.checked_sub(output.since_write(self.now)));
+            if let Some(wait) = wait.filter(|_| output.unsent() < SLICE_BYTES) {
+                if !std::mem::replace(&mut subscription.lingering, true) {
+                    self.timers.set(key, self.now + wait);
+                }
+                return;
+            }
         }
         self.schedule.request(subscription.connection, output, Urgency::Live, self.now);
     }
 
     fn announce(&mut self, subscription: &mut Subscription) {
+        let output = &mut self.connections[subscription.connection].output;
         if subscription.haves.count() > 0 {
-            let output = &mut self.connections[subscription.connection].output;
             output.frames.have(&subscription.name, std::mem::take(&mut subscription.haves));
-            self.schedule.request(subscription.connection, output, Urgency::Reply, self.now);
         }
+        subscription.lingering = false;
+        self.schedule.request(subscription.connection, output, Urgency::Reply, self.now);
     }
 }
 

@@ -22,6 +22,9 @@ pub struct Subscription {
     /// For a subscription to short ids, how long they may be gathered.
     pub have: Option<Duration>,
     pub haves: Haves,
+    pub linger: Option<Duration>,
+    /// Events are waiting in the connection's output, and a timer is set to write them.
+    pub lingering: bool,
     /// Until its EOSE, live events wait here: mixed into a page, they would mislead a paging client.
     pub held: Option<Vec<Arc<Verified>>>,
     /// The last event that matched, so that one that matches twice is sent once.
@@ -31,7 +34,18 @@ pub struct Subscription {
 impl Subscription {
     pub fn new(connection: ConnectionKey, name: Name, filters: Arc<[Filter]>) -> Self {
         let have = filters.iter().filter_map(|filter| filter.have).min();
-        Self { connection, name, filters, have, haves: Haves::default(), held: None, last_match: 0 }
+        let linger = filters.iter().filter_map(|filter| filter.linger).min();
+        Self {
+            connection,
+            name,
+            filters,
+            have,
+            linger,
+            lingering: false,
+            haves: Haves::default(),
+            held: None,
+            last_match: 0,
+        }
     }
 
     pub fn values(&self) -> usize {

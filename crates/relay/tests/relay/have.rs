@@ -85,3 +85,20 @@ fn subscribers_who_arrive_during_a_stream_of_events_miss_none() {
         events.chunks(30).for_each(|burst| publisher.publish_all(burst));
     });
 }
+
+#[test]
+fn lingering_events_go_with_the_next_write_or_when_their_time_is_up() {
+    let fixture = Fixture::new();
+    let (mut reader, mut publisher) = (fixture.connect(), fixture.connect());
+    for (name, linger) in [("slow", 10_000), ("soon", 50)] {
+        assert!(
+            reader
+                .subscribe(name, &[json!({ "#z": [name], "linger": linger, "limit": 0 })])
+                .is_empty()
+        );
+    }
+    let events = [envelope("slow", 1, 1), envelope("soon", 2, 1)];
+    events.iter().for_each(|event| publisher.publish(event).unwrap());
+    assert_eq!(reader.receive(), json!(["EVENT", "slow", events[0]]));
+    assert_eq!(reader.receive(), json!(["EVENT", "soon", events[1]]));
+}
