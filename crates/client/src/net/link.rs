@@ -237,6 +237,11 @@ impl Link {
         if self.clock_ms.is_some() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S }
     }
 
+    /// Whether something of this date is no news, whatever the relay says.
+    pub fn is_stale(&self, date: u64, io: &Io) -> bool {
+        date.saturating_add(STALE_S.max(self.slack_s() * 4)) < io.unix_s()
+    }
+
     pub fn opened(&mut self, connection: Connection, info: RelayInfo, io: &Io) {
         self.clock_ms = info
             .unix_ms

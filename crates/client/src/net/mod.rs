@@ -386,8 +386,7 @@ impl Net {
         }
         self.seen[lane as usize].insert(id, ());
         let want = if self.wants.is_empty() { None } else { self.arrived(&(lane, id)) };
-        let stale = event.created_at.saturating_add(STALE_S.max(self.links[index].slack_s() * 4))
-            < io.unix_s();
+        let stale = self.links[index].is_stale(event.created_at, io);
         if live && stale {
             self.links[index].charge(1, io.now);
             if self.last_primary == Some(index) && !self.links[index].has_credit(io.now) {
@@ -430,6 +429,9 @@ impl Net {
     ) {
         let Some(lane) = subscription.lane().filter(|_| !ids.is_empty()) else { return };
         if subscription.is_live() {
+            if self.links[index].is_stale(oldest, io) {
+                self.links[index].charge(ids.len() as u32, io.now);
+            }
             ids.iter().for_each(|&id| _ = self.announced(index, (lane, id), Cause::Live, io));
         } else if let Some(Asker::Search(search)) = self.asker(index, subscription) {
             self.listed((search, index, subscription), ids, oldest, io.now);

@@ -98,7 +98,7 @@ fn lingering_events_go_with_the_next_write_or_when_their_time_is_up() {
         );
     }
     let events = [envelope("slow", 1, 1), envelope("soon", 2, 1)];
-    events.iter().for_each(|event| publisher.publish(event).unwrap());
+    publisher.publish_all(&events);
     assert_eq!(reader.receive(), json!(["EVENT", "slow", events[0]]));
     assert_eq!(reader.receive(), json!(["EVENT", "soon", events[1]]));
 }
