@@ -34,6 +34,9 @@ const UNSENT_FRAMES: usize = 4096;
 /// How long a newcomer is given to get a key before its turns begin.
 const JOINING: Micros = 3 * SECOND;
 
+/// The default rate of the attacks that make every cohort anew, each of which takes seconds in a large community.
+const REBUILDS_PER_S: f64 = 1.0 / 30.0;
+
 /// A turn this late is skipped, so that a slow attack does not outlast its time.
 const LATE: Micros = SECOND;
 
@@ -200,7 +203,12 @@ fn turns(plan: &Plan, index: usize) -> HashMap<MemberNo, Vec<Micros>> {
     ready.sort_unstable();
 
     let mut rng = plan.seed().rng("insiders' turns", index as u64);
-    let gap = (SECOND as f64 / insider.per_s.unwrap_or(1.0)).max(1.0) as usize;
+    let rebuilds = matches!(
+        insider.behaviour,
+        InsiderBehaviour::BadKeyRotation | InsiderBehaviour::TwoKeysOneEpoch
+    );
+    let per_s = insider.per_s.unwrap_or(if rebuilds { REBUILDS_PER_S } else { 1.0 });
+    let gap = (SECOND as f64 / per_s).max(1.0) as usize;
     let mut turns: HashMap<_, Vec<_>> = HashMap::new();
     for turn in cast.during.clone().step_by(gap) {
         let able = ready.partition_point(|&(at, _)| at <= turn);

@@ -268,6 +268,15 @@ impl Plan {
         let Timeline { mut cast, mut acts, mut sends, mut partitions, not_run, .. } = timeline;
         cast.skew_clocks()?;
         acts.extend(reading::switches(&scenario, &cast.members, &acts));
+        // An insider whom no step brings online comes at the start, to gather what it will attack with.
+        for &member in insiders.iter().flat_map(|insider| &insider.who) {
+            let Member { runs, origin, .. } = &mut cast.members[member as usize];
+            if !std::mem::replace(runs, true) {
+                let deed =
+                    if *origin == Origin::New { Deed::Join } else { Deed::Start(State::Kept) };
+                acts.push(Act { at: 0, member, deed, step: None });
+            }
+        }
         acts.sort_by_key(|act| act.at);
         sends.sort_by_key(|send| send.at);
         sends.splice(..0, load::past_sends(&scenario));

@@ -114,3 +114,23 @@ fn a_name_that_means_nothing_is_an_error() {
     let error = Plan::new(scenario.unwrap()).unwrap_err();
     assert_eq!(format!("{error:#}"), "in step 1: there is no group or pool named riders");
 }
+
+#[test]
+fn an_insider_who_is_offline_comes_online_to_attack() {
+    let plan =
+        village_with("[[insider]]\nwho = 'offline-moderators'\nbehaviour = 'race-rotations'");
+    for &insider in &plan.insiders[0].who {
+        let starts = |act: &Act| act.member == insider && act.deed == Deed::Start(State::Kept);
+        assert!(plan.members[insider as usize].runs && plan.acts.iter().any(starts));
+    }
+}
+
+#[test]
+fn every_fault_scenario_can_be_arranged() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/faults");
+    for file in std::fs::read_dir(folder).unwrap() {
+        let path = file.unwrap().path();
+        let plan = Plan::new(Scenario::load(&path, None).unwrap()).unwrap();
+        assert_eq!(plan.not_run, [""; 0], "{}", path.display());
+    }
+}
