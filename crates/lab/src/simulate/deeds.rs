@@ -1,18 +1,23 @@
 //! What each deed of a plot comes to. One that finds its client down or frozen is lost, as it would be in life.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, ensure};
-use folkmoot_check::{Start, Time, text};
+use folkmoot_check::{Script, Start, text};
 use folkmoot_client::{Client, Command, InviteTerms, Setting, StaffCommand};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Admission, Draft, Field};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::Envelope;
 
 use super::START_UNIX_MS;
 use super::member::{Process, Store};
-use super::plot::{Deed, Disk, PRIVATE};
+use super::plot::{Deed, Disk, OWNER, PRIVATE};
 use super::tape::Observation;
 use super::world::{World, setup};
-use crate::insider::{Attack, Known, Mole};
+use crate::insider::{Aim, Attack, Known, Mole};
 use crate::plan::Seed;
 
 impl World {
@@ -24,6 +29,9 @@ impl World {
             Deed::BackUp => member.backup = member.store.clone(),
             Deed::SetClock { ahead_ms } => member.ahead_ms = ahead_ms,
             Deed::Crash => {
+                let until_ms =
+                    member.process.as_ref().and_then(|process| process.client.followed_until_ms());
+                member.store.followed_until_ms = until_ms.or(member.store.followed_until_ms);
                 self.testify(account)?;
                 let links = self.members[account]
                     .process
@@ -42,6 +50,9 @@ impl World {
             }
             Deed::Follow(channel) => self.follow(account, channel, None),
             Deed::FetchAll(channel) => self.fetch(account, channel, None, self.now),
+            Deed::AdmitCrowd(count) => {
+                self.admit_crowd(count).context("the owner is not running")?
+            }
             Deed::Strike => _ = self.strike(account),
             Deed::Testify => self.testify(account)?,
             _ => _ = self.command(deed)?.and_then(|command| self.ask(account, command)),
@@ -64,34 +75,77 @@ impl World {
         );
         let client = Client::open(member.clocks(self.now), setup, script.address.clone(), saved)?;
         member.process = Some(Process::new(client));
-        let follows = member.follows.clone();
+        let (follows, until_ms) = (member.follows.clone(), member.store.followed_until_ms);
         self.opened(account, if disk == Disk::Kept { Start::Return } else { Start::Empty });
         for (channel, since) in follows {
-            self.follow(account, channel, (disk == Disk::Kept).then_some(since));
+            self.follow(
+                account,
+                channel,
+                (disk == Disk::Kept).then_some(since.max(until_ms.unwrap_or(0))),
+            );
         }
         Ok(())
     }
 
-    fn follow(&mut self, account: usize, channel: u32, since: Option<Time>) {
-        self.members[account].follows.insert(channel, since.unwrap_or(self.now));
-        let since_ms = since.map(|since| START_UNIX_MS.saturating_add_signed(since / 1000));
-        self.ask(
-            account,
-            Command::Follow { channel: self.tape.script.channels[channel as usize], since_ms },
-        );
+    fn follow(&mut self, account: usize, channel: u32, since_ms: Option<u64>) {
+        let now_ms = self.unix_ms();
+        self.members[account].follows.insert(channel, since_ms.unwrap_or(now_ms));
+        let channel = self.tape.script.channels[channel as usize];
+        self.ask(account, Command::Follow { channel, since_ms });
     }
 
-    /// It goes out on the honest client's connections, but past that client.
+    fn unix_ms(&self) -> u64 {
+        START_UNIX_MS.saturating_add_signed(self.now / 1000)
+    }
+
+    /// Publishes on a client's connections, but past that client.
+    fn smuggle(&mut self, account: usize, aim: Aim, envelope: &Envelope) {
+        let links = self.members[account].awake().map(|process| process.links.clone());
+        for (relay, link) in
+            links.into_iter().flat_map(BTreeMap::into_values).filter(|(relay, _)| aim.hits(*relay))
+        {
+            self.network.send(self.now, link, Some(envelope.frame.clone()));
+            self.observe(account, Observation::Sent(relay, envelope.frame.clone()));
+        }
+    }
+
+    /// As another device of the owner's would, had the crowd asked.
+    fn admit_crowd(&mut self, count: usize) -> Option<()> {
+        let Script { seed, address, .. } = &self.tape.script;
+        let view = self.members[OWNER].awake()?.client.view();
+        let stranger =
+            |_| Admission { member: SecretKey::random(&mut self.rng).public(), identity: None };
+        let mut members: Vec<_> = (0..count).map(stranger).collect();
+        members.sort_by_key(|new| new.member);
+        let (key, date) =
+            (&address.member_key(&Seed(*seed).identity(OWNER as u32)), self.unix_ms() / 1000);
+        let draft = Draft {
+            community: Some(address.community),
+            under: None,
+            parents: view.authority().heads().collect(),
+            at: date,
+            action: Action::Admit { scope: Scope::Community, invite: None, members, names: None },
+        };
+        let event = draft.sign(key).ok()?;
+        let offset = view.authority().frontier() + event.size() as u64;
+        let envelope = Publisher { control: &address.control, key, date }.control(
+            &event,
+            offset,
+            &mut self.rng,
+        );
+        self.smuggle(OWNER, Aim::All, &envelope);
+        Some(())
+    }
+
     fn strike(&mut self, account: usize) -> Option<()> {
         let (script, treachery) = (&self.tape.script, self.treachery.as_ref()?);
-        let Process { client, links, .. } = self.members[account].awake()?;
+        let (now_ms, view) = (self.unix_ms(), self.members[account].awake()?.client.view());
         let attack = Attack {
             behaviour: treachery.behaviour,
             bytes: 100,
             channels: script.channels[..PRIVATE as usize].into(),
             victims: treachery.victims.iter().map(|&victim| script.accounts[victim].key).collect(),
         };
-        let view = client.view();
         let known = Known {
             log: view.authority().clone(),
             keys: view.keyring().clone(),
@@ -101,14 +155,8 @@ impl World {
         let mole = self.mole.get_or_insert_with(|| {
             Mole::new(seed.identity(account as u32), invite.clone(), seed.rng("mole", 0))
         });
-        let links = links.clone();
-        for (aim, envelope) in
-            mole.strike(&attack, &known, START_UNIX_MS.saturating_add_signed(self.now / 1000))
-        {
-            for &(relay, link) in links.values().filter(|(relay, _)| aim.hits(*relay)) {
-                self.network.send(self.now, link, Some(envelope.frame.clone()));
-                self.observe(account, Observation::Sent(relay, envelope.frame.clone()));
-            }
+        for (aim, envelope) in mole.strike(&attack, &known, now_ms) {
+            self.smuggle(account, aim, &envelope);
         }
         Some(())
     }
@@ -148,6 +196,9 @@ impl World {
                     channel: script.channels[planned.channel as usize],
                     body,
                 }));
+            }
+            &Deed::SetQuorum(relays) => {
+                StaffCommand::Edit(vec![(Field::SendQuorum, Setting::Number(relays as u64))])
             }
             Deed::Invite => StaffCommand::Invite(InviteTerms::default()),
             &Deed::NameChannel(channel) => {

@@ -17,6 +17,8 @@ use super::plot::FOUNDED;
 #[derive(Debug, Clone, Default)]
 pub struct Store {
     pub memory: Memory,
+    /// Up to when the client last said that it had received the channels that it follows.
+    pub followed_until_ms: Option<u64>,
     log: Vec<Arc<ControlEvent>>,
 }
 
@@ -67,8 +69,8 @@ pub struct Member {
     pub process: Option<Process>,
     pub store: Store,
     pub backup: Store,
-    /// Since when it has followed each channel with this store.
-    pub follows: BTreeMap<u32, Time>,
+    /// Since which Unix millisecond it has followed each channel with this store.
+    pub follows: BTreeMap<u32, u64>,
     pub ahead_ms: i64,
     /// What its monotonic clock has missed.
     pub slept: Time,

@@ -44,6 +44,9 @@ pub enum Deed {
     Send(u32),
     FetchAll(u32),
     Invite,
+    /// Admits so many accounts that never come online. Without them everyone would fit one cohort.
+    AdmitCrowd(usize),
+    SetQuorum(usize),
     NameChannel(u32),
     AddToChannel(Vec<usize>),
     KickFromChannel(usize),

@@ -59,7 +59,20 @@ impl Writer {
         self.storms();
         self.talk();
         self.ending();
+        self.settings();
         self.plot
+    }
+
+    fn settings(&mut self) {
+        if self.rng.random() {
+            let crowd = self.rng.random_range(10..60);
+            self.plot.deed(FOUNDED / 2, OWNER, Deed::AdmitCrowd(crowd));
+            let first_maker = self.one_of(OWNER..MODERATORS.end);
+            self.plot.deed(FOUNDED / 4, first_maker, Deed::Rotate { private: false });
+        }
+        if self.plot.relays.len() == 8 && self.rng.random_bool(0.2) {
+            self.plot.deed(FOUNDED / 2, OWNER, Deed::SetQuorum(3));
+        }
     }
 
     fn moment(&mut self) -> Time {

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use super::START_UNIX_MS;
 use super::member::{Member, Process};
 use super::network::{Arrival, Network, Packet};
-use super::plot::{ACCOUNTS, CHANNELS, FOUNDED, OWNER, PRIVATE, Plot, Scene};
+use super::plot::{ACCOUNTS, CHANNELS, Deed, FOUNDED, OWNER, PRIVATE, Plot, Scene};
 use super::tape::{Entry, Observation, Tape};
 use super::treachery::Treachery;
 use crate::insider::Mole;
@@ -79,7 +79,10 @@ impl World {
             messages: plot.messages.clone(),
             latency_windows: Vec::new(),
             heals: heals.map(|(at, _)| *at).chain([plot.healed]).collect(),
-            send_quorum: None,
+            send_quorum: plot.scenes.iter().find_map(|(_, scene)| match scene {
+                Scene::Deed(_, Deed::SetQuorum(relays)) => Some(*relays),
+                _ => None,
+            }),
             unreliable_relays: plot.shaky.clone(),
             address,
         };
