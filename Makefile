@@ -2,7 +2,7 @@ TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 
 .PHONY: bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: web test-web browser screenshots
+.PHONY: web test-web bench-web browser screenshots
 
 # Builds bin/moot, with the web app inside it.
 build: tools web
@@ -60,6 +60,11 @@ web/node_modules/.package-lock.json: web/package-lock.json
 # Chromium drives the app against real relays. CHROMIUM names another browser binary.
 test-web: browser
 	cd web && npm run check && MOOT=$(TARGET)/debug/moot npm test
+
+# Frame times and waits in a community of 40,000, with a channel at 400 messages a second.
+bench-web: browser build
+	cargo build --release --locked -p moot-lab
+	cd web && MOOT=$(TARGET)/release/moot MOOT_LAB=$(TARGET)/release/moot-lab npx playwright test --project measure
 
 # Retakes the pictures in docs/screenshots.
 screenshots: browser

@@ -5,6 +5,7 @@ export default defineConfig({
   projects: [
     { name: "tests", testDir: "tests" },
     { name: "pictures", testDir: "tools", testMatch: "pictures.ts" },
+    { name: "measure", testDir: "tools", testMatch: "measure.ts" },
   ],
   outputDir: "../target/web-tests",
   reporter: "list",

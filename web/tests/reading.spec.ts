@@ -91,6 +91,11 @@ test("mentions and unread marks come from channels that are not open", async ({ 
     await keyboard.press("Alt+ArrowDown");
     await expect(ada.page.getByRole("textbox", { name: "Message #tides" })).toBeFocused();
     await keyboard.type("High water at six\n");
+    await keyboard.press("Control+k");
+    await keyboard.insertText("generall");
+    await keyboard.press("Backspace");
+    await keyboard.press("Enter");
+    await expect(ada.page.getByRole("textbox", { name: "Message #general" })).toBeFocused();
   });
 
   await expect(sam.channel("boats")).toContainText("1 mentions");

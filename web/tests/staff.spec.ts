@@ -139,7 +139,7 @@ test("a raid is picked out by its invite, banned in one action, hidden and locke
   await ada.button("Ban 3 accounts").click();
   await ada.submit("Ban");
   await expect(bede.post(/Spam \d/)).toHaveText([/Spam 4/]);
-  await expect(ada.text("3 locked out")).toBeVisible();
+  await expect(ada.text("3 banned and locked out")).toBeVisible();
 
   // A second ban so soon shares a later change of key, unless staff ask for one now.
   await ada.text("free-coins-4").click();
@@ -147,7 +147,7 @@ test("a raid is picked out by its invite, banned in one action, hidden and locke
   await ada.submit("Ban");
   await expect(ada.text("1 silenced, but can still read")).toBeVisible();
   await ada.button("Change the key now").click();
-  await expect(ada.text("4 locked out")).toBeVisible();
+  await expect(ada.text("4 banned and locked out")).toBeVisible();
   for (const bot of raiders) await expect.poll(() => bot.community?.membership).toBe("banned");
   await ada.button("Lift lockdown").click();
   await expect(bede.box).toBeVisible();

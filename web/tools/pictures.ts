@@ -99,7 +99,7 @@ test("pictures", async ({ world }) => {
   await ada.button("Ban 14 accounts").click();
   await ada.page.getByLabel("Reason").fill("Raid through a leaked invite");
   await ada.submit("Ban");
-  await expect(ada.text("14 locked out")).toBeVisible();
+  await expect(ada.text("14 banned and locked out")).toBeVisible();
   await noor.call("timeout", { member: key(otherSam), seconds: 60 });
   await ada.menu("Audit log");
   await expect(ada.text("timed out Sam")).toBeVisible();

@@ -27,6 +27,7 @@ mod view;
 
 pub use api::*;
 pub use client::Client;
+pub use limits::SAVED_ACKS;
 pub use record::{is_work, keyring_record};
 pub use shared::Shared;
 pub use start::{Saved, Setup};

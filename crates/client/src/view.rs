@@ -71,6 +71,13 @@ pub struct Member {
     pub timed_out_until: Option<u64>,
 }
 
+impl Member {
+    /// An account that was never admitted.
+    pub fn unknown(key: MemberKey) -> Self {
+        Self { key, name: String::new(), rank: Rank::MEMBER, role: None, joined_at: 0, invite: None, timed_out_until: None }
+    }
+}
+
 /// The relays that the owner has named, if they make a sound list.
 pub(crate) fn listed_relays(authority: &Authority) -> Option<Vec<String>> {
     let (Value::Plain(list), _) = authority.edition(Field::Relays)? else { return None };
@@ -269,6 +276,13 @@ impl View {
             .members(Scope::Community)
             .filter_map(|key| self.describe(key, &mut names))
             .collect()
+    }
+
+    /// In the order of their keys. One who was never a member has no name.
+    pub fn banned(&self) -> Vec<Member> {
+        let mut names = BTreeMap::new();
+        let describe = |key| self.describe(key, &mut names).unwrap_or(Member::unknown(key));
+        self.authority.banned().map(describe).collect()
     }
 
     /// `names` keeps the admissions opened so far.

@@ -25,6 +25,7 @@ interface Results extends Record<T.StaffCall["method"], T.Done> {
   member: T.Member;
   select: T.Member[];
   arrivals: number[];
+  lockout: T.Lockout;
   invites: T.Invite[];
   applicants: T.Applicant[];
   audit: T.AuditEntry[];

@@ -13,6 +13,9 @@ import type { Intent } from "./Composer";
 import { Markdown, plain } from "./Markdown";
 import { PostActions } from "./PostActions";
 
+/** Anyone can add any number, and must not be able to fill the screen that way. */
+const MOST_REACTIONS = 20;
+
 interface Props {
   post: Post;
   me: string;
@@ -122,9 +125,11 @@ function QuoteLine({ quote, channel, tabIndex }: { quote: Quote; channel: string
 
 function Reactions({ post, tabIndex }: { post: Post; tabIndex: number }) {
   const ask = useAsk();
+  const hidden = post.reactions.length - MOST_REACTIONS;
+  const shown = hidden > 0 ? post.reactions.toSorted((a, b) => Number(b.mine) - Number(a.mine) || b.count - a.count).slice(0, MOST_REACTIONS) : post.reactions;
   return (
     <div className="reactions">
-      {post.reactions.map(({ emoji, count, mine }) => (
+      {shown.map(({ emoji, count, mine }) => (
         <button
           key={emoji}
           type="button"
@@ -135,6 +140,7 @@ function Reactions({ post, tabIndex }: { post: Post; tabIndex: number }) {
           <bdi>{emoji}</bdi> {number(count)}
         </button>
       ))}
+      {hidden > 0 && <span className="help">and {number(hidden)} more</span>}
     </div>
   );
 }

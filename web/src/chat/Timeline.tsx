@@ -1,6 +1,7 @@
 import { ArrowDown, KeyRound } from "lucide-react";
 import { Fragment, useEffect, useRef, useState } from "react";
 import { useStore as useFeed } from "zustand";
+import { useShallow } from "zustand/shallow";
 import type { Channel, Post } from "../api/types";
 import { InviteDialog } from "../manage/InviteDialog";
 import { channelIcon } from "../shell/ChannelList";
@@ -34,8 +35,9 @@ export function Timeline({
   feed: Feed;
   onIntent(intent: Intent): void;
 }) {
-  const state = useFeed(feed.store);
-  const { posts, atEnd, missed, target } = state;
+  // All but the count of missed posts, which would redraw every row with each batch.
+  const state = useFeed(feed.store, useShallow(({ missed: _, ...rest }) => rest));
+  const { posts, atEnd, target } = state;
   const me = useSeat((seat) => seat.community.me.key);
   const deliveries = useSeat((seat) => seat.deliveries);
   const [readAt] = useState(useSeat((seat) => seat.unread.get(channel.id)?.readAt));
@@ -78,16 +80,21 @@ export function Timeline({
         })}
         {atEnd && pending.map((delivery, i) => <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} />)}
       </Scroller>
-      {!pinned && (
-        <div className="jump">
-          <Button tone="primary" icon={ArrowDown} onPress={() => feed.showNewest()}>
-            {missed > 0 ? count(missed, "new message") : "Jump to newest"}
-          </Button>
-        </div>
-      )}
+      {!pinned && <Jump feed={feed} />}
       <p className="unseen" aria-live="polite">
         {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${spoken.text.slice(0, 300)}`}
       </p>
+    </div>
+  );
+}
+
+function Jump({ feed }: { feed: Feed }) {
+  const missed = useFeed(feed.store, (state) => state.missed);
+  return (
+    <div className="jump">
+      <Button tone="primary" icon={ArrowDown} onPress={() => feed.showNewest()}>
+        {missed > 0 ? count(missed, "new message") : "Jump to newest"}
+      </Button>
     </div>
   );
 }
@@ -120,7 +127,7 @@ function useMarkRead(channel: string, at: number | undefined) {
 }
 
 /** What lies above the oldest post in the window. */
-function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; state: FeedState }) {
+function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; state: Omit<FeedState, "missed"> }) {
   const { posts, hasOlder, locked, partial, error } = state;
   const community = useCommunity();
   const Icon = channelIcon(channel);
@@ -136,7 +143,7 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
           <h2>{partial ? `That’s all of #${channel.name} for now` : `This is where #${channel.name} begins`}</h2>
           <p>
             {partial
-              ? "Some relays did not answer, so there may be earlier messages that this device has not seen."
+              ? "Too few relays answered, so there may be earlier messages that this device has not seen."
               : channel.topic ||
                 (channel.private
                   ? "Only the people added to it hold its key."

@@ -54,6 +54,7 @@ export class Feed {
   private tail: Post[] = [];
   /** Answers to requests made before the last jump are dropped. */
   private generation = 0;
+  private refreshesDue = 0;
 
   constructor(
     private readonly ask: Ask,
@@ -152,32 +153,37 @@ export class Feed {
     });
   }
 
-  /** Reads the window again, since staff may have hidden some of it. */
+  /** Reads the window again, since staff may have hidden some of it. One reading at a time, so that the last wins. */
   private async refresh() {
-    const { generation } = this;
-    const before = this.state.posts;
-    const [first] = before;
     this.tail = [];
-    const page = await this.read(first ? { from: cursor(first) } : "newest", false, before.length + PAGE).catch(
-      () => undefined,
-    );
-    if (!page || generation !== this.generation) return;
-    const fresh = new Set(page.posts.map((post) => post.id));
-    const gone = new Set(before.filter((post) => !fresh.has(post.id)).map((post) => post.id));
-    const end = page.posts.at(-1);
-    const behind = first !== undefined && page.more && this.state.atEnd;
-    // Past a page that was cut short, nothing is known to be gone, and nothing is known to follow without a gap.
-    const kept = this.state.posts.filter((post) => !gone.has(post.id) && !(behind && end && compare(post, end) > 0));
-    const untouched = new Set(before);
-    this.store.setState({
-      posts: merge(
-        kept,
-        page.posts,
-        kept.filter((post) => !untouched.has(post)),
-      ).slice(0, MOST_ROWS + PAGE),
-      atEnd: this.state.atEnd && !behind,
-    });
-    if (behind && this.pinned) this.showNewest();
+    if (this.refreshesDue++ > 0) return;
+    while (this.refreshesDue > 0) {
+      const due = this.refreshesDue;
+      // A failure means that the connection has gone, and the next one starts afresh.
+      await this.reread().catch(() => {});
+      this.refreshesDue -= due;
+    }
+  }
+
+  private async reread() {
+    const { generation } = this;
+    const before = new Set(this.state.posts);
+    const [first] = before;
+    const live = !first || (this.pinned && this.state.atEnd);
+    const page = await this.read(live ? "newest" : { from: cursor(first) }, false, before.size + PAGE);
+    if (generation !== this.generation) return;
+
+    const { posts, atEnd, hasOlder } = this.state;
+    const read = page.posts.filter((post) => !first || !hasOlder || compare(post, first) >= 0);
+    // What has been pushed or paged in meanwhile is newer than this reading.
+    const all = merge(read, posts.filter((post) => !before.has(post)));
+    if (live) {
+      this.store.setState({ posts: all.slice(-LIVE_ROWS), hasOlder: hasOlder || page.more || all.length > LIVE_ROWS });
+    } else {
+      const end = page.more ? page.posts.at(-1) : undefined;
+      const unbroken = all.filter((post) => !end || compare(post, end) <= 0).slice(0, MOST_ROWS);
+      this.store.setState({ posts: unbroken, atEnd: atEnd && !end && unbroken.length === all.length });
+    }
   }
 
   handle(push: Push) {
@@ -195,8 +201,9 @@ export class Feed {
     if (this.pinned && atEnd) {
       this.store.setState({ posts: all.slice(-LIVE_ROWS), hasOlder: hasOlder || all.length > LIVE_ROWS, missed: 0 });
     } else {
+      const kept = all.slice(0, MOST_ROWS);
       this.store.setState({
-        posts: all.slice(0, MOST_ROWS),
+        posts: kept.every((post, i) => post === posts[i]) ? posts : kept,
         atEnd: atEnd && all.length <= MOST_ROWS,
         missed: missed + push.new.filter(newer).length,
       });

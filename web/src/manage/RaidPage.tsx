@@ -24,7 +24,7 @@ const height = () => 40;
 export function RaidPage() {
   const community = useCommunity();
   const ask = useAsk();
-  const [banned, setBanned] = useState(0);
+  const [bans, setBans] = useState(0);
   const { lockedDown } = community;
   const lock = (
     <Button
@@ -48,13 +48,13 @@ export function RaidPage() {
           action={lock}
         />
       )}
-      {may(community, "ban") && <Selection onBanned={(more) => setBanned(banned + more)} />}
-      <Lockout banned={banned} />
+      {may(community, "ban") && <Selection onBanned={() => setBans(bans + 1)} />}
+      <Lockout bans={bans} />
     </>
   );
 }
 
-function Selection({ onBanned }: { onBanned(accounts: number): void }) {
+function Selection({ onBanned }: { onBanned(): void }) {
   const [span, setSpan] = useState(HOUR);
   const [invite, setInvite] = useState(ANY_INVITE);
   const [window, setWindow] = useState<Window>({ since: null, until: null });
@@ -138,7 +138,7 @@ function Selection({ onBanned }: { onBanned(accounts: number): void }) {
             tone="danger"
             icon={Ban}
             isDisabled={chosen.length === 0}
-            onPress={() => openDialog(<BanDialog people={chosen} onBanned={() => onBanned(chosen.length)} />)}
+            onPress={() => openDialog(<BanDialog people={chosen} onBanned={onBanned} />)}
           >
             Ban {count(chosen.length, "account")}
           </Button>
@@ -148,14 +148,15 @@ function Selection({ onBanned }: { onBanned(accounts: number): void }) {
   );
 }
 
-function Lockout({ banned }: { banned: number }) {
+/** Comes into view each time that `bans` goes up. */
+function Lockout({ bans }: { bans: number }) {
   const community = useCommunity();
   const ask = useAsk();
-  const silenced = community.awaitingLockout;
+  const { silenced = 0, lockedOut = 0 } = useQuery("lockout", {}).data ?? {};
   const stages = useRef<HTMLDivElement>(null);
   useEffect(() => {
-    if (banned > 0) stages.current?.scrollIntoView();
-  }, [banned]);
+    if (bans > 0) stages.current?.scrollIntoView();
+  }, [bans]);
   const rotate = may(community, "rotate") && (
     <Button
       tone={silenced > 0 ? "primary" : "plain"}
@@ -175,8 +176,8 @@ function Lockout({ banned }: { banned: number }) {
         <p className="card padded" data-state={silenced > 0 ? "waiting" : undefined}>
           <strong>{number(silenced)}</strong> silenced, but can still read
         </p>
-        <p className="card padded" data-state={banned > silenced ? "good" : undefined}>
-          <strong>{number(Math.max(0, banned - silenced))}</strong> locked out, of those you banned here
+        <p className="card padded" data-state={silenced === 0 && lockedOut > 0 ? "good" : undefined}>
+          <strong>{number(lockedOut)}</strong> banned and locked out
         </p>
       </div>
     </Section>

@@ -96,7 +96,7 @@ function CurrentKey({ trust: { epoch, epochAt, epochBy, address } }: { trust: Tr
         <dt>Who holds it</dt>
         <dd>
           {awaitingLockout > 0
-            ? `Members, and ${count(awaitingLockout, "removed account")} whom the next key will lock out`
+            ? `Members, and ${count(awaitingLockout, "former member")} whom the next key will lock out`
             : "Members only"}
           {(membership !== "member" || hold?.kind === "noKey") && ". You do not hold it"}
         </dd>

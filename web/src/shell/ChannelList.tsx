@@ -65,7 +65,7 @@ export function ChannelList({ current }: { current?: string }) {
           );
         }
         const Icon = channelIcon(row);
-        const news = unread.get(row.id);
+        const news = row.id === current ? undefined : unread.get(row.id);
         return (
           <a
             className="nav-link"

@@ -26,6 +26,9 @@ export function Shell({ communities }: { communities: string[] }) {
 
   useEffect(() => void prefer({ lastCommunity: id }), [id]);
   useEffect(() => {
+    if (drawer) document.querySelector<HTMLElement>(".rail [aria-current]")?.focus();
+  }, [drawer]);
+  useEffect(() => {
     const onKeyDown = (event: KeyboardEvent) => {
       if (event.key === "Escape") setDrawer(false);
       if (event.key !== "k" || !(event.ctrlKey || event.metaKey)) return;

@@ -1,4 +1,4 @@
-import { ArrowLeft, CheckCheck, ChevronDown, DoorOpen, Plus, Search, UserPlus } from "lucide-react";
+import { ArrowLeft, Bell, X, CheckCheck, ChevronDown, DoorOpen, Plus, Search, UserPlus } from "lucide-react";
 import { Button, Separator } from "react-aria-components";
 import { ChannelDialog } from "../manage/ChannelDialog";
 import { InviteDialog } from "../manage/InviteDialog";
@@ -7,6 +7,10 @@ import { OWNER_RANK } from "../manage/permissions";
 import { may, useAsk, useCommunity, useSeat } from "../state/community";
 import { complain, openDialog, setDrawer } from "../state/overlays";
 import { go, href } from "../state/route";
+import { useState } from "react";
+import { IconButton } from "../ui/Button";
+import { notificationPermission } from "../state/notifications";
+import { prefer, usePreferences } from "../state/preferences";
 import { Menu, MenuItem } from "../ui/Overlay";
 import { Arms, Name } from "../ui/Person";
 import { Ring } from "../ui/Ring";
@@ -56,6 +60,7 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
           <ChannelList current={current} />
         </>
       )}
+      <NotifyOffer />
       <div className="me">
         <Arms id={me.key} />
         <Name person={me} />
@@ -69,6 +74,21 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
         </a>
       </div>
     </nav>
+  );
+}
+
+/** A browser asks for permission only after a press, so the app has to offer once. */
+function NotifyOffer() {
+  const wanted = usePreferences((preferences) => preferences.notify);
+  const [permission, setPermission] = useState(notificationPermission);
+  if (!wanted || permission !== "default") return null;
+  return (
+    <div className="offer">
+      <Button className="nav-link" onPress={() => Notification.requestPermission().then(setPermission)}>
+        <Bell /> <span>Notify me of mentions</span>
+      </Button>
+      <IconButton icon={X} label="No notifications" onPress={() => prefer({ notify: false })} />
+    </div>
   );
 }
 

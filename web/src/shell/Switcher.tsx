@@ -1,5 +1,5 @@
 import type { LucideIcon } from "lucide-react";
-import { use, useMemo, useState } from "react";
+import { use, useMemo, useRef, useState } from "react";
 import { Autocomplete, Dialog, Menu, MenuItem } from "react-aria-components";
 import { pagesFor } from "../manage/pages";
 import { CommunityId } from "../state/community";
@@ -71,9 +71,15 @@ function fit({ name, where }: Destination, query: string): number {
   return 2;
 }
 
+function visit({ community, place }: Pick<Destination, "community" | "place">) {
+  closeDialog();
+  go(community, place);
+}
+
 export function Switcher() {
   const current = use(CommunityId);
   const [all] = useState(() => destinations(current));
+  const menu = useRef<HTMLDivElement>(null);
   const [typed, setTyped] = useState("");
   const matches = useMemo(() => {
     const query = typed.trim().replace(/^#/, "").toLowerCase();
@@ -84,11 +90,15 @@ export function Switcher() {
       .map((match) => match.destination);
   }, [all, typed]);
 
+  // After a paste or a deletion no match is highlighted, but Enter should still go to the best.
+  const onSubmit = () => matches[0] && !menu.current?.querySelector("[data-focused]") && visit(matches[0]);
+
   return (
     <Dialog className="switcher" aria-label="Go to a channel">
       <Autocomplete inputValue={typed} onInputChange={setTyped}>
-        <SearchField label="Go to a channel or page" autoFocus />
+        <SearchField label="Go to a channel or page" autoFocus onSubmit={onSubmit} />
         <Menu
+          ref={menu}
           className="menu"
           aria-label="Matches"
           items={matches.slice(0, SHOWN)}
@@ -99,10 +109,7 @@ export function Switcher() {
               id={`${community}/${place}`}
               className="menu-item"
               textValue={name}
-              onAction={() => {
-                closeDialog();
-                go(community, place);
-              }}
+              onAction={() => visit({ community, place })}
             >
               <Icon /> <bdi>{name}</bdi> <Count of={mentions} label="mentions" /> <span className="where">{where}</span>
             </MenuItem>

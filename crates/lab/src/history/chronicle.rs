@@ -22,10 +22,8 @@ use folkmoot_protocol::wire::ControlKey;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::plan::{MemberNo, Origin, Plan, Standing, channel_id, member_name};
+use crate::plan::{MemberNo, OWNER, Origin, Plan, Standing, channel_id, member_name};
 use crate::scenario::Quorum;
-
-const OWNER: MemberNo = 0;
 
 /// Far enough apart that a lying relay can cut the history by date.
 const EPOCH_SECONDS: u64 = 600;
@@ -148,13 +146,12 @@ impl<'a> Scribe<'a> {
         let draft = Draft { community: None, under: None, parents: Vec::new(), at: now, action };
         let genesis = Arc::new(draft.sign(&owner)?);
 
-        let relays = (0..plan.scenario.population.relays).map(|n| format!("ws://relay{n}.lab"));
         let address = Address {
             community: genesis.community(),
             control,
             owner: owner.public(),
             staff: Vec::new(),
-            relays: relays.collect(),
+            relays: plan.relay_urls.clone(),
         };
         let accounts = (0..plan.members.len() as MemberNo).into_par_iter().map(|number| {
             let identity = plan.seed().identity(number);

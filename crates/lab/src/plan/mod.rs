@@ -22,8 +22,10 @@ use self::timeline::Timeline;
 use crate::scenario::{RelayBehaviour, Relays, Scenario, StaffRank, State};
 use crate::time::{Micros, micros};
 
-/// An index into [`Plan::members`]. The owner is 0.
+/// An index into [`Plan::members`].
 pub type MemberNo = u32;
+
+pub const OWNER: MemberNo = 0;
 
 /// Stands for the steward whose rotation a step waits for, who is known only once it happens.
 pub const NEXT_ROTATOR: MemberNo = MemberNo::MAX;
@@ -55,6 +57,8 @@ pub struct Plan {
     pub insiders: Vec<InsiderCast>,
     /// What the scenario asks for and the plan could not arrange.
     pub not_run: Vec<String>,
+    /// What the history calls the relays. Members of the run find them by number, so these need not resolve.
+    pub relay_urls: Vec<String>,
 }
 
 #[derive(Debug, Clone)]
@@ -297,6 +301,9 @@ impl Plan {
         let members = cast.members;
 
         let mut plan = Self {
+            relay_urls: (0..scenario.population.relays)
+                .map(|n| format!("ws://relay{n}.lab"))
+                .collect(),
             scenario,
             members,
             acts,

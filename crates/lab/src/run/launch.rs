@@ -11,8 +11,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::process::{raise_open_files, subcommand};
 use super::program::{RelayProgram, private_address, publish};
 use super::setting::{PlanArgs, RunArgs};
-use crate::history::Folder;
-use crate::plan::{Origin, Plan};
+use crate::history::{Folder, Past};
+use crate::plan::{OWNER, Origin, Plan};
 use crate::time::{seconds, unix_micros};
 
 /// Beside its sockets, an unshared member has two databases and a thread's own poller.
@@ -46,6 +46,10 @@ pub struct LaunchArgs {
     /// Work in this new folder, and leave it behind with the records and the relays' data
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    /// First print a line of JSON with an invite, the owner's key and the start time, for `moot` to look in with.
+    /// The checker knows nothing of visitors, so whatever they do counts against the run
+    #[arg(long, conflicts_with = "history")]
+    visitors: bool,
 }
 
 /// Whether the scenario passed.
@@ -99,6 +103,9 @@ async fn play(
 ) -> anyhow::Result<bool> {
     let relays = plan.scenario.population.relays;
     ensure!([0, relays].contains(&args.relays.len()), "the scenario needs {relays} relays");
+    let hosted: Vec<_> = (args.relays.len()..relays).map(|_| private_address()).collect();
+    let urls: Vec<_> =
+        args.relays.iter().cloned().chain(hosted.iter().map(|at| format!("ws://{at}"))).collect();
     let history = args.history.clone().unwrap_or(folder.join("history"));
     if args.history.is_none() {
         let mut prepare = subcommand("prepare")?;
@@ -106,7 +113,8 @@ async fn play(
             .args(args.plan.to_args())
             .args(args.program.to_args())
             .arg("--history")
-            .arg(&history);
+            .arg(&history)
+            .args(args.visitors.then(|| format!("--relay-urls={}", urls.join(","))));
         start(children, "prepare".into(), &mut prepare)?;
         finish(children).await?;
     }
@@ -123,19 +131,22 @@ async fn play(
         let share = NonZeroUsize::new(cores / 2 / relays).unwrap_or(NonZeroUsize::MIN);
         program.relay_threads.get_or_insert(share);
     }
-    let hosted: Vec<_> = (args.relays.len()..relays).map(|_| private_address()).collect();
     let run = RunArgs {
         plan: args.plan.clone(),
         history,
-        relays: args
-            .relays
-            .iter()
-            .cloned()
-            .chain(hosted.iter().map(|at| format!("ws://{at}")))
-            .collect(),
+        relays: urls,
         start: (unix_micros() / 1000) as u64 + (warm_up * 1000.0) as u64,
         out: folder.join("records"),
     };
+    if args.visitors {
+        let invite = Past::load(Folder(&run.history), plan)?.invite;
+        let owner = hex::encode(plan.seed().identity(OWNER).secret().0);
+        let (invite, address) = (invite.to_string(), invite.address.to_string());
+        println!(
+            "{}",
+            serde_json::json!({ "invite": invite, "address": address, "owner_key": owner, "start_ms": run.start })
+        );
+    }
     for (index, listen) in hosted.iter().enumerate() {
         let mut host = subcommand("relay")?;
         host.args(run.to_args()).args(program.to_args());

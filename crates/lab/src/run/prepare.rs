@@ -25,10 +25,21 @@ pub struct PrepareArgs {
     /// The Unix time at which the history ends. With the same one, every machine builds the same [default: an hour ago]
     #[arg(long, value_name = "SECONDS")]
     until: Option<u64>,
+    /// Name these relays in the history, so that an ordinary client can find them
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    relay_urls: Option<Vec<String>>,
 }
 
 pub async fn main(args: PrepareArgs) -> anyhow::Result<()> {
-    let (began, plan, folder) = (Instant::now(), args.plan.plan()?, Folder(&args.history));
+    let (began, mut plan, folder) = (Instant::now(), args.plan.plan()?, Folder(&args.history));
+    if let Some(urls) = args.relay_urls {
+        ensure!(
+            urls.len() == plan.relay_urls.len(),
+            "the scenario needs {} relays",
+            plan.relay_urls.len()
+        );
+        plan.relay_urls = urls;
+    }
     ensure!(!folder.past().exists(), "{} holds a history already", args.history.display());
     let until = args.until.unwrap_or((unix_micros() / SECOND) as u64 - AGE_S);
     let past = history::build(&plan, until, folder)?;

@@ -126,9 +126,7 @@ impl Community {
     /// The banned accounts, named in the same way.
     pub async fn banned(&self) -> Result<Vec<Member>> {
         let view = self.view().await?;
-        self.with_latest_names(move || {
-            view.authority().banned().map(|key| names::account(&view, key)).collect()
-        })
+        self.with_latest_names(move || view.banned())
         .await
     }
 
@@ -136,8 +134,10 @@ impl Community {
         &self,
         list: impl FnOnce() -> Vec<Member> + Send + 'static,
     ) -> Result<Vec<Member>> {
-        self.read(|reader| {
-            let (mut members, mut names) = (list(), reader.names()?);
+        // Listing 40,000 takes a while, so it is not done while pages wait for the reader.
+        let mut names = self.read(Reader::names).await?;
+        blocking(move || {
+            let mut members = list();
             for member in &mut members {
                 if let Some(name) = names.remove(&member.key).filter(|name| !name.is_empty()) {
                     member.name = name;

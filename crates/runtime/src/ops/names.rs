@@ -17,15 +17,7 @@ pub fn label(name: &str, key: MemberKey) -> String {
 
 /// What is known of an account, which may never have been a member.
 pub fn account(view: &View, key: MemberKey) -> Member {
-    view.member(key).unwrap_or(Member {
-        key,
-        name: String::new(),
-        rank: Rank::MEMBER,
-        role: None,
-        joined_at: 0,
-        invite: None,
-        timed_out_until: None,
-    })
+    view.member(key).unwrap_or(Member::unknown(key))
 }
 
 /// An account's label as the control log knows it.

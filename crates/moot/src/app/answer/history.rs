@@ -4,7 +4,7 @@
 //! page that reads backwards is cut where the last fetch from the relays ended, and never spans a hole.
 
 use anyhow::Result;
-use folkmoot_client::{Hold, Membership};
+use folkmoot_client::{Hold, Membership, SAVED_ACKS};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_runtime::{Cursor, Fetched, Page, Post};
 use tokio::time::{Instant, timeout_at};
@@ -61,6 +61,9 @@ async fn fetched(
     limit: usize,
 ) -> Result<Stretch> {
     let page = before.map_or(Page::Newest, Page::Before);
+    if seat.community.status().await?.membership != Membership::Member {
+        return stored(seat, channel, page, limit).await;
+    }
     let mut until = before.map(|cursor| cursor.at_ms / 1000);
     let mut earlier = lock(&seat.fetched).get(&channel).copied().filter(|(top, fetched)| {
         until.is_some_and(|until| until <= *top && fetched.next.is_none_or(|next| next < until))
@@ -85,11 +88,11 @@ async fn fetched(
         let Stretch { mut posts, more, .. } = stored(seat, channel, page, limit).await?;
         posts.retain(|post| fetched.next.is_none_or(|next| post.at_ms / 1000 > next));
         if !posts.is_empty() || fetched.next.is_none() {
-            return Ok(Stretch {
-                posts,
-                more: more || fetched.next.is_some(),
+            let relays = seat.community.view().await?.relays().len();
+ let partial = fetched.unanswered >= SAVED_ACKS.min(relays / 2 + 1);
+            return Ok(Stretch { posts, more: more || fetched.next.is_some(),
                 locked,
-                partial: fetched.unanswered > 0,
+                partial,
             });
         }
         until = fetched.next;
@@ -104,9 +107,7 @@ async fn fetch(
     limit: usize,
     deadline: Instant,
 ) -> Result<Option<Fetched>> {
-    let status = seat.community.status().await?;
-    let cut_off = matches!(status.hold, Some(Hold::Offline { reached: 0, .. }));
-    if cut_off || status.membership != Membership::Member {
+    if let Some(Hold::Offline { reached: 0, .. }) = seat.community.status().await?.hold {
         return Ok(None);
     }
     let top = until.unwrap_or(now_ms() / 1000);

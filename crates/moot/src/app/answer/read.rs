@@ -41,7 +41,8 @@ pub async fn read(seat: &Arc<Seat>, call: ReadCall) -> Result<Value> {
         }
         ReadCall::Banned { query, offset, limit } => {
             let limit = checked(limit)?;
-            blocking(move || json!(people(&now, &now.roster.banned, None, query, offset, limit)))
+            let banned = now.roster.banned(community).await?;
+            blocking(move || json!(people(&now, &banned, None, query, offset, limit)))
                 .await
         }
         ReadCall::Member { member } => Ok(json!(now.member(&names::account(&now.view, member.0)))),
@@ -62,6 +63,7 @@ pub async fn read(seat: &Arc<Seat>, call: ReadCall) -> Result<Value> {
                 .for_each(|at| counts[((at - since) / step) as usize] += 1);
             Ok(json!(counts))
         }
+        ReadCall::Lockout => blocking(move || json!(lockout(&now))).await,
         ReadCall::Invites => Ok(json!(invites(&now))),
         ReadCall::Applicants => {
             let applicants =
@@ -132,6 +134,13 @@ fn select(now: &Describer, selection: Selection) -> Vec<api::Member> {
     let mut chosen: Vec<_> = members.filter(|member| selection.contains(member)).collect();
     chosen.sort_by_key(|member| Reverse(member.joined_at));
     chosen.into_iter().map(|member| now.member(member)).filter(|member| member.present).collect()
+}
+
+fn lockout(now: &Describer) -> api::Lockout {
+    let log = now.view.authority();
+    let audience = log.epoch(Scope::Community).and_then(|epoch| log.audience(epoch));
+    let silenced = audience.map_or(0, |audience| log.banned().filter(|key| audience.contains(*key)).count());
+    api::Lockout { silenced, locked_out: log.banned_count() - silenced }
 }
 
 fn invites(now: &Describer) -> Vec<api::Invite> {

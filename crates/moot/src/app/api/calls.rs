@@ -136,6 +136,8 @@ pub enum ReadCall {
         until: u64,
         steps: usize,
     },
+    /// How far the banned have got from silenced to locked out.
+    Lockout,
     Invites,
     Applicants,
     Audit {

@@ -72,7 +72,7 @@ pub struct Page {
     pub more: bool,
     /// Messages in this stretch under keys that this member was never given.
     pub locked: usize,
-    /// Whether some relays did not answer, so that messages which only they hold are missing.
+    /// Whether so many relays did not answer that a saved message could be missing.
     pub partial: bool,
 }
 

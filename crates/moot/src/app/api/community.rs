@@ -23,7 +23,7 @@ pub struct Community {
     pub relays_reached: usize,
     pub members: usize,
     pub applicants: usize,
-    /// Removed accounts that are silenced but can still read, until the key changes.
+    /// Accounts that have left or been removed, but can still read until the key changes.
     pub awaiting_lockout: usize,
     pub held_up_by: Vec<Person>,
     pub locked_down: bool,

@@ -104,3 +104,11 @@ pub struct UndoPlan {
     /// What cannot be undone.
     pub left: Vec<AuditEntry>,
 }
+
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Lockout {
+    /// Banned accounts that still hold the current key.
+    pub silenced: usize,
+    pub locked_out: usize,
+}

@@ -36,6 +36,8 @@ pub struct Seat {
     disk_trouble: Mutex<Option<String>>,
     state_changed: Notify,
     roster_changed: Notify,
+    /// The member is waiting to see a change to the roster, so it should not rest.
+    roster_wanted: Notify,
 }
 
 impl Seat {
@@ -59,6 +61,7 @@ impl Seat {
             disk_trouble: Mutex::default(),
             state_changed: Notify::new(),
             roster_changed: Notify::new(),
+            roster_wanted: Notify::new(),
         });
         state::push(&seat).await?;
         let helpers =
@@ -82,6 +85,11 @@ impl Seat {
     pub async fn describer(&self) -> Result<Describer> {
         Ok(Describer::new(self.community.view().await?, self.roster()))
     }
+
+    fn hurry_roster(&self) {
+ self.roster_changed.notify_one();
+ self.roster_wanted.notify_one();
+ }
 
     fn push(&self, push: Push) {
         _ = self.pushes.send(Arc::new(push));
@@ -129,6 +137,7 @@ impl Seat {
 
     /// Pushes the state now, for a caller that is about to be told that it has changed it.
     pub async fn push_state(&self) -> Result<()> {
+        self.hurry_roster();
         state::push(self).await
     }
 }

@@ -97,7 +97,7 @@ impl Watcher<'_> {
                 seat.roster_changed.notify_one();
             }
             // A new key opens names that could not be read.
-            Update::Adopted { .. } => seat.roster_changed.notify_one(),
+            Update::Adopted { .. } => seat.hurry_roster(),
             Update::Unread(channel) => _ = lock(&seat.stirring).insert(channel),
             Update::Disk(trouble) => *lock(&seat.disk_trouble) = trouble,
             Update::Gap { .. } => {

@@ -8,7 +8,8 @@ use foldhash::HashMap;
 use folkmoot_client::{Member, Role};
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_runtime::{Community, staff};
-use tokio::time::{Instant, sleep};
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Seat, describe};
 use crate::app::limits::{ROSTER_REST, STATE_GAP};
@@ -25,7 +26,8 @@ pub struct Roster {
     pub revision: u64,
     /// By rank, role and name.
     pub members: Vec<Listed>,
-    pub banned: Vec<Listed>,
+    /// Sorted only if someone asks.
+    banned: OnceCell<Arc<[Listed]>>,
     places: HashMap<MemberKey, usize>,
 }
 
@@ -46,17 +48,25 @@ fn sorted(members: Vec<Member>, roles: &[Role]) -> Vec<Listed> {
 impl Roster {
     pub(super) async fn read(community: &Community, revision: u64) -> Result<Self> {
         let roles = staff::roles(&community.view().await?);
-        let (members, banned) = (community.members().await?, community.banned().await?);
+        let members = community.members().await?;
         blocking(move || {
-            let (members, banned) = (sorted(members, &roles), sorted(banned, &roles));
+            let members = sorted(members, &roles);
             let places = members
                 .iter()
                 .enumerate()
                 .map(|(place, listed)| (listed.member.key, place))
                 .collect();
-            Self { revision, members, banned, places }
+            Self { revision, members, banned: OnceCell::new(), places }
         })
         .await
+    }
+
+    pub async fn banned(&self, community: &Community) -> Result<Arc<[Listed]>> {
+        let read = async || {
+            let banned = community.banned().await?;
+            blocking(move || sorted(banned, &[]).into()).await
+        };
+        self.banned.get_or_try_init(read).await.cloned()
     }
 
     pub fn name_of(&self, key: MemberKey) -> Option<&str> {
@@ -73,6 +83,8 @@ pub async fn watch(seat: Arc<Seat>) {
             Err(_) => seat.roster_changed.notify_one(),
         }
         seat.state_changed.notify_one();
-        sleep((started.elapsed() * ROSTER_REST).max(STATE_GAP)).await;
+        let rest = started.elapsed() * ROSTER_REST;
+        sleep(STATE_GAP).await;
+        _ = timeout(rest, seat.roster_wanted.notified()).await;
     }
 }

@@ -161,6 +161,8 @@ fn layout(Describer { view, roles, .. }: &Describer) -> Layout {
         slow_mode_seconds: channel.slow_mode_s,
     };
     let mut channels: Vec<_> = view.channels().into_iter().map(channel).collect();
+    // Such a name is under a key that has not come yet, or that came after this member was removed.
+    channels.retain(|channel| !channel.name.is_empty());
     channels.sort_by_key(|channel| (!channel.category.is_empty(), channel.position));
     let role = |role: &folkmoot_client::Role| api::Role {
         id: Id(role.id),
