@@ -120,3 +120,23 @@ test("mentions and unread marks come from channels that are not open", async ({ 
     await sam.inspect("phone-trust");
   });
 });
+
+test("a newcomer is told who they are waiting for, and why some history is missing", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.say("Before your time");
+  await expect(ada.post("Before your time")).toContainText("Saved on 8 of 8");
+  const { link } = await ada.bot.call("createInvite", { needsApproval: false, withholdsHistory: true });
+  await ada.bot.call("rotate", {});
+  await ada.app.kill();
+
+  const bede = await world.newcomer();
+  await bede.bot.call("start", { name: "Bede" });
+  await bede.bot.call("join", { link: link ?? "" });
+  await expect(bede.text("as soon as one is online")).toBeVisible();
+  await ada.restart();
+  await ada.say("Welcome");
+  await expect(bede.post("Welcome")).toBeVisible();
+  await expect(bede.text(/before you joined/)).toBeVisible();
+  await expect(bede.post("Before your time")).toBeHidden();
+  await bede.inspect("withheld");
+});

@@ -74,7 +74,15 @@ pub struct Member {
 impl Member {
     /// An account that was never admitted.
     pub fn unknown(key: MemberKey) -> Self {
-        Self { key, name: String::new(), rank: Rank::MEMBER, role: None, joined_at: 0, invite: None, timed_out_until: None }
+        Self {
+            key,
+            name: String::new(),
+            rank: Rank::MEMBER,
+            role: None,
+            joined_at: 0,
+            invite: None,
+            timed_out_until: None,
+        }
     }
 }
 

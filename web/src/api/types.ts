@@ -4,7 +4,7 @@ export type AccountCall = { "method": "start", name: string, key: string | null,
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "leave" };
 
-export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "invites" } | { "method": "applicants" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
+export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
 
 export type StaffCall = { "method": "grant", member: string, role: string, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate" } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | { "method": "revokeInvite", invite: string, } | { "method": "approve", members: Array<string>, } | { "method": "decline", members: Array<string>, } | { "method": "setRelays", relays: Array<string>, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, };
 
@@ -32,7 +32,7 @@ export type Community = { id: string, name: string, description: string, me: Per
  */
 hold: Hold | null, caughtUp: boolean, relays: Array<string>, relaysReached: number, members: number, applicants: number, 
 /**
- * Removed accounts that are silenced but can still read, until the key changes.
+ * Accounts that have left or been removed, but can still read until the key changes.
  */
 awaitingLockout: number, heldUpBy: Array<Person>, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
 /**
@@ -160,7 +160,7 @@ more: boolean,
  */
 locked: number, 
 /**
- * Whether some relays did not answer, so that messages which only they hold are missing.
+ * Whether so many relays did not answer that a saved message could be missing.
  */
 partial: boolean, };
 
@@ -223,3 +223,9 @@ steps: Array<string>,
  * What cannot be undone.
  */
 left: Array<AuditEntry>, };
+
+export type Lockout = { 
+/**
+ * Banned accounts that still hold the current key.
+ */
+silenced: number, lockedOut: number, };

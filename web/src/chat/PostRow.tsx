@@ -126,7 +126,10 @@ function QuoteLine({ quote, channel, tabIndex }: { quote: Quote; channel: string
 function Reactions({ post, tabIndex }: { post: Post; tabIndex: number }) {
   const ask = useAsk();
   const hidden = post.reactions.length - MOST_REACTIONS;
-  const shown = hidden > 0 ? post.reactions.toSorted((a, b) => Number(b.mine) - Number(a.mine) || b.count - a.count).slice(0, MOST_REACTIONS) : post.reactions;
+  const shown =
+    hidden > 0
+      ? post.reactions.toSorted((a, b) => Number(b.mine) - Number(a.mine) || b.count - a.count).slice(0, MOST_REACTIONS)
+      : post.reactions;
   return (
     <div className="reactions">
       {shown.map(({ emoji, count, mine }) => (

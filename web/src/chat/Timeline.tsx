@@ -36,7 +36,10 @@ export function Timeline({
   onIntent(intent: Intent): void;
 }) {
   // All but the count of missed posts, which would redraw every row with each batch.
-  const state = useFeed(feed.store, useShallow(({ missed: _, ...rest }) => rest));
+  const state = useFeed(
+    feed.store,
+    useShallow(({ missed: _, ...rest }) => rest),
+  );
   const { posts, atEnd, target } = state;
   const me = useSeat((seat) => seat.community.me.key);
   const deliveries = useSeat((seat) => seat.deliveries);
@@ -161,7 +164,7 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
           <KeyRound />
           {community.hold?.kind === "noKey"
             ? "Some messages are waiting for a key that your app has asked a moderator for."
-            : "Some messages here were sent while you were not a member, and you have not been given the keys to that time."}
+            : "Some messages here were sent before you joined, or while you were not a member. You have not been given the keys to that time."}
         </p>
       )}
     </>

@@ -176,7 +176,10 @@ export class Feed {
     const { posts, atEnd, hasOlder } = this.state;
     const read = page.posts.filter((post) => !first || !hasOlder || compare(post, first) >= 0);
     // What has been pushed or paged in meanwhile is newer than this reading.
-    const all = merge(read, posts.filter((post) => !before.has(post)));
+    const all = merge(
+      read,
+      posts.filter((post) => !before.has(post)),
+    );
     if (live) {
       this.store.setState({ posts: all.slice(-LIVE_ROWS), hasOlder: hasOlder || page.more || all.length > LIVE_ROWS });
     } else {

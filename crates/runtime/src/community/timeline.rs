@@ -126,8 +126,7 @@ impl Community {
     /// The banned accounts, named in the same way.
     pub async fn banned(&self) -> Result<Vec<Member>> {
         let view = self.view().await?;
-        self.with_latest_names(move || view.banned())
-        .await
+        self.with_latest_names(move || view.banned()).await
     }
 
     async fn with_latest_names(

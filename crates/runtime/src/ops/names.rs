@@ -1,7 +1,6 @@
 //! From what a person typed to the one thing that they meant.
 
 use folkmoot_client::{Channel, InviteInfo, Member, Role, View};
-use folkmoot_protocol::control::Rank;
 use folkmoot_protocol::ids::{EventId, MemberKey};
 
 use super::staff;

@@ -89,11 +89,8 @@ async fn fetched(
         posts.retain(|post| fetched.next.is_none_or(|next| post.at_ms / 1000 > next));
         if !posts.is_empty() || fetched.next.is_none() {
             let relays = seat.community.view().await?.relays().len();
- let partial = fetched.unanswered >= SAVED_ACKS.min(relays / 2 + 1);
-            return Ok(Stretch { posts, more: more || fetched.next.is_some(),
-                locked,
-                partial,
-            });
+            let partial = fetched.unanswered >= SAVED_ACKS.min(relays / 2 + 1);
+            return Ok(Stretch { posts, more: more || fetched.next.is_some(), locked, partial });
         }
         until = fetched.next;
     }

@@ -42,8 +42,7 @@ pub async fn read(seat: &Arc<Seat>, call: ReadCall) -> Result<Value> {
         ReadCall::Banned { query, offset, limit } => {
             let limit = checked(limit)?;
             let banned = now.roster.banned(community).await?;
-            blocking(move || json!(people(&now, &banned, None, query, offset, limit)))
-                .await
+            blocking(move || json!(people(&now, &banned, None, query, offset, limit))).await
         }
         ReadCall::Member { member } => Ok(json!(now.member(&names::account(&now.view, member.0)))),
         ReadCall::Select { since, until, invite } => {
@@ -139,7 +138,8 @@ fn select(now: &Describer, selection: Selection) -> Vec<api::Member> {
 fn lockout(now: &Describer) -> api::Lockout {
     let log = now.view.authority();
     let audience = log.epoch(Scope::Community).and_then(|epoch| log.audience(epoch));
-    let silenced = audience.map_or(0, |audience| log.banned().filter(|key| audience.contains(*key)).count());
+    let silenced =
+        audience.map_or(0, |audience| log.banned().filter(|key| audience.contains(*key)).count());
     api::Lockout { silenced, locked_out: log.banned_count() - silenced }
 }
 

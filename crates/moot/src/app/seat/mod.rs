@@ -87,9 +87,9 @@ impl Seat {
     }
 
     fn hurry_roster(&self) {
- self.roster_changed.notify_one();
- self.roster_wanted.notify_one();
- }
+        self.roster_changed.notify_one();
+        self.roster_wanted.notify_one();
+    }
 
     fn push(&self, push: Push) {
         _ = self.pushes.send(Arc::new(push));
