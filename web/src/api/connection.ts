@@ -38,12 +38,15 @@ export type Link = "connecting" | "open" | "lost" | "unauthorised";
 type Reply = { id: number; result?: unknown; error?: T.Failure };
 
 const WRONG_TOKEN = 4401;
-const RETRY_MS = 1000;
+const RETRY_MS = 500;
+/** How long a call waits for a lost connection to come back, as it does when `moot app` has just restarted. */
+const GRACE_MS = 2000;
 const LOST = "This page has lost touch with the Folkmoot program on your computer.";
 
 const waiting = new Map<number, PromiseWithResolvers<unknown>>();
 const listeners = new Set<(push: T.Push) => void>();
 let socket: WebSocket | undefined;
+let reopened = Promise.withResolvers<void>();
 let nextId = 1;
 
 /** Moves a token from the address bar into storage, where other tabs find it. */
@@ -64,6 +67,8 @@ export function connect(onLink: (link: Link) => void) {
   attempt.onmessage = ({ data }) => {
     if (socket !== attempt) {
       socket = attempt;
+      reopened.resolve();
+      reopened = Promise.withResolvers();
       onLink("open");
     }
     receive(JSON.parse(data));
@@ -95,8 +100,9 @@ export function onPush(listener: (push: T.Push) => void): () => void {
 
 export function call<M extends AccountMethod>(method: M, params: Params<M>): Promise<Result<M>>;
 export function call<M extends CommunityMethod>(method: M, params: Params<M>, community: string): Promise<Result<M>>;
-export function call(method: string, params: object, community?: string): Promise<unknown> {
-  if (!socket) return Promise.reject(new Error(LOST));
+export async function call(method: string, params: object, community?: string): Promise<unknown> {
+  if (!socket) await Promise.race([reopened.promise, new Promise((resolve) => setTimeout(resolve, GRACE_MS))]);
+  if (!socket) throw new Error(LOST);
   const id = nextId++;
   const reply = Promise.withResolvers<unknown>();
   waiting.set(id, reply);
