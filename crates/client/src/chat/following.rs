@@ -19,6 +19,8 @@ use crate::record::Key;
 enum Follow {
     /// Not listened to yet. Holds the Unix second from which messages are owed, if any are.
     New(Option<u64>),
+    /// Asked for at this time, before we could read it, so messages are owed from then.
+    Waiting(Duration),
     Starting(Option<SearchId>),
     Running,
 }
@@ -227,6 +229,12 @@ impl Following {
                     .epoch(channel.scope())
                     .is_some_and(|epoch| core.keyring.secret(epoch).is_some());
             match *follow {
+                Follow::New(None) if !readable => *follow = Follow::Waiting(core.io.now),
+                Follow::Waiting(asked) if readable => {
+                    let waited = (core.io.now - asked).as_secs() + 1;
+                    *follow = Follow::New(Some(core.io.unix_s().saturating_sub(waited)));
+                    core.net.stirred = true;
+                }
                 Follow::New(since) if readable => {
                     let search = since.map(|since| {
                         let secrets = core.keyring.addresses(&core.authority, channel.scope());

@@ -412,12 +412,14 @@ impl Net {
         }
         let round_trip = self.round_trip();
         if asked.without(busy).count() <= asked.count() / 2 {
-            let quick = asked.count() == 1
-                && running.search.lane != Lane::Bulk
-                && running.search.method == Method::Direct;
+            let quick = asked.count() == 1 && running.search.method == Method::Direct;
             return io.due(
                 running.progress
-                    + if quick { FETCH_PATIENCE.0 + round_trip * 3 } else { SILENCE / 2 },
+                    + if quick {
+                        (FETCH_PATIENCE.0 + round_trip * 4).max(self.grace(Lane::Chat) * 2)
+                    } else {
+                        SILENCE / 2
+                    },
             );
         }
         let majority = *running.majority.get_or_insert(io.now);
