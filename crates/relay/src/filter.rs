@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
 
 use crate::error::Refusal;
 use crate::event::{Event, Id, Text, from_hex, short};
@@ -158,13 +159,30 @@ impl Filter {
             && self.residue.is_met(&event.position.id, &event.terms)
     }
 
+    /// A match has one term from each of these lists.
+    pub fn conditions(&self) -> impl Iterator<Item = &[Term]> {
+        self.lookup.iter().chain(&self.residue.conditions).map(|condition| &*condition.terms)
+    }
+
     /// How many values it lists.
     pub fn values(&self) -> usize {
-        self.lookup
-            .iter()
-            .chain(&self.residue.conditions)
-            .map(|condition| condition.terms.len())
-            .sum()
+        self.conditions().map(<[Term]>::len).sum()
+    }
+
+    /// Equal only for filters whose newest `limit` matches are the same.
+    pub fn fingerprint(&self, limit: usize) -> [u8; 32] {
+        let mut hash = Sha256::new();
+        let ids = self.residue.ids.as_deref();
+        let count = ids.map_or(u64::MAX, |ids| ids.len() as u64);
+        hash.update(
+            [self.since, self.until, limit as u64, count].map(u64::to_be_bytes).as_flattened(),
+        );
+        hash.update(ids.unwrap_or_default().as_flattened());
+        for terms in self.conditions() {
+            hash.update(terms.len().to_be_bytes());
+            terms.iter().for_each(|term| hash.update(term.to_bytes()));
+        }
+        hash.finalize().into()
     }
 }
 

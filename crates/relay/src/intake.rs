@@ -56,6 +56,8 @@ pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusa
     }
     place.insert(event.clone());
     pending.bytes = wanted;
+    // Under the lock, so that no query sees the event in one place and not in the other.
+    shared.memory.learn(event);
     Ok(Admission::New)
 }
 
@@ -84,10 +86,10 @@ impl Pending {
             .collect()
     }
 
-    pub fn release<'a>(&self, positions: impl Iterator<Item = &'a Position>) {
+    /// Returns whether the event was pending.
+    pub fn release(&self, position: &Position) -> bool {
         let mut pending = self.0.write();
-        for position in positions {
-            pending.bytes -= pending.events.remove(position).map_or(0, |event| event.json.len());
-        }
+        let released = pending.events.remove(position);
+        released.inspect(|event| pending.bytes -= event.json.len()).is_some()
     }
 }

@@ -3,7 +3,7 @@
 //! An event's path, one stage a module: the `listener` hands its connection to a `shard`, which
 //! reads it; `intake` verifies it and posts it to every shard's `mailbox` for delivery; the
 //! `writer` commits it to the `store` and only then has it acknowledged. A `reader` answers each
-//! `query` from the store, a slice at a time.
+//! `query` from the store, a slice at a time, unless the shard finds the answer in `memory`.
 //!
 //! ```
 //! use folkmoot_relay::{Config, Relay};
@@ -24,6 +24,7 @@ mod intake;
 mod limits;
 mod listener;
 mod mailbox;
+mod memory;
 mod metrics;
 mod mirror;
 mod query;

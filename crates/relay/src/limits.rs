@@ -122,8 +122,8 @@ pub const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// It is how far a catch-up can delay a live event on the same connection.
 pub const SLICE_BYTES: usize = 128 << 10;
 
-/// Index entries that a query may visit before others get a turn: a few milliseconds.
-pub const SLICE_ENTRIES: usize = 8_192;
+/// Index entries that a query may visit before others get a turn: about 10 ms.
+pub const SLICE_ENTRIES: usize = 32_768;
 
 /// How many of a connection's queries take turns. Each holds its list of results.
 pub const MAX_RUNNING_QUERIES: usize = 4;

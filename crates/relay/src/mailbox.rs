@@ -12,7 +12,7 @@ use crate::reader::Slice;
 use crate::shard::ConnectionKey;
 use crate::writer::Receipt;
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ReturnAddress {
     pub shard: usize,
     pub connection: ConnectionKey,

@@ -53,6 +53,7 @@ metrics! {
     counter delivered_events "Live events sent in full."
     counter announced_ids "Live events sent as short ids."
     counter queries "Subscriptions that asked for stored events."
+    counter queries_from_memory "Of those, the ones answered without the store."
     counter stored_results "Stored events and short ids sent."
     counter commits "Groups of events synced to disk."
     counter commit_microseconds "Time spent committing."

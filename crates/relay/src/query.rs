@@ -10,10 +10,18 @@ use crate::filter::Filter;
 use crate::limits::{
     Limits, MAX_IDS_PER_HAVE, MAX_SYNC_EVENTS, SLICE_BYTES, SLICE_ENTRIES, SYNC_FRAME_BYTES,
 };
+use crate::memory::{Memory, Moment};
 use crate::relay::Shared;
 use crate::reply::{Frames, Haves};
 use crate::request::Name;
 use crate::store::Scan;
+
+/// Where a step may look. Shards must never wait for the disk, and readers may.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    Memory,
+    Disk,
+}
 
 /// Finds the positions that any of some filters select.
 #[derive(Debug)]
@@ -22,7 +30,8 @@ struct Search {
     /// The most results for one filter.
     cap: usize,
     finished_filters: usize,
-    scan: Option<Scan>,
+    /// Of the current filter, with when it began and what it has cost.
+    scan: Option<(Scan, Moment, usize)>,
     found: Vec<Position>,
 }
 
@@ -32,20 +41,36 @@ impl Search {
     }
 
     /// Returns the positions once it has them all.
-    fn step(&mut self, shared: &Shared) -> Result<Option<Vec<Position>>, Error> {
-        let tables = shared.store.tables()?;
+    fn step(&mut self, shared: &Shared, reach: Reach) -> Result<Option<Vec<Position>>, Error> {
+        let Memory { answers, horizon, .. } = &shared.memory;
         let mut budget = SLICE_ENTRIES;
         while let Some(filter) = self.filters.get(self.finished_filters) {
-            let mut scan = self.scan.take().unwrap_or_else(|| {
-                let limit = filter.limit.unwrap_or(usize::MAX).min(self.cap);
-                // An event leaves `pending` only once it is stored, so in this order none is missed.
-                Scan::new(limit, shared.pending.matches(filter))
-            });
-            if !scan.step(&tables, filter, &mut budget)? {
-                self.scan = Some(scan);
-                return Ok(None);
-            }
-            self.found.append(&mut scan.into_found());
+            let limit = filter.limit.unwrap_or(usize::MAX).min(self.cap);
+            let scan = self.scan.take();
+            // Even in the middle of a scan, since another client's may have finished meanwhile.
+            let mut found = match shared.memory.answer(filter, limit) {
+                Some(found) => found,
+                None if reach == Reach::Memory => return Ok(None),
+                None => {
+                    let (mut scan, began, cost) = scan.unwrap_or_else(|| {
+                        let began = answers.now();
+                        // An event leaves `pending` only once it is stored, so in this order none is missed.
+                        (Scan::new(limit, shared.pending.matches(filter)), began, 0)
+                    });
+                    let before = budget;
+                    let finished =
+                        scan.step(&*shared.store.tables()?, horizon, filter, &mut budget)?;
+                    let cost = cost + before - budget;
+                    if !finished {
+                        self.scan = Some((scan, began, cost));
+                        return Ok(None);
+                    }
+                    let found = scan.into_found();
+                    answers.put(filter, limit, &found, began, cost);
+                    found
+                }
+            };
+            self.found.append(&mut found);
             self.finished_filters += 1;
         }
         self.found.sort();
@@ -72,12 +97,16 @@ impl Query {
     }
 
     /// Returns whether every result has been put into `frames`.
-    pub fn step(&mut self, shared: &Shared, frames: &mut Frames) -> Result<bool, Error> {
+    pub fn step(
+        &mut self,
+        shared: &Shared,
+        reach: Reach,
+        frames: &mut Frames,
+    ) -> Result<bool, Error> {
         if self.results.is_none() {
-            self.results = self.search.step(shared)?;
+            self.results = self.search.step(shared, reach)?;
         }
         let Some(results) = &self.results else { return Ok(false) };
-        let tables = shared.store.tables()?;
         let sent_before = self.sent;
         while self.sent < results.len() && frames.0.len() < SLICE_BYTES {
             let rest = &results[self.sent..];
@@ -88,9 +117,13 @@ impl Query {
                 frames.have(&self.name, haves);
                 continue;
             }
-            if let Some(event) = shared.pending.get(&rest[0]) {
+            let next = &rest[0];
+            if let Some(event) = shared.memory.recent.get(next).or_else(|| shared.pending.get(next))
+            {
                 frames.event(&self.name, &event.json);
-            } else if let Some(json) = tables.json(&rest[0])? {
+            } else if reach == Reach::Memory {
+                break;
+            } else if let Some(json) = shared.store.tables()?.json(next)? {
                 frames.event(&self.name, &json);
             }
             self.sent += 1;
@@ -128,7 +161,7 @@ impl Reconciliation {
     pub fn step(&mut self, shared: &Shared, frames: &mut Frames) -> Result<bool, Refusal> {
         let events = match &self.events {
             Some(events) => events,
-            None => match self.search.step(shared)? {
+            None => match self.search.step(shared, Reach::Disk)? {
                 None => return Ok(false),
                 Some(found) if found.len() > MAX_SYNC_EVENTS => {
                     return Err(Refusal::SyncTooLarge(MAX_SYNC_EVENTS));

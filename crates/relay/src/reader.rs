@@ -4,7 +4,7 @@ use crossbeam_channel::Receiver;
 
 use crate::error::Refusal;
 use crate::mailbox::{Letter, ReturnAddress};
-use crate::query::{Query, Reconciliation};
+use crate::query::{Query, Reach, Reconciliation};
 use crate::relay::Shared;
 use crate::reply::Frames;
 use crate::shard::{SubscriptionKey, SyncKey};
@@ -27,10 +27,12 @@ pub fn run(shared: &Shared, tasks: &Receiver<(ReturnAddress, Task)>) {
     for (from, mut task) in tasks {
         let mut frames = Frames::default();
         let finished = match &mut task {
-            Task::Query(_, query) => query.step(shared, &mut frames).map_err(|error| {
-                tracing::warn!(%error, "a query failed");
-                error.into()
-            }),
+            Task::Query(_, query) => {
+                query.step(shared, Reach::Disk, &mut frames).map_err(|error| {
+                    tracing::warn!(%error, "a query failed");
+                    error.into()
+                })
+            }
             Task::Sync(_, reconciliation) => reconciliation.step(shared, &mut frames),
         };
         let slice = Slice { task, frames, finished };

@@ -15,6 +15,7 @@ use crate::intake::Pending;
 use crate::limits::SLICE_BYTES;
 use crate::listener::{Clients, Listener};
 use crate::mailbox::{Letter, Mailbox};
+use crate::memory::Memory;
 use crate::metrics::Metrics;
 use crate::rate::Bucket;
 use crate::reader;
@@ -27,6 +28,7 @@ pub struct Shared {
     pub config: Config,
     pub store: Store,
     pub pending: Pending,
+    pub memory: Memory,
     /// Why no event can be stored for now.
     pub storage_trouble: RwLock<Option<Refusal>>,
     /// One for each shard.
@@ -66,6 +68,7 @@ impl Relay {
             config,
             store,
             pending: Pending::default(),
+            memory: Memory::default(),
             storage_trouble: RwLock::default(),
             mailboxes,
             clients: Clients::default(),

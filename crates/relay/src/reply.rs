@@ -6,7 +6,7 @@ use tungstenite::protocol::frame::coding::{Data, OpCode};
 use crate::error::Refusal;
 use crate::event::{Id, Position, ShortId, short, to_hex};
 use crate::request::Name;
-use crate::store::Outcome;
+use crate::store::{Outcome, Verdict};
 
 /// Bytes for the wire.
 #[derive(Debug, Default)]
@@ -45,7 +45,7 @@ impl Frames {
         self.text([br#"["EOSE","#, name.json(), b"]"]);
     }
 
-    pub fn ok(&mut self, id: &Id, verdict: &Result<Outcome, Refusal>) {
+    pub fn ok(&mut self, id: &Id, verdict: &Verdict) {
         let refused;
         let rest = match verdict {
             Ok(Outcome::New) => r#"true,"""#,

@@ -35,6 +35,8 @@ pub struct Term(u128);
 
 impl Term {
     pub const BYTES: usize = 16;
+    /// Sorts before every tag, and after every other term.
+    pub const FIRST_TAG: Self = Self((b'A' as u128) << 120);
 
     pub fn new(field: Field, value: &[u8]) -> Self {
         let mut bytes = [field.0; Self::BYTES];
@@ -52,6 +54,16 @@ impl Term {
 
     pub fn field(self) -> Field {
         Field(self.to_bytes()[0])
+    }
+
+    /// Two independent hashes, for tables that need no more than the term's own.
+    pub fn hashes(self) -> [usize; 2] {
+        [self.0 as u32 as usize, (self.0 >> 32) as u32 as usize]
+    }
+
+    /// The term that follows this one in the index.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
     }
 
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {

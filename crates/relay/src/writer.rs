@@ -9,11 +9,12 @@ use crate::error::{Error, Refusal};
 use crate::event::{Event, Id, Position, Verified, unix_now};
 use crate::mailbox::{Letter, ReturnAddress};
 use crate::relay::Shared;
-use crate::store::{Outcome, Txn};
+use crate::store::{Outcome, Txn, Verdict};
+use crate::term::Term;
 
 /// When several publishers are at work, commits start at least this far apart: a sync costs far
 /// more than an event does, and readers do not wait for it.
-const COMMIT_GAP: Duration = Duration::from_millis(10);
+const COMMIT_GAP: Duration = Duration::from_millis(20);
 const MAX_EVENTS_PER_COMMIT: usize = 4_096;
 /// How often the disk's state and the age of events are looked at.
 const UPKEEP_EVERY: Duration = Duration::from_secs(1);
@@ -28,7 +29,7 @@ pub struct Submission {
 pub struct Receipt {
     pub id: Id,
     pub bytes: usize,
-    pub verdict: Result<Outcome, Refusal>,
+    pub verdict: Verdict,
 }
 
 pub struct Writer<'a> {
@@ -37,15 +38,24 @@ pub struct Writer<'a> {
     failure: Option<Refusal>,
     /// Every event before this second is gone, so sweeps need not wade through its tombstones.
     expired_before: u64,
+    /// The first stored tag that the horizon has not been told of.
+    unsurveyed: Option<Term>,
     next_upkeep: Instant,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(shared: &'a Shared) -> Self {
-        Self { shared, failure: None, expired_before: 0, next_upkeep: Instant::now() }
+        Self {
+            shared,
+            failure: None,
+            expired_before: 0,
+            unsurveyed: Some(Term::FIRST_TAG),
+            next_upkeep: Instant::now(),
+        }
     }
 
     pub fn run(mut self, submissions: &Receiver<Submission>) {
+        let mut last_lone = None;
         loop {
             if self.next_upkeep <= Instant::now() {
                 self.upkeep();
@@ -59,7 +69,10 @@ impl<'a> Writer<'a> {
             let rest = submissions.try_iter().take(MAX_EVENTS_PER_COMMIT - 1);
             let group: Vec<_> = [first].into_iter().chain(rest).collect();
             self.save(&group);
-            if (2..MAX_EVENTS_PER_COMMIT).contains(&group.len()) {
+            let lone = (group.len() == 1).then_some(group[0].from);
+            // One client that waits for each OK before it sends again would only be slowed down.
+            let in_lockstep = std::mem::replace(&mut last_lone, lone) == lone && lone.is_some();
+            if !in_lockstep && group.len() < MAX_EVENTS_PER_COMMIT {
                 std::thread::sleep(COMMIT_GAP.saturating_sub(started.elapsed()));
             }
         }
@@ -70,12 +83,24 @@ impl<'a> Writer<'a> {
         let dates = group.iter().map(|submission| submission.event.position.created_at());
         self.expired_before = dates.fold(self.expired_before, u64::min);
 
-        let verdicts = match self.failure.clone() {
+        let committed = match self.failure.clone() {
             Some(failure) => Err(failure),
             None => self.commit(group).map_err(|error| self.fail(error)),
         };
-        let verdicts = verdicts.unwrap_or_else(|failure| vec![Err(failure); group.len()]);
-        self.shared.pending.release(group.iter().map(|submission| &submission.event.position));
+        let (verdicts, removed) =
+            committed.unwrap_or_else(|failure| (vec![Err(failure); group.len()], vec![]));
+
+        let Shared { pending, memory, .. } = self.shared;
+        for (Submission { event, .. }, verdict) in group.iter().zip(&verdicts) {
+            match (pending.release(&event.position), verdict) {
+                // The repeat of an event that failed the first time.
+                (false, Ok(Outcome::New)) => memory.learn(event),
+                (_, Ok(Outcome::New | Outcome::Duplicate)) => {}
+                _ => memory.forget(event),
+            }
+        }
+        // Only now, because some may have been pending too.
+        removed.iter().for_each(|event| memory.forget(event));
         for (shard, mailbox) in self.shared.mailboxes.iter().enumerate() {
             let own = group
                 .iter()
@@ -88,16 +113,17 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn commit(&self, group: &[Submission]) -> Result<Vec<Result<Outcome, Refusal>>, Error> {
+    /// Also returns the events that were replaced or deleted.
+    fn commit(&self, group: &[Submission]) -> Result<(Vec<Verdict>, Vec<Event>), Error> {
         let started = Instant::now();
         let tables = self.shared.store.tables()?;
         let mut txn = Txn::new(&tables);
         let verdicts = group.iter().map(|submission| txn.add(&submission.event));
         let verdicts = verdicts.collect::<Result<_, _>>()?;
-        txn.commit()?;
+        let removed = txn.commit()?;
         self.shared.metrics.commits.add(1);
         self.shared.metrics.commit_microseconds.add(started.elapsed().as_micros() as usize);
-        Ok(verdicts)
+        Ok((verdicts, removed))
     }
 
     fn fail(&mut self, error: Error) -> Refusal {
@@ -115,7 +141,11 @@ impl<'a> Writer<'a> {
         let full = lacks(config.limits.min_free_bytes) || (self.failure.is_some() && lacks(None));
         if self.failure.is_some() && !full {
             match store.reopen() {
-                Ok(()) => self.failure = None,
+                Ok(()) => {
+                    self.failure = None;
+                    // The commit that failed may have reached the disk after all.
+                    self.shared.memory.clear();
+                }
                 Err(error) => _ = self.fail(error),
             }
         }
@@ -132,6 +162,25 @@ impl<'a> Writer<'a> {
         {
             self.fail(error);
         }
+        if let Err(error) = self.survey() {
+            tracing::warn!(%error, "cannot read the index");
+        }
+    }
+
+    /// Enters a few milliseconds' worth of the stored tags into the horizon.
+    fn survey(&mut self) -> Result<(), Error> {
+        let horizon = &self.shared.memory.horizon;
+        let until = Instant::now() + COMMIT_GAP / 2;
+        while let Some(from) = self.unsurveyed {
+            if until < Instant::now() {
+                self.next_upkeep = until;
+                return Ok(());
+            }
+            let tables = self.shared.store.tables()?;
+            self.unsurveyed = tables.survey_tags(from, |term, date| horizon.raise(term, date))?;
+        }
+        horizon.set_complete();
+        Ok(())
     }
 
     /// Removes one commit's worth of the events before `second`, oldest first.
@@ -154,7 +203,7 @@ impl<'a> Writer<'a> {
             txn.remove(Event::from_stored(&json).ok_or(Error::Damaged)?)?;
             count += 1;
         }
-        txn.commit()?;
+        txn.commit()?.iter().for_each(|removed| self.shared.memory.forget(removed));
         self.expired_before = reached;
         self.shared.metrics.expired_events.add(count);
         Ok(())

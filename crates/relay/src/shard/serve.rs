@@ -13,11 +13,11 @@ use crate::limits::{
     MAX_FILTERS, MAX_RUNNING_QUERIES, MAX_SYNCS, MAX_VALUES_PER_CONNECTION, SLICE_BYTES,
 };
 use crate::mailbox::ReturnAddress;
-use crate::query::{Query, Reconciliation};
+use crate::query::{Query, Reach, Reconciliation};
 use crate::reader::{Slice, Task};
 use crate::reply::Frames;
 use crate::request::{Name, Request, sync_message};
-use crate::store::Outcome;
+use crate::store::{Outcome, Verdict};
 use crate::writer::{Receipt, Submission};
 
 impl Shard<'_> {
@@ -33,6 +33,10 @@ impl Shard<'_> {
                 }
             }
             Ok(Request::Subscribe { name, filters }) => {
+                // Or an event that is still in the mail would be sent both as stored and live.
+                if self.shared.mailboxes[self.index].event_bytes() > 0 {
+                    self.open_mail();
+                }
                 self.unsubscribe(key, &name);
                 if let Err(why) = self.subscribe(key, &name, &filters) {
                     self.frames(key).closed(&name, &why);
@@ -93,7 +97,7 @@ impl Shard<'_> {
         self.flush_soon(key);
     }
 
-    fn say_ok(&mut self, key: ConnectionKey, id: &Id, verdict: &Result<Outcome, Refusal>) {
+    fn say_ok(&mut self, key: ConnectionKey, id: &Id, verdict: &Verdict) {
         let metrics = &self.shared.metrics;
         match verdict {
             Ok(Outcome::New) => metrics.accepted_events.add(1),
@@ -129,19 +133,25 @@ impl Shard<'_> {
             return Err(Refusal::TooManyOpen("filter values", MAX_VALUES_PER_CONNECTION));
         }
 
-        let wants_stored = filters.iter().any(|filter| filter.limit != Some(0));
-        subscription.held = wants_stored.then(Vec::new);
+        let mut query = None;
+        if filters.iter().any(|filter| filter.limit != Some(0)) {
+            self.shared.metrics.queries.add(1);
+            let mut started = Query::new(name.clone(), filters, limits);
+            if started.step(self.shared, Reach::Memory, &mut connection.output.frames)? {
+                self.shared.metrics.queries_from_memory.add(1);
+            } else {
+                subscription.held = Some(vec![]);
+                query = Some(Box::new(started));
+            }
+        }
         let subscription = self.subscriptions.insert(subscription);
         connection.subscriptions.push(subscription);
         self.shared.metrics.subscriptions.add(1);
-        if wants_stored {
-            self.shared.metrics.queries.add(1);
-            let query = Box::new(Query::new(name.clone(), filters, limits));
-            connection.tasks.push_back(Task::Query(subscription, query));
-            self.dispatch(key);
-        } else {
-            connection.output.frames.end_of_stored(name);
+        match query {
+            Some(query) => connection.tasks.push_back(Task::Query(subscription, query)),
+            None => connection.output.frames.end_of_stored(name),
         }
+        self.dispatch(key);
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 pub use self::scan::Scan;
-pub use self::txn::{Outcome, Txn};
+pub use self::txn::{Outcome, Txn, Verdict};
 use crate::error::Error;
 use crate::event::{Event, Position};
 use crate::limits::USUAL_FREE_BYTES;
@@ -135,6 +135,27 @@ impl Tables {
         range: RangeInclusive<Position>,
     ) -> impl DoubleEndedIterator<Item = Entry> {
         self.events.range(range.start().to_bytes()..=range.end().to_bytes()).map(entry)
+    }
+
+    /// Reports the newest date of some tags, starting at `from`. Returns where to go on, if anywhere.
+    pub fn survey_tags(
+        &self,
+        from: Term,
+        mut report: impl FnMut(Term, u64),
+    ) -> Result<Option<Term>, Error> {
+        /// After so many entries it is time for other work, or to skip the rest of a busy tag.
+        const ENTRIES: usize = 1_024;
+
+        let mut last = None;
+        for guard in self.index.range(from.to_bytes()..).take(ENTRIES) {
+            let key = guard.key()?;
+            let (term, position) = key.split_first_chunk().ok_or(Error::Damaged)?;
+            let term = Term::from_bytes(*term);
+            if last.replace(term) != Some(term) {
+                report(term, Position::from_bytes(position).ok_or(Error::Damaged)?.created_at());
+            }
+        }
+        Ok(last.map(Term::next))
     }
 
     /// Each event in `range` that has `term`, with its index value.

@@ -6,10 +6,11 @@ use super::{Entry, Tables};
 use crate::error::Error;
 use crate::event::Position;
 use crate::filter::Filter;
+use crate::memory::Horizon;
 use crate::term::Term;
 
 /// Starting on a term, or loading an event, takes about as long as visiting this many entries.
-const SEEK_COST: usize = 16;
+const SEEK_COST: usize = 32;
 
 /// Walks one term after another. Once it has enough matches, each walk stops at the oldest of them.
 #[derive(Debug)]
@@ -50,6 +51,7 @@ impl Scan {
     pub fn step(
         &mut self,
         tables: &Tables,
+        horizon: &Horizon,
         filter: &Filter,
         budget: &mut usize,
     ) -> Result<bool, Error> {
@@ -58,15 +60,12 @@ impl Scan {
             if *budget == 0 {
                 return Ok(false);
             }
-            *budget = budget.saturating_sub(SEEK_COST);
             let range = self.range(filter);
-            self.resume = match filter.lookup() {
+            self.resume = match filter.lookup().map(|terms| terms[self.walked_terms]) {
                 _ if range.is_empty() => None,
                 None => self.walk(tables.events(range), tables, filter, budget)?,
-                Some(terms) => {
-                    let postings = tables.postings(terms[self.walked_terms], range);
-                    self.walk(postings, tables, filter, budget)?
-                }
+                Some(term) if !horizon.reaches(term, range.end().created_at()) => None,
+                Some(term) => self.walk(tables.postings(term, range), tables, filter, budget)?,
             };
             if self.resume.is_none() {
                 self.merge_walk();
@@ -89,6 +88,7 @@ impl Scan {
         filter: &Filter,
         budget: &mut usize,
     ) -> Result<Option<Position>, Error> {
+        *budget = budget.saturating_sub(SEEK_COST);
         let mut terms = Vec::new();
         for (visited, entry) in entries.enumerate() {
             let (position, value) = entry?;

@@ -21,6 +21,9 @@ pub enum Outcome {
     Superseded,
 }
 
+/// What a publisher is told.
+pub type Verdict = Result<Outcome, Refusal>;
+
 /// A key of the `marks` table.
 pub enum Mark<'a> {
     /// Holds the position of the event that fills the slot.
@@ -78,7 +81,7 @@ impl<'a> Txn<'a> {
     }
 
     /// What `add` would answer.
-    pub fn judge(&self, event: &Event) -> Result<Result<Outcome, Refusal>, Error> {
+    pub fn judge(&self, event: &Event) -> Result<Verdict, Error> {
         let position = &event.position;
         let stored = match self.events.get(position) {
             Some(change) => matches!(change, Change::Put(_)),
@@ -103,7 +106,7 @@ impl<'a> Txn<'a> {
         Ok(Ok(Outcome::New))
     }
 
-    pub fn add(&mut self, event: &'a Verified) -> Result<Result<Outcome, Refusal>, Error> {
+    pub fn add(&mut self, event: &'a Verified) -> Result<Verdict, Error> {
         let verdict = self.judge(event)?;
         if verdict != Ok(Outcome::New) {
             return Ok(verdict);
@@ -201,9 +204,10 @@ impl<'a> Txn<'a> {
     }
 
     /// Returns once the changes would survive a power cut. Nobody sees them before that.
-    pub fn commit(self) -> Result<(), Error> {
+    /// Gives back the events that it removed.
+    pub fn commit(self) -> Result<Vec<Event>, Error> {
         if self.events.is_empty() {
-            return Ok(());
+            return Ok(vec![]);
         }
         let Tables { events, index, marks, database, stored_bytes } = self.tables;
         let mut batch = database.batch().durability(Some(PersistMode::SyncData));
@@ -234,7 +238,8 @@ impl<'a> Txn<'a> {
         batch.insert(marks, Mark::StoredBytes.key(), total.to_be_bytes());
         batch.commit()?;
         stored_bytes.store(total, Ordering::Relaxed);
-        Ok(())
+        let removed = |change| if let Change::Remove(event) = change { Some(event) } else { None };
+        Ok(self.events.into_values().filter_map(removed).collect())
     }
 }
 

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tungstenite::Message;
 
 use crate::Fixture;
-use crate::client::{envelope, sign};
+use crate::client::{Client, envelope, sign};
 use crate::have::short_ids;
 
 const PAGE: usize = 12;
@@ -103,19 +103,34 @@ fn answer<'a>(events: &'a [Value], filters: &[Value], page: usize) -> Vec<&'a Va
         |event: &&Value| event["kind"] != 20_000 && !events.iter().any(|new| replaces(new, event));
     let mut stored: Vec<_> = events.iter().filter(kept).collect();
     stored.sort_by_key(|event| order(event));
-    let selected = |filter: &Value, event| {
+    let select = |filter| {
+        let filter: &Value = filter;
         let limit = filter["limit"].as_u64().map_or(page, |limit| page.min(limit as usize));
-        stored
-            .iter()
-            .filter(|other| matches(filter, other))
-            .take(limit)
-            .any(|other| *other == event)
+        stored.iter().filter(move |event| matches(filter, event)).take(limit)
     };
-    stored
-        .iter()
-        .copied()
-        .filter(|event| filters.iter().any(|filter| selected(filter, *event)))
-        .collect()
+    let selected: Vec<_> = filters.iter().flat_map(select).map(|event| &event["id"]).collect();
+    stored.iter().copied().filter(|event| selected.contains(&&event["id"])).collect()
+}
+
+fn compare(
+    client: &mut Client,
+    events: &[Value],
+    requests: &[Vec<Value>],
+) -> Result<(), TestCaseError> {
+    for mut filters in requests.iter().cloned() {
+        let frames = client.subscribe("s", &filters);
+        let found: Vec<_> = frames.iter().map(|frame| &frame[2]).collect();
+        prop_assert_eq!(found, answer(events, &filters, PAGE), "{:?}", filters);
+
+        let expected = short_ids(answer(events, &filters, 10 * PAGE));
+        filters[0]["have"] = json!(0);
+        let frames = client.subscribe("s", &filters);
+        let listed: String = frames.iter().map(|frame| frame[2].as_str().unwrap()).collect();
+        prop_assert_eq!(listed, expected, "{:?}", filters);
+    }
+    // Leaves open only a subscription that nothing matches.
+    client.subscribe("s", &[json!({ "ids": [] })]);
+    Ok(())
 }
 
 proptest! {
@@ -123,22 +138,22 @@ proptest! {
 
     #[test]
     fn stored_answers_are_those_of_a_naive_relay(events in events(), requests in vec(vec(sketch(), 1..4), 60)) {
-        let fixture = Fixture::with(Limits { max_results_per_query: PAGE, ..Limits::UNTHROTTLED });
+        let limits = Limits { max_results_per_query: PAGE, ..Limits::UNTHROTTLED };
+        let fixture = Fixture::with(limits.clone());
         let mut client = fixture.connect();
-        // Replacement has to work both within a commit and across commits.
-        events.chunks(25).for_each(|burst| client.publish_all(burst));
-        for sketches in requests {
-            let mut filters: Vec<_> = sketches.into_iter().map(|sketch| finish(sketch, &events)).collect();
-            let frames = client.subscribe("s", &filters);
-            let found: Vec<_> = frames.iter().map(|frame| &frame[2]).collect();
-            prop_assert_eq!(found, answer(&events, &filters, PAGE), "{:?}", filters);
-
-            let expected = short_ids(answer(&events, &filters, 10 * PAGE));
-            filters[0]["have"] = json!(0);
-            let frames = client.subscribe("s", &filters);
-            let listed: String = frames.iter().map(|frame| frame[2].as_str().unwrap()).collect();
-            prop_assert_eq!(listed, expected, "{:?}", filters);
+        let finish = |sketches: Vec<_>| sketches.into_iter().map(|sketch| finish(sketch, &events)).collect();
+        let requests: Vec<Vec<_>> = requests.into_iter().map(finish).collect();
+        // Replacement has to work within a commit and across commits, and the same requests are made
+        // each time, so that a remembered answer must not outlive its truth.
+        let mut published = 0;
+        while published < events.len() {
+            let burst = if published + 3 < events.len() { 25.min(events.len() - published - 3) } else { 1 };
+            client.publish_all(&events[published..][..burst]);
+            published += burst;
+            compare(&mut client, &events[..published], &requests)?;
         }
+        let fixture = Fixture::open(fixture.stop(), limits);
+        compare(&mut fixture.connect(), &events, &requests)?;
     }
 
     #[test]

@@ -7,7 +7,7 @@ use nostr::Keys;
 use serde_json::{Value, json};
 
 use crate::Fixture;
-use crate::client::{envelope, now, sign, wait_until};
+use crate::client::{Client, envelope, now, sign, wait_until};
 
 pub fn short_ids<'a>(events: impl IntoIterator<Item = &'a Value>) -> String {
     let short =
@@ -101,4 +101,36 @@ fn lingering_events_go_with_the_next_write_or_when_their_time_is_up() {
     publisher.publish_all(&events);
     assert_eq!(reader.receive(), json!(["EVENT", "slow", events[0]]));
     assert_eq!(reader.receive(), json!(["EVENT", "soon", events[1]]));
+}
+
+#[test]
+fn fetches_empty_tags_and_repeated_questions_are_answered_from_memory() {
+    let fixture = Fixture::new();
+    let (author, mut client) = (Keys::generate(), fixture.connect());
+    let old = sign(&author, 4747, 5, &[["z", "control"]], "");
+    client.publish(&old).unwrap();
+    let fixture = Fixture::open(fixture.stop(), Limits::DEFAULT);
+    let mut client = fixture.connect();
+    let from_memory = || fixture.metric("queries_from_memory_total");
+    let absent = |client: &mut Client, tag: String| client.query(json!({ "#z": [tag] })).is_empty();
+    let mut tags = (0..).map(|number| format!("absent {number}"));
+    wait_until("the stored tags are known", || {
+        absent(&mut client, tags.next().unwrap()) && from_memory() == 1
+    });
+
+    let probe = json!({ "#z": ["control"], "authors": [old["pubkey"]], "have": 0 });
+    assert_eq!(client.query(probe.clone()), [short_ids([&old])]);
+    let flood = envelope("control", 6, 1);
+    client.publish(&flood).unwrap();
+    assert_eq!(client.query(probe.clone()), [short_ids([&old])]);
+    assert_eq!(client.query(json!({ "short_ids": short_ids([&flood]) })), [flood]);
+    assert!(client.query(json!({ "#z": ["control"], "since": 7 })).is_empty());
+    assert_eq!(from_memory(), 4);
+
+    let new = sign(&author, 4747, 4, &[["z", "control"]], "");
+    client.publish(&new).unwrap();
+    assert_eq!(client.query(probe.clone()), [short_ids([&old, &new])]);
+    client.publish(&sign(&author, 5, 9, &[["e", new["id"].as_str().unwrap()]], "")).unwrap();
+    assert_eq!(client.query(probe), [short_ids([&old])]);
+    assert!(client.query(json!({ "ids": [new["id"]] })).is_empty());
 }
