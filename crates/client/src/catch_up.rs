@@ -47,6 +47,10 @@ pub struct CatchUp {
     stalled: bool,
     next_pass: Duration,
     gap_since: Option<Duration>,
+    /// How many gaps in a row have needed a search, and when the last did.
+    recent_searches: (u32, Duration),
+    /// Levels of the present gap that have been asked for by id.
+    glances: u32,
     /// Signers whose events waited through a whole pass. They have had their one wait, until that past arrives.
     waited_for: BTreeSet<MemberKey>,
     /// Signers whose events hold sends up at the moment.
@@ -91,11 +95,11 @@ impl CatchUp {
                 log.drop_stash(core);
             }
             (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
-            self.stalled = false;
+            (self.stalled, self.glances) = (false, 0);
         } else if self.gap_since.is_none() {
             self.gap_since = Some(core.io.now);
-            let grace = GAP_GRACE.max(core.net.grace(Lane::Control));
-            self.next_pass = core.io.now + if core.settled { grace } else { Duration::ZERO };
+            self.next_pass =
+                core.io.now + if core.settled { self.grace(core) } else { Duration::ZERO };
         }
         if gap {
             self.search(core, log);
@@ -117,6 +121,18 @@ impl CatchUp {
         core.net.stirred |= informed != std::mem::replace(&mut core.informed, informed);
         self.complain(core);
         self.follow_rumours(core);
+    }
+
+    /// Gaps that keep opening mean that the relays are busy, and every client's searching would make them busier.
+    fn grace(&mut self, core: &Core) -> Duration {
+        let (count, last) = &mut self.recent_searches;
+        if core.io.now > *last + GAP_BACKOFF.1 {
+            *count = 0;
+        }
+        let urgent =
+            core.authority.waiting().any(|event| matches!(event.action(), Action::Rotate { .. }));
+        let doublings = if urgent { 0 } else { GAP_BACKOFF.0.min(*count) };
+        core.net.grace(Lane::Control).max(GAP_GRACE * (1 << doublings))
     }
 
     /// Looks at what is waiting, and says whether any of it is worth searching for.
@@ -158,6 +174,7 @@ impl CatchUp {
                 let phase =
                     if core.settled && self.passes == 0 { Phase::Glance } else { Phase::Packs };
                 self.passes += 1;
+                self.recent_searches = (self.recent_searches.0.saturating_add(1), core.io.now);
                 self.begin(core, log, phase, (log.finds, core.authority.frontier()));
             }
             return;
@@ -176,6 +193,10 @@ impl CatchUp {
         core.net.cancel(search);
         let climbed = (core.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
         match phase {
+            Phase::Glance if log.finds != from.0 && self.glances < GLANCES => {
+                self.glances += 1;
+                self.begin(core, log, Phase::Glance, (log.finds, from.1))
+            }
             // Asking for the packs costs a relay a look-up for each bucket, and a busy moment has everyone asking.
             Phase::Glance => self.begin(core, log, Phase::Loose, from),
             Phase::Packs if climbed > CLIMB_BUCKETS.0 * 3 / 4 => {
@@ -230,14 +251,16 @@ impl CatchUp {
                 .map(|bucket| core.at(place(bucket)))
                 .collect()
         };
+        let loose = if core.settled && self.passes == 1 { NEAR_BUCKETS } else { CLIMB_BUCKETS.1 };
         let thrifty =
             if self.passes > 2 { Links::ALL } else { core.net.thrifty(self.passes as usize) };
         let search = match phase {
             Phase::Packs => Search::new(Lane::Bulk, buckets(Place::Packs, CLIMB_BUCKETS.0))
                 .on(thrifty)
                 .by(core.authors.clone()),
-            Phase::Loose => Search::new(Lane::Control, buckets(Place::Loose, CLIMB_BUCKETS.1))
-                .by(core.authors.clone()),
+            Phase::Loose => {
+                Search::new(Lane::Control, buckets(Place::Loose, loose)).by(core.authors.clone())
+            }
             Phase::Glance => by_id(core, self.missing(core, log)).directly().on(core
                 .net
                 .best(1)

@@ -394,19 +394,12 @@ impl Client {
 
     pub fn status(&self) -> Status {
         let authority = &self.core.authority;
-        let mut exposed: Vec<_> = authority
-            .pending_removals(Scope::Community)
-            .iter()
-            .map(|removal| removal.target)
-            .collect();
-        exposed.sort_unstable();
-        exposed.dedup();
         Status {
             membership: self.standing.membership,
             caught_up: !self.catch_up.is_behind(&self.core),
             hold: self.hold(),
             epoch: authority.epoch(Scope::Community),
-            awaiting_lockout: exposed.len(),
+            awaiting_lockout: authority.awaiting_lockout(),
             held_up_by: self.catch_up.held_up_by.clone(),
             unsaved: self.unsaved(),
             busy: self.is_busy(),

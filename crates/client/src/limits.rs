@@ -125,6 +125,13 @@ pub const OUTBOX_IN_FLIGHT: usize = 256;
 
 /// How long a missing parent has to arrive by itself.
 pub const GAP_GRACE: Duration = ms(60);
+/// How many times that doubles while gaps keep needing searches, and how long a quiet spell sets it back. At its
+/// longest a ban still silences within a second.
+pub const GAP_BACKOFF: (u32, Duration) = (3, secs(10));
+/// Further levels of a gap that a client which was caught up asks one relay for, before it asks them all.
+pub const GLANCES: u32 = 3;
+/// Buckets of loose events that it then asks for first. Each costs every relay a look-up.
+pub const NEAR_BUCKETS: u64 = 3;
 /// A gap this old holds sends until a search for it has ended, since a rotation may be hiding in it.
 pub const GAP_HOLDS: Duration = secs(1);
 /// The first and the longest wait before searching again for what no relay had.

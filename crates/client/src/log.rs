@@ -107,6 +107,13 @@ impl Log {
     fn fold(&mut self, core: &mut Core, Consignment { id, publisher, cargo }: &Consignment) {
         let brings = |missing| cargo.events().iter().any(|event| event.id() == missing);
         self.finds += u64::from(core.authority.waiting_for().any(brings));
+        // Clients that catch up fold the same packs, but each with other new events waiting for them.
+        let set_aside = match (&core.shared, &**cargo) {
+            (Some(_), Cargo::Pack { .. }) if !core.settled => {
+                Arc::make_mut(&mut core.authority).take_waiting()
+            }
+            _ => Vec::new(),
+        };
         let step = match &core.shared {
             None => Arc::new(fold(&mut core.authority, cargo, &None)),
             shared => {
@@ -130,6 +137,10 @@ impl Log {
             self.note_junk(core, *publisher);
         }
         self.record(core, &step);
+        if !set_aside.is_empty() {
+            let step = Step::take(&mut core.authority, set_aside.into_iter());
+            self.record(core, &step);
+        }
     }
 
     fn record(&mut self, core: &mut Core, step: &Step) {

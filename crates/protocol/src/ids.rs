@@ -43,8 +43,9 @@ macro_rules! id {
 
             fn from_str(text: &str) -> Result<Self, Self::Err> {
                 let mut bytes = [0; $size];
-                hex::decode_to_slice(text, &mut bytes).map_err(|_| $crate::ids::ParseIdError(2 * $size))?;
-                Ok(Self(bytes))
+                let decoded = text.len() == 2 * $size
+                    && hex_simd::decode(text.as_bytes(), hex_simd::Out::from_slice(&mut bytes)).is_ok();
+                if decoded { Ok(Self(bytes)) } else { Err($crate::ids::ParseIdError(2 * $size)) }
             }
         }
 

@@ -234,6 +234,18 @@ impl Authority {
         removals.collect()
     }
 
+    /// How many accounts the community's pending removals name.
+    pub fn awaiting_lockout(&self) -> usize {
+        *self.exposed.get_or_init(|| {
+            let removals = self.pending_removals(Scope::Community);
+            removals
+                .iter()
+                .map(|removal| removal.target)
+                .collect::<std::collections::BTreeSet<_>>()
+                .len()
+        })
+    }
+
     /// The audience of a placed rotation or of the genesis. Keep it to ask about many accounts.
     pub fn audience(&self, rotation: EventId) -> Option<Audience<'_>> {
         let node = self.graph.node(rotation)?;

@@ -189,6 +189,7 @@ impl Authority {
         self.uncited.release(graph, &self.heads.reached);
         self.update_accounts(accounts);
         self.fingerprint.take();
+        self.exposed.take();
     }
 
     fn update_accounts(&mut self, mut accounts: Vec<(Scope, MemberKey)>) {

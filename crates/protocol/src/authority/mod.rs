@@ -58,6 +58,7 @@ pub struct Authority {
     editions: editions::Editions,
     heads: heads::Heads,
     fingerprint: OnceLock<[u8; 32]>,
+    exposed: OnceLock<usize>,
 }
 
 impl std::fmt::Debug for Authority {
@@ -86,6 +87,7 @@ impl Authority {
             editions: Default::default(),
             heads: Default::default(),
             fingerprint: OnceLock::new(),
+            exposed: OnceLock::new(),
         }
     }
 
@@ -127,6 +129,13 @@ impl Authority {
     /// The events that wait for part of their past, in the order of their ids.
     pub fn waiting(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
         self.parking.events.iter().map(|(_, parked)| &parked.event)
+    }
+
+    /// Lets go of the waiting events, leaving the fold of the placed ones alone.
+    pub fn take_waiting(&mut self) -> Vec<Arc<ControlEvent>> {
+        let waiting = self.waiting().cloned().collect();
+        self.parking = Default::default();
+        waiting
     }
 
     /// The parents of waiting events that are not held, in order.

@@ -6,7 +6,7 @@ use base64_simd::STANDARD;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
-use super::Tag;
+use super::{Tag, compact};
 use crate::codec::DecodeError;
 use crate::crypto::{self, CryptoError, SecretKey};
 use crate::ids::{PublicKey, id};
@@ -108,15 +108,15 @@ struct Fields<'a> {
 }
 
 /// An event from a relay that matches its id. Its Nostr signature is unchecked: what counts is signed inside.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Received<'a> {
     pub id: NostrId,
     pub pubkey: PublicKey,
     pub created_at: u64,
     pub addresses: Vec<Tag>,
     pub content: Vec<u8>,
-    json: &'a str,
-    sig: &'a str,
+    pub(super) json: &'a str,
+    pub(super) sig: &'a str,
 }
 
 impl<'a> Received<'a> {
@@ -125,6 +125,10 @@ impl<'a> Received<'a> {
         if json.len() > 2 * MAX_NOSTR_EVENT_BYTES {
             return Err(EnvelopeError::NotOurs);
         }
+        compact::parse(json).map_or_else(|| Self::parse_any(json), Ok)
+    }
+
+    pub(super) fn parse_any(json: &'a str) -> Result<Self, EnvelopeError> {
         let Fields { id, pubkey, created_at, kind, tags, content, sig } =
             serde_json::from_str(json).map_err(|_| EnvelopeError::NotOurs)?;
         let mut canonical = Vec::with_capacity(json.len());

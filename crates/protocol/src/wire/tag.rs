@@ -10,7 +10,7 @@ use crate::ids::{ChannelId, MemberKey};
 pub struct Tag(pub [u8; 16]);
 
 impl Tag {
-    const TEXT_BYTES: usize = 22;
+    pub(super) const TEXT_BYTES: usize = 22;
 
     /// Where a channel's messages go.
     pub fn channel(address_secret: &Secret, channel: ChannelId) -> Self {
