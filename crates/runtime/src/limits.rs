@@ -66,5 +66,5 @@ pub const PASSPHRASE_COST: u8 = 16;
 /// The name of a channel or role, in bytes. It has to fit a sidebar.
 pub const MAX_LABEL_BYTES: usize = 100;
 
-/// Posts that are added to the search index together. A search first adds the rest.
-pub const POSTS_PER_INDEXING: u64 = 256;
+/// The usual and the greatest number of posts added to the search index together. New messages wait meanwhile.
+pub const POSTS_PER_INDEXING: (u64, u64) = (256, 1_024);

@@ -78,6 +78,7 @@ fn history_pages_through_more_messages_than_a_relay_returns_at_once() {
     let mut read = ana.read();
     read.sort_by_key(|text| text.parse::<usize>().unwrap());
     assert_eq!(read, all);
+    assert_eq!(ana.list(["search", "1299"], "text"), ["1299"]);
     let ids = ana.list(["read", "general"], "id");
     assert_eq!(bo.list(["read", "general", "--limit", "10"], "id"), ids[1_290..]);
     assert_eq!(

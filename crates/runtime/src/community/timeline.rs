@@ -96,13 +96,18 @@ impl Community {
     }
 
     /// The newest stored posts that hold every word of `text`. The last word may be unfinished.
+    ///
+    /// A home's first search builds the index, so that those who never search never pay for it.
     pub async fn search(
         &self,
         text: &str,
         channel: Option<ChannelId>,
         limit: usize,
     ) -> Result<Vec<Post>> {
-        self.0.dispatch.store.archivist.store(Job::UpdateIndex).await?;
+        let last = self.last_serial().await?;
+        while self.read(Reader::indexed).await? < last {
+            self.0.dispatch.store.archivist.store(Job::UpdateIndex).await?;
+        }
         let text = text.to_owned();
         self.read(move |reader| reader.search(&text, channel, limit)).await
     }

@@ -14,6 +14,7 @@ use rusqlite::{Connection, Params, params};
 use super::Acks;
 use super::files::open_database;
 use crate::Result;
+use crate::limits::POSTS_PER_INDEXING;
 
 const SCHEMA: &str = "
     CREATE TABLE posts (
@@ -36,7 +37,7 @@ const SCHEMA: &str = "
         channel BLOB PRIMARY KEY, read_ms INTEGER NOT NULL DEFAULT 0, followed_ms INTEGER
     ) WITHOUT ROWID;
 
-    -- The index covers the posts up to `indexed`. It is brought up to date in large steps, which cost far less.
+    -- The index covers the posts up to `indexed`. It is begun by the first search, and grows in large steps.
     CREATE VIRTUAL TABLE search USING fts5 (
         text, content = posts, content_rowid = serial, columnsize = 0, tokenize = 'unicode61 remove_diacritics 2'
     );
@@ -123,12 +124,12 @@ impl Archive {
         if !new {
             return Ok(());
         }
+        // The date of an unchanged name is kept only roughly, which spares most messages a page of writing.
         let rename = "INSERT INTO names VALUES (?1, ?2, ?3)
-            ON CONFLICT DO UPDATE SET name = ?2, at_ms = ?3 WHERE (?3, ?2) > (at_ms, name)";
+            ON CONFLICT DO UPDATE SET name = ?2, at_ms = ?3 WHERE ?3 > at_ms + iif(name = ?2, 3600000, 0)";
         if !unverified {
             self.run(rename, params![author, content.name, at_ms])?;
         }
-        self.run("INSERT OR IGNORE INTO marks (channel) VALUES (?)", [channel])?;
         post.map_or(Ok(()), |post| self.settle(post))
     }
 
@@ -174,11 +175,14 @@ impl Archive {
         self.run(mark, params![channel.0, time(until_ms)]).map(drop)
     }
 
-    pub(super) fn update_index(&self) -> Result<()> {
-        let add = "INSERT INTO search (rowid, text)
-            SELECT serial, text FROM posts WHERE serial > (SELECT serial FROM indexed)";
-        if self.run(add, [])? {
-            self.run("UPDATE indexed SET serial = (SELECT max(serial) FROM posts)", [])?;
+    /// Adds the next posts to the search index, if anyone has ever searched or now does.
+    pub(super) fn update_index(&self, searching: bool) -> Result<()> {
+        let add = "INSERT INTO search (rowid, text) SELECT posts.serial, text FROM indexed CROSS JOIN posts
+            WHERE (indexed.serial > 0 OR ?1) AND posts.serial BETWEEN indexed.serial + 1 AND indexed.serial + ?2";
+        if self.run(add, params![searching, POSTS_PER_INDEXING.1])? {
+            let advance =
+                "UPDATE indexed SET serial = min(serial + ?, (SELECT max(serial) FROM posts))";
+            self.run(advance, [POSTS_PER_INDEXING.1])?;
         }
         Ok(())
     }

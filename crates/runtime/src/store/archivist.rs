@@ -12,6 +12,7 @@ use std::time::Instant;
 use folkmoot_client::{Arrival, View};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
+use rusqlite::{Transaction, TransactionBehavior};
 use tokio::sync::oneshot;
 
 use super::{Acks, Archive, Callback, Post, Reader};
@@ -139,12 +140,11 @@ impl<F: Fn(Update)> Desk<F> {
                 backlog.bytes.fetch_sub(weight, Relaxed);
             }
             let was_failing = outcome.is_err();
-            outcome = if unstored.is_empty() { Ok(()) } else { self.commit(&unstored) };
+            outcome = self.commit(&unstored);
             if outcome.is_ok() && !unstored.is_empty() {
                 backlog.bytes.fetch_sub(unstored.drain(..).map(|job| job.weight()).sum(), Relaxed);
                 next_commit = Instant::now() + COMMIT_GAP;
             }
-            outcome = outcome.and_then(|()| self.announce_news());
             if outcome.is_err() != was_failing {
                 (self.announce)(Update::Disk(outcome.as_ref().err().map(ToString::to_string)));
             }
@@ -159,26 +159,34 @@ impl<F: Fn(Update)> Desk<F> {
         }
     }
 
+    /// Stores `jobs`, and announces what is then new. One transaction does for both, since each costs several locks.
     fn commit(&mut self, jobs: &[Job]) -> Result<()> {
         let archive = &self.reader.archive;
-        let transaction = archive.database.unchecked_transaction()?;
-        let mut index = self.announced.0 >= self.indexed + POSTS_PER_INDEXING;
+        let behaviour = if jobs.is_empty() {
+            TransactionBehavior::Deferred
+        } else {
+            TransactionBehavior::Immediate
+        };
+        let transaction = Transaction::new_unchecked(&archive.database, behaviour)?;
         for job in jobs {
             match *job {
                 Job::Keep(ref arrival) => archive.keep(arrival)?,
                 Job::Saved(id, acks) => archive.note_saved(id, acks)?,
                 Job::Read(channel, at_ms) => archive.note_read(channel, at_ms)?,
                 Job::Followed(channel, until_ms) => archive.note_followed(channel, until_ms)?,
-                Job::UpdateIndex => index = true,
+                Job::UpdateIndex => archive.update_index(true)?,
                 Job::Then(_) | Job::Finish => {}
             }
         }
-        if index {
-            archive.update_index()?;
-            self.indexed = self.announced.0;
+        let stored = self.reader.last_serials()?;
+        if !jobs.is_empty() && stored.0 >= self.indexed + POSTS_PER_INDEXING.0 {
+            archive.update_index(false)?;
+            self.indexed = stored.0;
         }
+        let (new, changed) = self.news(stored)?;
         transaction.commit()?;
-        self.commits += 1;
+        self.announced = stored;
+        self.commits += u32::from(!jobs.is_empty());
         if self.commits >= COMMITS_PER_CHECKPOINT
             && self.checkpoint.as_ref().is_none_or(JoinHandle::is_finished)
         {
@@ -187,17 +195,25 @@ impl<F: Fn(Update)> Desk<F> {
                 Some(super::spawn("checkpoint", move || Archive::open(&folder, me)?.checkpoint()));
             self.commits = 0;
         }
+        self.tell(new, changed);
         Ok(())
     }
 
-    fn announce_news(&mut self) -> Result<()> {
-        let (posts, amendments) = self.reader.last_serials()?;
-        let mut changed = self.reader.amended(self.announced.1, amendments)?;
-        // A post that has yet to be announced will come with its amendments.
-        changed.retain(|post| post.serial <= self.announced.0);
-        let mut new = self.reader.stored_after(self.announced.0, usize::MAX)?;
-        new.retain(|post| post.serial <= posts && !post.unverified);
-        self.announced = (posts, amendments);
+    /// The posts that are new, and the earlier ones that have changed.
+    fn news(&self, (posts, amendments): (u64, u64)) -> Result<(Vec<Post>, Vec<Post>)> {
+        let (mut new, mut changed) = (Vec::new(), Vec::new());
+        if posts > self.announced.0 {
+            new = self.reader.stored_after(self.announced.0, usize::MAX)?;
+            new.retain(|post| !post.unverified);
+        }
+        if amendments > self.announced.1 {
+            changed = self.reader.amended(self.announced.1)?;
+            changed.retain(|post| post.serial <= self.announced.0);
+        }
+        Ok((new, changed))
+    }
+
+    fn tell(&mut self, new: Vec<Post>, changed: Vec<Post>) {
         for post in std::mem::take(&mut self.overtaken).into_iter().chain(new) {
             // Held while announcing, so that no removal can be announced in between.
             let view = lock(&self.view);
@@ -209,6 +225,5 @@ impl<F: Fn(Update)> Desk<F> {
         }
         self.overtaken.drain(..self.overtaken.len().saturating_sub(MAX_OVERTAKEN_POSTS));
         changed.into_iter().for_each(|post| (self.announce)(Update::Changed(Arc::new(post))));
-        Ok(())
     }
 }

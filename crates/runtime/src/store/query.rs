@@ -20,11 +20,13 @@ macro_rules! select_posts {
     ($rest:literal) => {
         concat!(
             "SELECT serial, id, channel, author, name, at_ms, live, reply_to, mentions, edited, deleted,
-            posts.text, acks, relays, unverified FROM ",
+            posts.text, acks, relays, unverified, EXISTS (SELECT 1 FROM amendments WHERE target = posts.id) FROM ",
             $rest
         )
     };
 }
+
+const AMENDED: usize = 15;
 
 pub(crate) struct Reader {
     pub archive: Archive,
@@ -93,8 +95,13 @@ impl Reader {
         let unread = "SELECT author, id FROM posts WHERE channel = ? AND at_ms > ? AND NOT deleted AND NOT unverified";
         let mentions =
             "SELECT author, id FROM posts WHERE channel = ? AND at_ms > ? AND mentions_me";
-        let marks = self
-            .rows("SELECT channel, read_ms FROM marks", [], |row| Ok((row.get(0)?, row.get(1)?)))?;
+        // Steps from one channel to the next in the index, instead of reading every post.
+        let channels = "WITH RECURSIVE heard (channel) AS (
+                SELECT min(channel) FROM posts UNION ALL
+                SELECT (SELECT min(channel) FROM posts WHERE channel > heard.channel) FROM heard WHERE channel NOT NULL
+            ), known AS (SELECT channel FROM heard WHERE channel NOT NULL UNION SELECT channel FROM marks)
+            SELECT channel, ifnull(read_ms, 0) FROM known LEFT JOIN marks USING (channel)";
+        let marks = self.rows(channels, [], |row| Ok((row.get(0)?, row.get(1)?)))?;
         let mark = |(channel, read_ms)| {
             let [unread, mentions] =
                 [unread, mentions].map(|sql| self.count(sql, params![channel, read_ms]));
@@ -119,19 +126,24 @@ impl Reader {
         Ok(self.rows("SELECT member, name FROM names", [], name)?.into_iter().collect())
     }
 
+    /// The serial of the last post in the search index.
+    pub fn indexed(&self) -> Result<u64> {
+        Ok(self.archive.database.query_row("SELECT serial FROM indexed", [], |row| row.get(0))?)
+    }
+
     /// The serials of the last post and the last amendment stored.
     pub fn last_serials(&self) -> Result<(u64, u64)> {
         let sql = "SELECT (SELECT ifnull(max(serial), 0) FROM posts), (SELECT ifnull(max(serial), 0) FROM amendments)";
         Ok(self.archive.database.prepare_cached(sql)?.query_row([], |row| row.try_into())?)
     }
 
-    /// The posts that were amended after one serial and up to another.
-    pub(super) fn amended(&self, after: u64, until: u64) -> Result<Vec<Post>> {
+    /// The posts that have amendments after this serial.
+    pub(super) fn amended(&self, after: u64) -> Result<Vec<Post>> {
         let sql = select_posts!(
             "posts LEFT JOIN saved USING (id)
-            WHERE id IN (SELECT target FROM amendments WHERE serial > ? AND serial <= ?)"
+            WHERE id IN (SELECT target FROM amendments WHERE serial > ?)"
         );
-        self.posts(sql, [after, until], usize::MAX)
+        self.posts(sql, [after], usize::MAX)
     }
 
     fn rows<T>(
@@ -165,7 +177,9 @@ impl Reader {
         {
             let mut post = read_post(row)?;
             if !(self.hides)(post.author, post.id) {
-                post.reactions = if post.deleted { Vec::new() } else { self.reactions(&post)? };
+                if row.get(AMENDED)? && !post.deleted {
+                    post.reactions = self.reactions(&post)?;
+                }
                 posts.push(post);
             }
         }

@@ -225,14 +225,23 @@ async fn marks_count_what_others_said_since() {
         )
     };
     process
-        .keep([mention(1), mention(3), post(4, "four"), arrival(me, HALL, 5, Body::text("mine"))])
+        .keep([
+            mention(1),
+            mention(3),
+            post(4, "four"),
+            arrival(BO, YARD, 1, Body::text("elsewhere")),
+            arrival(me, HALL, 5, Body::text("mine")),
+        ])
         .await;
     for at_ms in [2, 1] {
         process.store.archivist.store(Job::Read(HALL, at_ms)).await.unwrap();
     }
     assert_eq!(
         process.reader.marks().unwrap(),
-        [Mark { channel: HALL, read_ms: 2, unread: 2, mentions: 1 }]
+        [
+            Mark { channel: HALL, read_ms: 2, unread: 2, mentions: 1 },
+            Mark { channel: YARD, read_ms: 0, unread: 1, mentions: 0 }
+        ]
     );
 }
 
