@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::wire::NostrId;
+use folkmoot_protocol::keys::Prefix;
+use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Parcel, Place};
 
 use super::Tools;
 use super::presence::Presence;
@@ -103,8 +105,17 @@ impl Housekeeping {
                 .zip(authority.offset(id))
                 .filter(|_| *done && (ours || turn < 2))
             {
+                // An old event among the newest would hide them, and a member may ask for any, so few are pushed.
+                let route = (Scope::Community, Prefix::TOP).to_bytes();
+                let pushed = match authority.heads().any(|head| head == id) {
+                    true => Some(Place::Control),
+                    false => authority.unpacked().contains(event).then_some(Place::Route(&route)),
+                };
+                let found = [Place::Event(id), Place::Loose(offset / OFFSET_BUCKET_BYTES)];
+                let places: Vec<_> = found.into_iter().chain(pushed).collect();
                 let (publisher, rng) = core.as_staff();
-                let envelope = publisher.control(event, offset, rng);
+                let parcel = Parcel::Control(Box::new((***event).clone()));
+                let envelope = publisher.parcel(&parcel, &places, rng);
                 core.post(envelope);
             }
         }

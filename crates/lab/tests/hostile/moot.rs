@@ -15,6 +15,7 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::request::{Ask, Request};
 use folkmoot_protocol::wire::Envelope;
 use moot_lab::simulate::{Relay, RelayPlot};
 use rand::SeedableRng;
@@ -117,6 +118,20 @@ impl Moot {
         self.add(Client::open(self.now(), setup(member), self.address.clone(), saved).unwrap());
         self.command(member, Command::Join(Box::new(invite.clone())));
         member
+    }
+
+    /// Starts a member's client again from its log, with none of its other records.
+    pub fn restart(&mut self, member: usize) {
+        let mut log = Authority::new(self.address.community);
+        self.members[member].log.iter().for_each(|event| _ = log.insert(event.clone()));
+        for (link, &(_, _, relay)) in
+            self.links.iter().enumerate().filter(|(_, link)| link.0 == member)
+        {
+            self.relays[relay].iter_mut().for_each(|relay| relay.disconnect(link));
+        }
+        let saved = Saved { log: Arc::new(log), records: Vec::new() };
+        let client = Client::open(self.now(), setup(member), self.address.clone(), saved).unwrap();
+        (self.members[member].client, self.members[member].running) = (client, true);
     }
 
     pub fn now(&self) -> Now {
@@ -243,6 +258,17 @@ impl Moot {
             _ => None,
         });
         shown.collect()
+    }
+
+    /// Sends the stewards a request that no honest client would.
+    pub fn ask(&mut self, member: usize, ask: Ask) {
+        let Action::Genesis { door, .. } = *self.fold(member).genesis().unwrap().action() else {
+            unreachable!()
+        };
+        let request = Request { member: self.key(member), round: 0, at: self.unix_s(), ask };
+        let sealed =
+            request.seal(&self.secret_key(member), self.address.community, door, &mut self.rng);
+        self.publish(member, |publisher, rng| publisher.request(sealed.unwrap(), rng));
     }
 
     /// Gives every relay an envelope signed with a member's key.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use folkmoot_client::StaffCommand;
-use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Draft};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
@@ -63,9 +62,9 @@ fn a_flood_of_void_events_does_not_make_a_restart_lose_a_ban() {
     moot.wait(5);
     assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
 
-    let mut restarted = Authority::new(moot.address.community);
-    moot.members[YUL].log.iter().for_each(|event| _ = restarted.insert(event.clone()));
-    assert_eq!(restarted.fingerprint(), moot.fold(YUL).fingerprint());
+    let before = moot.fold(YUL).fingerprint();
+    moot.restart(YUL);
+    assert_eq!(moot.fold(YUL).fingerprint(), before);
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! What members and former members have tried with messages and requests.
 
 use folkmoot_client::{Command, Membership, Setting};
-use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{PublicKey, Scope};
-use folkmoot_protocol::request::{Ask, Request};
+use folkmoot_protocol::request::Ask;
 
 use crate::moot::*;
 
@@ -63,18 +63,12 @@ fn a_banned_accounts_long_posts_take_little_memory() {
 #[test]
 fn one_member_who_claims_to_be_stuck_cannot_unbatch_a_ban_wave() {
     let mut moot = Moot::new();
-    let Action::Genesis { door, .. } = *moot.fold(YUL).genesis().unwrap().action() else {
-        panic!()
-    };
     let epochs = |moot: &Moot| moot.fold(OWNER).rotations(Scope::Community).count();
     let (before, began) = (epochs(&moot), moot.unix_s());
     while moot.unix_s() < began + 300 {
-        let (member, at) = (moot.key(YUL), moot.unix_s());
+        let at = moot.unix_s();
         moot.ban(MEG, PublicKey(crypto::hash("spammer", &[&at.to_le_bytes()])));
-        let request = Request { member, round: 0, at, ask: Ask::Stuck { events: Vec::new() } };
-        let sealed =
-            request.seal(&moot.secret_key(YUL), moot.address.community, door, &mut moot.rng);
-        moot.publish(YUL, |publisher, rng| publisher.request(sealed.unwrap(), rng));
+        moot.ask(YUL, Ask::Stuck { events: Vec::new() });
         moot.wait(1);
     }
     assert!(epochs(&moot) - before <= 10, "{} epochs", epochs(&moot) - before);

@@ -69,10 +69,10 @@ impl Command {
         match self {
             Self::Relays { change } => relays(session, change).await,
             Self::Settings { name, description, quorum, history } => {
-                let relays = session.community.view().await?.relays().len() as u64;
+                let majority = session.community.view().await?.relays().len() as u64 / 2 + 1;
                 ensure!(
-                    quorum.is_none_or(|quorum| quorum <= relays),
-                    "there are only {relays} relays"
+                    quorum.is_none_or(|quorum| quorum <= majority),
+                    "the quorum can be at most a majority of the relays, which is {majority}"
                 );
                 let edits = [
                     (Field::Name, name.map(Setting::Text)),

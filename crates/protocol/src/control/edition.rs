@@ -13,7 +13,7 @@ pub enum Field {
     Description,
     /// Plain: the relays' URLs, one a line. Only the owner may set it.
     Relays,
-    /// Number: how many relays a sender must be caught up with. Unset or 0 is a majority.
+    /// Number: how many relays a sender must be caught up with. Unset, 0 or too many is a majority.
     SendQuorum,
     /// Flag: newcomers are not handed the keys of earlier epochs.
     WithholdHistory,

@@ -1,0 +1,73 @@
+//! Hiding a ban from a member who was away, with honest relays, by filling their answer to "what is newest?".
+
+use folkmoot_client::{Command, Event, Progress, Setting};
+use folkmoot_protocol::control::{Action, Draft, Field};
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::wire::{Envelope, KIND, Place};
+
+use crate::moot::*;
+
+/// More than a client asks for.
+const PAGE: u64 = 40;
+
+/// Bans `attacker` while Yul is away, lets it act, and has Yul come back with something to say.
+fn yul_returns(mut moot: Moot, attacker: usize, attack: impl FnOnce(&mut Moot, Draft)) {
+    moot.members[YUL].running = false;
+    let stale = moot.draft(attacker, Action::Merge { packed: false });
+    moot.ban(OWNER, moot.key(attacker));
+    moot.wait(5);
+    attack(&mut moot, stale);
+    moot.restart(YUL);
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("secret") });
+    moot.wait(5);
+    let sealed_under = moot.members[YUL].events.iter().filter_map(|event| match event {
+        Event::Outbox { progress: Progress::Sending { epoch }, .. } => Some(*epoch),
+        _ => None,
+    });
+    assert_eq!(sealed_under.collect::<Vec<_>>(), [moot.epoch()]);
+}
+
+#[test]
+fn by_replaying_old_events() {
+    yul_returns(Moot::new(), XAN, |moot, _| {
+        let genesis = moot.fold(XAN).genesis().unwrap().clone();
+        for _ in 0..PAGE {
+            moot.publish(XAN, |publisher, rng| publisher.control(&genesis, 0, rng));
+        }
+    });
+}
+
+#[test]
+fn with_junk() {
+    yul_returns(Moot::new(), XAN, |moot, _| {
+        let control = [moot.address.control.address(Place::Control)];
+        for junk in (0..PAGE).map(u64::to_le_bytes) {
+            moot.publish(XAN, |by, _| Envelope::new(by.key, KIND, by.date, &control, &junk));
+        }
+    });
+}
+
+/// To a client that has not heard of the ban, these count.
+#[test]
+fn with_new_events_by_banned_staff() {
+    for attacker in [ANN, MEG] {
+        yul_returns(Moot::new(), attacker, |moot, stale| {
+            (0..PAGE).for_each(|at| _ = moot.forge(attacker, Draft { at, ..stale.clone() }));
+        });
+    }
+}
+
+#[test]
+fn by_having_a_steward_repeat_old_events() {
+    let mut moot = Moot::new();
+    (0..PAGE)
+        .for_each(|n| moot.set(OWNER, Field::ChannelPosition(moot.general()), Setting::Number(n)));
+    yul_returns(moot, XAN, |moot, _| {
+        let old: Vec<_> = moot.fold(YUL).events().map(|event| event.id()).collect();
+        for events in old.chunks(32) {
+            moot.ask(MEG, Ask::Stuck { events: events.to_vec() });
+            moot.wait(1);
+        }
+    });
+}
