@@ -211,6 +211,8 @@ pub const ENDING_WAITS: Duration = ms(1_500);
 pub const PIECES_HEAD_START: Duration = ms(150);
 /// The least time between rotations that members' requests bring about.
 pub const REPAIR_ROTATION: Duration = secs(3);
+/// How often that time doubles while complaints go on, which brings it to about a batch of removals.
+pub const REPAIR_DOUBLINGS: u32 = 4;
 /// How often a member's word that it is stuck may bring a batch of removals forward. Nobody can check that word.
 pub const STUCK_HEEDED: Duration = secs(300);
 /// Members reporting rubbish in one epoch at which it is replaced, and at which nothing of its maker's is kept.

@@ -1,11 +1,11 @@
 //! Keeping the log easy to fetch: packing it, joining its heads, and answering for what it cites.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::control::{Action, Permissions};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::control::{Action, Permissions, Unverified};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::Prefix;
 use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Parcel, Place};
 
@@ -14,6 +14,7 @@ use super::presence::Presence;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::Lane;
+use crate::rules;
 
 #[derive(Debug)]
 struct Packing {
@@ -31,6 +32,8 @@ pub struct Housekeeping {
     grew: Duration,
     /// Events that members could not find, when they said so, and whether we have published them again.
     asked_for: BTreeMap<EventId, (Duration, bool)>,
+    /// Former staff whose events we have all published under our own key.
+    rescued: BTreeSet<MemberKey>,
 }
 
 impl Housekeeping {
@@ -100,23 +103,24 @@ impl Housekeeping {
                 .take(PACK_AT.0)
                 .any(|event| event.signer() == core.key() && event.parents().contains(&id));
             *done = core.io.due(*since + TURN * if ours { 0 } else { turn });
-            if let Some((event, offset)) = authority
-                .event(id)
-                .zip(authority.offset(id))
-                .filter(|_| *done && (ours || turn < 2))
-            {
-                // An old event among the newest would hide them, and a member may ask for any, so few are pushed.
-                let route = (Scope::Community, Prefix::TOP).to_bytes();
-                let pushed = match authority.heads().any(|head| head == id) {
-                    true => Some(Place::Control),
-                    false => authority.unpacked().contains(event).then_some(Place::Route(&route)),
-                };
-                let found = [Place::Event(id), Place::Loose(offset / OFFSET_BUCKET_BYTES)];
-                let places: Vec<_> = found.into_iter().chain(pushed).collect();
-                let (publisher, rng) = core.as_staff();
-                let parcel = Parcel::Control(Box::new((***event).clone()));
-                let envelope = publisher.parcel(&parcel, &places, rng);
-                core.post(envelope);
+            let Some(event) = authority.event(id).filter(|_| *done && (ours || turn < 2)) else {
+                continue;
+            };
+            // An old event among the newest would hide them, and a member may ask for any, so few are pushed.
+            let route = (Scope::Community, Prefix::TOP).to_bytes();
+            let pushed = match authority.heads().any(|head| head == id) {
+                true => Some(Place::Control),
+                false => authority.unpacked().contains(event).then_some(Place::Route(&route)),
+            };
+            publish_again(core, event, pushed);
+            // Former staff can have relays delete all that they published (NIP-09).
+            let signer = event.signer();
+            let cited = |id| authority.heads().any(|head| authority.in_past(id, head));
+            if !rules::is_staff(&authority, signer) && cited(id) && self.rescued.insert(signer) {
+                let theirs = authority.events().filter(|other| other.signer() == signer);
+                theirs
+                    .filter(|other| cited(other.id()))
+                    .for_each(|other| publish_again(core, other, None));
             }
         }
     }
@@ -157,4 +161,13 @@ impl Housekeeping {
         self.packing =
             Some(Packing { parents, envelopes, expires: core.io.now + CONTROL_LIFETIME });
     }
+}
+
+fn publish_again(core: &mut Core, event: &Unverified, pushed: Option<Place<'_>>) {
+    let bucket = core.authority.offset(event.id()).unwrap_or(0) / OFFSET_BUCKET_BYTES;
+    let places: Vec<_> =
+        [Place::Event(event.id()), Place::Loose(bucket)].into_iter().chain(pushed).collect();
+    let (publisher, rng) = core.as_staff();
+    let envelope = publisher.parcel(&Parcel::Control(Box::new(event.clone())), &places, rng);
+    core.post(envelope);
 }

@@ -74,6 +74,7 @@ pub struct Rotor {
     /// Since when something has been wrong that only a rotation mends.
     urgent: Option<Duration>,
     complaints: BTreeSet<MemberKey>,
+    repairs_in_vain: u32,
     distrusted: BTreeSet<MemberKey>,
     stuck: bool,
     /// When a member who says so will next be believed.
@@ -231,8 +232,13 @@ impl Rotor {
         let epoch = core.authority.epoch(scope);
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             (self.urgent, self.stuck) = (None, false);
-            self.complaints.clear();
-            self.rest_until = core.io.now + REPAIR_ROTATION;
+            // Nobody can check a complaint, so those that rotations do not end are heeded ever more slowly.
+            self.repairs_in_vain = match std::mem::take(&mut self.complaints).len() >= COMPLAINTS.0
+            {
+                true => (self.repairs_in_vain + 1).min(REPAIR_DOUBLINGS),
+                false => self.repairs_in_vain.saturating_sub(1),
+            };
+            self.rest_until = core.io.now + REPAIR_ROTATION * (1 << self.repairs_in_vain);
         }
         let held = tools.epochs.hold(core, scope) == Some(Hold::AwaitingRotation);
         self.own &= held;

@@ -39,6 +39,7 @@ pub struct Member {
     /// What it wrote to its control log on disk.
     pub log: Vec<Arc<ControlEvent>>,
     pub running: bool,
+    pub received_bytes: usize,
 }
 
 pub struct Moot {
@@ -102,7 +103,13 @@ impl Moot {
     }
 
     fn add(&mut self, client: Client) {
-        self.members.push(Member { client, events: Vec::new(), log: Vec::new(), running: true });
+        self.members.push(Member {
+            client,
+            events: Vec::new(),
+            log: Vec::new(),
+            running: true,
+            received_bytes: 0,
+        });
     }
 
     pub fn invite(&mut self) -> Invite {
@@ -290,6 +297,7 @@ impl Moot {
             if let Some(&(member, connection, _)) = self.links.get(reply.link)
                 && self.members[member].running
             {
+                self.members[member].received_bytes += reply.frame.len();
                 self.members[member].client.handle_frame(now, connection, &reply.frame);
             }
         }

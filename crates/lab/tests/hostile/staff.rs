@@ -88,7 +88,7 @@ fn rotations_that_leave_a_ban_out_cannot_put_its_own_off_for_ever() {
 fn a_demoted_moderator_cannot_shut_newcomers_out_by_deleting_her_events() {
     let mut moot = Moot::new();
     let invite = moot.invite();
-    moot.set(MEG, Field::Lockdown, Setting::Number(0));
+    (0..40).for_each(|_| moot.set(MEG, Field::Lockdown, Setting::Number(0)));
     moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
     moot.wait(5);
     let meg = moot.key(MEG);

@@ -1,7 +1,7 @@
 //! What members and former members have tried with messages and requests.
 
 use folkmoot_client::{Command, Membership, Setting};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{PublicKey, Scope};
 use folkmoot_protocol::request::Ask;
@@ -72,4 +72,45 @@ fn one_member_who_claims_to_be_stuck_cannot_unbatch_a_ban_wave() {
         moot.wait(1);
     }
     assert!(epochs(&moot) - before <= 10, "{} epochs", epochs(&moot) - before);
+}
+
+#[test]
+fn members_who_claim_rubbish_cannot_keep_the_keys_turning() {
+    let mut moot = Moot::new();
+    let invite = moot.invite();
+    let gang: Vec<_> = (0..16).map(|_| moot.arrive(&invite)).collect();
+    moot.wait(10);
+    gang.iter().for_each(|&member| moot.members[member].running = false);
+    for _ in 0..150 {
+        for &member in &gang {
+            moot.ask(member, Ask::Keys { epochs: vec![moot.epoch()], rubbish: true });
+        }
+        moot.wait(1);
+    }
+    let epochs = moot.fold(OWNER).rotations(Scope::Community).count();
+    assert!(epochs <= 10, "{epochs} epochs");
+}
+
+#[test]
+fn a_member_cannot_have_stewards_send_everyone_the_old_log() {
+    // Clients probe the relays now and then, whether or not anyone asks.
+    let [quiet, asked] = [false, true].map(bytes_to_a_bystander);
+    assert!(asked < quiet + 10_000, "{asked} bytes against {quiet}");
+}
+
+fn bytes_to_a_bystander(asks: bool) -> usize {
+    let mut moot = Moot::new();
+    let mut unban = |batch: u8| {
+        let targets =
+            (0..=255).map(|n| PublicKey(std::array::from_fn(|i| [n, batch][i % 2]))).collect();
+        moot.forge(MEG, moot.draft(MEG, Action::Unban { targets }))
+    };
+    let events = (0..32).map(&mut unban).collect();
+    moot.wait(30);
+    let before = moot.members[YUL].received_bytes;
+    if asks {
+        moot.ask(XAN, Ask::Stuck { events });
+    }
+    moot.wait(2);
+    moot.members[YUL].received_bytes - before
 }
