@@ -27,9 +27,10 @@ with one attacker and no lying relay. Old events were not counted as junk, so th
 | Trust a page that has a senior's envelope in it | Envelopes that do not parse still take up the page, unseen |
 | **Ask each rank of staff apart, by author** | Chosen: nobody can crowd out a senior, and only a senior ends a term |
 
-None of the others was built. The choice (`client/src/canvass.rs`) costs one more question before a client is caught up,
-and by arithmetic 16 KB of authors to each relay with 231 staff. The first version began again whenever the staff changed,
-which would have let an admin who appoints without end keep the owner catching up. It now stops after four rounds.
+None of the others was built. The fault tests found the same hole at the same time, and their fix is the one that stayed
+(`client/src/net/probe.rs`). It first spared the lowest rank unless it saw junk, since 200 moderators make a long filter.
+Forty events with a tag of three items got past that: relays list them, clients cannot parse them, and so nobody counted
+them. Every rank is now asked, which by arithmetic sends 16 KB of authors to each relay on connecting, with 231 staff.
 
 A second way in survived that fix: any member could ask a steward to publish old events again, and the steward put them among
 the newest under its own key. Only heads go there now.
@@ -83,6 +84,7 @@ the cohorts leave someone else out. Backdating works in history.
 | --- | --- | --- |
 | Medium | Rule 8 lets an epoch stay sendable though a second ending has voided the admission of someone in its audience. They read on until the next rotation | The shared histories are written to this rule. Stewards could rotate on it without changing the rule |
 | Medium | Stewards answer requests for keys without a rate limit, each costing up to 256 audiences. Anyone who had an invite can also fill the desk | Found by reading, and not measured |
+| Medium | A new connection is vetted again whenever the staff changes. An admin who appoints faster than once a round trip could keep a returning owner from signing | Found by reading: these tests have no network delay. A cap on the rounds would end it |
 | Medium | Sitting staff can make every later newcomer's fold slow | [Measured](ordering-concurrent-edits.md#terms-under-attack). It needs checkpoints |
 | Medium | Backdated messages pass timeouts, lockdown and slow mode in history, and those who left can add to it | Nothing proves a date |
 | Low | A member who leaves and rejoins now holds a private channel's sends until one of its admins is online | The price of the fix above |

@@ -12,7 +12,6 @@ use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
 
-use crate::canvass::Canvass;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::Log;
@@ -40,7 +39,6 @@ struct Pass {
 #[derive(Debug, Default)]
 pub struct CatchUp {
     pass: Option<Pass>,
-    canvass: Canvass,
     /// Passes in a row that found nothing.
     fruitless: u32,
     /// Passes since the gap opened.
@@ -90,9 +88,6 @@ impl CatchUp {
             core.settled = false;
             self.waited_for.clear();
         }
-        if !reached {
-            self.canvass.forget(core);
-        }
         let gap = self.survey(core, log);
         if !gap {
             if let Some(pass) = self.pass.take() {
@@ -113,7 +108,6 @@ impl CatchUp {
             && core.authority.genesis().is_some()
             && (!gap || self.fruitless > 0)
             && reached
-            && self.canvass.is_done(core)
         {
             core.settled = true;
             core.net.stirred = true;

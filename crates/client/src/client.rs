@@ -50,8 +50,8 @@ pub struct Client {
     pub(crate) last_written_ms: u64,
     /// What the control stream was last set up for.
     pub(crate) listening: Option<(Vec<Scope>, Option<[u8; 32]>)>,
-    /// The version of the staff, and whether we were flooded, when the benches were last worked out.
-    pub(crate) seated: Option<([u8; 32], bool)>,
+    /// The version of the staff when the benches were last worked out.
+    pub(crate) seated: Option<[u8; 32]>,
     pub(crate) reported: Option<Summary>,
 }
 
@@ -255,7 +255,7 @@ impl Client {
     /// Waits until we are caught up, since on the way the staff may change hundreds of times.
     fn vet_relays(&mut self) {
         let (caught_up, core) = (!self.catch_up.is_behind(&self.core), &mut self.core);
-        let seated = Some((core.authority.staff_version(), self.signer.log.is_flooded()));
+        let seated = Some(core.authority.staff_version());
         if self.seated != seated && (caught_up || self.seated.is_none()) {
             core.net.set_benches(rules::benches(&core.authority));
             if self.seated.is_some() {

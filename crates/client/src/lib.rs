@@ -5,7 +5,6 @@
 
 mod api;
 mod audit;
-mod canvass;
 mod cargo;
 mod catch_up;
 mod chat;

@@ -138,9 +138,6 @@ pub const GAP_HOLDS: Duration = secs(1);
 pub const SEARCH_AGAIN: (Duration, Duration) = (ms(250), secs(30));
 /// Passes through a gap that may find only a little before it counts as hopeless.
 pub const PATIENT_PASSES: u32 = 12;
-/// Times that staff are asked for their newest events, if the answers keep changing who they are. Each time settles
-/// one more rank, and an admin who appoints without end must not keep everyone catching up.
-pub const CANVASS_ROUNDS: u32 = 4;
 /// Buckets of packs and of loose events asked for at once.
 pub const CLIMB_BUCKETS: (u64, u64) = (512, 32);
 /// Memory for packs that wait for the ones before them: all that one search can bring.

@@ -2,7 +2,7 @@
 //!
 //! A probe takes the newest few, whose parents lead to the rest. But someone who was removed while we were away can
 //! bury that removal under replays, and we would still take them for staff. So once a connection we also take the
-//! newest of each *bench* of seniors, where no junior can bury anything (journal/bugs-found-by-faults.md).
+//! newest of each *bench* of staff, where no junior can bury anything (journal/bugs-found-by-faults.md).
 
 use folkmoot_protocol::ids::MemberKey;
 
@@ -14,10 +14,8 @@ use crate::limits::*;
 /// How far one connection has got with showing what each bench last published.
 #[derive(Debug, Default)]
 pub enum Vetting {
-    /// The lowest bench is left out: it is long, and the probe has shown its newest unless someone else buried them.
     #[default]
     Due,
-    Again,
     Asked(Vec<SearchId>),
     /// What it showed may yet lead to other staff, and so to other benches.
     Answered,
@@ -46,7 +44,6 @@ impl Net {
         let unvetted = |link: &&mut Link| link.is_open() && !matches!(link.vetting, Vetting::Done);
         for link in self.links.iter_mut().filter(unvetted) {
             link.vetting.reset().iter().for_each(|search| _ = self.searches.remove(search));
-            link.vetting = Vetting::Again;
         }
     }
 
@@ -73,11 +70,9 @@ impl Net {
 
     fn vet(&mut self, index: usize, io: &mut Io) {
         self.links[index].vetting = match std::mem::take(&mut self.links[index].vetting) {
-            due @ (Vetting::Due | Vetting::Again) if io.due(self.links[index].paused_until) => {
-                let mut benches = self.benches.clone();
-                if matches!(due, Vetting::Due) {
-                    benches.pop();
-                }
+            // The lowest bench too: events that we cannot even parse take up the probe's answer unseen.
+            Vetting::Due if io.due(self.links[index].paused_until) => {
+                let benches = self.benches.clone();
                 self.stirred |= benches.is_empty();
                 let ask = |bench| self.newest_control(index, bench, NEWEST_CONTROL.1, io);
                 Vetting::Asked(benches.into_iter().map(ask).collect())
@@ -93,7 +88,7 @@ impl Net {
                     searches.into_iter().for_each(|search| self.cancel(search));
                     self.links[index].refused("it would not show its newest control events", io);
                     self.stirred = true;
-                    Vetting::Again
+                    Vetting::Due
                 } else if searches.is_empty() {
                     Vetting::Answered
                 } else {

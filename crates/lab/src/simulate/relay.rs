@@ -23,7 +23,7 @@ struct Event {
     pubkey: PublicKey,
     created_at: u64,
     kind: u16,
-    tags: Vec<(String, String)>,
+    tags: Vec<Vec<String>>,
     #[serde(skip)]
     json: String,
 }
@@ -51,7 +51,7 @@ impl Filter {
         }
         let tagged = |name: &str, values: &Option<Vec<String>>| {
             values.is_none()
-                || event.tags.iter().any(|(tag, value)| tag == name && allows(values, value))
+                || event.tags.iter().any(|tag| matches!(&tag[..], [tag, value, ..] if tag == name && allows(values, value)))
         };
         (self.since.unwrap_or(0)..=self.until.unwrap_or(u64::MAX)).contains(&event.created_at)
             && allows(&self.ids, &event.id)

@@ -1,7 +1,8 @@
 //! Hiding a ban from a member who was away, with honest relays, by filling their answer to "what is newest?".
 
-use folkmoot_client::{Command, Event, Progress, Setting};
+use folkmoot_client::{Command, Event, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Draft, Field};
+use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
@@ -11,11 +12,13 @@ use crate::moot::*;
 /// More than a client asks for.
 const PAGE: u64 = 40;
 
-/// Bans `attacker` while Yul is away, lets it act, and has Yul come back with something to say.
-fn yul_returns(mut moot: Moot, attacker: usize, attack: impl FnOnce(&mut Moot, Draft)) {
+/// Has `by` ban `attacker` while Yul is away, lets it act, and has Yul come back with something to say.
+fn yul_returns(mut moot: Moot, [by, attacker]: [usize; 2], attack: impl FnOnce(&mut Moot, Draft)) {
     moot.members[YUL].running = false;
+    moot.members[OWNER].running = by == OWNER;
     let stale = moot.draft(attacker, Action::Merge { packed: false });
-    moot.ban(OWNER, moot.key(attacker));
+    moot.ban(by, moot.key(attacker));
+    moot.order(by, StaffCommand::Rotate(Scope::Community));
     moot.wait(5);
     attack(&mut moot, stale);
     moot.restart(YUL);
@@ -25,12 +28,12 @@ fn yul_returns(mut moot: Moot, attacker: usize, attack: impl FnOnce(&mut Moot, D
         Event::Outbox { progress: Progress::Sending { epoch }, .. } => Some(*epoch),
         _ => None,
     });
-    assert_eq!(sealed_under.collect::<Vec<_>>(), [moot.epoch()]);
+    assert_eq!(sealed_under.collect::<Vec<_>>(), [moot.fold(by).epoch(Scope::Community).unwrap()]);
 }
 
 #[test]
 fn by_replaying_old_events() {
-    yul_returns(Moot::new(), XAN, |moot, _| {
+    yul_returns(Moot::new(), [MEG, XAN], |moot, _| {
         let genesis = moot.fold(XAN).genesis().unwrap().clone();
         for _ in 0..PAGE {
             moot.publish(XAN, |publisher, rng| publisher.control(&genesis, 0, rng));
@@ -40,7 +43,7 @@ fn by_replaying_old_events() {
 
 #[test]
 fn with_junk() {
-    yul_returns(Moot::new(), XAN, |moot, _| {
+    yul_returns(Moot::new(), [MEG, XAN], |moot, _| {
         let control = [moot.address.control.address(Place::Control)];
         for junk in (0..PAGE).map(u64::to_le_bytes) {
             moot.publish(XAN, |by, _| Envelope::new(by.key, KIND, by.date, &control, &junk));
@@ -52,7 +55,7 @@ fn with_junk() {
 #[test]
 fn with_new_events_by_banned_staff() {
     for attacker in [ANN, MEG] {
-        yul_returns(Moot::new(), attacker, |moot, stale| {
+        yul_returns(Moot::new(), [OWNER, attacker], |moot, stale| {
             (0..PAGE).for_each(|at| _ = moot.forge(attacker, Draft { at, ..stale.clone() }));
         });
     }
@@ -63,11 +66,28 @@ fn by_having_a_steward_repeat_old_events() {
     let mut moot = Moot::new();
     (0..PAGE)
         .for_each(|n| moot.set(OWNER, Field::ChannelPosition(moot.general()), Setting::Number(n)));
-    yul_returns(moot, XAN, |moot, _| {
+    yul_returns(moot, [OWNER, XAN], |moot, _| {
         let old: Vec<_> = moot.fold(YUL).events().map(|event| event.id()).collect();
         for events in old.chunks(32) {
             moot.ask(MEG, Ask::Stuck { events: events.to_vec() });
             moot.wait(1);
+        }
+    });
+}
+
+/// Nostr allows a tag of three, which none of our envelopes has.
+#[test]
+fn with_events_that_a_client_cannot_parse() {
+    yul_returns(Moot::new(), [MEG, XAN], |moot, _| {
+        let control = [moot.address.control.address(Place::Control)];
+        for junk in (0..PAGE).map(u64::to_le_bytes) {
+            moot.publish(XAN, |by, _| {
+                let envelope = Envelope::new(by.key, KIND, by.date, &control, &junk);
+                Envelope {
+                    frame: envelope.frame.replace(r#"["y","#, r#"["y","","#).into(),
+                    ..envelope
+                }
+            });
         }
     });
 }
