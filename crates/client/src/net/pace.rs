@@ -48,8 +48,7 @@ impl Pace {
         let (linger, prompt, other) = paces[usize::from(self.busy)];
         match place {
             0 => Manner::Whole(linger),
-            1..=PROMPT_RELAYS => Manner::Ids(prompt),
-            _ => Manner::Ids(other),
+            _ => Manner::Whole(linger.min(prompt).min(other).min(PROMPT_RELAYS as u64 * linger)),
         }
     }
 
