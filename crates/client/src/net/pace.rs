@@ -47,8 +47,9 @@ impl Pace {
         let paces = if lane == Lane::Chat { CHAT_PACE } else { CONTROL_PACE };
         let (linger, prompt, other) = paces[usize::from(self.busy)];
         match place {
-            0 => Manner::Whole(linger),
-            _ => Manner::Whole(linger.min(prompt).min(other).min(PROMPT_RELAYS as u64 * linger)),
+            0 | 1 => Manner::Whole(linger),
+            2..=PROMPT_RELAYS => Manner::Ids(prompt),
+            _ => Manner::Ids(other),
         }
     }
 
