@@ -47,8 +47,8 @@ impl Pace {
         let paces = if lane == Lane::Chat { CHAT_PACE } else { CONTROL_PACE };
         let (linger, prompt, other) = paces[usize::from(self.busy)];
         match place {
-            0 | 1 => Manner::Whole(linger),
-            2..=PROMPT_RELAYS => Manner::Ids(prompt),
+            0 => Manner::Whole(linger),
+            1..=PROMPT_RELAYS => Manner::Ids(prompt),
             _ => Manner::Ids(other),
         }
     }
