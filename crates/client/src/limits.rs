@@ -231,7 +231,7 @@ pub const DESK_REQUESTS: usize = 20_000;
 /// How long a rotation waits for the last epoch's cohorts before building without them.
 pub const FOREST_PATIENCE: Duration = secs(4);
 /// Epochs after which channels move to new addresses. History reads one address for each such span.
-pub const EPOCHS_PER_ADDRESS: usize = 1;
+pub const EPOCHS_PER_ADDRESS: usize = 64;
 /// Envelopes from removed accounts in one epoch that make the next rotation move to new addresses.
 pub const FLOOD: u64 = 10_000;
 /// Unpacked control events that are worth a pack, in number and in bytes.
