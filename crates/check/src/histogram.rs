@@ -102,24 +102,26 @@ pub fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> Option<f64
 
 #[derive(Serialize, Deserialize)]
 struct Sparse {
+    /// For each bucket in use, how many empty ones come before it, and its count. Both usually fit a byte.
     buckets: Vec<(u16, u64)>,
     infinite: u64,
 }
 
 impl<const DROPPED: u32> From<Histogram<DROPPED>> for Sparse {
     fn from(dense: Histogram<DROPPED>) -> Self {
-        let buckets = (0..).zip(dense.buckets).filter(|&(_, count)| count > 0).collect();
+        let runs = dense.buckets.split_inclusive(|&count| count > 0);
+        let buckets = runs.map(|run| (run.len() as u16 - 1, run[run.len() - 1])).collect();
         Self { buckets, infinite: dense.infinite }
     }
 }
 
 impl<const DROPPED: u32> From<Sparse> for Histogram<DROPPED> {
     fn from(sparse: Sparse) -> Self {
-        let mut dense = Self { buckets: Vec::new(), infinite: sparse.infinite };
-        for (index, count) in sparse.buckets.into_iter().rev() {
-            *dense.bucket(index.into()) += count;
+        let run = |(empty, count): (u16, u64)| std::iter::repeat_n(0, empty.into()).chain([count]);
+        Self {
+            buckets: sparse.buckets.into_iter().flat_map(run).collect(),
+            infinite: sparse.infinite,
         }
-        dense
     }
 }
 
@@ -141,6 +143,8 @@ mod tests {
         let mut histogram = Fine::default();
         histogram.add(Some(Code::of(250_000)), 98);
         histogram.add(None, 2);
+        let histogram: Fine =
+            postcard::from_bytes(&postcard::to_stdvec(&histogram).unwrap()).unwrap();
         assert!((250.0..254.0).contains(&histogram.quantile_ms(0.98).unwrap()));
         assert_eq!(histogram.quantile_ms(0.99), Some(f64::INFINITY));
         assert_eq!(Fine::default().quantile_ms(0.5), None);
