@@ -31,7 +31,7 @@ makes the headers of what goes out; it was the one of the three that works on pl
 - **Write at once to a quiet connection, and every 10 ms to a busy one.** A lone message waits for nothing. At Tidewater's
   load, 800,000 deliveries a second take about 55,000 writes, most of them single control events to idle members.
 - **A short id costs an append.** A subscription's first id sets a deadline on an 8 ms grid; the rest wake nothing.
-- **Deliver before the commit.** The sync is then off the path from sender to reader, so commits can be 10 ms apart. Until
+- **Deliver before the commit.** The sync is then off the path from sender to reader, so commits can be 20 ms apart. Until
   an event is on disk it stays in a map that queries look at first. Without that map, the test that fetches each announced
   id at once fails.
 - **Queries run on other threads, 128 KB at a time,** and only when the last slice has left. A catch-up can neither block
@@ -50,7 +50,7 @@ All with `make bench-relay ARGS='--relays moot --workloads tidewater'` and `perf
    a cache miss. Filters under one term that differ only in their dates are now checked once, and it left the profile.
 2. Queries took 28%, part of it in a tree that held the best results so far. Each index walk is already sorted, so they are
    now merged. Queries still take 26%, nearly all inside the engine's skip list. The benchmark asks for 75,000 stored
-   results a second, which is a guess on the high side.
+   results a second, which was a guess: [real clients ask differently](relay-queries-from-memory.md).
 3. With one thread the p99 was 1.4 s. Each turn read for 5 ms and then wrote for 20 or more, so reading fell behind. A turn
    may now read for twice as long as the last one wrote, which also puts more into each write.
 
