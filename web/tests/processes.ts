@@ -65,6 +65,8 @@ export class Bot {
   account?: Account;
   community?: Community;
   layout?: Layout;
+  /** How many new posts have been pushed from the channels that it follows. */
+  heard = 0;
   private readonly waiting = new Map<number, (reply: { result?: never; error?: Error }) => void>();
   private nextId = 0;
 
@@ -88,6 +90,7 @@ export class Bot {
 
   private note(push: Push) {
     if (push.event === "community") this.community = push.community;
+    if (push.event === "posts") this.heard += push.new.length;
     if (push.event === "layout") this.layout = push.layout;
     if (push.event === "account") this.account = push.account;
   }

@@ -16,7 +16,7 @@ async function timed(what: string, work: () => Promise<unknown>) {
 }
 
 /** The times between frames while `work` goes on, and how busy the page's main thread was. */
-async function frames({ page }: Member, what: string, work: () => Promise<unknown>) {
+async function frames({ page, bot }: Member, what: string, work: () => Promise<unknown>) {
   const devtools = await page.context().newCDPSession(page);
   await devtools.send("Performance.enable", { timeDomain: "threadTicks" });
   const metric = async (wanted: string) =>
@@ -31,7 +31,7 @@ async function frames({ page }: Member, what: string, work: () => Promise<unknow
     }).observe(document.body, { childList: true, subtree: true });
     return seen;
   });
-  const [start, busy] = [performance.now(), await metric("TaskDuration")];
+  const [start, heard, busy] = [performance.now(), bot.heard, await metric("TaskDuration")];
   await work();
   const seconds = (performance.now() - start) / 1000;
   const share = ((await metric("TaskDuration")) - busy) / seconds;
@@ -42,7 +42,7 @@ async function frames({ page }: Member, what: string, work: () => Promise<unknow
     .sort((a, b) => a - b);
   const at = (share: number) => gaps[Math.floor(share * (gaps.length - 1))]?.toFixed(0);
   console.log(
-    `${what}: ${(rows / seconds).toFixed(0)} posts drawn a second; frames p50 ${at(0.5)} ms, p99 ${at(0.99)} ms, worst ${at(1)} ms; ` +
+    `${what}: ${((bot.heard - heard) / seconds).toFixed(0)} posts a second received, ${(rows / seconds).toFixed(0)} drawn; frames p50 ${at(0.5)} ms, p99 ${at(0.99)} ms, worst ${at(1)} ms; ` +
       `main thread ${(100 * share).toFixed(0)}% busy; heap ${((await metric("JSHeapUsedSize")) / 1e6).toFixed(0)} MB`,
   );
   await devtools.detach();
@@ -81,6 +81,7 @@ test("the app in a community of 40,000", async ({ browser }) => {
       await open(guest, "channel-0");
       await expect(guest.page.getByRole("article").first()).toBeAttached();
     });
+    await guest.bot.call("follow", { channel: guest.bot.channel("channel-0") });
     await sleep(3000);
     await frames(guest, "following it", () => sleep(WATCH_MS));
     await frames(guest, "typing in it", () =>
@@ -125,6 +126,8 @@ test("the app in a community of 40,000", async ({ browser }) => {
         await expect.poll(async () => (await owner.bot.call("lockout", {})).silenced, { intervals: [50] }).toBe(0);
       }),
     );
+    await guest.inspect("large-after-bans");
+    await frames(guest, "following it afterwards", () => sleep(WATCH_MS / 3));
   } finally {
     lab.kill();
     await world.end();

@@ -112,7 +112,6 @@ test("pictures", async ({ world }) => {
   await picture(ada, "trust", "light");
 
   await ada.text("Back to channels").click();
-  await ada.button("Members").click();
   await ada.page.setViewportSize({ width: 390, height: 800 });
   await expect(ada.post("behind the oars")).toBeInViewport();
   await picture(ada, "phone", "dark");

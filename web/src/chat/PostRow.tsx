@@ -22,12 +22,13 @@ interface Props {
   /** Follows another by the same author, so it needs no heading. */
   continued: boolean;
   progress: Progress | null;
+  latestOwn: boolean;
   sought: boolean;
   onIntent(intent: Intent): void;
 }
 
 /** Hundreds are made each second in a busy channel, so a row is plain elements until it is pointed at or focused. */
-export const PostRow = memo(function PostRow({ post, me, continued, progress, sought, onIntent }: Props) {
+export const PostRow = memo(function PostRow({ post, me, continued, progress, latestOwn, sought, onIntent }: Props) {
   const [hovered, setHovered] = useState(false);
   const [focused, setFocused] = useState(false);
   const tabIndex = focused ? 0 : -1;
@@ -73,7 +74,7 @@ export const PostRow = memo(function PostRow({ post, me, continued, progress, so
         {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}
       </div>
       {progress?.state === "saved" && !post.deleted && (
-        <span className="saved">
+        <span className="saved" data-latest={latestOwn || undefined}>
           <Ring filled={progress.acks} of={progress.relays} />
           <span>
             Saved on {progress.acks} of {progress.relays}

@@ -53,6 +53,7 @@ export function Timeline({
   const pending = [...deliveries.values()].filter(
     ({ id, channel: where, text }) => where === channel.id && text !== null && !posts.some((post) => post.id === id),
   );
+  const latestOwn = posts.findLast((post) => post.author.key === me);
   const firstNew =
     readAt === undefined
       ? undefined
@@ -75,7 +76,7 @@ export function Timeline({
                 me={me}
                 continued={!newDay && !news && continues(before, post)}
                 progress={deliveries.get(post.id)?.progress ?? post.progress}
-                sought={post.id === target?.id}
+                latestOwn={post === latestOwn} sought={post.id === target?.id}
                 onIntent={onIntent}
               />
             </Fragment>

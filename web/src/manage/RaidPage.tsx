@@ -123,7 +123,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
                         >
                           <PersonLine person={member} />
                         </Checkbox>
-                        <span className="help end">{moment(member.joinedAt ?? 0)}</span>
+                        <span className="help end wide-only">{moment(member.joinedAt ?? 0)}</span>
                       </div>
                     );
                   }}
@@ -137,7 +137,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
           <Button
             tone="danger"
             icon={Ban}
-            isDisabled={chosen.length === 0}
+            isDisabled={chosen.length === 0 || !query.current}
             onPress={() => openDialog(<BanDialog people={chosen} onBanned={onBanned} />)}
           >
             Ban {count(chosen.length, "account")}

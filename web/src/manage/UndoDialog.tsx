@@ -29,7 +29,7 @@ export function UndoDialog({ person }: { person: Person }) {
       title={`Undo what ${person.name} did`}
       submit="Undo"
       tone="danger"
-      disabled={!demote && !plan.data?.steps.length}
+      disabled={!plan.current || (!demote && !plan.data?.steps.length)}
       onSubmit={undo}
     >
       <PersonLine person={person} />

@@ -39,6 +39,8 @@ export function report(text: string) {
 export interface Query<T> {
   data?: T;
   error?: string;
+  /** False while `data` is still the answer to earlier parameters. */
+  current: boolean;
   retry(): void;
 }
 
@@ -49,7 +51,7 @@ const REFRESH_MS = 700;
 export function useQuery<M extends CommunityMethod>(method: M, params: Params<M>, everyMs?: number): Query<Result<M>> {
   const ask = useAsk();
   const id = use(CommunityId);
-  const [state, setState] = useState<{ data?: Result<M>; error?: string }>({});
+  const [state, setState] = useState<{ data?: Result<M>; error?: string; answers?: string }>({});
   const reload = useRef(() => {});
   const request = JSON.stringify(params);
 
@@ -67,7 +69,7 @@ export function useQuery<M extends CommunityMethod>(method: M, params: Params<M>
           (data) => ({ data }),
           (error) => ({ error: messageOf(error) }),
         );
-        if (live) setState(next);
+        if (live) setState({ ...next, answers: request });
         await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
       }
       busy = false;
@@ -85,5 +87,5 @@ export function useQuery<M extends CommunityMethod>(method: M, params: Params<M>
     };
   }, [ask, id, method, request, everyMs]);
 
-  return { ...state, retry: () => reload.current() };
+  return { data: state.data, error: state.error, current: state.answers === request, retry: () => reload.current() };
 }

@@ -20,7 +20,8 @@ interface Overlays {
 const TOAST_MS = { good: 4000, trouble: 9000 };
 let nextToast = 0;
 
-export const roomForPanel = () => matchMedia("(min-width: 1100px)").matches;
+const wide = matchMedia("(min-width: 1100px)");
+export const roomForPanel = () => wide.matches;
 
 export const useOverlays = create<Overlays>(() => ({
   dialog: null,
@@ -33,6 +34,9 @@ export const openDialog = (dialog: ReactNode) => useOverlays.setState({ dialog }
 export const closeDialog = () => openDialog(null);
 export const setDrawer = (drawer: boolean) => useOverlays.setState({ drawer });
 export const setPanel = (panel: Overlays["panel"]) => useOverlays.setState({ panel });
+
+// In a narrow window a panel would cover the conversation.
+wide.addEventListener("change", () => wide.matches || setPanel(null));
 
 export function toast(text: string, tone: Toast["tone"] = "good") {
   const id = nextToast++;
