@@ -76,7 +76,8 @@ export function Timeline({
                 me={me}
                 continued={!newDay && !news && continues(before, post)}
                 progress={deliveries.get(post.id)?.progress ?? post.progress}
-                latestOwn={post === latestOwn} sought={post.id === target?.id}
+                latestOwn={post === latestOwn}
+                sought={post.id === target?.id}
                 onIntent={onIntent}
               />
             </Fragment>
