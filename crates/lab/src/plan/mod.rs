@@ -357,23 +357,23 @@ impl Plan {
         })
     }
 
-    /// When so many relays have been destroyed that nobody can reach a quorum again.
-    pub fn stranded_at(&self) -> Option<Micros> {
-        let population = &self.scenario.population;
-        let mut lost = BTreeMap::new();
+    /// Whether so many relays are destroyed, or black holes to this member, that it cannot reach a quorum.
+    pub fn is_stranded(&self, member: MemberNo, at: Micros) -> bool {
+        let mut lost = 0u16;
         for (fault, cast) in self.scenario.relay_faults.iter().zip(&self.relay_faults) {
-            if let (RelayBehaviour::Destroyed, Relays::Numbered(relays)) =
-                (fault.behaviour, &fault.relays)
-            {
-                for &relay in relays {
-                    let at = lost.entry(relay).or_insert(Micros::MAX);
-                    *at = cast.during.start.min(*at);
-                }
+            let aimed =
+                || cast.toward.as_ref().is_none_or(|who| who.binary_search(&member).is_ok());
+            let out_of_reach = match fault.behaviour {
+                RelayBehaviour::Destroyed => cast.during.start <= at,
+                RelayBehaviour::BlackHole => cast.during.contains(&at) && aimed(),
+                _ => false,
+            };
+            if let (true, Relays::Numbered(relays)) = (out_of_reach, &fault.relays) {
+                relays.iter().for_each(|relay| lost |= 1 << relay);
             }
         }
-        let mut times = Vec::from_iter(lost.into_values());
-        times.sort_unstable();
-        times.get(population.relays - population.quorum()).copied()
+        let population = &self.scenario.population;
+        population.relays - (lost.count_ones() as usize) < population.quorum()
     }
 
     /// Whether what belongs to this step, or to none, may come later than planned.

@@ -46,7 +46,7 @@ fn planned(plan: &Plan, send: &Send) -> Planned {
         let among = |members: &[_]| members.binary_search(&member).is_ok();
         among(&insider.who) || insider.during.contains(&at) && among(&insider.victims)
     });
-    let stranded = plan.stranded_at().is_some_and(|since| since <= at);
+    let stranded = plan.is_stranded(member, at);
     let timed = connected && quorate && !stranded && !excused && !plan.waits(send.step());
     Planned { at, sender: member, channel, bytes, side, timed }
 }

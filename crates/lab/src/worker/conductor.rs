@@ -23,8 +23,8 @@ pub enum Prompt {
     Excuse(bool),
     /// The plan's partition of this number is now in force.
     Partition(usize),
-    /// Too few relays are left for a quorum.
-    Stranded,
+    /// Too few relays are in reach for a quorum, or enough are again.
+    Stranded(bool),
     /// From now on, its next rotation is the cue for this step.
     WatchRotation(usize),
     /// The timed part starts.
@@ -73,7 +73,6 @@ impl Conductor {
 
     fn hand_out_known_times(&self) {
         let (plan, now) = (&self.worker.run.plan, self.worker.run.clock.now());
-        let stranded_at = plan.stranded_at();
         for (place, &number) in self.members.keys().enumerate() {
             let member = &plan.members[number as usize];
             if member.origin == Origin::Online {
@@ -87,7 +86,13 @@ impl Conductor {
                     self.prompt(number, cast.at, Prompt::WatchRotation(step));
                 }
             }
-            stranded_at.into_iter().for_each(|at| self.prompt(number, at, Prompt::Stranded));
+            for at in plan.relay_faults.iter().flat_map(|cast| [cast.during.start, cast.during.end])
+            {
+                let stranded = plan.is_stranded(number, at);
+                if stranded != plan.is_stranded(number, at - 1) {
+                    self.prompt(number, at, Prompt::Stranded(stranded));
+                }
+            }
             self.prompt(number, plan.end(), Prompt::Finish);
         }
         for insider in &plan.insiders {

@@ -140,7 +140,7 @@ impl Member {
             Prompt::Recover(deed) => return self.trouble(&deed, -1),
             Prompt::Excuse(begins) => self.troubles.excused += if begins { 1 } else { -1 },
             Prompt::Partition(index) => self.partition = self.partition.max(Some(index)),
-            Prompt::Stranded => self.troubles.stranded = true,
+            Prompt::Stranded(stranded) => self.troubles.stranded = stranded,
             Prompt::WatchRotation(step) => self.wiretap.watch_rotation(step),
             Prompt::RollCall => {
                 let late = !self.witness.posture().borrow().ready;
