@@ -58,7 +58,7 @@ pub const BUSY_PER_S: (f64, f64) = (30.0, 4.0);
 /// The least time over which that is counted.
 pub const PACE_WINDOW: Duration = secs(3);
 /// How long the primary has to deliver what another relay has announced, on top of half a round trip. It doubles with
-/// each primary that fails after as many as could be liars, up to the second, since the trouble is then overload and
+/// each primary that is late after as many as could be liars, up to the second, since the trouble is then overload and
 /// fetching only adds to it.
 pub const PRIMARY_GRACE: (Duration, Duration) = (ms(30), secs(4));
 /// It halves again in this time.
@@ -73,6 +73,9 @@ pub const FORGIVENESS: Duration = secs(600);
 pub const CREDIT: u32 = 32;
 /// It earns one back in this time.
 pub const CREDIT_EVERY: Duration = secs(2);
+/// The primary answers only for events this new. An older one is a copy on its way to one relay that lacked it, and a
+/// refill would otherwise have every primary in turn blamed for it.
+pub const NEWS_S: u64 = 5;
 /// An event this much older than now is no news. Senders seal afresh long before.
 pub const STALE_S: u64 = 120;
 /// How far back to look after a lost connection: an envelope's lifetime, and the error of two corrected clocks.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::wire::{Filter, NostrId, close_frame, req_frame};
+use folkmoot_protocol::wire::{Filter, NostrId, ShortId, close_frame, req_frame};
 use rand::Rng;
 
 use super::Lane;
@@ -136,6 +136,8 @@ pub struct Link {
     /// How often it has lately been caught out.
     pub demerits: u32,
     pub misses: u32,
+    /// The event over which it was last replaced as primary, until it shows that it has it after all.
+    pub failed_on: Option<ShortId>,
     /// It has credit while this is not too far in the future.
     indebted_until: Duration,
     pub withheld: u64,
@@ -176,6 +178,7 @@ impl Link {
             luck: io.rng.random(),
             demerits: 0,
             misses: 0,
+            failed_on: None,
             indebted_until: Duration::ZERO,
             withheld: 0,
             damaged: 0,

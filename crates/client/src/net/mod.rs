@@ -74,8 +74,8 @@ pub struct Net {
     order: Vec<usize>,
     /// The primary as the streams were last set up.
     last_primary: Option<usize>,
-    /// How many have lately been replaced for missing events, and when that number last changed.
-    failed_primaries: (u32, Duration),
+    /// How many have lately been replaced and then proved only late, and when that number last changed.
+    late_primaries: (u32, Duration),
     pub control_address: Tag,
     /// The staff by rank, seniors first.
     benches: Vec<Vec<MemberKey>>,
@@ -101,7 +101,7 @@ impl Net {
             links: Vec::new(),
             order: Vec::new(),
             last_primary: None,
-            failed_primaries: (0, Duration::ZERO),
+            late_primaries: (0, Duration::ZERO),
             control_address,
             benches: Vec::new(),
             streams: Default::default(),
@@ -363,9 +363,10 @@ impl Net {
         let asker = if live { None } else { self.asker(index, subscription) };
         // Copies are common and need not be parsed. A false id only makes the relay's own copy count for nothing.
         if live
-            && Received::claimed_id(json)
-                .is_some_and(|id| self.seen[lane as usize].contains(&id.short()))
+            && let Some(id) = Received::claimed_id(json).map(|id| id.short())
+            && self.seen[lane as usize].contains(&id)
         {
+            self.shown_late(index, &[id], io);
             return None;
         }
         let parsed = Received::parse(json);
@@ -411,8 +412,10 @@ impl Net {
             if announced_live && !live {
                 if stale {
                     self.links[index].charge(1, io.now);
-                } else if let Some(primary) = want.answerable.filter(|&primary| primary != index) {
-                    self.missed(primary, lane, io);
+                } else if let Some(primary) = want.answerable.filter(|&primary| primary != index)
+                    && event.created_at.saturating_add(NEWS_S) >= self.links[index].unix_s(io)
+                {
+                    self.missed(primary, (lane, id), io);
                 }
             }
         }
@@ -432,6 +435,7 @@ impl Net {
             if self.links[index].is_stale(oldest, io) {
                 self.links[index].charge(ids.len() as u32, io.now);
             }
+            self.shown_late(index, ids, io);
             ids.iter().for_each(|&id| _ = self.announced(index, (lane, id), Cause::Live, io));
         } else if let Some(Asker::Search(search)) = self.asker(index, subscription) {
             self.listed((search, index, subscription), ids, oldest, io.now);

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{Filter, Tag};
+use folkmoot_protocol::wire::{Filter, ShortId, Tag};
 
+use super::fetch::WantId;
 use super::link::{Asker, Links, Subscription};
 use super::pace::{Manner, Pace};
 use super::{Lane, Net, Search, SearchId};
@@ -159,8 +160,8 @@ impl Net {
                 stream.pace.update(lane, io);
             }
         }
-        if self.failed_primaries.0 > 0 && io.now >= self.failed_primaries.1 + GRACE_SHRINKS {
-            self.failed_primaries = (self.failed_primaries.0 - 1, io.now);
+        if self.late_primaries.0 > 0 && io.now >= self.late_primaries.1 + GRACE_SHRINKS {
+            self.late_primaries = (self.late_primaries.0 - 1, io.now);
         }
         let mut announcers = 0;
         for place in 0..self.order.len() {
@@ -180,7 +181,7 @@ impl Net {
 
     /// How long the primary may take over a live event that we have heard of in another way.
     pub fn grace(&self, lane: Lane) -> Duration {
-        let doublings = self.failed_primaries.0.saturating_sub(PROMPT_RELAYS as u32).min(8);
+        let doublings = self.late_primaries.0.saturating_sub(PROMPT_RELAYS as u32).min(8);
         let linger =
             self.streams.get(lane as usize).map(|stream| stream.pace.manner(lane, 0).lag());
         (PRIMARY_GRACE.0 * (1 << doublings)).min(PRIMARY_GRACE.1) + linger.unwrap_or_default()
@@ -283,7 +284,7 @@ impl Net {
     }
 
     /// Notes that the primary did not deliver something that another relay did, and replaces it if that is a habit.
-    pub(super) fn missed(&mut self, primary: usize, lane: Lane, io: &mut Io) {
+    pub(super) fn missed(&mut self, primary: usize, (lane, id): WantId, io: &mut Io) {
         let link = &mut self.links[primary];
         link.withheld += 1;
         if self.last_primary != Some(primary) {
@@ -291,10 +292,18 @@ impl Net {
         }
         link.misses += MISS_WEIGHT;
         if link.misses >= PRIMARY_MISSES {
-            self.failed_primaries = (self.failed_primaries.0 + 1, io.now);
+            link.failed_on = Some(id);
             self.demote(primary);
         } else {
             self.streams[lane as usize].pace.distrust(io);
+        }
+    }
+
+    /// Only a primary that was late is a sign of overload. One that never had the event is not: around a partition
+    /// every relay lacks something, and a long grace would leave the next liar seconds to waste.
+    pub(super) fn shown_late(&mut self, index: usize, ids: &[ShortId], io: &Io) {
+        if self.links[index].failed_on.take_if(|id| ids.contains(id)).is_some() {
+            self.late_primaries = (self.late_primaries.0 + 1, io.now);
         }
     }
 
