@@ -45,6 +45,8 @@ pub fn is_leave(action: &Action) -> bool {
 
 /// Only those who outrank a member can make an edition about them, or undo one.
 fn binding(authority: &Authority, field: Field, member: MemberKey) -> Option<(&Value, EventId)> {
+    // Asked for every message, and hardly ever set.
+    authority.edition(field)?;
     authority.edition_above(field, authority.rank(member))
 }
 

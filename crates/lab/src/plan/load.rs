@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use folkmoot_protocol::limits::MAX_MESSAGE_BYTES;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -145,6 +146,16 @@ impl Timeline<'_> {
             self.cannot(format!("{unplaced} messages: no connected sender had room for them"));
         }
     }
+}
+
+/// Cuts down the messages that no client would accept, and says so if there were any.
+pub fn shorten(sends: &mut [Send]) -> Option<String> {
+    let most = MAX_MESSAGE_BYTES as u32;
+    let count = sends.iter().filter(|send| send.bytes > most).count();
+    sends.iter_mut().for_each(|send| send.bytes = send.bytes.min(most));
+    (count > 0).then(|| {
+        format!("{count} messages at their full size: a client takes at most {most} bytes")
+    })
 }
 
 /// The history's messages, by members who are there throughout. They have no time until the history is built.

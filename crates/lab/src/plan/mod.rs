@@ -269,7 +269,7 @@ impl Plan {
         timeline.silences.sort_unstable();
         streams.iter().for_each(|stream| timeline.draw_stream(stream));
 
-        let Timeline { mut cast, mut acts, mut sends, mut partitions, not_run, .. } = timeline;
+        let Timeline { mut cast, mut acts, mut sends, mut partitions, mut not_run, .. } = timeline;
         cast.skew_clocks()?;
         acts.extend(reading::switches(&scenario, &cast.members, &acts));
         // An insider whom no step brings online comes at the start, to gather what it will attack with.
@@ -284,6 +284,7 @@ impl Plan {
         acts.sort_by_key(|act| act.at);
         sends.sort_by_key(|send| send.at);
         sends.splice(..0, load::past_sends(&scenario));
+        not_run.extend(load::shorten(&mut sends));
         if partitions.last().is_some_and(|last| !last.relays.is_empty()) {
             partitions.push(Partition { at: duration, ..Partition::default() });
         }

@@ -60,8 +60,12 @@ impl Plan {
         let mut rng = self.seed().rng("unshared", 0);
         for ((kind, _), mut members) in kinds {
             members.shuffle(&mut rng);
-            // Insiders are in no figure.
-            let least = if kind == Kind::Insider { 0 } else { least };
+            // Insiders are in no figure, and staff only as further readers.
+            let least = match kind {
+                Kind::Insider => 0,
+                Kind::Staff => least.div_ceil(4),
+                _ => least,
+            };
             let count = ((members.len() as f64 * share).ceil() as usize).max(least);
             members.into_iter().take(count).for_each(|member| self.members[member].unshared = true);
         }
