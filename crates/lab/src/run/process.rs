@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::{
-    Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit, setsid,
+    Resource, Rlimit, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal,
+    setrlimit, setsid,
 };
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
@@ -22,15 +23,18 @@ const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
 pub fn command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     command.stdin(Stdio::null()).kill_on_drop(true);
+    let parent = getpid();
     #[allow(unsafe_code)]
     // SAFETY: the closure makes only system calls, and neither allocates nor takes a lock.
     unsafe {
-        command.pre_exec(|| {
+        command.pre_exec(move || {
             // A limit on file size then fails writes as a full disk does, instead of killing the writer.
             libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
             // Linux then schedules it as a group, so that a worker's many threads do not crowd out a relay's few.
             setsid()?;
-            Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            // The parent may have died before that.
+            if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
         });
     }
     command
