@@ -43,7 +43,7 @@ $(NOSTR_RS_RELAY): | tools
 	scripts/need protoc protobuf-compiler
 	cargo install nostr-rs-relay --version 0.8.12 --root .tools
 
-# Every scenario in scenarios/faults/, or those that match ONLY='staff-*'. About ten minutes on 32 cores.
+# Every scenario in scenarios/faults/, or those that match ONLY='staff-*'. Each takes about a minute, six at a time on 32 cores.
 faults: tools
 	cargo build --release --locked -p moot -p moot-lab
 	scripts/faults $(TARGET)/release $(TARGET)/faults '$(ONLY)'
