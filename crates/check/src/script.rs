@@ -170,6 +170,10 @@ impl Stage {
         self.relays() / 2 + 1
     }
 
+    pub(crate) fn has_small_quorum(&self) -> bool {
+        self.script.send_quorum.is_some_and(|quorum| quorum < self.majority())
+    }
+
     pub(crate) fn is_reliable(&self, relay: usize) -> bool {
         !self.script.unreliable_relays.contains(&relay)
     }

@@ -115,15 +115,29 @@ impl<'a> Case<'a> {
                 && (or_left || !matches!(action, Action::Kick { left: true, .. }))
                 && published <= during.end
                 && (doubted || self.whole.counts_against(event, key))
-                && !self.readmitted(key, scope, event, during.start)
+                && !self.readmitted(key, scope, event, |later| self.spread(later) <= during.start)
         })
     }
 
-    /// Whether what it takes to undo `removal` had been published by then.
-    pub fn readmitted(&self, account: MemberKey, scope: Scope, removal: usize, by: Time) -> bool {
-        let published = |event: usize| self.provenance(event).published <= by;
-        let lifts = |&event: &usize| self.whole.lifts(event, removal) && published(event);
-        let admits = |admission| self.log.in_past(removal, admission) && published(admission);
+    /// When every sender had the means to know of an event. With a small quorum, both sides of a partition talk on.
+    fn spread(&self, event: usize) -> Time {
+        let (script, published) = (self.stage.script(), self.provenance(event).published);
+        let spell = self.signer(event).and_then(|signer| signer.presence.at(published));
+        let apart = self.stage.has_small_quorum() && spell.is_some_and(|spell| !spell.is_whole());
+        let heal = script.heals.iter().copied().filter(|&heal| apart && heal >= published).min();
+        heal.unwrap_or(published)
+    }
+
+    /// Whether the events that are `known` undo `removal`.
+    pub fn readmitted(
+        &self,
+        account: MemberKey,
+        scope: Scope,
+        removal: usize,
+        known: impl Fn(usize) -> bool,
+    ) -> bool {
+        let lifts = |&event: &usize| self.whole.lifts(event, removal) && known(event);
+        let admits = |admission| self.log.in_past(removal, admission) && known(admission);
         self.whole.admissions(scope, account).any(admits)
             && (!matches!(self.log.action(removal), Action::Ban { .. })
                 || self.log.naming(account).iter().any(lifts))

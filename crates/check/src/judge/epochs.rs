@@ -204,7 +204,7 @@ pub fn could_know(case: &Case<'_>, sender: &Witness, at: Time) -> bool {
         sender.presence.at(time).is_some_and(|spell| spell.is_whole() && spell.during.end >= at)
     };
     let shared_by_majorities = 2 * stage.majority() - stage.relays();
-    if script.send_quorum.is_some_and(|quorum| quorum < stage.majority()) {
+    if stage.has_small_quorum() {
         return whole(at - GRACE);
     }
     // Just after a heal, the honest relays of one side do not yet have what the other saved.

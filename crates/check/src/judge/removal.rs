@@ -74,7 +74,9 @@ fn silence(case: &Case<'_>, tally: &mut Tally) {
     let silences = |removal, author, at| {
         case.whole.is_firm(removal)
             && case.whole.counts_against(removal, author)
-            && !case.readmitted(author, Scope::Community, removal, at)
+            && !case.readmitted(author, Scope::Community, removal, |later| {
+                case.provenance(later).published <= at
+            })
     };
     for &Sighting { reader, author, at, despite } in &case.record.sightings {
         let Some((author, removal)) = case.named(author).zip(case.log.number(despite)) else {
