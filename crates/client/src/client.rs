@@ -70,6 +70,12 @@ impl Client {
         self.core.net.disconnected(connection, &mut self.core.io);
     }
 
+    /// Says that more frames are waiting on a connection than the driver has time for just now. Optional: it keeps an
+    /// overloaded client from blaming the relay, and asking the others for what it has simply not read.
+    pub fn handle_backlog(&mut self, connection: Connection) {
+        self.core.net.backlog(connection, &self.core.io);
+    }
+
     /// Harmless when early.
     pub fn handle_timeout(&mut self, now: Now) {
         self.advance(now);

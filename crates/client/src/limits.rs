@@ -60,13 +60,20 @@ pub const PACE_WINDOW: Duration = secs(3);
 /// How long the primary has to deliver what another relay has announced, on top of half a round trip. It doubles with
 /// each primary that is late after as many as could be liars, up to the second, since the trouble is then overload and
 /// fetching only adds to it.
-pub const PRIMARY_GRACE: (Duration, Duration) = (ms(30), secs(4));
+pub const PRIMARY_GRACE: (Duration, Duration) = (ms(30), secs(1));
 /// It halves again in this time.
-pub const GRACE_SHRINKS: Duration = secs(10);
+pub const GRACE_SHRINKS: Duration = secs(3);
 /// The primary is replaced once it is this many events behind...
 pub const PRIMARY_MISSES: u32 = 150;
 /// ...where each one that it withholds counts this much, and each one that it delivers earns one back.
 pub const MISS_WEIGHT: u32 = 50;
+/// One miss is counted in this time, and one delivery in that, so that a hiccup in a busy stream is not a habit.
+pub const JUDGED_EVERY: (Duration, Duration) = (ms(100), ms(20));
+/// What being replaced costs a relay's standing. One that shows within `LATE` what it had missed gets all but one back.
+pub const DEMERIT: u32 = 8;
+pub const LATE: Duration = secs(2);
+/// How long announcements wait for a client that is behind in reading its primary.
+pub const UNREAD_GRACE: Duration = secs(4);
 /// A relay's standing recovers by half in this time, so that one bad minute is not held against it for ever.
 pub const FORGIVENESS: Duration = secs(600);
 /// Useless announcements that a relay may make before it is believed only when another agrees.
@@ -88,6 +95,8 @@ pub const RESUME_EVENTS: usize = 100_000;
 pub const NEWEST_CONTROL: (usize, usize) = (32, 2);
 /// Ranks whose newest control events are asked for apart. Any more share the last of these questions.
 pub const BENCHES: usize = 8;
+/// Announcements set aside while the primary has its chance: what seven relays say in the longest grace.
+pub const GRACED_IDS: usize = 60_000;
 /// Announced events waiting to be fetched, from one relay.
 pub const WANTS_PER_RELAY: usize = 30_000;
 /// Ids remembered in each of two generations, for chat and for the rest. A forgotten one costs a download.
@@ -111,6 +120,8 @@ pub const REFRESH: Duration = secs(5);
 pub const ATTENTIVE: Duration = secs(60);
 /// An envelope of chat goes out within this time or is sealed afresh, so that its date says when it arrived.
 pub const CHAT_LIFETIME: Duration = secs(5);
+/// How long a saved message is kept, to be sealed again if its epoch turns out void.
+pub const RECALL: Duration = secs(60);
 /// How long a saved control event or key is still offered to the relays that lack it.
 pub const CONTROL_LIFETIME: Duration = secs(60);
 /// How long a control event may go unsaved before it gets a new envelope.

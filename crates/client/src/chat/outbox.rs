@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
-use folkmoot_protocol::message::{Content, KeyRef, Message, Sealing, epoch_ref};
+use folkmoot_protocol::message::{Content, EpochRef, KeyRef, Message, Sealing, epoch_ref};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::NostrId;
 
@@ -45,10 +45,14 @@ struct Flight {
 pub struct Outbox {
     queued: VecDeque<Intent>,
     flights: Vec<Flight>,
+    /// Saved lately, and when.
+    saved: VecDeque<(Duration, Arc<Message>)>,
     /// Messages that are done with, but still on offer to relays that were out of reach and may be about to return.
     lingering: Vec<Flight>,
     /// What every queued message has been told that it waits for.
     hold: Option<Hold>,
+    /// Some of `saved` may be under an epoch that has turned out void.
+    recall: bool,
     last_sent_ms: u64,
     /// Our last post in each channel in slow mode.
     pub last_posts: BTreeMap<ChannelId, (MessageId, u64)>,
@@ -166,6 +170,9 @@ impl Outbox {
         outside: Option<Refusal>,
     ) {
         self.watch_lingering(core, parts.0);
+        if std::mem::take(&mut self.recall) || core.news.revised {
+            self.recall(core);
+        }
         if self.flights.is_empty() && self.queued.is_empty() {
             return;
         }
@@ -217,6 +224,34 @@ impl Outbox {
         });
     }
 
+    /// Some readers never fetch a rotation that turned out void, so what was said under it is said again.
+    fn recall(&mut self, core: &mut Core) {
+        let is_void = |scope, named: Option<EpochRef>| {
+            let mut rotations = core.authority.rotations(scope).rev();
+            named.is_some_and(|named| {
+                rotations
+                    .find(|rotation| epoch_ref(rotation.event.id()) == named)
+                    .is_some_and(|rotation| !rotation.verdict.counts())
+            })
+        };
+        let (void, sound): (VecDeque<_>, _) = self.saved.drain(..).partition(|(_, message)| {
+            is_void(Scope::Community, Some(message.key.community))
+                || is_void(message.content.channel.scope(), message.key.channel)
+        });
+        self.saved = sound;
+        for (_, message) in void.into_iter().rev() {
+            let told = Some(Progress::Saved { acks: core.saved_acks(), relays: core.net.count() });
+            let intent = Intent {
+                id: message.id,
+                content: message.content.clone(),
+                told,
+                timeouts: 0,
+                reseals: 0,
+            };
+            self.queued.push_front(intent);
+        }
+    }
+
     fn watch_flights(&mut self, core: &mut Core, epochs: &Epochs) {
         let mut again = Vec::new();
         for mut flight in std::mem::take(&mut self.flights) {
@@ -255,6 +290,10 @@ impl Outbox {
                 && (flight.prompt_acks >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED)
             {
                 core.io.delete(Key::Outbox(flight.intent.id));
+                while self.saved.pop_front_if(|(at, _)| *at + RECALL < core.io.now).is_some() {}
+                self.saved.push_back((core.io.now, flight.message.clone()));
+                self.recall |= stale;
+                core.net.stirred |= stale;
                 if acks < relays && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
                     self.lingering.push(flight);
                 } else {

@@ -15,7 +15,7 @@ use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::io::{Map, Recent};
 use crate::limits::*;
-use crate::net::{Incoming, Lane};
+use crate::net::{Incoming, Lane, Links};
 use crate::shared::once;
 use crate::{Arrival, Event, Hidden, Refusal, rules};
 
@@ -32,6 +32,7 @@ enum Way {
 struct Locked {
     id: NostrId,
     address: Option<Tag>,
+    date: u64,
     content: Vec<u8>,
     way: Way,
 }
@@ -58,6 +59,8 @@ pub struct Reader {
     /// Envelopes under keys that we lack, or that came while we were catching up.
     locked: BTreeMap<(EpochRef, Option<EpochRef>), VecDeque<Locked>>,
     locked_bytes: usize,
+    /// The date of the first envelope under each key that there was no room for, to fetch them again once we can.
+    dropped: BTreeMap<(EpochRef, Option<EpochRef>), u64>,
     /// Whether anything has happened that could open one of them.
     retry: bool,
     /// Envelopes of history that there was no room to keep.
@@ -82,6 +85,7 @@ impl Reader {
             keys: Map::default(),
             locked: BTreeMap::new(),
             locked_bytes: 0,
+            dropped: BTreeMap::new(),
             retry: false,
             overflowed: 0,
             strangers: VecDeque::new(),
@@ -101,6 +105,7 @@ impl Reader {
         };
         let envelope = Locked {
             id: incoming.event.id,
+            date: incoming.event.created_at,
             address: incoming.event.addresses.first().copied(),
             content: incoming.event.content,
             way,
@@ -145,8 +150,12 @@ impl Reader {
             let history = envelopes.iter().filter(|envelope| envelope.way == Way::History).count();
             self.overflowed += history;
             self.junk += (envelopes.len() - history) as u64;
-            if history < envelopes.len() && victim.is_some_and(|(epoch, _)| named(&epoch)) {
-                core.io.emit(Event::Gap { until: core.io.unix_s() });
+            let first = envelopes.iter().find(|envelope| envelope.way != Way::History);
+            if let Some((key, first)) =
+                victim.zip(first).filter(|((epoch, _), _)| named(epoch) || !core.informed)
+                && self.dropped.len() < HELD.1
+            {
+                self.dropped.entry(key).or_insert(first.date);
             }
         }
     }
@@ -298,6 +307,18 @@ impl Reader {
     }
 
     fn unlock(&mut self, core: &mut Core, catch_up: &mut CatchUp, epochs: &mut Epochs) {
+        for ((community, channel), date) in self.dropped.clone() {
+            if self.find_key(core, KeyRef { community, channel }).is_ok() {
+                self.dropped.remove(&(community, channel));
+                core.net.forget(Lane::Chat);
+                core.net.rewind(
+                    Lane::Chat,
+                    core.io.unix_s().saturating_sub(date),
+                    Links::ALL,
+                    &core.io,
+                );
+            }
+        }
         for (community, channel) in self.locked.keys().copied().collect::<Vec<_>>() {
             let key = KeyRef { community, channel };
             match self.find_key(core, key) {

@@ -17,22 +17,29 @@ pub type WantId = (Lane, ShortId);
 /// How an event came to be announced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
-    /// It has just happened, so the primary should deliver it.
-    Live,
+    /// It has just happened. Holds the primary, if that should have delivered it.
+    Live(Option<usize>),
     Search,
 }
 
 #[derive(Debug)]
 pub struct Want {
     pub cause: Cause,
-    /// The primary that should have delivered it.
-    pub answerable: Option<usize>,
     holders: Links,
     tried: Links,
     /// The link whose allowance this takes up.
     first: usize,
     /// Every holder that has not failed is out of reach.
     parked: bool,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Graced {
+    due: Duration,
+    link: usize,
+    lane: Lane,
+    cause: Cause,
+    ids: Vec<ShortId>,
 }
 
 #[derive(Debug)]
@@ -49,7 +56,9 @@ struct Fetch {
 pub struct Wants {
     all: Map<WantId, Want>,
     /// Live announcements, until the primary has had its chance.
-    graced: BinaryHeap<Reverse<(Duration, WantId)>>,
+    graced: BinaryHeap<Reverse<Graced>>,
+    graced_ids: usize,
+    primary_unread_until: Duration,
     ready: VecDeque<WantId>,
     parked: Vec<WantId>,
     fetches: BTreeMap<(usize, Subscription), Fetch>,
@@ -75,6 +84,30 @@ impl Wants {
 }
 
 impl Net {
+    /// Sets live announcements aside until the primary has had its chance. By then most need one look and no more.
+    pub(super) fn announced_live(
+        &mut self,
+        link: usize,
+        lane: Lane,
+        ids: Vec<ShortId>,
+        io: &mut Io,
+    ) {
+        let cause = Cause::Live(self.answerable(link, lane, io.now));
+        let half_trip = self.links[link].round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
+        let due = io.now + self.grace(lane) + half_trip;
+        self.wants.graced_ids += ids.len();
+        self.wants.graced.push(Reverse(Graced { due, link, lane, cause, ids }));
+        self.stirred |= self.wants.graced_ids > GRACED_IDS;
+        io.wake_at(due);
+    }
+
+    /// The driver has left frames from this relay unread for now.
+    pub(super) fn backlogged(&mut self, index: usize, io: &Io) {
+        if self.last_primary == Some(index) {
+            self.wants.primary_unread_until = io.now + PRIMARY_GRACE.0;
+        }
+    }
+
     /// Notes that a relay holds an event. Says whether we are now waiting for it.
     pub(super) fn announced(
         &mut self,
@@ -95,10 +128,10 @@ impl Net {
             return true;
         }
         let link = &mut self.links[index];
-        if cause == Cause::Live && !link.has_credit(io.now) {
+        if cause != Cause::Search && !link.has_credit(io.now) {
             return false;
         }
-        if cause == Cause::Live && link.wanted >= WANTS_PER_RELAY {
+        if cause != Cause::Search && link.wanted >= WANTS_PER_RELAY {
             // Ask for the lot again once there is room, rather than lose it.
             if (id.0 as usize) < super::stream::STREAMS {
                 self.rewind(id.0, 0, Links::only(index), io);
@@ -106,25 +139,17 @@ impl Net {
             return false;
         }
         link.wanted += 1;
-        let half_trip = link.round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
-        let answerable = self.answerable(index, id.0, io.now).filter(|_| cause == Cause::Live);
-        let want = Want {
-            cause,
-            answerable,
-            holders: Links::only(index),
-            tried: Links::default(),
-            first: index,
-            parked: false,
-        };
-        self.wants.all.insert(id, want);
-        if cause == Cause::Live {
-            let due = io.now + self.grace(id.0) + half_trip;
-            self.wants.graced.push(Reverse((due, id)));
-            io.wake_at(due);
-        } else {
-            self.wants.ready.push_back(id);
-            self.stirred = true;
+        let (holders, tried) = (Links::only(index), Links::default());
+        self.wants.all.insert(id, Want { cause, holders, tried, first: index, parked: false });
+        // A backlog of chat must not keep a ban or a key waiting.
+        match (id.0, cause) {
+            (Lane::Control, Cause::Live(_)) | (Lane::Desk, _) => self.wants.ready.push_front(id),
+            (Lane::Control, _) if self.wants.ready.len() > PAGE.0 => {
+                self.wants.ready.push_front(id)
+            }
+            _ => self.wants.ready.push_back(id),
         }
+        self.stirred = true;
         true
     }
 
@@ -169,14 +194,14 @@ impl Net {
     }
 
     pub(super) fn drive_fetches(&mut self, io: &mut Io) {
-        while let Some(&Reverse((due, id))) = self.wants.graced.peek() {
-            if self.wants.all.contains_key(&id) {
-                if !io.due(due) {
-                    break;
-                }
-                self.wants.ready.push_back(id);
-            }
-            self.wants.graced.pop();
+        // If we have not read all that the primary sent, it is we who are late, and fetching would only slow us more.
+        while let Some(Reverse(Graced { due, .. })) = self.wants.graced.peek()
+            && (self.wants.graced_ids > GRACED_IDS
+                || io.due(self.wants.primary_unread_until.clamp(*due, *due + UNREAD_GRACE)))
+            && let Some(Reverse(Graced { link, lane, cause, ids, .. })) = self.wants.graced.pop()
+        {
+            self.wants.graced_ids -= ids.len();
+            ids.into_iter().for_each(|id| _ = self.announced(link, (lane, id), cause, io));
         }
         self.hedge(io);
         if !self.wants.ready.is_empty() {

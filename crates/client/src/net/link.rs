@@ -99,6 +99,8 @@ pub struct Link {
     pub info: RelayInfo,
     /// The relay's clock less ours.
     pub clock_ms: Option<i64>,
+    /// The relay's clock at the start of our own that never goes back. It moves on by as long as we sleep.
+    origin_s: Option<i64>,
     failures: u32,
     serial: u64,
     pub round_trip: Option<Duration>,
@@ -136,8 +138,10 @@ pub struct Link {
     /// How often it has lately been caught out.
     pub demerits: u32,
     pub misses: u32,
+    /// When it may next be blamed for a miss, and next earn some of that back.
+    judged: (Duration, Duration),
     /// The event over which it was last replaced as primary, until it shows that it has it after all.
-    pub failed_on: Option<ShortId>,
+    pub failed_on: Option<(ShortId, Duration)>,
     /// It has credit while this is not too far in the future.
     indebted_until: Duration,
     pub withheld: u64,
@@ -151,6 +155,7 @@ impl Link {
             state: State::Waiting { until: io.now },
             info: RelayInfo::default(),
             clock_ms: None,
+            origin_s: None,
             failures: 0,
             serial: 0,
             round_trip: None,
@@ -178,6 +183,7 @@ impl Link {
             luck: io.rng.random(),
             demerits: 0,
             misses: 0,
+            judged: Default::default(),
             failed_on: None,
             indebted_until: Duration::ZERO,
             withheld: 0,
@@ -249,9 +255,25 @@ impl Link {
         self.clock_ms = info
             .unix_ms
             .map(|ms| (ms.min(i64::MAX as u64) as i64).saturating_sub(io.local_ms() as i64));
+        let origin_s = info.unix_ms.map(|ms| (ms / 1000) as i64 - io.now.as_secs() as i64);
+        if let Some((new, old)) = origin_s.zip(std::mem::replace(&mut self.origin_s, origin_s)) {
+            self.slept(u64::try_from(new - old).unwrap_or(0));
+        }
         self.info = info;
         self.state = State::Open { connection, since: io.now };
         self.last_heard = io.now;
+    }
+
+    fn slept(&mut self, seconds: u64) {
+        self.listening.iter_mut().for_each(|listening| listening.sleep(seconds));
+    }
+
+    /// Only a relay that does not tell the time leaves us to guess from the jump how long we slept.
+    pub fn clock_jumped(&mut self, jump_ms: i64) {
+        self.clock_ms = None;
+        if self.origin_s.is_none() {
+            self.slept(u64::try_from(jump_ms / 1000).unwrap_or(0));
+        }
     }
 
     pub fn closed(&mut self, io: &mut Io) {
@@ -349,6 +371,19 @@ impl Link {
     pub fn accepted(&mut self) {
         self.throttles = 0;
         self.window = WINDOW.0.min(self.window + 1);
+    }
+
+    /// Counts a miss, unless one has just been counted.
+    pub fn missed(&mut self, now: Duration) {
+        if self.judged.0 <= now {
+            (self.misses, self.judged.0) = (self.misses + MISS_WEIGHT, now + JUDGED_EVERY.0);
+        }
+    }
+
+    pub fn delivered(&mut self, now: Duration) {
+        if self.misses > 0 && self.judged.1 <= now {
+            (self.misses, self.judged.1) = (self.misses - 1, now + JUDGED_EVERY.1);
+        }
     }
 
     pub fn has_credit(&self, now: Duration) -> bool {

@@ -282,13 +282,12 @@ impl Net {
     /// Our clock has jumped. After a sleep the connections are probably dead, and in any case the relays' clocks must
     /// be read again.
     pub fn clock_jumped(&mut self, jump_ms: i64, io: &mut Io) {
-        self.links.iter_mut().for_each(|link| link.clock_ms = None);
         self.hang_up(io);
-        let slept_s = u64::try_from(jump_ms / 1000).unwrap_or(0);
-        self.links
-            .iter_mut()
-            .flat_map(|link| &mut link.listening)
-            .for_each(|listening| listening.sleep(slept_s));
+        self.links.iter_mut().for_each(|link| link.clock_jumped(jump_ms));
+    }
+
+    pub fn backlog(&mut self, connection: Connection, io: &Io) {
+        self.index_of(connection).into_iter().for_each(|index| self.backlogged(index, io));
     }
 
     pub fn disconnected(&mut self, connection: Connection, io: &mut Io) {
@@ -333,7 +332,7 @@ impl Net {
                 return self.event(index, Subscription(subscription), json, io);
             }
             FromRelay::Have { subscription, ids, oldest } => {
-                self.have(index, Subscription(subscription), &ids, oldest, io)
+                self.have(index, Subscription(subscription), ids, oldest, io)
             }
             FromRelay::EndOfStored { subscription } => {
                 self.ended(index, Subscription(subscription), None, io)
@@ -394,14 +393,14 @@ impl Net {
                 self.demote(index);
             }
         } else if live {
-            self.links[index].misses = self.links[index].misses.saturating_sub(1);
+            self.links[index].delivered(io.now);
             if let Some(stream) = self.streams.get_mut(lane as usize) {
                 stream.pace.events += 1;
                 // Nothing else may wake a client that only reads.
                 self.stirred |= stream.pace.events % 64 == 0;
             }
         }
-        let announced_live = want.as_ref().is_some_and(|want| want.cause == Cause::Live);
+        let announced_live = want.as_ref().is_some_and(|want| want.cause != Cause::Search);
         if let Some(want) = want {
             // A search may have been waiting for nothing else.
             self.stirred |= live && !self.searches.is_empty();
@@ -412,7 +411,8 @@ impl Net {
             if announced_live && !live {
                 if stale {
                     self.links[index].charge(1, io.now);
-                } else if let Some(primary) = want.answerable.filter(|&primary| primary != index)
+                } else if let Cause::Live(Some(primary)) = want.cause
+                    && primary != index
                     && event.created_at.saturating_add(NEWS_S) >= self.links[index].unix_s(io)
                 {
                     self.missed(primary, (lane, id), io);
@@ -426,7 +426,7 @@ impl Net {
         &mut self,
         index: usize,
         subscription: Subscription,
-        ids: &[ShortId],
+        ids: Vec<ShortId>,
         oldest: u64,
         io: &mut Io,
     ) {
@@ -435,10 +435,10 @@ impl Net {
             if self.links[index].is_stale(oldest, io) {
                 self.links[index].charge(ids.len() as u32, io.now);
             }
-            self.shown_late(index, ids, io);
-            ids.iter().for_each(|&id| _ = self.announced(index, (lane, id), Cause::Live, io));
+            self.shown_late(index, &ids, io);
+            self.announced_live(index, lane, ids, io);
         } else if let Some(Asker::Search(search)) = self.asker(index, subscription) {
-            self.listed((search, index, subscription), ids, oldest, io.now);
+            self.listed((search, index, subscription), &ids, oldest, io.now);
         }
     }
 

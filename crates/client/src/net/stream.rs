@@ -290,11 +290,11 @@ impl Net {
         if self.last_primary != Some(primary) {
             return;
         }
-        link.misses += MISS_WEIGHT;
+        link.missed(io.now);
         if link.misses >= PRIMARY_MISSES {
-            link.failed_on = Some(id);
+            link.failed_on = Some((id, io.now));
             self.demote(primary);
-        } else {
+        } else if lane != Lane::Chat || link.misses > MISS_WEIGHT {
             self.streams[lane as usize].pace.distrust(io);
         }
     }
@@ -302,7 +302,12 @@ impl Net {
     /// Only a primary that was late is a sign of overload. One that never had the event is not: around a partition
     /// every relay lacks something, and a long grace would leave the next liar seconds to waste.
     pub(super) fn shown_late(&mut self, index: usize, ids: &[ShortId], io: &Io) {
-        if self.links[index].failed_on.take_if(|id| ids.contains(id)).is_some() {
+        let link = &mut self.links[index];
+        link.failed_on.take_if(|(_, at)| *at + LATE < io.now);
+        if link.failed_on.take_if(|(id, _)| ids.contains(id)).is_some() {
+            // It stays ahead of those that never delivered, or a round of slowness would bring the liars back.
+            link.demerits = link.demerits.saturating_sub(DEMERIT - 1);
+            self.reorder();
             self.late_primaries = (self.late_primaries.0 + 1, io.now);
         }
     }
@@ -310,7 +315,7 @@ impl Net {
     /// Sends a relay to the back of the order.
     pub(super) fn demote(&mut self, index: usize) {
         let link = &mut self.links[index];
-        (link.misses, link.demerits) = (0, link.demerits + 1);
+        (link.misses, link.demerits) = (0, link.demerits + DEMERIT);
         self.reorder();
     }
 

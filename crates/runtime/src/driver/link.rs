@@ -76,9 +76,14 @@ impl<T: Transport> Link<T> {
             match transport.poll_frame(cx) {
                 Poll::Ready(Ok(frame)) => client.handle_frame(now, self.connection, &frame),
                 Poll::Ready(Err(error)) => self.state = State::Failed(error),
-                Poll::Pending => break,
+                Poll::Pending if tokio::task::coop::has_budget_remaining() => break,
+                Poll::Pending => {
+                    client.handle_backlog(self.connection);
+                    break;
+                }
             }
             if taken == TURN {
+                client.handle_backlog(self.connection);
                 self.waker.wake_by_ref();
             }
         }
