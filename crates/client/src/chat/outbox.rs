@@ -292,8 +292,9 @@ impl Outbox {
                 core.io.delete(Key::Outbox(flight.intent.id));
                 while self.saved.pop_front_if(|(at, _)| *at + RECALL < core.io.now).is_some() {}
                 self.saved.push_back((core.io.now, flight.message.clone()));
-                self.recall |= stale;
-                core.net.stirred |= stale;
+                let scope = flight.intent.content.channel.scope();
+                self.recall |= current_key(core, scope) != Some(flight.message.key);
+                core.net.stirred |= self.recall;
                 if acks < relays && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
                     self.lingering.push(flight);
                 } else {
