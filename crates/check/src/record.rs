@@ -72,6 +72,8 @@ pub struct Witness {
     pub runs: Vec<Run>,
     pub beliefs: Vec<Belief>,
     pub healed: Vec<Option<Time>>,
+    /// How long each fetch of a channel's newest messages took.
+    pub backlogs: Vec<Time>,
     pub bytes: Bytes,
     /// The epoch secrets on its disk, if it may be removed.
     pub secrets: Vec<[u8; 32]>,

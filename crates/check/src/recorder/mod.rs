@@ -156,7 +156,8 @@ impl Recorder {
     }
 
     /// A fetch of a channel's `newest` messages, or of all of them, has ended.
-    pub fn fetched(&mut self, asked_at: Time, channel: u32, newest: Option<usize>) {
+    pub fn fetched(&mut self, asked_at: Time, now: Time, channel: u32, newest: Option<usize>) {
+        self.witness.backlogs.extend(newest.map(|_| now - asked_at));
         self.reading.fetched(asked_at, channel, newest);
     }
 

@@ -11,7 +11,7 @@ use crate::recorder::{CatchUp, Start};
 use crate::{Measured, Reach, SECOND, Stage, Time, seconds};
 
 /// Those that a scenario may limit.
-pub const FIGURES: [&str; 21] = [
+pub const FIGURES: [&str; 22] = [
     "send_to_read_p50_ms",
     "send_to_read_p99_ms",
     "send_to_read_p999_ms",
@@ -29,6 +29,7 @@ pub const FIGURES: [&str; 21] = [
     "catch_up_p99_bytes",
     "cold_start_p99_bytes",
     "join_p99_s",
+    "backlog_p99_s",
     "converge_after_heal_s",
     "download_amplification_max",
     "idle_bytes_per_client_s",
@@ -185,7 +186,7 @@ impl Observed {
     }
 }
 
-fn catching_up(witnesses: &[&Witness]) -> [Entry; 5] {
+fn catching_up(witnesses: &[&Witness]) -> [Entry; 6] {
     let p99 = |kind: fn(&CatchUp) -> bool, measure: fn(&CatchUp, Time) -> f64| {
         let all = witnesses.iter().flat_map(|witness| &witness.presence.catch_ups);
         let timed = all.filter(|catch_up| catch_up.from >= 0 && kind(catch_up));
@@ -197,6 +198,7 @@ fn catching_up(witnesses: &[&Witness]) -> [Entry; 5] {
     let time = |catch_up: &CatchUp, to| seconds(to - catch_up.from);
     let bytes = |catch_up: &CatchUp, _| catch_up.bytes as f64;
     let returns = |catch_up: &CatchUp| catch_up.start != Start::Warm && !catch_up.joining;
+    let backlogs = witnesses.iter().flat_map(|witness| &witness.backlogs);
     let heals = witnesses.iter().flat_map(|witness| &witness.healed);
     [
         ("catch_up_p99_s", p99(returns, time)),
@@ -206,6 +208,7 @@ fn catching_up(witnesses: &[&Witness]) -> [Entry; 5] {
         ),
         ("cold_start_p99_bytes", p99(|catch_up| catch_up.start == Start::Empty, bytes)),
         ("join_p99_s", p99(|catch_up| catch_up.joining, time)),
+        ("backlog_p99_s", quantile(backlogs.copied().map(seconds), 0.99)),
         ("converge_after_heal_s", most(heals.map(|took| took.map_or(f64::INFINITY, seconds)))),
     ]
 }

@@ -73,7 +73,7 @@ impl Tape {
                 Observation::Sent(relay, frame) => recorder.sent(now, *relay, frame),
                 Observation::Received(relay, frame) => recorder.received(now, *relay, frame),
                 Observation::Fetched(asked_at, channel) => {
-                    recorder.fetched(*asked_at, *channel, None)
+                    recorder.fetched(*asked_at, now, *channel, None)
                 }
                 Observation::Believes(authority) => recorder.believes(now, authority),
                 Observation::Note(_) => {}

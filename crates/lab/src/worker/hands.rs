@@ -111,7 +111,7 @@ impl Hands {
                 refused => return self.expect(refused),
             }
         }
-        self.witness.note(|recorder, _| recorder.fetched(asked_at, number, newest));
+        self.witness.note(|recorder, now| recorder.fetched(asked_at, now, number, newest));
         Some(())
     }
 
