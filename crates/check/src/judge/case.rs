@@ -105,18 +105,22 @@ impl<'a> Case<'a> {
         or_left: bool,
     ) -> bool {
         let key = self.key(account);
-        let healed = self.stage.script().heals.iter().copied().max().unwrap_or(Time::MIN);
         self.log.naming(key).iter().any(|&event| {
             let (action, published) = (self.log.action(event), self.provenance(event).published);
-            // One that turns out void counts for a while at those who have not yet heard why.
-            let doubted = self.stage.account(account).removable
-                && during.start <= published.max(healed) + BATCH;
+            let doubted =
+                self.stage.account(account).removable && during.start <= self.doubted_until(event);
             removes(action, scope)
                 && (or_left || !matches!(action, Action::Kick { left: true, .. }))
                 && published <= during.end
                 && (doubted || self.whole.counts_against(event, key))
                 && !self.readmitted(key, scope, event, |later| self.spread(later) <= during.start)
         })
+    }
+
+    /// An event that turns out void counts for a while at those who have not yet heard why.
+    pub fn doubted_until(&self, event: usize) -> Time {
+        let heals = self.stage.script().heals.iter().copied();
+        heals.fold(self.provenance(event).published, Time::max) + BATCH
     }
 
     /// When every sender had the means to know of an event. With a small quorum, both sides of a partition talk on.

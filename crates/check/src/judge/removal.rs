@@ -12,7 +12,7 @@ use crate::limits::{BATCH, GRACE, LOCKOUT};
 use crate::promise::{Promise, Tally};
 use crate::record::{Order, Sighting, Slice, Spread};
 use crate::report::{Lockout, Observed};
-use crate::rules::{accounts, removes};
+use crate::rules::{Fold, accounts, removes};
 use crate::{SECOND, Short, Time, seconds, short};
 
 /// Bans that one step gives to several moderators reach them this close together, and none is before the others.
@@ -71,12 +71,21 @@ fn asked_at(case: &Case<'_>, removal: usize) -> Time {
 }
 
 fn silence(case: &Case<'_>, tally: &mut Tally) {
+    let Case { log, whole, .. } = case;
     let silences = |removal, author, at| {
-        case.whole.is_firm(removal)
-            && case.whole.counts_against(removal, author)
-            && !case.readmitted(author, Scope::Community, removal, |later| {
-                case.provenance(later).published <= at
-            })
+        let known = |later| case.provenance(later).published <= at;
+        // A reader is right to believe a readmission until it hears why that is void.
+        let seemed_to_readmit = |&later: &usize| {
+            matches!(log.action(later), Action::Admit { .. } | Action::Grant { .. })
+                && known(later)
+                && at <= case.doubted_until(later)
+                && !whole.is_authorised(later)
+                && Fold::new(log, log.closure([later, removal])).is_member(Scope::Community, author)
+        };
+        whole.is_firm(removal)
+            && whole.counts_against(removal, author)
+            && !case.readmitted(author, Scope::Community, removal, known)
+            && !log.naming(author).iter().any(seemed_to_readmit)
     };
     for &Sighting { reader, author, at, despite } in &case.record.sightings {
         let Some((author, removal)) = case.named(author).zip(case.log.number(despite)) else {
