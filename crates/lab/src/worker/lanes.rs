@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use folkmoot_check::Recorder;
@@ -16,6 +17,10 @@ use super::member::Member;
 use crate::heap::Account;
 use crate::plan::{MemberNo, Origin};
 use crate::time::Micros;
+
+/// A thread of many members that runs out of work sleeps this long before it looks for more. Otherwise it is woken for
+/// every frame, which costs it and the relay more than the frame does. It can only make the latencies worse.
+const GATHERING: Duration = Duration::from_millis(1);
 
 type Seat = (MemberNo, Inbox, UnboundedReceiver<(Micros, Prompt)>);
 
@@ -84,8 +89,11 @@ pub async fn run(
 }
 
 fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<Outcome> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    LocalSet::new().block_on(&runtime, async {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    if seats.len() > 1 {
+        runtime.on_thread_park(|| std::thread::sleep(GATHERING));
+    }
+    LocalSet::new().block_on(&runtime.enable_all().build()?, async {
         let mut members = JoinSet::new();
         for (number, inbox, prompts) in seats {
             members.spawn_local(Member::new(worker.clone(), number, inbox)?.live(prompts));
