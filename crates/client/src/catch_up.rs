@@ -47,6 +47,8 @@ pub struct CatchUp {
     stalled: bool,
     next_pass: Duration,
     gap_since: Option<Duration>,
+    /// When we last had a quorum's fresh word, and no gap.
+    whole_at: Option<Duration>,
     /// How many gaps in a row have needed a search, and when the last did.
     recent_searches: (u32, Duration),
     /// Levels of the present gap that have been asked for by id.
@@ -112,6 +114,9 @@ impl CatchUp {
             core.settled = true;
             core.net.stirred = true;
         }
+        if self.held_up_by.is_empty() && (!gap || self.fruitless > 0) && core.is_fresh() {
+            self.whole_at = Some(core.io.now);
+        }
         let searched = !gap || self.stalled;
         let informed = core.settled
             || (searched
@@ -143,7 +148,8 @@ impl CatchUp {
             self.waited_for.clear();
             return authority.genesis().is_none() || (log.has_stash() && self.pass.is_some());
         }
-        let old = self.gap_since.is_some_and(|since| core.io.due(since + GAP_HOLDS));
+        // A relay's newest events vouch for nothing while their past is missing.
+        let old = self.whole_at.is_none_or(|time| core.io.due(time + GAP_HOLDS));
         let mut by_staff = BTreeSet::new();
         // Once we are caught up, anyone we do not know as staff is not staff.
         for event in authority.waiting().filter(|event| rules::is_staff(authority, event.signer()))

@@ -146,7 +146,8 @@ pub const GAP_BACKOFF: (u32, Duration) = (3, secs(10));
 pub const GLANCES: u32 = 3;
 /// Buckets of loose events that it then asks for first. Each costs every relay a look-up.
 pub const NEAR_BUCKETS: u64 = 3;
-/// A gap this old holds sends until a search for it has ended, since a rotation may be hiding in it.
+/// This long after the log was last whole and fresh, a gap holds sends until a search for it has ended, since a rotation
+/// may be hiding in it.
 pub const GAP_HOLDS: Duration = secs(1);
 /// The first and the longest wait before searching again for what no relay had.
 pub const SEARCH_AGAIN: (Duration, Duration) = (ms(250), secs(30));

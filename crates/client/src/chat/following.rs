@@ -51,6 +51,7 @@ pub struct Following {
     scopes: BTreeMap<Scope, Addresses>,
     /// The Unix second from which messages are owed.
     since: Option<u64>,
+    began: Option<Duration>,
     changed: bool,
     starting: bool,
     /// Searches for what was sent to new addresses before we learned of them.
@@ -170,7 +171,13 @@ impl Following {
         else {
             return;
         };
-        let started = *self.since.get_or_insert(core.io.unix_s());
+        // By the clock as it is now corrected.
+        let listening = core.io.now - *self.began.get_or_insert(core.io.now);
+        let started = core
+            .io
+            .unix_s()
+            .saturating_sub(listening.as_secs() + 1)
+            .min(self.since.unwrap_or(u64::MAX));
         let addresses = self.scopes.entry(scope).or_insert_with(|| {
             self.changed = true;
             let rotations = authority.rotations(scope).map(|rotation| rotation.event.id());

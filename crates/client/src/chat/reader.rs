@@ -212,9 +212,11 @@ impl Reader {
         let (mut hidden, mut unverified) = (None, false);
         if !authority.is_member(content.channel.scope(), content.author) {
             let removals = authority.removals(content.channel.scope(), content.author);
+            // Rival readmissions can answer every removal and still leave an account out.
+            let any_stands = removals.iter().any(|removal| removal.stands);
             let mut standing = removals
                 .iter()
-                .filter(|removal| removal.stands)
+                .filter(|removal| removal.stands || !any_stands)
                 .map(|removal| removal.event)
                 .peekable();
             if standing.peek().is_none() {
@@ -296,13 +298,40 @@ impl Reader {
             self.silenced = still;
             pardoned.into_iter().for_each(|(held, _)| self.judge(core, held));
         }
-        if !self.strangers.is_empty()
-            && core.news.has(|action| matches!(action, Action::Admit { .. } | Action::Grant { .. }))
-        {
+        let admits =
+            |action: &Action| matches!(action, Action::Admit { .. } | Action::Grant { .. });
+        if !self.silenced.is_empty() && core.news.has(admits) {
+            self.welcome_back(core);
+        }
+        if !self.strangers.is_empty() && core.news.has(admits) {
             let expired = core.io.now.saturating_sub(STRANGERS_WAIT);
             let mut strangers = std::mem::take(&mut self.strangers);
             strangers.retain(|held| held.since >= expired || !core.settled);
             strangers.into_iter().for_each(|held| self.judge(core, held));
+        }
+    }
+
+    /// A readmitted member's first words can overtake their admission.
+    fn welcome_back(&mut self, core: &mut Core) {
+        let recent = self
+            .silenced
+            .iter()
+            .rev()
+            .take_while(|(held, _)| held.since + SILENCE > core.io.now)
+            .count();
+        for (held, removal) in self.silenced.split_off(self.silenced.len() - recent) {
+            let (content, sent) = (
+                &held.message.content,
+                held.message.sent_ms.saturating_add(CLOCK_TOLERANCE_MS) / 1000,
+            );
+            let scope = content.channel.scope();
+            let back = core.authority.is_member(scope, content.author)
+                && core
+                    .authority
+                    .admissions(scope, content.author)
+                    .last()
+                    .is_some_and(|admission| admission.at() <= sent);
+            if back { self.judge(core, held) } else { self.silenced.push_back((held, removal)) }
         }
     }
 
