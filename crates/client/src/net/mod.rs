@@ -8,6 +8,7 @@ mod pace;
 mod probe;
 mod publish;
 mod search;
+mod seen;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,8 +26,9 @@ use self::probe::Vetting;
 use self::publish::Publication;
 use self::search::Running;
 pub use self::search::{Found, Search, SearchId};
+use self::seen::Seen;
 use self::stream::{STREAMS, Stream};
-use crate::io::{Io, Map, Recent};
+use crate::io::{Io, Map};
 use crate::limits::*;
 use crate::{Connection, Output, RelayInfo, RelayStatus};
 
@@ -80,7 +82,7 @@ pub struct Net {
     /// The staff by rank, seniors first.
     benches: Vec<Vec<MemberKey>>,
     streams: [Stream; STREAMS],
-    seen: [Recent<ShortId>; Lane::ALL.len()],
+    seen: [Seen; Lane::ALL.len()],
     wants: Wants,
     last_fetched: Duration,
     searches: BTreeMap<SearchId, Running>,
@@ -106,7 +108,7 @@ impl Net {
             benches: Vec::new(),
             streams: Default::default(),
             seen: Lane::ALL.map(|lane| {
-                Recent::new(if matches!(lane, Lane::Chat | Lane::History | Lane::Copy) {
+                Seen::new(if matches!(lane, Lane::Chat | Lane::History | Lane::Copy) {
                     SEEN.0
                 } else {
                     SEEN.1
@@ -230,7 +232,7 @@ impl Net {
 
     /// Spares us our own event coming back.
     pub fn ignore(&mut self, lane: Lane, id: NostrId) {
-        self.seen[lane as usize].insert(id.short(), ());
+        self.seen[lane as usize].insert(id.short());
     }
 
     /// To the nearest relay.
@@ -384,7 +386,7 @@ impl Net {
         if self.seen[lane as usize].contains(&id) {
             return None;
         }
-        self.seen[lane as usize].insert(id, ());
+        self.seen[lane as usize].insert(id);
         let want = if self.wants.is_empty() { None } else { self.arrived(&(lane, id)) };
         let stale = self.links[index].is_stale(event.created_at, io);
         if live && stale {
