@@ -21,7 +21,7 @@ use std::sync::Mutex;
 use anyhow::{Context, anyhow};
 use folkmoot_check::Promise;
 
-pub use plot::{Deed, Plot, RelayPlot};
+pub use plot::{Deed, Disk, Plot, RelayPlot, Scene};
 pub use relay::Relay;
 pub use tape::{Entry, Observation, Tape};
 
