@@ -336,7 +336,9 @@ fn redate(core: &mut Core, link: usize, envelope: &Envelope) {
     };
     let addresses: Vec<_> =
         event.addresses.iter().copied().filter(|&address| Some(address) != live).collect();
-    let is_staff = crate::rules::is_staff(&core.authority, core.key());
+    // Our key gets an envelope past filters on authors, so it goes only on what could pass them before.
+    let is_staff =
+        [core.key(), event.pubkey].iter().all(|&key| crate::rules::is_staff(&core.authority, key));
     let redate = |publisher: folkmoot_protocol::publish::Publisher<'_>| {
         Envelope::new(
             publisher.key,

@@ -268,7 +268,8 @@ impl Client {
                 core.net.vet_again();
             }
             self.seated = seated;
-        } else if caught_up {
+        }
+        if caught_up {
             core.net.confirm_benches();
         }
     }

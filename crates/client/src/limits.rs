@@ -83,6 +83,8 @@ pub const CREDIT_EVERY: Duration = secs(2);
 /// The primary answers only for events this new. An older one is a copy on its way to one relay that lacked it, and a
 /// refill would otherwise have every primary in turn blamed for it.
 pub const NEWS_S: u64 = 5;
+/// How soon a relay that was not believed is asked what it has had since. With a probe, that is inside the promised 10 s.
+pub const IGNORED: Duration = secs(4);
 /// An event this much older than now is no news. Senders seal afresh long before.
 pub const STALE_S: u64 = 120;
 /// How far back to look after a lost connection: an envelope's lifetime, and the error of two corrected clocks.
@@ -109,6 +111,8 @@ pub const BULK_FETCH: usize = 6;
 pub const FETCH_PATIENCE: (Duration, Duration) = (ms(100), ms(1_000));
 /// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.
 pub const STRAGGLERS: (Duration, Duration) = (ms(1_000), secs(30));
+/// How long it waits for them after the first has answered, majority or not.
+pub const LONGEST_SEARCH: Duration = secs(60);
 
 // Sending.
 
@@ -233,6 +237,10 @@ pub const STUCK_HEEDED: Duration = secs(300);
 pub const COMPLAINTS: (usize, usize) = (16, 128);
 /// Epoch keys handed over with one batch of admissions. In a rush, newcomers ask for earlier ones as they need them.
 pub const HANDOVER: usize = 400;
+/// How much of a member's allowance a request for keys uses up, and each epoch in it.
+pub const KEY_REQUEST: (Duration, Duration) = (secs(1), ms(20));
+/// How much of it may be used at once: enough to ask for a full list of epochs as often as a client does.
+pub const KEY_REQUEST_BURST: Duration = secs(60);
 /// Removals that follow one another share a rotation in this time.
 pub const ROTATION_BATCH: Duration = secs(40);
 /// How long the first removal waits for those issued with it.

@@ -21,8 +21,16 @@ enum Follow {
     New(Option<u64>),
     /// Asked for at this time, before we could read it, so messages are owed from then.
     Waiting(Duration),
-    Starting(Option<SearchId>),
+    Starting,
     Running,
+}
+
+/// A search for what was sent to some addresses since a Unix second.
+#[derive(Debug)]
+struct Backlog {
+    search: SearchId,
+    tags: Vec<Tag>,
+    since: u64,
 }
 
 /// The address secrets of one scope.
@@ -36,13 +44,19 @@ struct Addresses {
 }
 
 /// Fetching the mentions from while the client was not running.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 enum Mentions {
-    #[default]
-    Unread,
+    /// Holds when to search.
+    Unread(Duration),
     Searching(SearchId),
     /// Holds when to note again that we are up to date.
     Live(Duration),
+}
+
+impl Default for Mentions {
+    fn default() -> Self {
+        Self::Unread(Duration::ZERO)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -54,8 +68,8 @@ pub struct Following {
     began: Option<Duration>,
     changed: bool,
     starting: bool,
-    /// Searches for what was sent to new addresses before we learned of them.
-    backlogs: Vec<SearchId>,
+    /// What was sent to a channel before we followed it, or to new addresses before we learned of them.
+    backlogs: Vec<Backlog>,
     /// The Unix second up to which an earlier run received the member's mentions.
     pub mentions_heard: u64,
     mentions: Mentions,
@@ -98,9 +112,14 @@ impl Following {
                 .into_iter()
                 .for_each(|scope| self.learn_addresses(core, epochs, scope));
         }
-        for addresses in self.scopes.values_mut() {
-            self.changed |=
-                addresses.old.extract_if(.., |(_, until)| core.io.due(*until)).count() > 0;
+        let mut expired = Vec::new();
+        for (&scope, addresses) in &mut self.scopes {
+            let old = addresses.old.extract_if(.., |(_, until)| core.io.due(*until));
+            expired.extend(old.map(|(secret, _)| (scope, secret)));
+        }
+        for (scope, secret) in expired {
+            core.net.resume_also_at(&self.tags(core, scope, &secret));
+            self.changed = true;
         }
         if std::mem::take(&mut self.changed) {
             let mut tags = Vec::new();
@@ -111,7 +130,7 @@ impl Following {
             }
             core.net.listen(Lane::Chat, tags, Vec::new(), &core.io);
         }
-        self.backlogs.retain(|&search| !has_ended(core, search));
+        self.backlogs.retain(|backlog| !backlog.has_ended(core));
         if core.settled {
             self.catch_up_on_mentions(core);
         }
@@ -122,7 +141,9 @@ impl Following {
 
     fn catch_up_on_mentions(&mut self, core: &mut Core) {
         match self.mentions {
-            Mentions::Unread if self.scopes.contains_key(&Scope::Community) => {
+            Mentions::Unread(due)
+                if self.scopes.contains_key(&Scope::Community) && core.io.due(due) =>
+            {
                 let secrets = core
                     .scopes
                     .iter()
@@ -132,9 +153,14 @@ impl Following {
                 let search = Search::new(Lane::Chat, tags).since(since).newest(MENTIONS.0);
                 self.mentions = Mentions::Searching(core.net.search(search, &core.io));
             }
-            Mentions::Searching(search) if core.net.finished(search).is_some() => {
-                self.mentions = Mentions::Live(core.io.now)
-            }
+            Mentions::Searching(search) => match core.net.finished(search) {
+                Some(found) if found.answered.count() < core.quorum => {
+                    self.mentions = Mentions::Unread(core.io.now + SILENCE);
+                    core.io.wake_at(core.io.now + SILENCE);
+                }
+                Some(_) => self.mentions = Mentions::Live(core.io.now),
+                None => {}
+            },
             Mentions::Live(due)
                 if due <= core.io.now && core.net.hearing(Lane::Chat).count() >= core.quorum =>
             {
@@ -222,7 +248,7 @@ impl Following {
         // The rotator's date may be wrong, and what came before we started is not owed.
         let since =
             since.saturating_sub(UNCORRECTED_SLACK_S).max(started.saturating_sub(RESUME_SLACK_S));
-        self.backlogs.push(backlog(core, tags, since));
+        self.backlogs.push(Backlog::fetch(core, tags, since));
     }
 
     fn start(&mut self, core: &mut Core) {
@@ -243,22 +269,18 @@ impl Following {
                     core.net.stirred = true;
                 }
                 Follow::New(since) if readable => {
-                    let search = since.map(|since| {
+                    self.backlogs.extend(since.map(|since| {
                         let secrets = core.keyring.addresses(&core.authority, channel.scope());
                         let tags = secrets
                             .iter()
                             .map(|(_, secret)| Tag::channel(secret, channel))
                             .collect();
-                        backlog(core, tags, since)
-                    });
-                    *follow = Follow::Starting(search);
+                        Backlog::fetch(core, tags, since)
+                    }));
+                    *follow = Follow::Starting;
                     core.net.stirred = true;
                 }
-                Follow::Starting(Some(search)) if has_ended(core, search) => {
-                    *follow = Follow::Starting(None);
-                    core.net.stirred = true;
-                }
-                Follow::Starting(None) if hearing => {
+                Follow::Starting if hearing => {
                     *follow = Follow::Running;
                     core.io.emit(Event::Following(channel));
                 }
@@ -269,20 +291,22 @@ impl Following {
     }
 }
 
-/// Fetches what was sent to `tags` since a Unix second.
-fn backlog(core: &mut Core, tags: Vec<Tag>, since: u64) -> SearchId {
-    core.net.search(Search::new(Lane::Chat, tags).since(since).newest(RESUME_EVENTS), &core.io)
-}
+impl Backlog {
+    fn fetch(core: &mut Core, tags: Vec<Tag>, since: u64) -> Self {
+        let search = Search::new(Lane::Chat, tags.clone()).since(since).newest(RESUME_EVENTS);
+        Self { search: core.net.search(search, &core.io), tags, since }
+    }
 
-fn has_ended(core: &mut Core, search: SearchId) -> bool {
-    let Some(found) = core.net.finished(search) else { return false };
-    if let Some(until) = found.next {
-        core.io.emit(Event::Gap { until });
+    fn has_ended(&self, core: &mut Core) -> bool {
+        let Some(found) = core.net.finished(self.search) else { return false };
+        if let Some(until) = found.next {
+            core.io.emit(Event::Gap { until });
+        }
+        // Relays that were out of reach are asked when they return.
+        let (age, unanswered) =
+            (core.io.unix_s().saturating_sub(self.since), Links::ALL.without(found.answered));
+        core.net.rewind(Lane::Chat, age, unanswered, &core.io);
+        core.net.resume_also_at(&self.tags);
+        true
     }
-    // Relays that were out of reach are asked when they return.
-    if let Some(since) = found.since {
-        let unanswered = Links::ALL.without(found.answered);
-        core.net.rewind(Lane::Chat, core.io.unix_s().saturating_sub(since), unanswered, &core.io);
-    }
-    true
 }

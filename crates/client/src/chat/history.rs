@@ -12,13 +12,16 @@ use crate::limits::*;
 use crate::net::{Found, Lane, Search, SearchId};
 use crate::{Event, Outcome, Refusal, Task};
 
+#[derive(Debug, Clone, Copy)]
+struct Page {
+    channel: ChannelId,
+    until: Option<u64>,
+    count: usize,
+}
+
 #[derive(Debug)]
 enum Stage {
-    Asked {
-        channel: ChannelId,
-        until: Option<u64>,
-        count: usize,
-    },
+    Asked,
     Searching(SearchId, Vec<Tag>),
     /// Waiting for the keys of what was found, since this many envelopes were locked.
     Opening {
@@ -31,12 +34,12 @@ enum Stage {
 
 #[derive(Debug, Default)]
 pub struct History {
-    tasks: Vec<(Task, Stage)>,
+    tasks: Vec<(Task, Page, Stage)>,
 }
 
 impl History {
     pub fn ask(&mut self, task: Task, channel: ChannelId, until: Option<u64>, count: usize) {
-        self.tasks.push((task, Stage::Asked { channel, until, count }));
+        self.tasks.push((task, Page { channel, until, count }, Stage::Asked));
     }
 
     pub fn drive(&mut self, core: &mut Core, reader: &mut Reader, epochs: &mut Epochs) {
@@ -44,20 +47,20 @@ impl History {
             return;
         }
         let mut running =
-            self.tasks.iter().filter(|(_, stage)| !matches!(stage, Stage::Asked { .. })).count();
-        self.tasks.retain_mut(|(task, stage)| {
-            if matches!(stage, Stage::Asked { .. }) {
+            self.tasks.iter().filter(|(.., stage)| !matches!(stage, Stage::Asked)).count();
+        self.tasks.retain_mut(|(task, page, stage)| {
+            if matches!(stage, Stage::Asked) {
                 if running >= HISTORIES_AT_ONCE {
                     return true;
                 }
                 running += 1;
             }
-            let Some(result) = advance(stage, core, reader, epochs) else { return true };
+            let Some(result) = advance(*page, stage, core, reader, epochs) else { return true };
             core.io.emit(Event::Finished { task: *task, result });
             core.net.stirred = true;
             false
         });
-        if self.tasks.iter().all(|(_, stage)| matches!(stage, Stage::Asked { .. })) {
+        if self.tasks.iter().all(|(.., stage)| matches!(stage, Stage::Asked)) {
             reader.drop_history();
             core.net.forget(Lane::History);
         }
@@ -65,12 +68,13 @@ impl History {
 }
 
 fn advance(
+    Page { channel, until, count }: Page,
     stage: &mut Stage,
     core: &mut Core,
     reader: &Reader,
     epochs: &mut Epochs,
 ) -> Option<Result<Outcome, Refusal>> {
-    if let Stage::Asked { channel, until, count } = *stage {
+    if matches!(stage, Stage::Asked) {
         let scope = channel.scope();
         let secrets = core.keyring.addresses(&core.authority, scope);
         let inside = core.scopes.contains(&scope);
@@ -108,10 +112,15 @@ fn advance(
     if coming && !core.io.due(*since + HISTORY_KEY_WAIT) {
         return None;
     }
-    let unanswered = core.net.count().saturating_sub(found.answered.count());
-    Some(Ok(Outcome::History {
-        next: found.next,
-        locked: now_locked + reader.overflowed,
-        unanswered,
-    }))
+    // A minority may be all that holds the rest, or may be lying to keep us paging. It must have had something to show.
+    let next = found.next.filter(|&next| {
+        let newest =
+            reader.history_seconds.range(..=(channel, until.unwrap_or(u64::MAX))).next_back();
+        found.continuing.count() >= found.answered.without(found.continuing).count()
+            || newest.is_some_and(|&newest| newest > (channel, next))
+    });
+    let believed =
+        if next.is_some() { found.answered } else { found.answered.without(found.continuing) };
+    let unanswered = core.net.count().saturating_sub(believed.count());
+    Some(Ok(Outcome::History { next, locked: now_locked + reader.overflowed, unanswered }))
 }

@@ -1,6 +1,6 @@
 //! Opening chat envelopes, and judging whether their messages are shown.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +65,8 @@ pub struct Reader {
     retry: bool,
     /// Envelopes of history that there was no room to keep.
     pub overflowed: usize,
+    /// The seconds in which history has turned out to have a genuine message.
+    pub history_seconds: BTreeSet<(ChannelId, u64)>,
     /// Messages whose authors' admissions have not arrived.
     strangers: VecDeque<Held>,
     /// Messages of the removed, with the removal, which may yet turn out void.
@@ -88,6 +90,7 @@ impl Reader {
             dropped: BTreeMap::new(),
             retry: false,
             overflowed: 0,
+            history_seconds: BTreeSet::new(),
             strangers: VecDeque::new(),
             silenced: VecDeque::new(),
             turns: Recent::new(SLOW_MODE_POSTS),
@@ -192,7 +195,9 @@ impl Reader {
         else {
             return self.junk += 1;
         };
-        if envelope.way != Way::History && self.known_head != Some(message.head) {
+        if envelope.way == Way::History {
+            self.history_seconds.insert((message.content.channel, message.sent_ms / 1000));
+        } else if self.known_head != Some(message.head) {
             catch_up.hear_of(core, message.head);
             self.known_head = Some(message.head);
         }
@@ -389,6 +394,7 @@ impl Reader {
         self.locked_bytes =
             self.locked.values().flatten().map(|envelope| envelope.content.len()).sum();
         self.overflowed = 0;
+        self.history_seconds.clear();
     }
 }
 

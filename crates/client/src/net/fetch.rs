@@ -1,7 +1,7 @@
 //! Fetching events that relays have announced by id: each from one relay, and from the next if that one fails.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::wire::{Filter, ShortId};
@@ -60,7 +60,7 @@ pub struct Wants {
     graced_ids: usize,
     primary_unread_until: Duration,
     ready: VecDeque<WantId>,
-    parked: Vec<WantId>,
+    parked: BTreeSet<WantId>,
     fetches: BTreeMap<(usize, Subscription), Fetch>,
 }
 
@@ -69,12 +69,16 @@ impl Wants {
         self.all.get(id).is_some_and(|want| !want.parked)
     }
 
+    pub fn has(&self, id: &WantId) -> bool {
+        self.all.contains_key(id)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
     }
 
     pub fn unpark(&mut self) {
-        for id in self.parked.drain(..) {
+        for id in std::mem::take(&mut self.parked) {
             if let Some(want) = self.all.get_mut(&id).filter(|want| want.parked) {
                 want.parked = false;
                 self.ready.push_back(id);
@@ -123,19 +127,20 @@ impl Net {
             want.holders.add(index);
             if std::mem::take(&mut want.parked) {
                 self.wants.ready.push_back(id);
-                self.stirred = true;
             }
+            // It may be among those that had no relay to go to.
+            self.stirred |= !self.wants.ready.is_empty();
             return true;
         }
-        let link = &mut self.links[index];
-        if cause != Cause::Search && !link.has_credit(io.now) {
+        if cause != Cause::Search && self.is_doubted(index, io.now) {
+            let ignored = &mut self.links[index].listening[id.0 as usize].ignored;
+            io.due(*ignored.get_or_insert(io.now) + IGNORED);
             return false;
         }
+        let link = &mut self.links[index];
         if cause != Cause::Search && link.wanted >= WANTS_PER_RELAY {
             // Ask for the lot again once there is room, rather than lose it.
-            if (id.0 as usize) < super::stream::STREAMS {
-                self.rewind(id.0, 0, Links::only(index), io);
-            }
+            self.rewind(id.0, 0, Links::only(index), io);
             return false;
         }
         link.wanted += 1;
@@ -181,7 +186,10 @@ impl Net {
                     want.tried.add(index);
                     unserved += 1;
                 }
-                self.wants.ready.push_back(id);
+                // Otherwise it has been queued again already.
+                if !fetch.overdue {
+                    self.wants.ready.push_back(id);
+                }
             }
         }
         self.links[index].charge(unserved, io.now);
@@ -253,7 +261,7 @@ impl Net {
                 self.stirred = true;
             } else if untried == untried.without(open) {
                 want.parked = true;
-                self.wants.parked.push(id);
+                self.wants.parked.insert(id);
                 self.stirred = true;
             } else if let Some(index) = order.iter().copied().find(|&index| untried.has(index)) {
                 let batch = batches.entry((index, id.0)).or_default();

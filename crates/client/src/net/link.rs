@@ -117,6 +117,8 @@ pub struct Link {
     pub probe: Option<super::SearchId>,
     pub probe_soon: bool,
     pub vetting: Vetting,
+    /// How often vetting has started over on this connection, and whether the staff has changed since it last did.
+    pub revetted: (usize, bool),
     pub questions: BTreeMap<Subscription, Question>,
     pub listening: [Listening; STREAMS],
     pub unsent: VecDeque<NostrId>,
@@ -168,6 +170,7 @@ impl Link {
             probe: None,
             probe_soon: false,
             vetting: Vetting::Due,
+            revetted: (0, false),
             questions: BTreeMap::new(),
             listening: Default::default(),
             unsent: VecDeque::new(),
@@ -295,6 +298,7 @@ impl Link {
             listening.interrupt(self.answered);
         }
         (self.answered, self.fresh, self.shown, self.probe) = (None, None, false, None);
+        self.revetted = (0, false);
         self.questions.clear();
         self.unsent.clear();
         self.in_flight.clear();

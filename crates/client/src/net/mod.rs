@@ -79,6 +79,8 @@ pub struct Net {
     /// How many have lately been replaced and then proved only late, and when that number last changed.
     late_primaries: (u32, Duration),
     pub control_address: Tag,
+    /// How many relays a community that talks on fewer than half of them needs, which must do to set a clock too.
+    pub small_quorum: Option<usize>,
     /// The staff by rank, seniors first.
     benches: Vec<Vec<MemberKey>>,
     streams: [Stream; STREAMS],
@@ -105,6 +107,7 @@ impl Net {
             last_primary: None,
             late_primaries: (0, Duration::ZERO),
             control_address,
+            small_quorum: None,
             benches: Vec::new(),
             streams: Default::default(),
             seen: Lane::ALL.map(|lane| {
@@ -207,6 +210,14 @@ impl Net {
         self.stirred = true;
     }
 
+    /// Whether a relay has wasted too much of our time to be believed on its own. Anyone who can publish junk can bring
+    /// that on honest relays, so it counts only while most are in credit.
+    fn is_doubted(&self, index: usize, now: Duration) -> bool {
+        !self.links[index].has_credit(now)
+            && self.links_where(|link| link.is_open() && link.has_credit(now)).count() * 2
+                > self.open().count()
+    }
+
     /// The `nth` best relay in reach, going round.
     pub fn best(&self, nth: usize) -> Option<usize> {
         let open = self.order.iter().copied().filter(|&index| self.links[index].is_open());
@@ -265,7 +276,8 @@ impl Net {
         self.correct_clock(io);
     }
 
-    /// Keeps our own clock if a third of the relays agree with it, and otherwise takes the middle one of theirs.
+    /// Keeps our own clock if a third of the relays that tell the time agree with it, or if those that do not could all
+    /// be liars. Otherwise takes the middle one of theirs.
     fn correct_clock(&self, io: &mut Io) {
         // The first few to answer may all be liars.
         let more_coming = self.links.iter().any(|link| link.is_expected() && !link.is_open());
@@ -276,7 +288,9 @@ impl Net {
         clocks.sort_unstable();
         let agreeing =
             clocks.iter().filter(|clock| clock.unsigned_abs() <= CLOCK_TOLERANCE_MS).count();
-        let middle = clocks.get(clocks.len() / 2).filter(|_| agreeing * 3 < clocks.len());
+        let needed = self.small_quorum.unwrap_or(self.links.len().div_ceil(2));
+        let outvoted = agreeing * 3 < clocks.len() && clocks.len() - agreeing >= needed;
+        let middle = clocks.get(clocks.len() / 2).filter(|_| outvoted);
         // A `Date` header is rounded down.
         io.correction_ms = middle.map_or(0, |middle| middle.saturating_add(500));
     }
@@ -361,7 +375,11 @@ impl Net {
         io: &mut Io,
     ) -> Option<Incoming<'a>> {
         let (lane, live) = (subscription.lane()?, subscription.is_live());
-        let asker = if live { None } else { self.asker(index, subscription) };
+        // The lane decides how an event is judged, so a relay may not pick one that we did not ask in.
+        let asker = if live { None } else { Some(self.asker(index, subscription)?) };
+        if live && lane as usize >= STREAMS {
+            return None;
+        }
         // Copies are common and need not be parsed. A false id only makes the relay's own copy count for nothing.
         if live
             && let Some(id) = Received::claimed_id(json).map(|id| id.short())
@@ -372,8 +390,13 @@ impl Net {
         }
         let parsed = Received::parse(json);
         if let Some(Asker::Search(search)) = asker {
-            let date = parsed.as_ref().map_or(u64::MAX, |event| event.created_at);
-            self.listed((search, index, subscription), &[], date, io.now);
+            let date = parsed.as_ref().map(|event| event.created_at).ok();
+            let date = date.or_else(|| Received::claimed_date(json)).unwrap_or(u64::MAX);
+            // Every copy is kept until its relay takes it, so no more are made than were asked for.
+            if !self.listed((search, index, subscription), &[], date, io.now) && lane == Lane::Copy
+            {
+                return None;
+            }
         }
         let event = match parsed {
             Ok(event) => event,
@@ -384,6 +407,14 @@ impl Net {
         };
         let id = event.id.short();
         if self.seen[lane as usize].contains(&id) {
+            return None;
+        }
+        // An id leaves out the signature, without which a copy is no use.
+        if lane == Lane::Copy && event.authenticate().is_err() {
+            self.links[index].damaged += 1;
+            return None;
+        }
+        if lane == Lane::Copy && asker == Some(Asker::Fetch) && !self.wants.has(&(lane, id)) {
             return None;
         }
         self.seen[lane as usize].insert(id);
@@ -433,14 +464,14 @@ impl Net {
         io: &mut Io,
     ) {
         let Some(lane) = subscription.lane().filter(|_| !ids.is_empty()) else { return };
-        if subscription.is_live() {
+        if subscription.is_live() && (lane as usize) < STREAMS {
             if self.links[index].is_stale(oldest, io) {
                 self.links[index].charge(ids.len() as u32, io.now);
             }
             self.shown_late(index, &ids, io);
             self.announced_live(index, lane, ids, io);
         } else if let Some(Asker::Search(search)) = self.asker(index, subscription) {
-            self.listed((search, index, subscription), &ids, oldest, io.now);
+            _ = self.listed((search, index, subscription), &ids, oldest, io.now);
         }
     }
 

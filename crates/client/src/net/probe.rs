@@ -43,7 +43,12 @@ impl Net {
     pub fn vet_again(&mut self) {
         let unvetted = |link: &&mut Link| link.is_open() && !matches!(link.vetting, Vetting::Done);
         for link in self.links.iter_mut().filter(unvetted) {
-            link.vetting.reset().iter().for_each(|search| _ = self.searches.remove(search));
+            // Later rounds run to their end, or whoever kept appointing staff could keep any from ending.
+            if link.revetted.0 == 0 {
+                link.revetted.0 = 1;
+                link.vetting.reset().iter().for_each(|search| _ = self.searches.remove(search));
+            }
+            link.revetted.1 = true;
         }
     }
 
@@ -51,7 +56,10 @@ impl Net {
     pub fn confirm_benches(&mut self) {
         for link in &mut self.links {
             if matches!(link.vetting, Vetting::Answered) && link.fresh.is_some() {
-                link.vetting = Vetting::Done;
+                // Each round settles who sits on one more bench, since only seniors seat and unseat them.
+                let again = link.revetted.1 && link.revetted.0 < BENCHES;
+                link.revetted.0 += 1;
+                link.vetting = if again { Vetting::Due } else { Vetting::Done };
                 self.stirred = true;
             }
         }
@@ -72,6 +80,7 @@ impl Net {
         self.links[index].vetting = match std::mem::take(&mut self.links[index].vetting) {
             // The lowest bench too: events that we cannot even parse take up the probe's answer unseen.
             Vetting::Due if io.due(self.links[index].paused_until) => {
+                self.links[index].revetted.1 = false;
                 let benches = self.benches.clone();
                 self.stirred |= benches.is_empty();
                 let ask = |bench| self.newest_control(index, bench, NEWEST_CONTROL.1, io);

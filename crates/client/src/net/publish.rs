@@ -147,7 +147,8 @@ impl Net {
             link.accepted();
             // By now the relay has announced whatever it held one interval before it got this.
             let lag = Duration::from_millis(if link.announces() { SLOWEST_HAVE_MS } else { 0 });
-            if link.fresh.is_some() && link.wanted == 0 {
+            let heeded = link.listening[Lane::Control as usize].ignored.is_none();
+            if link.fresh.is_some() && link.wanted == 0 && heeded {
                 link.fresh = link.fresh.max(sent.checked_sub(lag));
             }
         }

@@ -99,7 +99,6 @@ impl Search {
 #[derive(Debug, Clone, Copy)]
 pub struct Found {
     pub began: Duration,
-    pub since: Option<u64>,
     /// The relays that answered in full.
     pub answered: Links,
     /// The relays that listed anything.
@@ -108,6 +107,8 @@ pub struct Found {
     pub flooded: bool,
     /// The second at which to go on, if there may be more.
     pub next: Option<u64>,
+    /// The relays that say there is more.
+    pub continuing: Links,
 }
 
 /// One relay's part in a search, for one slice of the addresses.
@@ -138,10 +139,12 @@ pub struct Running {
     parts: Vec<Part>,
     began: Duration,
     progress: Duration,
-    /// When a majority had answered.
+    /// When the first relay had answered, and when a majority had.
+    first: Option<Duration>,
     majority: Option<Duration>,
     /// The second down to which every relay is read, once chosen.
     cut: Option<Option<u64>>,
+    continuing: Links,
     found: Option<Found>,
 }
 
@@ -180,6 +183,8 @@ impl Running {
             rests.get(rests.len() / 2).copied()
         };
         let cut = (0..slices).filter_map(middle).max()?;
+        let continuing = self.parts.iter().filter(|part| part.listing.rest().is_some());
+        self.continuing = continuing.map(|part| part.link).collect();
         self.parts.iter_mut().for_each(|part| part.listing.extend_past(cut));
         Some(cut)
     }
@@ -196,7 +201,6 @@ impl Running {
         let all: Links = self.parts.iter().map(|part| part.link).collect();
         Found {
             began: self.began,
-            since: self.search.since,
             answered: all
                 .without(self.parts.iter().filter(unanswered).map(|part| part.link).collect()),
             holders: self
@@ -207,6 +211,7 @@ impl Running {
                 .collect(),
             flooded: self.parts.iter().any(|part| part.listing.truncated),
             next: self.cut.flatten(),
+            continuing: self.continuing,
         }
     }
 }
@@ -237,8 +242,10 @@ impl Net {
             parts,
             began: io.now,
             progress: io.now,
+            first: None,
             majority: None,
             cut: None,
+            continuing: Links::default(),
             found: None,
         };
         self.searches.insert(SearchId(self.serial), running);
@@ -253,11 +260,11 @@ impl Net {
             // The relay list has changed under it.
             return Some(Found {
                 began: Duration::ZERO,
-                since: None,
                 answered: nothing,
                 holders: nothing,
                 flooded: false,
                 next: None,
+                continuing: nothing,
             });
         };
         let found = running.found?;
@@ -274,23 +281,24 @@ impl Net {
         self.searches.remove(&id);
     }
 
-    /// Counts results toward a page. `ids` is empty if the event came whole.
+    /// Counts results toward a page. `ids` is empty if the event came whole. Says whether the page had room.
     pub(super) fn listed(
         &mut self,
         (id, link, subscription): (SearchId, usize, Subscription),
         ids: &[ShortId],
         oldest: u64,
         now: Duration,
-    ) {
-        let Some(running) = self.searches.get_mut(&id) else { return };
+    ) -> bool {
+        let Some(running) = self.searches.get_mut(&id) else { return false };
         running.progress = now;
-        if let Some(asked) = running.asked(link, subscription).and_then(|part| part.asked.as_mut())
-            && asked.count < asked.page.limit
-        {
-            asked.count += ids.len().max(1);
-            asked.oldest = asked.oldest.min(oldest);
-            asked.ids.extend(ids.iter().take(asked.page.limit));
-        }
+        let asked = running.asked(link, subscription).and_then(|part| part.asked.as_mut());
+        let Some(asked) = asked.filter(|asked| asked.count < asked.page.limit) else {
+            return false;
+        };
+        asked.count += ids.len().max(1);
+        asked.oldest = asked.oldest.min(oldest);
+        asked.ids.extend(ids.iter().take(asked.page.limit));
+        true
     }
 
     /// A page has ended. `answered` is false if the relay refused it.
@@ -334,7 +342,7 @@ impl Net {
             if running.cut.is_none() {
                 running.cut = Some(running.choose_cut());
                 if running.cut.flatten().is_some() && self.ask_pages(id, running, io) {
-                    running.majority = None;
+                    (running.first, running.majority) = (None, None);
                     io.wake_at(io.now + STRAGGLERS.0);
                     continue;
                 }
@@ -362,6 +370,7 @@ impl Net {
                 *progress = io.now.min(self.last_fetched.max(*progress));
             }
             let backed_up = search.lane == Lane::Copy && self.publications.len() > REFILL_WINDOW;
+            let doubted = self.is_doubted(part.link, io.now);
             let link = &mut self.links[part.link];
             let as_ids = search.method != Method::Direct && link.announces();
             let size = link.page(as_ids && search.lane != Lane::Copy);
@@ -369,7 +378,7 @@ impl Net {
                 continue;
             };
             // Only a relay that lists what it will not serve can keep a listing going for ever.
-            if part.listing.listed > 0 && !link.has_credit(io.now) && search.lane != Lane::Copy {
+            if part.listing.listed > 0 && doubted && search.lane != Lane::Copy {
                 part.failed = !search.patient;
                 io.wake_at(io.now + CREDIT_EVERY);
                 continue;
@@ -409,6 +418,13 @@ impl Net {
         }
         if running.search.patient {
             return false;
+        }
+        // Without a majority to wait from, a liar could drip results for ever. A refill takes as long as it takes.
+        if busy != asked && running.search.lane != Lane::Copy {
+            let first = *running.first.get_or_insert(io.now);
+            if io.due(first + LONGEST_SEARCH) {
+                return true;
+            }
         }
         let round_trip = self.round_trip();
         if asked.without(busy).count() <= asked.count() / 2 {

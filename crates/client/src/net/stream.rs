@@ -1,5 +1,6 @@
 //! Listening: whole events from one relay, ids from the others, and no gap across lost connections.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::MemberKey;
@@ -37,7 +38,11 @@ pub struct Listening {
     pub confirmed: bool,
     /// What the relay received from this moment on has yet to be asked for.
     gap: Option<Gap>,
+    /// Addresses that are no longer listened to, and that the gap covers too.
+    former: BTreeSet<Tag>,
     pub resuming: Option<SearchId>,
+    /// Since when its announcements have gone unheeded, which becomes a gap after a while.
+    pub ignored: Option<Duration>,
 }
 
 /// So many seconds before a time on the client's clock, which itself starts too late to name last week.
@@ -124,6 +129,12 @@ impl Net {
         }
     }
 
+    /// Has the links that have a gap in the chat look at `addresses` too when they fill it.
+    pub fn resume_also_at(&mut self, addresses: &[Tag]) {
+        let chat = self.links.iter_mut().map(|link| &mut link.listening[Lane::Chat as usize]);
+        chat.filter(|chat| chat.gap.is_some()).for_each(|chat| chat.former.extend(addresses));
+    }
+
     /// The links that are sending a stream live, whatever backlog they have yet to fetch.
     pub fn subscribed(&self, lane: Lane) -> Links {
         self.links_where(|link| link.listening[lane as usize].confirmed)
@@ -142,7 +153,10 @@ impl Net {
     pub fn heard_until(&self, lane: Lane, quorum: usize) -> Option<Duration> {
         let hearing = self.hearing(lane);
         let links = self.links.iter().enumerate().filter(|(index, _)| hearing.has(*index));
-        let mut answered: Vec<_> = links.filter_map(|(_, link)| link.answered).collect();
+        let heeded = |link: &super::Link| {
+            link.answered.min(link.listening[lane as usize].ignored.or(link.answered))
+        };
+        let mut answered: Vec<_> = links.filter_map(|(_, link)| heeded(link)).collect();
         answered.sort_unstable();
         answered.into_iter().nth_back(quorum.saturating_sub(1))
     }
@@ -248,7 +262,14 @@ impl Net {
     }
 
     fn resume(&mut self, index: usize, lane: Lane, io: &mut Io) {
-        let listening = &self.links[index].listening[lane as usize];
+        let link = &mut self.links[index];
+        let listening = &mut link.listening[lane as usize];
+        if listening.resuming.is_none()
+            && let Some(at) = listening.ignored.take_if(|at| io.due(*at + IGNORED))
+        {
+            listening.widen(Gap { at, before_s: 0 }, io.now);
+            link.probe_soon |= lane == Lane::Control;
+        }
         let (Some(gap), Some(_)) = (listening.gap, listening.subscription) else { return };
         let resuming = match listening.resuming {
             // The control log needs no dates: a probe finds its newest events, and those name the rest.
@@ -257,7 +278,9 @@ impl Net {
                 let link = &self.links[index];
                 let since = link.unix_s(io).saturating_sub(gap.age_s(io.now) + link.slack_s());
                 let count = if lane == Lane::Chat { RESUME_EVENTS } else { DESK_BACKLOG.1 };
-                let search = Search::new(lane, self.streams[lane as usize].addresses.clone());
+                let mut addresses = self.streams[lane as usize].addresses.clone();
+                addresses.extend(&link.listening[lane as usize].former);
+                let search = Search::new(lane, addresses);
                 Some(self.search(
                     search.since(since).newest(count).on(Links::only(index)).patiently(),
                     io,
@@ -275,6 +298,7 @@ impl Net {
                 {
                     io.emit(Event::Gap { until });
                 }
+                self.links[index].listening[lane as usize].former.clear();
                 None
             }
         };

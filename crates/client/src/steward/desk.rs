@@ -35,6 +35,8 @@ type Stamp = (u64, [u8; 8]);
 #[derive(Debug, Default)]
 pub struct Desk {
     joins: BTreeMap<MemberKey, Join>,
+    /// How many of those name each invite, at most.
+    by_invite: BTreeMap<InviteId, usize>,
     /// The round of each request to leave, and when it came.
     leaves: BTreeMap<MemberKey, (u32, Duration)>,
     /// The date of each member's last request of another kind, so that a replay is not answered again.
@@ -64,15 +66,19 @@ impl Desk {
                     (known.round, known.at, judge(core, member, known).is_some())
                         > (round, at, false)
                 });
-                // When the desk is full, those who find no room ask again.
-                let room = self.joins.len() < DESK_REQUESTS;
+                // No invite takes more room than it leaves for the others. Those who find none ask again.
+                let taken = self.by_invite.get(&invite).copied().unwrap_or(0);
+                let room = self.joins.len() + taken < DESK_REQUESTS;
                 if !replayed && room && (!core.settled || judge(core, member, &join).is_some()) {
                     let seen = self
                         .joins
                         .get(&member)
                         .filter(|known| known.round == round)
                         .map_or(seen, |known| known.seen);
-                    self.joins.insert(member, Join { seen, ..join });
+                    let known = self.joins.insert(member, Join { seen, ..join });
+                    if known.is_none_or(|known| known.invite != invite) {
+                        self.by_invite.insert(invite, taken + 1);
+                    }
                     self.version += 1;
                 }
             }
@@ -102,6 +108,12 @@ impl Desk {
             last_asked.insert(asker, this);
         }
         new
+    }
+
+    fn keep_joins(&mut self, keep: impl Fn(MemberKey, &Join) -> bool) {
+        self.joins.retain(|&member, join| keep(member, join));
+        self.by_invite.clear();
+        self.joins.values().for_each(|join| *self.by_invite.entry(join.invite).or_default() += 1);
     }
 
     pub fn can_approve(&self, core: &Core, member: MemberKey) -> bool {
@@ -155,7 +167,7 @@ impl Desk {
             }
         }
         let events = actions.into_iter().map(|action| signer.sign(core, action)).collect();
-        self.joins.retain(|member, _| !members.contains(member));
+        self.keep_joins(|member, _| !members.contains(&member));
         self.version += 1;
         handover.welcome(Scope::Community, members.into_iter().collect());
         Some(events)
@@ -181,7 +193,7 @@ impl Desk {
         if !self.due.is_some_and(|due| core.io.due(due)) || !presence.is_informed() {
             return;
         }
-        self.joins.retain(|&member, join| judge(core, member, join).is_some());
+        self.keep_joins(|member, join| judge(core, member, join).is_some());
         self.leaves.retain(|&member, (round, _)| {
             core.authority.is_member(Scope::Community, member)
                 && *round >= rules::round(&core.authority, member)

@@ -28,6 +28,8 @@ pub struct Handover {
     welcomed: BTreeMap<Scope, Vec<MemberKey>>,
     asked: BTreeMap<MemberKey, Asked>,
     times: Option<Recent<(MemberKey, EventId), u32>>,
+    /// Until when each member's requests so far have used up their allowance.
+    spent: Option<Recent<MemberKey, Duration>>,
     /// Something has been asked since we last looked.
     news: bool,
     /// We have set about opening every earlier epoch, to have them for newcomers.
@@ -47,6 +49,12 @@ impl Handover {
         let Some(&first) = epochs.first().filter(|_| self.asked.len() < DESK_REQUESTS) else {
             return;
         };
+        let spent = self.spent.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
+        let until = spent.get(&member).map_or(core.io.now, |&until| until.max(core.io.now));
+        if until > core.io.now + KEY_REQUEST_BURST {
+            return;
+        }
+        spent.insert(member, until + KEY_REQUEST.0 + KEY_REQUEST.1 * epochs.len() as u32);
         let counts = self.times.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
         let times = counts.get(&(member, first)).map_or(1, |times| times + 1);
         counts.insert((member, first), times);

@@ -69,6 +69,8 @@ pub struct Rotor {
     loading: bool,
     /// The epoch whose cohorts have been compared with the roster.
     compared: Option<EventId>,
+    /// The epoch whose audience has been, since verdicts last changed.
+    audience_checked: Option<EventId>,
     /// The epoch that the fields below are about.
     epoch: Option<EventId>,
     /// Since when something has been wrong that only a rotation mends.
@@ -147,7 +149,7 @@ impl Rotor {
         unattended: bool,
     ) {
         if !core.settled {
-            self.schedule = Schedule::default();
+            (self.schedule, self.audience_checked) = (Schedule::default(), None);
             return self.abandon(core);
         }
         self.survey(core, tools, presence, scope);
@@ -251,6 +253,11 @@ impl Rotor {
             self.someone_is_left_out(core);
         }
         let Some(epoch) = epoch else { return };
+        if (self.audience_checked.replace(epoch) != Some(epoch) || core.news.revised)
+            && core.authority.has_intruder(scope)
+        {
+            self.someone_is_left_out(core);
+        }
         let wronged = match tools.epochs.want(core, epoch) {
             Some(Attempt::Refused(Refusal::Rubbish { maker })) => {
                 self.distrusted.insert(maker);

@@ -68,6 +68,13 @@ impl Schedule {
             {
                 self.last_rotation = Some(now);
             }
+            // A removal that arrives together with its rotation is never pending, and yet the next is not a lone one.
+            let answered = core.news.placed.iter().filter(|event| {
+                is_forced(event.action())
+                    && core.authority.in_past(event.id(), rotation.id())
+                    && core.authority.verdict(event.id()).is_some_and(|verdict| verdict.counts())
+            });
+            self.last_removal = self.last_removal.max(answered.map(|event| claimed(event)).max());
             let pending = core.authority.pending_removals(scope);
             let mut missed = pending
                 .iter()

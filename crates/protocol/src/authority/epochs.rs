@@ -258,6 +258,17 @@ impl Authority {
         self.audience(rotation).is_some_and(|audience| audience.contains(key))
     }
 
+    /// Whether the current epoch's key went to an account whose admission has since turned out void. Rule 8 allows
+    /// that, and no removal calls for a rotation.
+    pub fn has_intruder(&self, scope: Scope) -> bool {
+        self.epoch(scope).and_then(|epoch| self.audience(epoch)).is_some_and(|audience| {
+            audience.disputed().into_iter().any(|key| {
+                let account = self.view().account(scope, key);
+                !account.member && account.standing.is_empty() && audience.contains(key)
+            })
+        })
+    }
+
     /// See [`Audience::left_out_by_removal`].
     pub fn left_out_by_removal(&self, rotation: EventId, key: MemberKey) -> bool {
         self.audience(rotation).is_some_and(|audience| audience.left_out_by_removal(key))

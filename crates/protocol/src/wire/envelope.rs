@@ -149,6 +149,15 @@ impl<'a> Received<'a> {
         json.strip_prefix("{\"id\":\"")?.get(..64)?.parse().ok()
     }
 
+    /// The date by which a relay sorts an event, even one that is otherwise unreadable.
+    pub fn claimed_date(json: &str) -> Option<u64> {
+        #[derive(Deserialize)]
+        struct Dated {
+            created_at: u64,
+        }
+        serde_json::from_str(json).ok().map(|Dated { created_at }| created_at)
+    }
+
     /// Checks the Nostr signature, which makes the event fit to pass on and shows that `pubkey` published it.
     pub fn authenticate(&self) -> Result<Envelope, EnvelopeError> {
         let mut signature = [0; 64];
