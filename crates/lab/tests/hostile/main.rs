@@ -1,7 +1,9 @@
-//! Single attacks on real clients, each of which once worked. `journal/hostile-review-of-the-protocol.md` has their story.
+//! Single attacks on real clients, each of which once worked. `journal/hostile-review-*.md` has their story.
 
 mod eclipse;
+mod fuzz;
 mod moot;
 mod outsiders;
+mod relays;
 mod staff;
 mod talkers;

@@ -1,12 +1,12 @@
 //! A small community on a virtual clock, whose members can also sign and publish whatever they like.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_client::{
     Arrival, Client, Command, Connection, Event, InviteTerms, Membership, Now, Outcome, Output,
-    Saved, Setting, Setup, StaffCommand, Write,
+    RelayInfo, Saved, Setting, Setup, StaffCommand, Write,
 };
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field, Permissions, Rank};
@@ -27,7 +27,6 @@ pub const MEG: usize = 2;
 pub const XAN: usize = 3;
 pub const YUL: usize = 4;
 
-const RELAYS: usize = 3;
 const TICK: Duration = Duration::from_millis(20);
 
 /// The link over which hostile envelopes arrive. Nobody hears its answers.
@@ -40,7 +39,24 @@ pub struct Member {
     pub log: Vec<Arc<ControlEvent>>,
     pub running: bool,
     pub received_bytes: usize,
+    /// How long frames take to reach it.
+    pub lag: Duration,
+    on_the_way: VecDeque<(Duration, Connection, String)>,
 }
+
+/// A frame on its way from a relay to a member, and the frame that brought it about.
+pub struct Passing<'a> {
+    pub relay: usize,
+    pub member: usize,
+    pub cause: &'a str,
+    pub frame: String,
+}
+
+/// Gives the frames that arrive instead.
+type Tamper = Box<dyn FnMut(Passing<'_>) -> Vec<String>>;
+
+/// Changes what a relay says of itself.
+type Boast = Box<dyn FnMut(usize, &mut RelayInfo)>;
 
 pub struct Moot {
     pub members: Vec<Member>,
@@ -48,6 +64,8 @@ pub struct Moot {
     pub relays: Vec<Option<Relay>>,
     pub address: Address,
     pub rng: ChaCha20Rng,
+    pub tamper: Tamper,
+    pub boast: Boast,
     /// The member, connection and relay of each link.
     links: Vec<(usize, Connection, usize)>,
     numbers: BTreeMap<(usize, Connection), usize>,
@@ -70,14 +88,21 @@ fn clocks(elapsed: Duration) -> Now {
 impl Moot {
     /// Ann is an admin, Meg a moderator, and Xan and Yul members. All follow #general, and only the owner is a steward.
     pub fn new() -> Self {
-        let urls = (0..RELAYS).map(|relay| format!("ws://{relay}")).collect();
+        Self::on(3, false)
+    }
+
+    /// The same on so many relays, with or without the `have` extension.
+    pub fn on(relays: usize, announces: bool) -> Self {
+        let urls = (0..relays).map(|relay| format!("ws://{relay}")).collect();
         let owner = Client::found(clocks(Duration::ZERO), setup(OWNER), "Moot", urls).unwrap();
-        let plot = RelayPlot { announces: false, page: 500, tricks: Vec::new() };
+        let plot = RelayPlot { announces, page: 500, tricks: Vec::new() };
         let mut moot = Self {
             address: owner.address(),
             members: Vec::new(),
-            relays: (0..RELAYS).map(|_| Some(Relay::new(&plot))).collect(),
+            relays: (0..relays).map(|_| Some(Relay::new(&plot))).collect(),
             rng: ChaCha20Rng::seed_from_u64(0),
+            tamper: Box::new(|passing| vec![passing.frame]),
+            boast: Box::new(|_, _| {}),
             links: Vec::new(),
             numbers: BTreeMap::new(),
             elapsed: Duration::ZERO,
@@ -109,6 +134,8 @@ impl Moot {
             log: Vec::new(),
             running: true,
             received_bytes: 0,
+            lag: Duration::ZERO,
+            on_the_way: VecDeque::new(),
         });
     }
 
@@ -136,6 +163,7 @@ impl Moot {
         {
             self.relays[relay].iter_mut().for_each(|relay| relay.disconnect(link));
         }
+        self.members[member].on_the_way.clear();
         let saved = Saved { log: Arc::new(log), records: Vec::new() };
         let client = Client::open(self.now(), setup(member), self.address.clone(), saved).unwrap();
         (self.members[member].client, self.members[member].running) = (client, true);
@@ -269,13 +297,16 @@ impl Moot {
 
     /// Sends the stewards a request that no honest client would.
     pub fn ask(&mut self, member: usize, ask: Ask) {
-        let Action::Genesis { door, .. } = *self.fold(member).genesis().unwrap().action() else {
+        self.ask_as(&self.secret_key(member), ask);
+    }
+
+    pub fn ask_as(&mut self, key: &SecretKey, ask: Ask) {
+        let Action::Genesis { door, .. } = *self.fold(OWNER).genesis().unwrap().action() else {
             unreachable!()
         };
-        let request = Request { member: self.key(member), round: 0, at: self.unix_s(), ask };
-        let sealed =
-            request.seal(&self.secret_key(member), self.address.community, door, &mut self.rng);
-        self.publish(member, |publisher, rng| publisher.request(sealed.unwrap(), rng));
+        let request = Request { member: key.public(), round: 0, at: self.unix_s(), ask };
+        let sealed = request.seal(key, self.address.community, door, &mut self.rng);
+        self.publish(XAN, |publisher, rng| publisher.request(sealed.unwrap(), rng));
     }
 
     /// Gives every relay an envelope signed with a member's key.
@@ -287,20 +318,48 @@ impl Moot {
         let (key, date) = (self.secret_key(member), self.unix_s());
         let envelope =
             make(Publisher { control: &self.address.control, key: &key, date }, &mut self.rng);
-        (0..RELAYS).for_each(|relay| self.send(relay, ATTACKER, &envelope.frame));
+        (0..self.relays.len()).for_each(|relay| self.send(relay, ATTACKER, &envelope.frame));
     }
 
-    fn send(&mut self, relay: usize, link: usize, frame: &str) {
-        let (now, date) = (self.now(), self.unix_s());
-        let Some(relay) = &mut self.relays[relay] else { return };
-        for reply in relay.handle(date, link, frame).unwrap() {
+    fn send(&mut self, relay: usize, link: usize, cause: &str) {
+        let date = self.unix_s();
+        let Some(server) = &mut self.relays[relay] else { return };
+        for reply in server.handle(date, link, cause).unwrap() {
             if let Some(&(member, connection, _)) = self.links.get(reply.link)
                 && self.members[member].running
             {
-                self.members[member].received_bytes += reply.frame.len();
-                self.members[member].client.handle_frame(now, connection, &reply.frame);
+                for frame in (self.tamper)(Passing { relay, member, cause, frame: reply.frame }) {
+                    self.deliver(member, connection, frame);
+                }
             }
         }
+    }
+
+    fn deliver(&mut self, member: usize, connection: Connection, frame: String) {
+        let (now, member) = (self.now(), &mut self.members[member]);
+        member.received_bytes += frame.len();
+        match member.lag {
+            Duration::ZERO => member.client.handle_frame(now, connection, &frame),
+            lag => member.on_the_way.push_back((now.elapsed + lag, connection, frame)),
+        }
+    }
+
+    /// Has a relay say something unasked.
+    pub fn inject(&mut self, relay: usize, member: usize, frame: String) {
+        let link = self.links.iter().rfind(|link| (link.0, link.2) == (member, relay)).unwrap();
+        self.deliver(member, link.1, frame);
+    }
+
+    /// Takes a relay down. Put it back in `relays` to bring it up again.
+    pub fn stop_relay(&mut self, relay: usize) -> Option<Relay> {
+        let (now, mut server) = (self.now(), self.relays[relay].take()?);
+        for (link, &(member, connection, _)) in
+            self.links.iter().enumerate().filter(|(_, link)| link.2 == relay)
+        {
+            server.disconnect(link);
+            self.members[member].client.handle_disconnected(now, connection);
+        }
+        Some(server)
     }
 
     /// Starts a member that was stopped, on new connections.
@@ -315,20 +374,38 @@ impl Moot {
     pub fn wait(&mut self, seconds: u64) {
         let until = self.elapsed + Duration::from_secs(seconds);
         while self.elapsed < until {
-            self.elapsed += TICK;
-            for member in 0..self.members.len() {
-                if self.members[member].running {
-                    self.run(member);
-                }
+            self.tick();
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.elapsed += TICK;
+        for member in 0..self.members.len() {
+            if self.members[member].running {
+                self.run(member);
             }
         }
     }
 
     fn run(&mut self, member: usize) {
         let now = self.now();
-        if self.members[member].client.poll_timeout() <= now.elapsed {
-            self.members[member].client.handle_timeout(now);
+        let Member { client, on_the_way, .. } = &mut self.members[member];
+        let arrived = on_the_way.partition_point(|(due, ..)| *due <= now.elapsed);
+        for (_, connection, frame) in on_the_way.drain(..arrived) {
+            client.handle_frame(now, connection, &frame);
         }
+        // A client that was last told the time a tick ago may ask for a moment that has passed since, but only once.
+        for _ in 0..2 {
+            if self.members[member].client.poll_timeout() <= now.elapsed {
+                self.members[member].client.handle_timeout(now);
+            }
+            self.carry_out(member);
+        }
+        assert!(self.members[member].client.poll_timeout() > now.elapsed, "its driver would spin");
+    }
+
+    fn carry_out(&mut self, member: usize) {
+        let now = self.now();
         while let Some(output) = self.members[member].client.poll_output() {
             match output {
                 Output::Connect { connection, url } => {
@@ -337,8 +414,10 @@ impl Moot {
                     self.links.push((member, connection, relay));
                     let client = &mut self.members[member].client;
                     match &self.relays[relay] {
-                        Some(relay) => {
-                            client.handle_connected(now, connection, relay.info(now.unix_ms / 1000))
+                        Some(server) => {
+                            let mut info = server.info(now.unix_ms / 1000);
+                            (self.boast)(relay, &mut info);
+                            client.handle_connected(now, connection, info)
                         }
                         None => client.handle_disconnected(now, connection),
                     }

@@ -1,7 +1,10 @@
 //! What sitting and former staff have tried.
 
+use std::time::Duration;
+
 use folkmoot_client::{Command, Event, Hold, Membership, Progress, Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, Draft, Edit, Field, Permissions, Rank, Value};
+use folkmoot_protocol::control::{Action, Admission, Draft, Edit, Field, Permissions, Rank, Value};
+use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, PublicKey, RoleId, Scope};
 use folkmoot_protocol::keys::{Forest, ScopeRoster};
 use folkmoot_protocol::message::Body;
@@ -147,4 +150,50 @@ fn the_banned_cannot_bury_their_ban_under_replays() {
         });
         assert_eq!(Vec::from_iter(sealed), [moot.epoch()], "member {banned} was banned");
     }
+}
+
+#[test]
+fn an_admin_who_keeps_appointing_cannot_keep_a_returning_owner_from_demoting_her() {
+    let mut moot = Moot::new();
+    let (ann, mut draft) = (moot.key(ANN), moot.draft(ANN, Action::Resign));
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    moot.members[OWNER].lag = Duration::from_millis(100);
+    moot.restart(OWNER);
+    moot.command(OWNER, Command::Staff(StaffCommand::Demote(ann)));
+    let began = moot.unix_s();
+    while moot.fold(OWNER).rank(ann) == Rank::ADMIN {
+        assert!(moot.unix_s() < began + 10, "the owner never got to sign");
+        let (to, door) = (PublicKey(crypto::random(&mut moot.rng)), Box::default());
+        let permissions = Permissions::MODERATOR;
+        draft.action = Action::Grant { to, rank: Rank::MODERATOR, permissions, role: None, door };
+        draft.parents = vec![moot.forge(ANN, draft.clone())];
+        (0..3).for_each(|_| moot.tick());
+    }
+}
+
+/// ```text
+/// Meg admits the newcomer <- Ann demotes Meg <- Ann rotates
+/// the owner demotes Meg, having seen none of it
+/// ```
+#[test]
+fn an_account_whose_admission_turns_out_void_is_locked_out() {
+    let mut moot = Moot::new();
+    let (meg, intruder) = (moot.key(MEG), moot.secret_key(9).public());
+    let unaware = Draft { under: None, ..moot.draft(OWNER, Action::Demote { target: meg }) };
+    let members = vec![Admission { member: intruder, identity: None }];
+    let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
+    moot.forge(MEG, moot.draft(MEG, admit));
+    moot.members[OWNER].running = false;
+    moot.order(ANN, StaffCommand::Demote(meg));
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    moot.wake(OWNER);
+    moot.wait(10);
+    assert!(moot.fold(OWNER).in_audience(moot.epoch(), intruder));
+    moot.forge(OWNER, unaware);
+    assert!(!moot.fold(OWNER).is_member(Scope::Community, intruder));
+    moot.wait(5);
+    let epoch = moot.epoch();
+    assert!(!moot.fold(OWNER).in_audience(epoch, intruder));
+    moot.wait(60);
+    assert_eq!(moot.epoch(), epoch);
 }

@@ -1,10 +1,10 @@
 //! What members and former members have tried with messages and requests.
 
-use folkmoot_client::{Command, Membership, Setting};
+use folkmoot_client::{Command, InviteTerms, Membership, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field};
-use folkmoot_protocol::crypto;
+use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{PublicKey, Scope};
-use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::request::{Ask, Endorsement};
 
 use crate::moot::*;
 
@@ -113,4 +113,40 @@ fn bytes_to_a_bystander(asks: bool) -> usize {
     }
     moot.wait(2);
     moot.members[YUL].received_bytes - before
+}
+
+#[test]
+fn a_member_cannot_have_stewards_deliver_keys_without_end() {
+    let mut moot = Moot::new();
+    let stored = |moot: &Moot| {
+        let owner = moot.key(OWNER).to_string();
+        moot.relays[0].as_ref().unwrap().events().filter(|json| json.contains(&owner)).count()
+    };
+    let before = stored(&moot);
+    for n in 0..500 {
+        moot.ask(XAN, Ask::Keys { epochs: vec![moot.epoch()], rubbish: n % 2 == 0 });
+        moot.tick();
+    }
+    let deliveries = stored(&moot) - before;
+    assert!((1..100).contains(&deliveries), "{deliveries} deliveries in 10 s");
+}
+
+#[test]
+fn filling_the_desk_through_one_invite_leaves_room_for_the_others() {
+    let mut moot = Moot::new();
+    let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
+    let Outcome::Invite(leaked) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let (invite, leaked, community) = (moot.invite(), leaked.key(), moot.address.community);
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    let others = [1, 2].map(|relay| moot.stop_relay(relay));
+    for _ in 0..20_000 {
+        let key = SecretKey::random(&mut moot.rng);
+        let [invite, identity] =
+            [&leaked, &key].map(|by| Box::new(Endorsement::new(by, community, key.public())));
+        moot.ask_as(&key, Ask::Join { invite, identity, name: String::new() });
+    }
+    moot.relays.splice(1.., others);
+    let newcomer = moot.arrive(&invite);
+    moot.wait(15);
+    assert_eq!(moot.members[newcomer].client.status().membership, Membership::Member);
 }
