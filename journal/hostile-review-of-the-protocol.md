@@ -80,21 +80,20 @@ the cohorts leave someone else out. Backdating works in history.
 
 ## Open
 
+Four more were closed by [the next review](hostile-review-of-the-client.md#left-open-by-the-first-review).
+
 | Severity | Finding | Why it stays |
 | --- | --- | --- |
-| Medium | Rule 8 lets an epoch stay sendable though a second ending has voided the admission of someone in its audience. They read on until the next rotation | The shared histories are written to this rule. Stewards could rotate on it without changing the rule |
-| Medium | Stewards answer requests for keys without a rate limit, each costing up to 256 audiences. Anyone who had an invite can also fill the desk | Found by reading, and not measured |
-| Medium | A new connection is vetted again whenever the staff changes. An admin who appoints faster than once a round trip could keep a returning owner from signing | Found by reading: these tests have no network delay. A cap on the rounds would end it |
 | Medium | Sitting staff can make every later newcomer's fold slow | [Measured](ordering-concurrent-edits.md#terms-under-attack). It needs checkpoints |
 | Medium | Backdated messages pass timeouts, lockdown and slow mode in history, and those who left can add to it | Nothing proves a date |
 | Low | A member who leaves and rejoins now holds a private channel's sends until one of its admins is online | The price of the fix above |
 | Low | Sitting staff can still crowd out their equals' newest events | They could as well hand over the key |
-| Low | A steward signs copied parcels with its own key for a relay that refuses old dates, whoever made them | By reading. It gets junk past the filter on authors, on that relay |
 | Low | Parked events of outsiders never expire, and are looked through on every turn | By reading. Bounded at 16 MiB |
 | Low | Messages name an epoch by 12 bytes, so a rotator who grinds 2^48 hashes can make two that readers confuse | It ends with the next rotation |
 | Low | Nothing checks a link's owner and control key against the genesis | A forged link can already name lying relays |
 
-The first of these replays as `"epoch":"r","sendable":true`, with Xan in the audience of `r` and not among the members:
+One of the four was that rule 8 lets an epoch stay sendable though a second ending has voided the admission of someone in its
+audience. It replays as `"epoch":"r","sendable":true`, with Xan in the audience of `r` and not among the members:
 
     {"steps":[{"id":"ga","by":"owner","do":"grant","target":"ann","rank":50},{"id":"gm","by":"owner","do":"grant","target":"meg","rank":10,"saw":["ga"]},{"id":"a","by":"meg","under":"gm","do":"admit","target":"xan","saw":["gm"]},{"id":"d1","by":"ann","under":"ga","do":"demote","target":"meg","saw":["a"]},{"id":"r","by":"ann","under":"ga","do":"rotate","saw":["d1"]},{"id":"d2","by":"owner","do":"demote","target":"meg","saw":["gm"]}]}
 
