@@ -54,3 +54,8 @@ often, which is the relay's `--batch-delay-ms`, and is paid for in latency.
 
 A 50-second copy of Tidewater at full size had 15 to 24 cores here, and fell behind in every attempt. Its best
 first second had a median of 33 ms and a p99 of 197 ms.
+
+A smaller copy (4,000 online, 1,000 messages a second for 130 s, 350 raiders, 60 returners, the three liars) used about
+10 cores and kept every promise in both of its runs, the second with the busiest honest relay killed for 15 s. Both
+missed the limit of 250 ms: the p99 was 999 ms and 614 ms, with medians of 19 and 20 ms. The slowest stretch was the
+20 s in which the returners came back.
