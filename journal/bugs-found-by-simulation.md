@@ -52,3 +52,4 @@ Plots gained crowds and the small quorum at da94bb1, so a seed before that is an
 | 3efeee9 | 0..2500 | 0 | |
 | 3efeee9 | 0..2500, `--insider` | 2 | Like bug 7 |
 | b3d9be6 | 2500..14500 | 12 | Bugs 9 to 14, and four false alarms |
+| 6643d84 | 2500..5500, `--insider` | 0 | |

@@ -78,3 +78,12 @@ Each was a false alarm from the simulator, and was settled by the design's words
   that is getting past a rotation whose parent is withheld.
 - With a small quorum, the far side of a partition goes on under a key that a readmitted account may never be given.
 - A readmission that turns out void rightly lets its account be heard until the reader learns of that.
+
+## Under load
+
+At 5330138 we ran 16 of `scenarios/faults`, once each, with real relay processes: `ban-wave`, `demotion-races-ban`,
+`return-after-200-epochs`, `seven-relays-lost`, `partition-majority`, `partition-any-three`, `removed-maker`,
+`removed-keep-posting`, `rotator-killed`, `no-staff-online`, `staff-backdate`, `staff-race-rotations`, `eight-liars`,
+`relays-discard`, `relays-lose-power` and `relays-come-back-empty`. All passed, and every promise had cases: 2,347,856 of
+`delivery`, 125,396 of `secrecy`, 102,477 of `no_stale_key`, 3,517 of `adoption`, and 12 of `bans_batch`, the fewest. The
+simulator broke `no_stale_key` and `delivery` on that same commit, so these runs alone would have said too little.
