@@ -143,8 +143,12 @@ impl Core {
 
     /// Sends the stewards a request. Whoever needs an answer asks again until they have one.
     pub fn ask(&mut self, ask: Ask) {
+        self.ask_as_of(self.io.unix_s(), ask);
+    }
+
+    pub fn ask_as_of(&mut self, at: u64, ask: Ask) {
         let round = rules::round(&self.authority, self.key());
-        let request = Request { member: self.key(), round, at: self.io.unix_s(), ask };
+        let request = Request { member: self.key(), round, at, ask };
         let Some(door) = self.door() else { return };
         // With a door that is no key, the owner has made a community that nobody can ask anything of.
         if let Ok(sealed) = request.seal(&self.me, self.address.community, door, &mut self.io.rng) {

@@ -149,17 +149,18 @@ impl Standing {
         if !outdated && !core.io.due(self.ask_at) {
             return;
         }
-        let ask = match &self.wish {
-            Some(Wish::Join { invite, .. }) if !core.is_member() => {
+        let (at, ask) = match &self.wish {
+            // Every repeat has the date of the wish, so that we and the stewards agree on whether it was declined.
+            Some(Wish::Join { invite, at }) if !core.is_member() => {
                 let identity =
                     Box::new(Endorsement::new(&self.identity, core.address.community, core.key()));
-                Ask::Join { invite: invite.clone(), identity, name: core.name.clone() }
+                (*at, Ask::Join { invite: invite.clone(), identity, name: core.name.clone() })
             }
-            Some(Wish::Leave { .. }) if core.settled => Ask::Leave,
+            Some(Wish::Leave { .. }) if core.settled => (core.io.unix_s(), Ask::Leave),
             _ => return,
         };
         let patience = if ask == Ask::Leave { DESK_BATCH.1 } else { DESK_BATCH.0 };
-        core.ask(ask);
+        core.ask_as_of(at, ask);
         self.ask_at = core.io.now + patience + core.io.backoff(ASK_AGAIN, self.asks);
         core.io.wake_at(self.ask_at);
         (self.asks, self.round) = (self.asks + 1, Some(round));

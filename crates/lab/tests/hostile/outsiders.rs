@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use folkmoot_client::StaffCommand;
-use folkmoot_protocol::control::{Action, ControlEvent, Draft};
+use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::pack::pack;
@@ -107,4 +107,30 @@ fn packs_that_follow_nothing_take_little_memory() {
         }
     });
     assert!(held.bytes_current < 40 << 20, "{} MB", held.bytes_current >> 20);
+}
+
+#[test]
+fn the_declined_are_back_in_the_queue_when_they_ask_again_and_not_before() {
+    let mut moot = Moot::new();
+    moot.set(OWNER, Field::Lockdown, Setting::Number(1));
+    let invite = moot.invite();
+    let zed = moot.arrive(&invite);
+    let decline = StaffCommand::Decline(vec![moot.key(zed)]);
+    let waiting = |moot: &mut Moot| {
+        moot.wait(2);
+        moot.members[OWNER].client.applicants().len()
+    };
+    assert_eq!(waiting(&mut moot), 1);
+    moot.order(OWNER, decline.clone());
+    assert_eq!(waiting(&mut moot), 0);
+    moot.command(zed, Command::Join(Box::new(invite)));
+    assert_eq!(waiting(&mut moot), 1);
+
+    // On its return the client repeats its request before it has read the answer.
+    moot.members[zed].running = false;
+    moot.wait(30);
+    moot.order(OWNER, decline);
+    moot.wait(60);
+    moot.wake(zed);
+    assert_eq!(waiting(&mut moot), 0);
 }
