@@ -90,6 +90,22 @@ match both. A role badge cannot be forged, and the profile shows the whole key.
 - **The ban button could act on the last filter's selection** while a new one loaded. Found by reading; it is now disabled meanwhile.
 - axe found that one of the eight emblem colours was too light for white initials, which showed only when a community's random id picked it.
 
+An independent review then brought about each state that nobody had yet seen on screen, by stopping apps and by holding
+back frames in front of real relays (`web/tests/waiting.spec.ts` and `door.spec.ts`). It found:
+
+- **A tab left open went deaf if `moot app` restarted within two seconds.** Losing the connection sent `unfollow`, which
+  waited for the next connection and arrived just after the new `follow`. History still loaded, so every earlier test of
+  a restart passed. It first looked like a message lost during a change of key. Asking the client directly showed that it
+  had never been told to listen.
+- **A declined applicant came back into the queue** on reopening the app, while their own screen said "declined". And one
+  who asked again at once was ignored for a time. The applicant judged by the date of its wish, and the steward by the
+  date of the latest repeat. Every repeat now has the date of the wish. Dating it by the later of the two mended only
+  the second fault.
+- An invite never turned to "Expired" while the page was open. Someone waiting to step down was shown nothing but the same
+  button. The banner said "someone was removed" after a demotion. A raid's ten-second steps were labelled in minutes.
+- Any site could sign the member out of new tabs by opening the app with a false token. A bare link with a look-alike
+  letter did not show its real host. A direction override in a name reversed the rest of a line of the audit log.
+
 ## What it lacks
 
 Attachments, threads, typing indicators and presence, none of which the protocol has. Notifications come only while a

@@ -12,6 +12,7 @@ const MARKUP = [
   "[press](javascript:window.owned=true) [me](JaVaScRiPt&#58;alert(1)) [too](data:text/html,x) <javascript:alert(1)>",
   "![tracker](https://evil.example/pixel.png)",
   "[https://bank.example](https://evil.example/login)",
+  "https://b\u0430nk.example.com",
   `${"> ".repeat(5000)}deep`,
   `${"*".repeat(15_000)}nested${"*".repeat(15_000)}`,
   "[".repeat(30_000),
@@ -37,6 +38,7 @@ test("hostile markup stays text", async ({ world }) => {
     ["https://evil.example", "https://evil.example"],
     ["https://evil.example/pixel.png", "tracker (evil.example)"],
     ["https://evil.example/login", "https://bank.example (evil.example)"],
+    ["https://xn--bnk-6cd.example.com", "https://b\u0430nk.example.com (xn--bnk-6cd.example.com)"],
   ]);
   const heights = await log.getByRole("article").evaluateAll((rows) => rows.map((row) => row.clientHeight));
   expect(Math.max(...heights)).toBeLessThan(1000);
@@ -45,6 +47,10 @@ test("hostile markup stays text", async ({ world }) => {
   expect(await ada.page.evaluate(() => "owned" in window)).toBe(false);
   await ada.say("Still here");
   await expect(mallory.post("Still here")).toBeVisible();
+
+  await ada.menu("Audit log");
+  const admission = ada.page.getByRole("listitem").filter({ hasText: "admitted <b>Ada</b>" });
+  expect(await admission.textContent()).not.toContain("\u202e");
 });
 
 test("only the app's own page, with the token, gets in", async ({ world, browser }) => {
@@ -68,6 +74,13 @@ test("only the app's own page, with the token, gets in", async ({ world, browser
   const page = await browser.newPage();
   await page.goto(origin);
   await expect(page.getByRole("heading", { name: "Open Folkmoot from your terminal" })).toBeVisible();
+
+  // A link with a false token, which any site can open, does not sign the member out.
+  for (const link of [app.link, `${origin}/#token=0`]) {
+    await page.goto("about:blank");
+    await page.goto(link);
+    await expect(page.getByLabel("Your name")).toBeVisible();
+  }
 
   const bot = await Bot.connect(app);
   expect(bot.account).toEqual({ state: "absent" });

@@ -1,11 +1,5 @@
 import { Bot } from "./processes.ts";
-import { expect, invite, type Member, test } from "./world.ts";
-
-async function promote(owner: Member, member: Member) {
-  const role = owner.bot.layout?.roles.find(({ name }) => name === "Moderator")?.id ?? "";
-  await owner.bot.call("grant", { member: member.key, role });
-  await expect.poll(() => member.bot.community?.me.role).toBe("Moderator");
-}
+import { expect, invite, type Member, promote, test } from "./world.ts";
 
 async function makeChannel(owner: Member, name: string, option: string) {
   await owner.menu("New channel");

@@ -5,6 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { AxeBuilder } from "@axe-core/playwright";
 import { type Browser, test as base, expect, type Page } from "@playwright/test";
+import { Front } from "./front.ts";
 import { App, Bot, Relay } from "./processes.ts";
 
 export { expect };
@@ -105,10 +106,17 @@ export class World {
   readonly folder = mkdtempSync(join(tmpdir(), "folkmoot-web-"));
   readonly relays = Array.from({ length: 8 }, (_, i) => new Relay(join(this.folder, `relay-${i}`)));
   private readonly apps: App[] = [];
+  private fronts?: Front[];
   /** Script errors, breaches of the content security policy, and requests to anywhere else. */
   readonly complaints: string[] = [];
 
   constructor(private readonly browser: Browser) {}
+
+  /** A community made after this reaches each relay through a front. */
+  async front(): Promise<Front[]> {
+    this.fronts = await Promise.all(this.relays.map(({ url }) => Front.before(url)));
+    return this.fronts;
+  }
 
   async app(): Promise<App> {
     const app = new App(join(this.folder, `home-${this.apps.length}`));
@@ -140,11 +148,12 @@ export class World {
   /** Makes a community through the API. The first of `names` owns it, and the rest have joined. */
   async community<const N extends string[]>(...names: N): Promise<{ [K in keyof N]: Member }> {
     const members = await Promise.all(names.map(() => this.newcomer()));
+    const relays = (this.fronts ?? this.relays).map(({ url }) => url);
     let link: string | undefined;
     for (const [i, { bot }] of members.entries()) {
       await bot.call("start", { name: names[i] as string });
       if (link) await bot.call("join", { link });
-      else await bot.call("create", { name: "Tidewater Commons", relays: this.relays.map(({ url }) => url) });
+      else await bot.call("create", { name: "Tidewater Commons", relays });
       await expect.poll(() => bot.community?.hold).toBeNull();
       link ??= await invite(bot);
     }
@@ -155,6 +164,7 @@ export class World {
   async end() {
     for (const context of this.browser.contexts()) await context.close();
     await Promise.all([...this.apps, ...this.relays].map((process) => process.kill()));
+    for (const front of this.fronts ?? []) front.close();
     rmSync(this.folder, { recursive: true });
   }
 }
@@ -162,6 +172,12 @@ export class World {
 export async function invite(bot: Bot): Promise<string> {
   const { link } = await bot.call("createInvite", { needsApproval: false, withholdsHistory: false });
   return link ?? "";
+}
+
+export async function promote(owner: Member, member: Member, name = "Moderator") {
+  const role = owner.bot.layout?.roles.find((role) => role.name === name)?.id ?? "";
+  await owner.bot.call("grant", { member: member.key, role });
+  await expect.poll(() => member.bot.community?.me.role).toBe(name);
 }
 
 export const test = base.extend<{ world: World }>({

@@ -49,24 +49,27 @@ let socket: WebSocket | undefined;
 let reopened = Promise.withResolvers<void>();
 let nextId = 1;
 
-/** Moves a token from the address bar into storage, where other tabs find it. */
-function token(): string {
+/** From the address bar. Any site can link here with one, so it is stored for other tabs only once it has worked. */
+let offered: string | undefined;
+
+function takeToken(): string {
   const given = /^#token=(\w+)$/.exec(location.hash)?.[1];
   if (given) {
-    localStorage.setItem("token", given);
+    offered = given;
     location.replace("#/");
   }
-  return localStorage.getItem("token") ?? "";
+  return offered ?? localStorage.getItem("token") ?? "";
 }
 
 /** Connects, and reconnects for as long as the page is open. */
 export function connect(onLink: (link: Link) => void) {
-  const hello = JSON.stringify({ token: token() });
+  const token = takeToken();
   const attempt = new WebSocket(`ws://${location.host}/api`);
-  attempt.onopen = () => attempt.send(hello);
+  attempt.onopen = () => attempt.send(JSON.stringify({ token }));
   attempt.onmessage = ({ data }) => {
     if (socket !== attempt) {
       socket = attempt;
+      localStorage.setItem("token", token);
       reopened.resolve();
       reopened = Promise.withResolvers();
       onLink("open");
@@ -75,6 +78,7 @@ export function connect(onLink: (link: Link) => void) {
   };
   attempt.onclose = ({ code }) => {
     socket = undefined;
+    if (code === WRONG_TOKEN) offered = undefined;
     for (const call of waiting.values()) call.reject(new Error(LOST));
     waiting.clear();
     onLink(code === WRONG_TOKEN ? "unauthorised" : "lost");

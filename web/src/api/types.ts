@@ -26,7 +26,11 @@ export type Preview = { community: string,
  */
 name: string | null, relays: Array<string>, };
 
-export type Community = { id: string, name: string, description: string, me: Person, permissions: Array<Permission>, membership: Membership, joining: Joining | null, 
+export type Community = { id: string, name: string, description: string, me: Person, permissions: Array<Permission>, 
+/**
+ * The member has asked to give up their role, and nobody senior has confirmed it yet.
+ */
+steppingDown: boolean, membership: Membership, joining: Joining | null, 
 /**
  * What a message would wait for.
  */

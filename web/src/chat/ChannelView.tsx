@@ -32,8 +32,10 @@ function useFeed(channel: string): Feed {
   useEffect(() => {
     if (!linked || !member) return;
     ask("follow", { channel }).catch(complain);
-    // If this fails the connection has gone, and what it followed with it.
-    return () => void ask("unfollow", { channel }).catch(() => {});
+    return () => {
+      // A lost connection takes what it followed with it, and this call would wait and then undo the next one's.
+      if (useStore.getState().link === "open") ask("unfollow", { channel }).catch(() => {});
+    };
   }, [ask, channel, linked, member]);
   useEffect(() => {
     if (linked) sought ? feed.show(sought) : feed.showNewest();

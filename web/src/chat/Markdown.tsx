@@ -99,12 +99,14 @@ function withMentions(text: string, mentions: Person[]): ReactNode {
   );
 }
 
-/** A link whose words are not its address also shows where it really leads. */
+/** Also shows where it really leads, if its words are not its address or its address could pass for another. */
 function Link({ href, masked, label }: { href: string; masked: boolean; label: ReactNode }) {
+  const { host } = new URL(href);
+  const misleading = masked || host.includes("xn--");
   return (
     <a href={href} target="_blank" rel="noopener noreferrer">
       {label}
-      {masked && <bdi className="link-host"> ({new URL(href).host})</bdi>}
+      {misleading && <bdi className="link-host"> ({host})</bdi>}
     </a>
   );
 }

@@ -1,6 +1,6 @@
 import { Slider, SliderThumb, SliderTrack } from "react-aria-components";
 import { useQuery } from "../state/community";
-import { count, moment } from "../ui/format";
+import { count, instant } from "../ui/format";
 
 export const STEPS = 60;
 
@@ -36,7 +36,7 @@ export function Arrivals({ start, end, window: { since, until }, onChange }: Pro
           <span
             // biome-ignore lint/suspicious/noArrayIndexKey: a bar is its position
             key={step}
-            title={`${count(joined, "account")} at ${moment(start + step * stepMs)}`}
+            title={`${count(joined, "account")} at ${instant(start + step * stepMs)}`}
             data-chosen={step >= from && step < to}
             style={{ height: joined ? `${8 + (92 * joined) / most}%` : 0 }}
           />
@@ -47,7 +47,7 @@ export function Arrivals({ start, end, window: { since, until }, onChange }: Pro
         <SliderThumb index={1} className="thumb" aria-label="Until" />
       </SliderTrack>
       <p className="help">
-        <span>From {moment(since ?? start)}</span> <span>until {until === null ? "now" : moment(until)}</span>
+        <span>From {instant(since ?? start)}</span> <span>until {until === null ? "now" : instant(until)}</span>
       </p>
     </Slider>
   );

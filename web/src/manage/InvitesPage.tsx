@@ -2,6 +2,7 @@ import { Inbox, Plus, Ticket } from "lucide-react";
 import type { Applicant, Invite } from "../api/types";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
 import { openDialog } from "../state/overlays";
+import { useNow } from "../state/time";
 import { Button } from "../ui/Button";
 import { count, moment, number, short } from "../ui/format";
 import { Paged } from "../ui/Paged";
@@ -76,9 +77,9 @@ function Answers({ applicants, suffix }: { applicants: Applicant[]; suffix?: str
 }
 
 /** Why an invite no longer lets anyone in. */
-function closed({ revoked, expiresAt, maxUses, uses }: Invite): string | undefined {
+function whyClosed({ revoked, expiresAt, maxUses, uses }: Invite, now: number): string | undefined {
   if (revoked) return "Revoked";
-  if (expiresAt !== null && expiresAt < Date.now()) return "Expired";
+  if (expiresAt !== null && expiresAt <= now) return "Expired";
   if (maxUses !== null && uses >= maxUses) return "Used up";
 }
 
@@ -96,6 +97,8 @@ function terms({ expiresAt, maxUses, uses, needsApproval, withholdsHistory }: In
 function Invites() {
   const ask = useAsk();
   const query = useQuery("invites", {});
+  const now = useNow(1000);
+  const closed = (invite: Invite) => whyClosed(invite, now);
   const add = (
     <Button tone="primary" icon={Plus} onPress={() => openDialog(<InviteDialog />)}>
       New invite

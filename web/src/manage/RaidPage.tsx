@@ -7,7 +7,7 @@ import { openDialog } from "../state/overlays";
 import { useNow } from "../state/time";
 import { Button } from "../ui/Button";
 import { Checkbox, Select } from "../ui/Form";
-import { count, DAY, duration, HOUR, MINUTE, moment, number, short } from "../ui/format";
+import { count, DAY, duration, HOUR, instant, MINUTE, number, short } from "../ui/format";
 import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { VirtualList } from "../ui/VirtualList";
@@ -123,7 +123,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
                         >
                           <PersonLine person={member} />
                         </Checkbox>
-                        <span className="help end wide-only">{moment(member.joinedAt ?? 0)}</span>
+                        <span className="help end wide-only">{instant(member.joinedAt ?? 0)}</span>
                       </div>
                     );
                   }}

@@ -29,6 +29,7 @@ export function RolesPage() {
   const roles = useSeat((seat) => seat.layout.roles);
   const edits = may(community, "roles");
   const { rank, role } = community.me;
+  const { steppingDown } = community;
   const add = edits && (
     <Button tone="primary" icon={Plus} onPress={() => openDialog(<RoleEditor />)}>
       New role
@@ -75,7 +76,15 @@ export function RolesPage() {
         </ul>
       </Section>
       {rank > 0 && rank < OWNER_RANK && (
-        <Section title={`You are ${role}`} action={<Button onPress={() => openDialog(resigning)}>Step down</Button>} />
+        <Section
+          title={`You are ${role}`}
+          about={
+            steppingDown
+              ? "You are stepping down. Your role ends when the app of someone senior is next online."
+              : undefined
+          }
+          action={!steppingDown && <Button onPress={() => openDialog(resigning)}>Step down</Button>}
+        />
       )}
     </>
   );

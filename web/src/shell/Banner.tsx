@@ -63,13 +63,13 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
       return waiting(
         KeyRound,
         "You don’t have the newest key yet.",
-        `Your app has asked for it, and any moderator’s app that is online will answer. New messages appear then.${blame}`,
+        `Your app has asked for it, and any moderator’s app that is online will answer. New messages appear then.${blame} ${KEPT}`,
       );
     case "awaitingRotation":
       return waiting(
         KeyRound,
         "Waiting for a new key.",
-        `Someone was removed, and a moderator’s app has to change the key.${blame} ${KEPT}`,
+        `Someone was removed or lost a role, and a moderator’s app has to change the key.${blame} ${KEPT}`,
       );
   }
 }

@@ -7,6 +7,8 @@ import { hexColour, short } from "./format";
 const COLOURS = ["#b23a2e", "#27508f", "#2d6b4a", "#6b3a7c", "#24262e", "#a5560f", "#1f7480", "#8d2a4f"];
 const METALS = ["#efc35a", "#f3eee2", "#a9cfe3", "#f0b7a4"];
 const DIVISIONS = 12;
+/** In a name, one of these would turn the rest of a sentence round, tags and all. */
+const DIRECTION_CONTROLS = /\p{Bidi_Control}/gu;
 
 /** Drawn from later bytes than the tag, so that an impostor has to match both. */
 function tinctures(id: string) {
@@ -43,7 +45,7 @@ export function Name({ person }: { person: Person }) {
 export function Tagged({ text }: { text: string }) {
   return text.split(/#([0-9a-f]{8})\b/).map((piece, i) =>
     // biome-ignore lint/suspicious/noArrayIndexKey: the pieces have no identity but their order
-    i % 2 ? <span key={i} className="tag">{`\u00a0${short(piece)}`}</span> : piece,
+    i % 2 ? <span key={i} className="tag">{`\u00a0${short(piece)}`}</span> : piece.replace(DIRECTION_CONTROLS, ""),
   );
 }
 

@@ -2,6 +2,7 @@ const numbers = new Intl.NumberFormat();
 const times = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 const days = new Intl.DateTimeFormat(undefined, { dateStyle: "full" });
 const moments = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+const instants = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 export const MINUTE = 60;
 export const HOUR = 60 * MINUTE;
@@ -15,6 +16,8 @@ export const count = (n: number, noun: string) => `${number(n)} ${noun}${n === 1
 export const time = (ms: number) => times.format(valid(ms));
 export const day = (ms: number) => days.format(valid(ms));
 export const moment = (ms: number) => moments.format(valid(ms));
+/** To the second, for a raid, which may be over within a minute. */
+export const instant = (ms: number) => instants.format(valid(ms));
 export const sameDay = (a: number, b: number) => new Date(a).setHours(0, 0, 0, 0) === new Date(b).setHours(0, 0, 0, 0);
 
 export function duration(seconds: number): string {

@@ -101,7 +101,7 @@ pub enum Hold {
     NotAdmitted,
     #[error("waiting for the community's current key")]
     NoKey,
-    #[error("waiting for staff to change the key after a removal")]
+    #[error("waiting for staff to change the key")]
     AwaitingRotation,
     #[error("waiting for slow mode")]
     SlowMode,

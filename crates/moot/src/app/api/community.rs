@@ -14,6 +14,8 @@ pub struct Community {
     pub description: String,
     pub me: Person,
     pub permissions: Vec<Permission>,
+    /// The member has asked to give up their role, and nobody senior has confirmed it yet.
+    pub stepping_down: bool,
     pub membership: Membership,
     pub joining: Option<Joining>,
     /// What a message would wait for.

@@ -106,6 +106,7 @@ fn summary(
         },
         me: describer.named(me, seat.home.name()),
         permissions: permission_names(permissions),
+        stepping_down: log.pending_resignations().contains(&me),
         membership,
         joining,
         hold: status.hold.map(describe::hold),
