@@ -19,11 +19,11 @@ A seed replays only on its own commit. Bugs 1 to 5 were found at 6827483, 6 and 
 | 7 | 1166, 1250 | Saved messages never reached a follower who was being flooded | Such a client listens only to sitting staff, so never got the void rotation of bug 2 | 23c16bd |
 | 8 | 516 | Messages sent just after a channel was followed were missed | Following began when the key arrived, and one silent relay had held that up for 6 s | 62019f7 |
 | 9 | 7178 | What was sent during a sleep was never fetched | The clock was set back in the sleep, which hid its length | 23c16bd |
-| 10 | 10321 | **A message was sealed under a stale key**, 13 s after the rotation was saved | After a silent partition, a probe showed a child of the rotation. The probe counted as soon as it was answered, but the gap held sends only after a second | Open |
-| 11 | 8581, 13912 | Messages at a new address were missed | The time from which they were owed was read from a fast clock, before it was corrected | Open |
-| 12 | 11919, 12683 | A readmitted member's first messages were never shown | They overtook the admission, and what is silenced was looked at again only if the removal turned void | Open |
-| 13 | 13197 | A member's earlier messages were never shown | Two stewards each answered its leave and its return, which left it no member and yet with no standing removal | Open |
-| 14 | 10737 | With a quorum of three, a follower missed a message live | The far side of a partition still used an address from before the follower started | Open |
+| 10 | 10321 | **A message was sealed under a stale key**, 13 s after the rotation was saved | After a silent partition, a probe showed a child of the rotation. The probe counted as soon as it was answered, but the gap held sends only after a second | A gap holds sends at once, unless the log was whole and fresh within the last second |
+| 11 | 8581, 13912 | Messages at a new address were missed | The time from which they were owed was read from a fast clock, before it was corrected | The time is counted on the clock that never jumps |
+| 12 | 11919, 12683 | A readmitted member's first messages were never shown | They overtook the admission, and what is silenced was looked at again only if the removal turned void | It is judged again when its author is readmitted |
+| 13 | 13197 | A member's earlier messages were never shown | Two stewards each answered its leave and its return, which left it no member and yet with no standing removal | Then every removal is taken to stand |
+| 14 | 10737 | With a quorum of three, a follower missed a message live | The far side of a partition still used an address from before the follower started | Not mended. History finds it, and the threat model says so |
 
 ## What the design learned
 

@@ -8,7 +8,7 @@ use folkmoot_protocol::authority::Removal;
 use folkmoot_protocol::authority::{Rotation, Verdict, Void};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::keys::{self, EpochSecret, Opening, PieceName};
+use folkmoot_protocol::keys::{self, EpochSecret, Keyring, Opening, PieceName};
 use folkmoot_protocol::limits::MAX_EPOCHS_ASKED;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::Place;
@@ -58,6 +58,8 @@ pub struct Epochs {
     tried: Option<u64>,
     /// Delivered before their rotations arrived.
     early: VecDeque<(EventId, EpochSecret)>,
+    /// The waiting rotation whose pieces are being fetched ahead, and the piece that it needs next, if any.
+    ahead: Option<(EventId, Option<PieceName>)>,
     inbox: Option<SearchId>,
     inbox_read: Option<Duration>,
     /// The epoch last reported as adopted.
@@ -160,6 +162,9 @@ impl Epochs {
         if core.informed {
             current.iter().for_each(|&(_, epoch)| _ = self.want(core, epoch));
         }
+        if !core.informed && core.is_member() {
+            self.look_ahead(core, pieces);
+        }
         if !self.wanted.is_empty() {
             if self.tried != Some(pieces.version) {
                 self.tried = Some(pieces.version);
@@ -174,6 +179,32 @@ impl Epochs {
             }
         }
         current.into_iter().for_each(|(scope, epoch)| self.adopt(core, scope, epoch));
+    }
+
+    /// A returner has the newest rotation long before its past, and can spend that time on the rounds of fetching that
+    /// opening it takes. Only the pieces are kept: nothing says yet that it counts.
+    fn look_ahead(&mut self, core: &mut Core, pieces: &mut PieceStore) {
+        if self.ahead.is_none() {
+            let rotations = core.authority.waiting().filter(|event| {
+                matches!(event.action(), Action::Rotate { scope: Scope::Community, .. })
+            });
+            self.ahead = rotations.max_by_key(|event| event.at()).map(|event| (event.id(), None));
+        } else if self.ahead.is_some_and(|(_, needed)| needed.is_none_or(|name| !pieces.has(&name)))
+        {
+            return self
+                .ahead
+                .and_then(|(_, needed)| needed)
+                .into_iter()
+                .for_each(|name| _ = pieces.need(core, name));
+        }
+        if let Some((epoch, needed)) = &mut self.ahead {
+            *needed =
+                match Keyring::default().open(&core.me, &core.authority, *epoch, &pieces.cache) {
+                    Opening::Needs(name) => Some(name),
+                    Opening::Opened(_) | Opening::Refused(_) => None,
+                };
+            needed.iter().for_each(|&name| _ = pieces.need(core, name));
+        }
     }
 
     fn open(&mut self, core: &mut Core, pieces: &mut PieceStore, current: &[(Scope, EventId)]) {

@@ -84,7 +84,8 @@ pub const CREDIT_EVERY: Duration = secs(2);
 /// refill would otherwise have every primary in turn blamed for it.
 pub const NEWS_S: u64 = 5;
 /// How soon a relay that was not believed is asked what it has had since. With a probe, that is inside the promised 10 s.
-pub const IGNORED: Duration = secs(4);
+/// One that goes on replaying is asked ever more seldom, up to the second, or every member would keep it busy for nothing.
+pub const IGNORED: (Duration, Duration) = (secs(4), secs(60));
 /// An event this much older than now is no news. Senders seal afresh long before.
 pub const STALE_S: u64 = 120;
 /// How far back to look after a lost connection: an envelope's lifetime, and the error of two corrected clocks.

@@ -25,6 +25,8 @@ pub struct PieceStore {
     needs: BTreeMap<PieceName, Need>,
     searches: Vec<(SearchId, Vec<PieceName>)>,
     last_used: Duration,
+    /// Which relay is asked first. One that lacked a piece probably lacks the next.
+    source: usize,
     /// Goes up whenever a piece arrives or a search for one ends.
     pub version: u64,
 }
@@ -37,6 +39,7 @@ impl PieceStore {
             needs: BTreeMap::new(),
             searches: Vec::new(),
             last_used: Duration::ZERO,
+            source: 0,
             version: 0,
         }
     }
@@ -70,6 +73,11 @@ impl PieceStore {
             .extract_if(.., |(search, _)| core.net.finished(*search).is_some())
             .collect();
         for (_, names) in ended {
+            self.source += usize::from(
+                names
+                    .iter()
+                    .any(|name| self.needs.get(name).is_some_and(|need| need.attempts == 0)),
+            );
             for name in names {
                 let Some(need) = self.needs.get_mut(&name) else { continue };
                 let wait = if need.attempts == 0 {
@@ -128,7 +136,7 @@ impl PieceStore {
             let search = if retry {
                 search
             } else {
-                search.directly().on(core.net.best(0).into_iter().collect())
+                search.directly().on(core.net.best(self.source).into_iter().collect())
             };
             self.searches.push((core.net.search(search, &core.io), names));
         }

@@ -134,7 +134,7 @@ impl Net {
         }
         if cause != Cause::Search && self.is_doubted(index, io.now) {
             let ignored = &mut self.links[index].listening[id.0 as usize].ignored;
-            io.due(*ignored.get_or_insert(io.now) + IGNORED);
+            io.due(*ignored.get_or_insert(io.now) + IGNORED.0);
             return false;
         }
         let link = &mut self.links[index];

@@ -43,6 +43,8 @@ pub struct Listening {
     pub resuming: Option<SearchId>,
     /// Since when its announcements have gone unheeded, which becomes a gap after a while.
     pub ignored: Option<Duration>,
+    /// How often that has happened since the relay was last in credit.
+    rereads: u32,
 }
 
 /// So many seconds before a time on the client's clock, which itself starts too late to name last week.
@@ -263,10 +265,16 @@ impl Net {
 
     fn resume(&mut self, index: usize, lane: Lane, io: &mut Io) {
         let link = &mut self.links[index];
+        let in_credit = link.has_credit(io.now);
         let listening = &mut link.listening[lane as usize];
+        if in_credit {
+            listening.rereads = 0;
+        }
+        let wait = (IGNORED.0 * (1 << listening.rereads.saturating_sub(1).min(8))).min(IGNORED.1);
         if listening.resuming.is_none()
-            && let Some(at) = listening.ignored.take_if(|at| io.due(*at + IGNORED))
+            && let Some(at) = listening.ignored.take_if(|at| io.due(*at + wait))
         {
+            listening.rereads += 1;
             listening.widen(Gap { at, before_s: 0 }, io.now);
             link.probe_soon |= lane == Lane::Control;
         }

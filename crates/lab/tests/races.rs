@@ -1,0 +1,51 @@
+//! Plots written for races that random seeds hit once in thousands. Any change to the client moves those seeds.
+
+use folkmoot_check::SECOND;
+use moot_lab::simulate::{Deed, Disk, Plot, Scene, simulate};
+
+fn holds(plot: impl Fn(i64, &mut Plot) + Sync) {
+    let plot = |seed: u64| {
+        let mut calm = Plot::calm(8, 30 * SECOND);
+        plot(seed as i64, &mut calm);
+        calm
+    };
+    let failures = simulate(0..40, plot, None).failures;
+    assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
+}
+
+/// The newest two events are a kick and a child of its rotation, since dates count whole seconds.
+#[test]
+fn nothing_is_sealed_while_the_rotation_behind_a_probe_is_being_fetched() {
+    holds(|seed, plot| {
+        let reach = (0..11).map(|account| if account < 5 { 0b1111_1000 } else { 0b111 }).collect();
+        plot.scenes.push((0, Scene::Storm { reach, silent: true }));
+        plot.deed(SECOND / 2, 1, Deed::Kick(8));
+        plot.deed(11 * SECOND, 2, Deed::NameChannel(1));
+        (5..8).for_each(|sender| plot.send(12 * SECOND, sender, 0, 20));
+        plot.scenes.push((13 * SECOND + seed * SECOND / 20, Scene::Heal));
+    });
+}
+
+#[test]
+fn a_reader_that_started_with_a_fast_clock_misses_nothing_at_a_new_address() {
+    holds(|seed, plot| {
+        plot.deed(0, 7, Deed::BackUp);
+        plot.deed(0, 7, Deed::Crash);
+        plot.deed(0, 7, Deed::SetClock { ahead_ms: 3_600_000 });
+        plot.deed(SECOND, 7, Deed::Start(Disk::Old));
+        plot.deed(20 * SECOND, 0, Deed::Rotate { private: false });
+        (0..20).for_each(|n| plot.send(20 * SECOND + seed + n * 300, 0, 0, 20));
+    });
+}
+
+#[test]
+fn a_message_that_overtakes_its_authors_readmission_is_shown() {
+    holds(|seed, plot| {
+        plot.delay.end = SECOND / 20;
+        plot.deed(2 * SECOND, 1, Deed::Ban(vec![8]));
+        plot.deed(5 * SECOND, 1, Deed::Kick(7));
+        plot.deed(10 * SECOND, 7, Deed::Join);
+        plot.deed(14 * SECOND, 1, Deed::Approve(7));
+        (0..20).for_each(|n| plot.send(14 * SECOND + seed + n * SECOND / 100, 7, 0, 20));
+    });
+}
