@@ -28,7 +28,17 @@ so a sender never even probed. It was still sealing under the old key ten second
 | **Doubt a relay only while most are in credit, and treat what was ignored as a gap** | Chosen: being doubted costs time, and never an event |
 
 None of the others was built. The gap is searched after 4 s, and until then the relay's acknowledgements vouch for nothing.
-The price is one listing of recent ids every 4 s from a relay that deserves the doubt. That has not been measured.
+The price is one listing of recent ids every 4 s from a relay that deserves the doubt. These scenarios pass with and without
+this review's changes. Each is one run of a debug build on a very busy machine, so the times say little:
+
+| `scenarios/faults/` | Worst reader's download amplification, before and after | p99 send-to-read in ms, before and after |
+| --- | --- | --- |
+| `relays-delay-and-replay` | 1.27, **3.09** | 40, 56 |
+| `relays-come-back-empty` | 22.0, 28.8 | 28, 83 |
+| `strict-relays` | 1.45, 1.47 | 2,048, 2,048 |
+
+The first is more than the listings explain. The guess, not checked, is that the search's 15 s of slack fetches messages from
+before a channel was followed.
 
 ### High
 
