@@ -79,6 +79,9 @@ Each was a false alarm from the simulator, and was settled by the design's words
 - With a small quorum, the far side of a partition goes on under a key that a readmitted account may never be given.
 - A readmission that turns out void rightly lets its account be heard until the reader learns of that.
 
+A second review of these corrections found two checks too loose, and both were tightened: only sitting staff can excuse an early
+rotation by withholding a parent, and a relay whose lies lose nothing is still held to its acknowledgements.
+
 ## Under load
 
 At 5330138 we ran 16 of `scenarios/faults`, once each, with real relay processes: `ban-wave`, `demotion-races-ban`,

@@ -264,10 +264,21 @@ fn batching(case: &Case<'_>, rotations: &[usize], decisive: &Events, tally: &mut
         let just_started = spell.is_some_and(|spell| {
             spell.reach == Reach::Away || spell.during.start > (published - BATCH).max(0)
         });
-        // One whose past is withheld is in no log, and holds sends until a steward rotates past it.
+        // One by sitting staff whose past is withheld is in no log, and holds sends until a steward rotates past it.
         let provoked = case.archive.events.values().any(|(event, provenance)| {
             matches!(event.action(), Action::Rotate { .. })
                 && log.number(short(&event.id().0)).is_none()
+                && event.under().and_then(|grant| log.number(short(&grant.0))).is_some_and(
+                    |grant| {
+                        let ends_later = |&ending: &usize| {
+                            case.provenance(ending).published + GRACE > provenance.published
+                        };
+                        accounts(log.action(grant)) == [event.signer()]
+                            && matches!(log.action(grant), Action::Grant { .. })
+                            && case.whole.is_authorised(grant)
+                            && case.whole.endings(grant).iter().all(ends_later)
+                    },
+                )
                 && (published - BATCH..=published).contains(&provenance.published)
         });
         let batched = !plain.contains_key(&previous)

@@ -85,7 +85,12 @@ fn accounts(run: &Run) -> Vec<Account> {
 fn unreliable_relays(plan: &Plan, busiest: &[(usize, usize)]) -> Vec<usize> {
     let mut relays = Vec::new();
     for (index, fault) in plan.scenario.relay_faults.iter().enumerate() {
-        if matches!(fault.behaviour, RelayBehaviour::PowerLoss | RelayBehaviour::DiskFull) {
+        // These lose nothing that was acknowledged.
+        use RelayBehaviour::*;
+        if matches!(
+            fault.behaviour,
+            PowerLoss | DiskFull | Reorder | Replay | CorruptFirst | RepeatAcks | Collude
+        ) {
             continue;
         }
         match fault.relays {
