@@ -41,6 +41,10 @@ The page's heap stayed between 14 and 45 MB. In run 2, at the highest load, noth
 ban. The tool did not yet count what the client had received, so we cannot say whether the page or the scenario's
 senders had stalled. It counts both now, and the stall has not come back.
 
+An independent review made a fifth run, at a load average of about 50. Frames p99 / worst were 17 / 34 ms following,
+33 / 50 typing, 17 / 33 scrolling back and 17 / 17 in the member list. Joining took 1.3 s, and the ban of 3,000 took 2.1 s.
+The main thread was 50% busy while following, which is more than in any run above.
+
 ## A window, not estimated heights
 
 The channel and member lists have rows of known height, and use an ordinary virtual list. Messages do not: a virtual
@@ -96,7 +100,7 @@ back frames in front of real relays (`web/tests/waiting.spec.ts` and `door.spec.
 - **A tab left open went deaf if `moot app` restarted within two seconds.** Losing the connection sent `unfollow`, which
   waited for the next connection and arrived just after the new `follow`. History still loaded, so every earlier test of
   a restart passed. It first looked like a message lost during a change of key. Asking the client directly showed that it
-  had never been told to listen.
+  had stopped listening.
 - **A declined applicant came back into the queue** on reopening the app, while their own screen said "declined". And one
   who asked again at once was ignored for a time. The applicant judged by the date of its wish, and the steward by the
   date of the latest repeat. Every repeat now has the date of the wish. Dating it by the later of the two mended only

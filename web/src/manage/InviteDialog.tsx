@@ -56,7 +56,7 @@ export function InviteDialog() {
           </div>
           <Switch label="A moderator approves each person" {...bind("needsApproval")} />
           <Switch
-            label="Keep history from them"
+            label="Hide history from them"
             help="They are not given the keys from before they joined."
             {...bind("withholdsHistory")}
           />

@@ -20,7 +20,7 @@ export function SettingsPage() {
           <TextField label="Name" isRequired {...bind("name")} />
           <TextField label="Description" rows={3} {...bind("description")} />
           <Switch
-            label="Keep history from newcomers"
+            label="Hide history from newcomers"
             help="They are not given the keys from before they joined."
             {...bind("withholdHistory")}
           />
