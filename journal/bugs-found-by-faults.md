@@ -5,7 +5,8 @@ a second, and checks [every promise](../docs/promises.md). The first round, on 3
 shared and its load average was 250 to 470 on 32 cores, which explains many missed limits on latency. It also widened
 every race, and so found bug 3 in 15 of those runs.
 
-No limit, rate, time or seed of a scenario was changed to make it pass.
+Seven scenarios were added on the way. On bd785e2 all 44 passed, at load averages of 64 to 234; on 755b1f3 the 16 that
+were played again did too. No limit, rate, time or seed of a scenario was changed to make it pass.
 
 ## In the product
 
@@ -67,6 +68,13 @@ goes on while it finds things, and any void or parentless event was a find. **Fi
 or a missing one is. Whole-run p99 was 8,782 and 1,622 ms before and 98 ms after, but the machine's load fell too (279, 95
 and 85), so only the last two compare.
 
+### 7. With every relay discredited, messages were lost
+
+**Found** in `pairs_infinite` of `eight-liars`, which passed: with no reliable relay, `delivery` promises nothing. But those
+relays drop nothing, and four runs lost 12, 10, 7 and 5 deliveries. Replays had used up every relay's credit, and a client
+ignored what a relay in debt announced. An independent review **fixed** that in 48a75f4, and three runs since lost none.
+**Learned:** read the figures of a run that passes.
+
 ## In the tests
 
 Each correction was checked by the author of the checker, who did not make it.
@@ -87,6 +95,9 @@ Each correction was checked by the author of the checker, who did not make it.
   events a second, and catch-ups of 3.6 MB.
 - **With exactly a quorum in reach and one liar among them**, a few messages took 5 to 13 s in `partition-with-liars`. The
   likely cause is a sender rightly waiting for the liar to show the rotation; that was not confirmed.
+- **`relays-lose-power` has 12 infinite pairs in every run**, with no promise broken. All are saved messages of one sender,
+  queued during the outage. Probably they were saved after those readers had moved on; that was not confirmed.
+- **`tidewater-relay-killed.toml` is not among these results.** It needs a whole machine.
 
 ## How the faults are made
 
