@@ -19,7 +19,7 @@ use crate::record::Key;
 enum Follow {
     /// Not listened to yet. Holds the Unix second from which messages are owed, if any are.
     New(Option<u64>),
-    /// Asked for at this time, before we could read it, so messages are owed from then.
+    /// Asked for at this time. Messages are owed from a moment before, as no two clocks agree on when that was.
     Waiting(Duration),
     Starting,
     Running,
@@ -262,7 +262,10 @@ impl Following {
                     .epoch(channel.scope())
                     .is_some_and(|epoch| core.keyring.secret(epoch).is_some());
             match *follow {
-                Follow::New(None) if !readable => *follow = Follow::Waiting(core.io.now),
+                Follow::New(None) => {
+                    *follow = Follow::Waiting(core.io.now);
+                    core.net.stirred |= readable;
+                }
                 Follow::Waiting(asked) if readable => {
                     let waited = (core.io.now - asked).as_secs() + 1;
                     *follow = Follow::New(Some(core.io.unix_s().saturating_sub(waited)));

@@ -55,8 +55,8 @@ struct Fetch {
 #[derive(Debug, Default)]
 pub struct Wants {
     all: Map<WantId, Want>,
-    /// Live announcements, until the primary has had its chance.
-    graced: BinaryHeap<Reverse<Graced>>,
+    /// Live announcements until the primary has had its chance: of the rest, and of chat.
+    graced: [BinaryHeap<Reverse<Graced>>; 2],
     graced_ids: usize,
     primary_unread_until: Duration,
     ready: VecDeque<WantId>,
@@ -100,7 +100,13 @@ impl Net {
         let half_trip = self.links[link].round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
         let due = io.now + self.grace(lane) + half_trip;
         self.wants.graced_ids += ids.len();
-        self.wants.graced.push(Reverse(Graced { due, link, lane, cause, ids }));
+        self.wants.graced[usize::from(lane == Lane::Chat)].push(Reverse(Graced {
+            due,
+            link,
+            lane,
+            cause,
+            ids,
+        }));
         self.stirred |= self.wants.graced_ids > GRACED_IDS;
         io.wake_at(due);
     }
@@ -202,14 +208,18 @@ impl Net {
     }
 
     pub(super) fn drive_fetches(&mut self, io: &mut Io) {
-        // If we have not read all that the primary sent, it is we who are late, and fetching would only slow us more.
-        while let Some(Reverse(Graced { due, .. })) = self.wants.graced.peek()
-            && (self.wants.graced_ids > GRACED_IDS
-                || io.due(self.wants.primary_unread_until.clamp(*due, *due + UNREAD_GRACE)))
-            && let Some(Reverse(Graced { link, lane, cause, ids, .. })) = self.wants.graced.pop()
-        {
-            self.wants.graced_ids -= ids.len();
-            ids.into_iter().for_each(|id| _ = self.announced(link, (lane, id), cause, io));
+        // If we have not read all that the primary sent, it is we who are late, and fetching chat would only slow us
+        // more. Control events do not wait for that, or a primary could hide a rotation behind a flood.
+        for (queue, patience) in [Duration::ZERO, UNREAD_GRACE].into_iter().enumerate() {
+            while let Some(Reverse(Graced { due, .. })) = self.wants.graced[queue].peek()
+                && (self.wants.graced_ids > GRACED_IDS
+                    || io.due(self.wants.primary_unread_until.clamp(*due, *due + patience)))
+                && let Some(Reverse(Graced { link, lane, cause, ids, .. })) =
+                    self.wants.graced[queue].pop()
+            {
+                self.wants.graced_ids -= ids.len();
+                ids.into_iter().for_each(|id| _ = self.announced(link, (lane, id), cause, io));
+            }
         }
         self.hedge(io);
         if !self.wants.ready.is_empty() {

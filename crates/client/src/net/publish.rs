@@ -138,6 +138,7 @@ impl Net {
         reason: &str,
         io: &mut Io,
     ) {
+        let grace = self.grace(Lane::Control);
         let link = &mut self.links[index];
         let Some((sent, size)) = link.in_flight.remove(&id) else { return };
         link.in_flight_bytes -= size;
@@ -145,8 +146,12 @@ impl Net {
         if accepted {
             link.heard_back(sent, io);
             link.accepted();
-            // By now the relay has announced whatever it held one interval before it got this.
-            let lag = Duration::from_millis(if link.announces() { SLOWEST_HAVE_MS } else { 0 });
+            // By now the relay has announced, and we have heeded, whatever it held this long before it got this.
+            let lag = if link.announces() {
+                Duration::from_millis(SLOWEST_HAVE_MS) + grace
+            } else {
+                Duration::ZERO
+            };
             let heeded = link.listening[Lane::Control as usize].ignored.is_none();
             if link.fresh.is_some() && link.wanted == 0 && heeded {
                 link.fresh = link.fresh.max(sent.checked_sub(lag));
