@@ -89,7 +89,7 @@ All were found by reading, and are in the [threat model](../docs/threat-model.md
 
 | Severity | Finding | Why it stays |
 | --- | --- | --- |
-| Medium | A relay that announces and serves junk of its own has honest primaries blamed, and so can become primary. Several can pose as late, which raises the primary's grace to 4 s and the wait for a stalled fetch to 8 s. A reader could then adopt a rotation later than 10 s, and a sender go on for about 12 s | `net` cannot tell junk from a message, and the long waits are what gets it through overload |
+| Medium | A relay that announces and serves junk of its own has honest primaries blamed, and so can become primary. Several can pose as late, which raises the primary's grace to 1 s and the wait for a stalled fetch to 2 s. (At the time of the review those were 4 s and 8 s, which could have passed the promised 10 s. They were cut, and an acknowledgement now vouches for that much less) | `net` cannot tell junk from a message, and the long waits are what gets it through overload |
 | Medium | One relay that drips results makes each search, so each page of history, take 30 s to *end*. The messages come at once | It looks like the only holder on a slow line |
 | Medium | A relay that by turns passes and fails the audit is refilled again and again, and others wait their turn | It looks like a relay that keeps losing its disk |
 | Low | If only a minority holds older history, and a whole page of it is junk or locked, paging stops there, with those relays reported as unanswered | The price of the fix above |
