@@ -43,6 +43,10 @@ the connection takes them along), and the others announce every 3 s. A busy stre
 whatever the interval, and a quiet one costs one write an event whatever the interval. That makes about 5 writes a second.
 It has a price: in `steady.toml` the p99 from a ban to its silencing rose from 0.05 s to 0.32 s, against a limit of 1 s.
 
+Busy chat lingers too, for 20 ms. With that, and the mending of the wrong guesses below, a 70-second Tidewater first fitted
+one 32-core machine: 27 cores busy, p50 28 ms and p99 250 ms. We then tried a longer linger for control events, with the
+lab's passive members on threads of a lower priority. That gave 270 ms on the same machine, and was not kept.
+
 ## Wrong guesses
 
 - **That a miss is the primary's fault.** Three ways it was not, each of which made overload feed itself. Events that the
@@ -55,3 +59,5 @@ It has a price: in `steady.toml` the p99 from a ban to its silencing rose from 0
   and made the stream look busy, so that a withheld rotation took 2.6 s to be noticed. A stale event now costs credit.
 - **That a frame received proves the connection is fresh.** After a sleep, it proves only that the buffer was full. Freshness
   counts from when a question was *sent*.
+- **That a follow can start at an instant.** On 11 VMs, 12 of 42 million deliveries were missing, each due within 26 ms of its
+  reader following the channel. Two machines do not agree on which came first. A follow now reads back a second.

@@ -7,3 +7,4 @@ mod outsiders;
 mod relays;
 mod staff;
 mod talkers;
+mod unread;
