@@ -90,7 +90,7 @@ Each correction was checked by the author of the checker, who did not make it.
 ## Still open
 
 - **A liar can frame honest primaries**, by announcing envelopes that it minted itself and gave the others late or never.
-  That costs latency, at most the 4 s of grace, and no message. This is reasoned: no scenario does it.
+  That costs latency, at most the grace (4 s then, 1 s now), and no message. This is reasoned: no scenario does it.
 - **A flood by sitting staff is paid for in full** until they are demoted: 114 to 181 KB/s for an idle member at 100 junk
   events a second, and catch-ups of 3.6 MB.
 - **With exactly a quorum in reach and one liar among them**, a few messages took 5 to 13 s in `partition-with-liars`. The
