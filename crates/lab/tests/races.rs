@@ -1,6 +1,7 @@
 //! Plots written for races that random seeds hit once in thousands. Any change to the client moves those seeds.
 
 use folkmoot_check::SECOND;
+use folkmoot_protocol::control::{Permissions, Rank};
 use moot_lab::simulate::{Deed, Disk, Plot, Scene, simulate};
 
 fn holds(plot: impl Fn(i64, &mut Plot) + Sync) {
@@ -47,5 +48,20 @@ fn a_message_that_overtakes_its_authors_readmission_is_shown() {
         plot.deed(10 * SECOND, 7, Deed::Join);
         plot.deed(14 * SECOND, 1, Deed::Approve(7));
         (0..20).for_each(|n| plot.send(14 * SECOND + seed + n * SECOND / 100, 7, 0, 20));
+    });
+}
+
+/// A grant readmits one who is away, and its signer stops before rotating, so nobody asks for a new key for a while.
+#[test]
+fn a_readmitted_member_reads_all_that_is_not_under_the_key_that_locked_it_out() {
+    holds(|seed, plot| {
+        plot.deed(SECOND, 1, Deed::Kick(7));
+        plot.deed(2 * SECOND, 0, Deed::Rotate { private: false });
+        plot.deed(3 * SECOND, 7, Deed::Crash);
+        plot.deed(4 * SECOND, 1, Deed::Grant(7, Rank::MODERATOR, Permissions::MODERATOR));
+        plot.deed(4 * SECOND + SECOND / 400, 1, Deed::Crash);
+        plot.deed(20 * SECOND + seed * SECOND / 20, 7, Deed::Start(Disk::Kept));
+        (16..40).for_each(|second| plot.send(second * SECOND, 5, 0, 20));
+        plot.deed(plot.duration, 7, Deed::FetchAll(0));
     });
 }

@@ -1,6 +1,7 @@
 //! What is sent gets saved, and what is saved is kept and reaches its readers.
 
 use super::Case;
+use super::secrecy::removed_before;
 use crate::limits::GRACE;
 use crate::promise::{Promise, Tally};
 use crate::record::Slice;
@@ -118,7 +119,10 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
                 (Promise::Delivery, until - GRACE, until)
             }
         };
-        if secured.is_some_and(|secured| secured <= deadline) && !removed_by(until) {
+        if secured.is_some_and(|secured| secured <= deadline)
+            && !removed_by(until)
+            && !was_still_locked_out(case, reader, number)
+        {
             tally.violate(promise, || {
                 let (sender, channel, at) = (planned.sender, gap.channel, seconds(planned.at));
                 let until = seconds(until.min(script.end));
@@ -129,6 +133,20 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
             });
         }
     }
+}
+
+/// Whether a message was sealed under a key that `secrecy` denies to a reader who has been readmitted, and who had not
+/// just had the time, with a steward in reach, to get that key replaced.
+fn was_still_locked_out(case: &Case<'_>, reader: u32, number: u32) -> bool {
+    let Some((community, channel)) = case.sent(number).and_then(|sent| sent.key) else {
+        return false;
+    };
+    let at = case.stage.planned(number).at;
+    let spell = case.witness(reader).and_then(|reader| reader.presence.at(at - GRACE));
+    let could_ask = spell.is_some_and(|spell| spell.is_whole() && spell.during.end >= at);
+    let denied = |epoch| removed_before(case, epoch).contains(&case.key(reader));
+    !(could_ask && case.had_steward(at - GRACE..at))
+        && [community].into_iter().chain(channel).any(denied)
 }
 
 /// A reliable relay still has every message that it acknowledged.

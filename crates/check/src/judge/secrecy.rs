@@ -50,7 +50,7 @@ pub fn check(case: &Case<'_>, identity: &dyn Fn(u32) -> SecretKey, tally: &mut T
 
 /// Those outside the epoch's audience by a removal that counted for its rotator, and counts in the end. Sending under
 /// an epoch whose rotator took a good ban for void is a breach of rule 8, which `epochs` looks for.
-fn removed_before(case: &Case<'_>, epoch: EpochRef) -> BTreeSet<MemberKey> {
+pub fn removed_before(case: &Case<'_>, epoch: EpochRef) -> BTreeSet<MemberKey> {
     let Case { log, whole, .. } = case;
     let Some(epoch) = log.number(short(&epoch)) else { return BTreeSet::new() };
     let Some(scope) = log.rotated(epoch) else { return BTreeSet::new() };

@@ -32,6 +32,8 @@ pub struct Sent {
     pub fate: Fate,
     /// The Nostr id of each envelope that carried it, and who acknowledged that.
     pub envelopes: Vec<([u8; 8], Relays)>,
+    /// The key of its latest sealing.
+    pub key: Option<Epochs>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,8 +95,7 @@ pub struct Sending {
     telltales: Telltales,
     envelopes: HashMap<Short, Cargo>,
     numbers: HashMap<MessageId, u32>,
-    /// Each with the key of its latest sealing.
-    messages: BTreeMap<u32, (Sent, Option<KeyRef>)>,
+    messages: BTreeMap<u32, Sent>,
     publications: Vec<Publication>,
     keys: HashMap<KeyRef, (Secret, Sample)>,
     runs: Vec<Run>,
@@ -129,7 +130,7 @@ impl Sending {
         let fate = answer
             .as_ref()
             .map_or_else(|why| Fate::Refused(why.to_string().into()), |_| Fate::Queued);
-        self.messages.insert(number, (Sent { fate, envelopes: Vec::new() }, None));
+        self.messages.insert(number, Sent { fate, envelopes: Vec::new(), key: None });
     }
 
     pub fn progressed(
@@ -141,7 +142,7 @@ impl Sending {
         tally: &mut Tally,
     ) {
         let Some(&number) = self.numbers.get(&id) else { return };
-        let Some((sent, _)) = self.messages.get_mut(&number) else { return };
+        let Some(sent) = self.messages.get_mut(&number) else { return };
         match progress {
             _ if sent.fate != Fate::Queued => {}
             Progress::Refused(why) => sent.fate = Fate::Refused(why.to_string().into()),
@@ -238,10 +239,10 @@ impl Sending {
     /// Passing on what someone else sealed, or what is already out under that key, is not sealing.
     fn sealed(&mut self, context: &Context<'_>, message: &Message, envelope: Short) -> Cargo {
         let Some(&number) = self.numbers.get(&message.id) else { return Cargo::Other };
-        let Some((sent, latest)) = self.messages.get_mut(&number) else { return Cargo::Other };
+        let Some(sent) = self.messages.get_mut(&number) else { return Cargo::Other };
         sent.envelopes.push((envelope.to_be_bytes(), 0));
-        if latest.replace(message.key) != Some(message.key) {
-            let key = (message.key.community, message.key.channel);
+        let key = (message.key.community, message.key.channel);
+        if sent.key.replace(key) != Some(key) {
             let run = self.runs.pop_if(|run| self.run_is_open && run.key == key);
             let count = run.map_or(0, |run| run.count) + 1;
             self.runs.push(Run { key, count, last: context.now, heads: context.heads.to_vec() });
@@ -257,7 +258,7 @@ impl Sending {
         match self.envelopes.get(&envelope).filter(|_| accepted || reason.starts_with("duplicate:"))
         {
             Some(&Cargo::Message(number)) => {
-                let Some((sent, _)) = self.messages.get_mut(&number) else { return };
+                let Some(sent) = self.messages.get_mut(&number) else { return };
                 let ours = sent.envelopes.iter_mut().filter(|(id, _)| short(id) == envelope);
                 ours.for_each(|(_, acks)| *acks |= 1 << relay);
                 sent.secure(now, stage, number);
@@ -279,8 +280,7 @@ impl Sending {
             return;
         }
         witness.runs = std::mem::take(&mut self.runs);
-        let messages = std::mem::take(&mut self.messages).into_iter();
-        record.sent.extend(messages.map(|(number, (sent, _))| (number, sent)));
+        record.sent.extend(std::mem::take(&mut self.messages));
         for (key, (_, sample)) in self.keys.drain() {
             let kept = record.samples.entry((key.community, key.channel));
             kept.and_modify(|kept| kept.count += sample.count).or_insert(sample);
