@@ -96,7 +96,7 @@ impl Core {
             0 => self.net.majority(),
             set => (set as usize).clamp(self.saved_acks(), self.net.majority()),
         };
-        self.net.small_quorum = Some(self.quorum).filter(|&quorum| quorum < self.net.majority());
+        self.net.set_quorum(self.quorum, &mut self.io);
     }
 
     /// Whether a quorum of relays has shown all the control events that it had at `time`.

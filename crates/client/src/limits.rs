@@ -92,6 +92,8 @@ pub const STALE_S: u64 = 120;
 pub const RESUME_SLACK_S: u64 = 15;
 /// The same on a relay that does not tell the time, where the members' clocks may be as wrong as they like.
 pub const UNCORRECTED_SLACK_S: u64 = 300;
+/// How much further back a restart reads for the sake of relays that were out of reach. They may be gone for good.
+pub const ABSENT_RELAYS: Duration = secs(3_600);
 /// Messages fetched after a lost connection. Beyond this the gap is reported, and left to history.
 pub const RESUME_EVENTS: usize = 100_000;
 /// Control events asked of each relay on connecting, and by each probe. Older ones are found through their parents.
@@ -195,6 +197,8 @@ pub const HELD_TEXT: (usize, usize) = (1_000, 4 << 20);
 pub const UNKNOWN_KEY: (Duration, Duration) = (ms(80), secs(60));
 /// How long a message waits for the admission of its author.
 pub const STRANGERS_WAIT: Duration = secs(120);
+/// For this long after learning of a leave, a reader believes the dates of the leaver's messages.
+pub const LEAVE_IS_NEWS: Duration = secs(15);
 /// Pages of history fetched at once. The rest wait their turn.
 pub const HISTORIES_AT_ONCE: usize = 8;
 /// How long history waits for the keys of its epochs.

@@ -65,3 +65,57 @@ fn a_readmitted_member_reads_all_that_is_not_under_the_key_that_locked_it_out() 
         plot.deed(plot.duration, 7, Deed::FetchAll(0));
     });
 }
+
+/// Five relays are a majority, and yet need not hold a message that three have saved.
+#[test]
+fn a_reader_that_restarts_after_a_partition_gets_what_the_other_side_saved() {
+    holds(|seed, plot| {
+        let reach = (0..11).map(|account| if account < 8 { 0b1111_1000 } else { 0b111 }).collect();
+        plot.send(-SECOND, 8, 0, 20);
+        plot.scenes.push((0, Scene::Storm { reach, silent: true }));
+        plot.send(seed, 8, 0, 20);
+        plot.send(22 * SECOND, 7, 0, 20);
+        plot.deed(28 * SECOND, 7, Deed::Crash);
+        plot.scenes.push((29 * SECOND, Scene::Heal));
+        plot.deed(30 * SECOND, 7, Deed::Start(Disk::Kept));
+    });
+}
+
+#[test]
+fn a_paused_reader_shows_what_a_member_said_before_leaving() {
+    holds(|seed, plot| {
+        plot.deed(-5 * SECOND, 7, Deed::Freeze);
+        plot.deed(-4 * SECOND, 0, Deed::Ban(vec![6]));
+        plot.send(seed, 8, 0, 20);
+        plot.deed(SECOND, 8, Deed::Leave);
+        plot.deed(45 * SECOND, 7, Deed::Thaw { slept: false });
+    });
+}
+
+#[test]
+fn a_reader_that_slept_longer_than_it_had_run_misses_nothing_at_a_new_address() {
+    holds(|seed, plot| {
+        // Slow enough that every relay is asked for the gap before the rotation is known.
+        plot.delay = SECOND / 20..SECOND / 10;
+        plot.deed(-9 * SECOND, 7, Deed::BackUp);
+        plot.deed(-9 * SECOND, 7, Deed::Crash);
+        plot.deed(-8 * SECOND, 7, Deed::Start(Disk::Old));
+        plot.deed(-2 * SECOND, 7, Deed::Freeze);
+        plot.deed(0, 0, Deed::Rotate { private: false });
+        plot.send(SECOND + seed, 0, 0, 20);
+        plot.deed(45 * SECOND, 7, Deed::Thaw { slept: true });
+    });
+}
+
+#[test]
+fn a_small_quorum_sets_a_wrong_clock_before_anything_is_sent() {
+    holds(|seed, plot| {
+        plot.deed(-20 * SECOND, 0, Deed::SetQuorum(3));
+        plot.deed(0, 8, Deed::Crash);
+        plot.deed(0, 8, Deed::SetClock { ahead_ms: -80_000_000 });
+        plot.scenes.push((SECOND, Scene::Storm { reach: vec![0b1111; 11], silent: true }));
+        plot.deed(2 * SECOND, 8, Deed::Start(Disk::Kept));
+        plot.send(5 * SECOND + seed, 8, 0, 20);
+        plot.scenes.push((20 * SECOND, Scene::Heal));
+    });
+}

@@ -90,8 +90,14 @@ impl Following {
     /// Not the present: a connection may have been dead for a while before anything shows it.
     pub fn until_ms(&self, core: &Core) -> Option<u64> {
         let complete = !self.starting && self.backlogs.is_empty();
-        let heard = core.net.heard_until(Lane::Chat, core.quorum).filter(|_| complete)?;
-        core.io.unix_ms().checked_sub((core.io.now - heard).as_millis() as u64)
+        if !complete || core.net.hearing(Lane::Chat).count() < core.quorum {
+            return None;
+        }
+        // A quorum need not include any of the few relays that saved a message. This many must.
+        let enough = (core.net.count() + 1).saturating_sub(core.saved_acks()).max(core.quorum);
+        let ago = |count| core.net.heard_ago(Lane::Chat, count, core.io.now);
+        let ago = ago(enough)?.min(ago(core.quorum)? + ABSENT_RELAYS);
+        core.io.unix_ms().checked_sub(ago.as_millis() as u64)
     }
 
     /// The secret behind the addresses that `scope` now uses, as far as we know.
@@ -197,13 +203,8 @@ impl Following {
         else {
             return;
         };
-        // By the clock as it is now corrected.
-        let listening = core.io.now - *self.began.get_or_insert(core.io.now);
-        let started = core
-            .io
-            .unix_s()
-            .saturating_sub(listening.as_secs() + 1)
-            .min(self.since.unwrap_or(u64::MAX));
+        self.began.get_or_insert(core.io.now);
+        let started = self.owed_since(core);
         let addresses = self.scopes.entry(scope).or_insert_with(|| {
             self.changed = true;
             let rotations = authority.rotations(scope).map(|rotation| rotation.event.id());
@@ -251,9 +252,20 @@ impl Following {
         self.backlogs.push(Backlog::fetch(core, tags, since));
     }
 
+    /// The Unix second from which messages are owed, by the clock as it is now corrected.
+    fn owed_since(&self, core: &Core) -> u64 {
+        let listening = core.io.now - self.began.unwrap_or(core.io.now);
+        let began = core.io.unix_s().saturating_sub(listening.as_secs() + 1);
+        began.min(self.since.unwrap_or(u64::MAX))
+    }
+
     fn start(&mut self, core: &mut Core) {
         let hearing =
             core.net.hearing(Lane::Chat).count() >= core.quorum && self.backlogs.is_empty();
+        if hearing {
+            // The relays have set our clock by now, and a later sleep would not count as time spent listening.
+            self.since = Some(self.owed_since(core));
+        }
         self.starting = false;
         for (&channel, follow) in &mut self.channels {
             let readable = core.settled

@@ -71,6 +71,8 @@ pub struct Reader {
     strangers: VecDeque<Held>,
     /// Messages of the removed, with the removal, which may yet turn out void.
     silenced: VecDeque<(Held, EventId)>,
+    /// When we learned of the latest leaves.
+    leaves: BTreeMap<EventId, Duration>,
     /// Who posted in which turn of a channel in slow mode. Late posts have turns of their own, since any relay can
     /// replay one.
     turns: Recent<(ChannelId, MemberKey, u64, bool), MessageId>,
@@ -93,6 +95,7 @@ impl Reader {
             history_seconds: BTreeSet::new(),
             strangers: VecDeque::new(),
             silenced: VecDeque::new(),
+            leaves: BTreeMap::new(),
             turns: Recent::new(SLOW_MODE_POSTS),
             known_head: None,
             unknown_key: (None, 0),
@@ -230,6 +233,7 @@ impl Reader {
             let epoch = self.keys.get(&message.key).map(|key| key.epoch);
             // Those who leave of their own accord do not take back what they had said.
             let silences = |removal: &&Arc<folkmoot_protocol::control::ControlEvent>| {
+                let at = if self.is_news(core, removal.id()) { sent } else { at };
                 !rules::is_leave(removal.action())
                     || at > removal.at().saturating_add(RESUME_SLACK_S)
                     || epoch.is_none_or(|epoch| authority.in_past(removal.id(), epoch))
@@ -277,7 +281,18 @@ impl Reader {
         }));
     }
 
+    /// Whether we have only just learned of a leave. After a pause, what was said before it is read just as late.
+    fn is_news(&self, core: &Core, leave: EventId) -> bool {
+        self.leaves.get(&leave).is_some_and(|&learned| core.io.now < learned + LEAVE_IS_NEWS)
+            || core.news.placed.iter().any(|event| event.id() == leave)
+    }
+
     pub fn drive(&mut self, core: &mut Core, catch_up: &mut CatchUp, epochs: &mut Epochs) {
+        if core.news.has(rules::is_leave) {
+            let leaves = core.news.placed.iter().filter(|event| rules::is_leave(event.action()));
+            self.leaves.retain(|_, learned| core.io.now < *learned + LEAVE_IS_NEWS);
+            self.leaves.extend(leaves.map(|leave| (leave.id(), core.io.now)));
+        }
         self.retry |= core.news.keys || core.news.in_fold() || !core.informed;
         if core.informed && std::mem::take(&mut self.retry) {
             self.unlock(core, catch_up, epochs);

@@ -80,7 +80,7 @@ pub struct Net {
     late_primaries: (u32, Duration),
     pub control_address: Tag,
     /// How many relays a community that talks on fewer than half of them needs, which must do to set a clock too.
-    pub small_quorum: Option<usize>,
+    small_quorum: Option<usize>,
     /// The staff by rank, seniors first.
     benches: Vec<Vec<MemberKey>>,
     streams: [Stream; STREAMS],
@@ -276,12 +276,19 @@ impl Net {
         self.correct_clock(io);
     }
 
+    pub fn set_quorum(&mut self, quorum: usize, io: &mut Io) {
+        let small = Some(quorum).filter(|&quorum| quorum < self.majority());
+        if std::mem::replace(&mut self.small_quorum, small) != small {
+            self.correct_clock(io);
+        }
+    }
+
     /// Keeps our own clock if a third of the relays that tell the time agree with it, or if those that do not could all
     /// be liars. Otherwise takes the middle one of theirs.
     fn correct_clock(&self, io: &mut Io) {
         // The first few to answer may all be liars.
         let more_coming = self.links.iter().any(|link| link.is_expected() && !link.is_open());
-        if more_coming && self.open().count() < self.majority() {
+        if more_coming && self.open().count() < self.small_quorum.unwrap_or(self.majority()) {
             return;
         }
         let mut clocks: Vec<i64> = self.links.iter().filter_map(|link| link.clock_ms).collect();

@@ -151,16 +151,16 @@ impl Net {
         })
     }
 
-    /// The time up to which `quorum` relays are known to have told of everything in a stream.
-    pub fn heard_until(&self, lane: Lane, quorum: usize) -> Option<Duration> {
-        let hearing = self.hearing(lane);
-        let links = self.links.iter().enumerate().filter(|(index, _)| hearing.has(*index));
-        let heeded = |link: &super::Link| {
-            link.answered.min(link.listening[lane as usize].ignored.or(link.answered))
+    /// How long ago `count` relays are last known to have told of everything in a stream.
+    pub fn heard_ago(&self, lane: Lane, count: usize, now: Duration) -> Option<Duration> {
+        let ago = |link: &super::Link| {
+            let listening = &link.listening[lane as usize];
+            let heeded = link.answered.into_iter().chain(listening.ignored).map(|at| now - at);
+            heeded.chain(listening.gap.map(|gap| Duration::from_secs(gap.age_s(now)))).max()
         };
-        let mut answered: Vec<_> = links.filter_map(|(_, link)| heeded(link)).collect();
-        answered.sort_unstable();
-        answered.into_iter().nth_back(quorum.saturating_sub(1))
+        let mut ages: Vec<_> = self.links.iter().filter_map(ago).collect();
+        ages.sort_unstable();
+        ages.into_iter().nth(count.saturating_sub(1))
     }
 
     pub(super) fn drive_streams(&mut self, io: &mut Io) {
