@@ -7,6 +7,7 @@ use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 
 use crate::archive::Provenance;
+use crate::belief::Belief;
 use crate::limits::BATCH;
 use crate::record::Witness;
 use crate::recorder::Sent;
@@ -16,7 +17,7 @@ use crate::{Archive, Planned, Record, Short, Stage, Time, short};
 pub struct Case<'a> {
     pub stage: &'a Stage,
     pub log: &'a Log,
-    /// The fold of everything that was published.
+    /// The fold of everything that was published, but for what died with its signer.
     pub whole: Fold<'a>,
     pub archive: &'a Archive,
     pub record: &'a Record,
@@ -32,7 +33,7 @@ impl<'a> Case<'a> {
     pub fn new(stage: &'a Stage, log: &'a Log, archive: &'a Archive, record: &'a Record) -> Self {
         let mut sent = vec![None; stage.script().messages.len()];
         record.sent.iter().for_each(|(number, fate)| sent[*number as usize] = Some(fate));
-        Self {
+        let mut case = Self {
             stage,
             log,
             whole: Fold::new(log, log.closure(0..log.events.len())),
@@ -42,7 +43,30 @@ impl<'a> Case<'a> {
             witnesses: record.witnesses.iter().map(|witness| (witness.account, witness)).collect(),
             sent,
             keys: log.named().map(|key| (short(&key.0), key)).collect(),
-        }
+        };
+        let surviving = (0..log.events.len()).filter(|&event| !case.died_with_signer(event));
+        case.whole = Fold::new(log, log.closure(surviving));
+        case
+    }
+
+    /// No relay acknowledged it, its signer then lost the disk that it was on, and no client is known to have had it
+    /// otherwise. It was put on the wire, but nobody could ever act on it.
+    fn died_with_signer(&self, event: usize) -> bool {
+        let Provenance { published, acks, .. } = self.provenance(event);
+        let Some(signer) = self.signer(event).filter(|_| acks == 0) else { return false };
+        let had_it = |witness: &Witness| {
+            // A client may testify, and lose its disk, in one instant.
+            let is_original = |belief: &Belief| {
+                witness.account == signer.account
+                    && signer.presence.kept_disk(published, belief.at - 1)
+            };
+            let beliefs = witness.beliefs.iter().filter(|belief| !is_original(belief));
+            let mut heads = beliefs.flat_map(|belief| &belief.heads).map(|&id| self.log.number(id));
+            heads
+                .any(|head| head.is_some_and(|head| head == event || self.log.in_past(event, head)))
+        };
+        !signer.presence.kept_disk(published, Time::MAX)
+            && !self.record.witnesses.iter().any(had_it)
     }
 
     pub fn provenance(&self, event: usize) -> Provenance {
