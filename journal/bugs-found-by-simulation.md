@@ -29,6 +29,8 @@ A seed replays only on its own commit. Bugs 1 to 5 were found at 6827483, 6 and 
 | 17 | 13847, 20055, 28286, 69961, 73427, 88648 at ff9bc78 | A reader that had been paused hid what a member said before leaving | A live message is judged by the reader's clock, and these had waited in its buffers | For 15 s after learning of a leave, a reader believes the leaver's dates |
 | 18 | 11132, 72935 at ff9bc78 | Messages at an address that came during a sleep were missed | The fix of bug 11 counted back on a clock that stops in a sleep | The start is also noted as a date, once the relays have set the clock |
 | 19 | 25074, 37273, 55870, 66748, 67520 at ff9bc78 | With a quorum of three, messages were dated a day off and **seen by nobody** | The clock waited for a majority to connect or fail, while sending waited only for the quorum | It waits for the quorum |
+| 20 | 21740 at ff9bc78 | **A message was sealed under a stale key**, 25 s after the rotation was saved | The rotation's parent had reached one relay before its signer died, and that relay was wiped. A new client found the gap, had its one wait and gave up, a moment before a steward filled it | Staff look whether a majority holds what they cite, and publish it again if not. The plot for it failed on 40 of 40 seeds before. Our first try skipped parents under our own key, which can come from a lost disk, and took relays out of reach for holders; seed 227 showed both |
+| 21 | 91261, 95937 at ff9bc78 | A newly appointed steward skipped the 40 s batch | It read the desk's backlog, and believed a member who had been stuck a minute before | Only word from the last 5 s brings a batch forward |
 
 ## What the design learned
 

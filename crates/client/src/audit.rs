@@ -61,7 +61,7 @@ pub struct Audit {
     demand_begun: bool,
 }
 
-fn look_for(core: &mut Core, id: EventId, links: Links) -> SearchId {
+pub fn look_for(core: &mut Core, id: EventId, links: Links) -> SearchId {
     let search = Search::new(Lane::Unread, vec![core.at(Place::Event(id))]).counting().on(links);
     core.net.search(search, &core.io)
 }

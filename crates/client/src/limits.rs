@@ -264,6 +264,8 @@ pub const FOREST_PATIENCE: Duration = secs(4);
 pub const EPOCHS_PER_ADDRESS: usize = 64;
 /// Envelopes from removed accounts in one epoch that make the next rotation move to new addresses.
 pub const FLOOD: u64 = 10_000;
+/// How long after citing an event its signer is left to publish it, before we look whether the relays have it.
+pub const CITED: Duration = secs(1);
 /// Unpacked control events that are worth a pack, in number and in bytes.
 pub const PACK_AT: (usize, usize) = (128, 40_000);
 /// How long heads stay apart before a steward cites them together, so that nobody can miss one.

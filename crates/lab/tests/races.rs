@@ -119,3 +119,22 @@ fn a_small_quorum_sets_a_wrong_clock_before_anything_is_sent() {
         plot.scenes.push((20 * SECOND, Scene::Heal));
     });
 }
+
+/// Only relay 0 gets the ban before its signer dies. The rotation after it is saved everywhere.
+#[test]
+fn a_rotation_outlives_the_only_relay_that_was_given_its_parent() {
+    holds(|seed, plot| {
+        plot.shaky = vec![0];
+        let reach = (0..11).map(|account| if account == 2 { 1 } else { 0xff }).collect();
+        plot.deed(0, 7, Deed::BackUp);
+        plot.send(SECOND / 2, 2, 0, 20);
+        plot.scenes.push((SECOND, Scene::Storm { reach, silent: true }));
+        plot.deed(SECOND, 2, Deed::Ban(vec![8]));
+        plot.deed(2 * SECOND, 2, Deed::Crash);
+        plot.scenes.push((2 * SECOND, Scene::Heal));
+        plot.scenes.push((5 * SECOND, Scene::RelayDown { relay: 0, wiped: true }));
+        plot.deed(5 * SECOND, 7, Deed::Crash);
+        plot.deed(14 * SECOND + seed * SECOND / 20, 7, Deed::Start(Disk::Old));
+        plot.send(14 * SECOND + seed * SECOND / 20, 7, 0, 20);
+    });
+}

@@ -163,7 +163,7 @@ impl Housekeeping {
     }
 }
 
-fn publish_again(core: &mut Core, event: &Unverified, pushed: Option<Place<'_>>) {
+pub fn publish_again(core: &mut Core, event: &Unverified, pushed: Option<Place<'_>>) {
     let bucket = core.authority.offset(event.id()).unwrap_or(0) / OFFSET_BUCKET_BYTES;
     let places: Vec<_> =
         [Place::Event(event.id()), Place::Loose(bucket)].into_iter().chain(pushed).collect();

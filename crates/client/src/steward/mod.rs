@@ -3,6 +3,7 @@
 //! Any one steward is enough. Each waits its turn behind those that it knows to be online, so that they seldom do
 //! the same work twice, and nothing goes wrong when they do.
 
+mod citations;
 mod desk;
 mod handover;
 mod housekeeping;
@@ -17,6 +18,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::request::{Ask, Door};
 use folkmoot_protocol::wire::Place;
 
+use self::citations::Citations;
 use self::desk::Desk;
 use self::handover::Handover;
 use self::housekeeping::Housekeeping;
@@ -55,6 +57,7 @@ pub struct Steward {
     handover: Handover,
     rotors: BTreeMap<Scope, Rotor>,
     housekeeping: Housekeeping,
+    citations: Citations,
 }
 
 impl Steward {
@@ -68,6 +71,7 @@ impl Steward {
             handover: Handover::default(),
             rotors: BTreeMap::new(),
             housekeeping: Housekeeping::default(),
+            citations: Citations::default(),
         }
     }
 
@@ -165,7 +169,10 @@ impl Steward {
             Ask::Stuck { events } => {
                 events.iter().for_each(|&id| catch_up.hear_of(core, id));
                 self.housekeeping.asked_for(core, events);
-                self.rotors.values_mut().for_each(|rotor| rotor.someone_is_stuck());
+                // A new steward reads the desk's backlog. Whoever is still stuck says so again.
+                if request.at.saturating_add(STUCK.as_secs()) >= core.io.unix_s() {
+                    self.rotors.values_mut().for_each(|rotor| rotor.someone_is_stuck());
+                }
             }
         }
     }
@@ -181,6 +188,7 @@ impl Steward {
             return;
         }
         self.presence.drive(core, self.unattended);
+        self.citations.drive(core, tools.signer);
         let may_rotate = |core: &Core, scope| {
             rules::may(&core.authority, core.key(), rotation::permissions(scope))
         };
@@ -219,6 +227,7 @@ impl Steward {
         if !is_staff && self.is_staff {
             self.rotors.values_mut().for_each(|rotor| rotor.abandon(core));
             self.housekeeping.abandon(core);
+            self.citations.abandon(core);
             *self = Self::new(core, self.unattended);
             core.net.listen(Lane::Desk, Vec::new(), Vec::new(), &core.io);
         }

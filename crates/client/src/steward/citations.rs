@@ -1,0 +1,69 @@
+//! Seeing to it that the relays have the events that ours cite.
+//!
+//! A signer can die when a single relay has its event. Whatever is saved on top of that event is then only as safe as
+//! that relay, since nobody can fold it without its past.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::ids::EventId;
+
+use super::housekeeping::publish_again;
+use crate::audit::look_for;
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::SearchId;
+use crate::staff::Signer;
+
+#[derive(Debug, Default)]
+pub struct Citations {
+    /// Each with when its own signer has had time enough to publish it.
+    unchecked: VecDeque<(EventId, Duration)>,
+    checking: Option<(SearchId, EventId)>,
+    /// Once is enough, or one relay that denies having anything could have us publish without end.
+    published: BTreeSet<EventId>,
+    /// Our newest event that this client answers for. One under our key may as well be from a disk since lost.
+    ours: Option<EventId>,
+}
+
+impl Citations {
+    pub fn abandon(&mut self, core: &mut Core) {
+        self.checking.take().into_iter().for_each(|(search, _)| core.net.cancel(search));
+    }
+
+    pub fn drive(&mut self, core: &mut Core, signer: &Signer) {
+        for event in core.news.placed.iter().filter(|event| event.signer() == core.key()) {
+            self.note(event, core.io.now + CITED);
+            self.ours = Some(event.id()).filter(|&id| !signer.is_saved(id));
+        }
+        if let Some((search, id)) = self.checking {
+            let Some(found) = core.net.finished(search) else { return };
+            self.checking = None;
+            let unsaved = found.holders.count() < core.net.majority()
+                && !found.answered.without(found.holders).is_empty()
+                && self.published.insert(id);
+            if let Some(event) = core.authority.event(id).filter(|_| unsaved).cloned() {
+                publish_again(core, &event, None);
+                self.note(&event, core.io.now);
+            }
+        }
+        if core.settled && self.unchecked.front().is_some_and(|&(_, due)| core.io.due(due)) {
+            // The rest are in packs, which a quorum has acknowledged.
+            let unpacked: BTreeSet<_> =
+                core.authority.unpacked().iter().map(|event| event.id()).collect();
+            self.published = &self.published & &unpacked;
+            self.unchecked.retain(|(id, _)| unpacked.contains(id));
+            let next = self.unchecked.pop_front();
+            self.checking = next.map(|(id, _)| (look_for(core, id, core.net.open()), id));
+        }
+    }
+
+    fn note(&mut self, event: &ControlEvent, due: Duration) {
+        for &parent in event.parents() {
+            if Some(parent) != self.ours && self.unchecked.iter().all(|&(id, _)| id != parent) {
+                self.unchecked.push_back((parent, due));
+            }
+        }
+    }
+}
