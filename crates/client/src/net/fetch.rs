@@ -46,6 +46,7 @@ struct Graced {
 struct Fetch {
     lane: Lane,
     ids: Vec<ShortId>,
+    sent: Duration,
     /// When it was sent, or the relay last delivered something wanted.
     progress: Duration,
     /// Its ids have been given to other relays.
@@ -115,6 +116,13 @@ impl Net {
     pub(super) fn backlogged(&mut self, index: usize, io: &Io) {
         if self.last_primary == Some(index) {
             self.wants.primary_unread_until = io.now + PRIMARY_GRACE.0;
+        }
+        // Its answers may be among them, and asking other relays too would give us yet more to read.
+        let of_link = (index, Subscription(0))..=(index, Subscription(u64::MAX));
+        for (_, fetch) in
+            self.wants.fetches.range_mut(of_link).filter(|(_, fetch)| fetch.lane != Lane::Control)
+        {
+            fetch.progress = fetch.progress.max(io.now.min(fetch.sent + UNREAD_GRACE));
         }
     }
 
@@ -301,7 +309,7 @@ impl Net {
             let subscription = self.links[index].ask(Asker::Fetch, lane, false, &[filter], io);
             self.wants.fetches.insert(
                 (index, subscription),
-                Fetch { lane, ids, progress: io.now, overdue: false },
+                Fetch { lane, ids, sent: io.now, progress: io.now, overdue: false },
             );
             io.wake_at(io.now + FETCH_PATIENCE.0);
         }
