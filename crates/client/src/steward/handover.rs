@@ -76,6 +76,7 @@ impl Handover {
         if !core.settled {
             return left_out;
         }
+        left_out.extend(readmitted_without_key(core));
         let has_key = |core: &Core, scope| {
             core.authority.epoch(scope).is_some_and(|epoch| core.keyring.secret(epoch).is_some())
         };
@@ -144,6 +145,29 @@ impl Handover {
         }
         left_out
     }
+}
+
+/// The scopes in which someone has lately come back whom the current epoch was made to shut out. Whoever let them back
+/// in may be gone by now, so every steward looks.
+fn readmitted_without_key(core: &Core) -> Vec<Scope> {
+    let authority = &core.authority;
+    let rotated = core.news.has(|action| matches!(action, Action::Rotate { .. }));
+    let recent = authority.events().rev().take(if rotated { PACK_AT.0 } else { 0 });
+    let admitted = recent.chain(&core.news.placed).flat_map(|event| match event.action() {
+        Action::Admit { scope, members, .. } => {
+            members.iter().map(|new| (*scope, new.member)).collect()
+        }
+        Action::Grant { to, .. } => vec![(Scope::Community, *to)],
+        _ => Vec::new(),
+    });
+    let shut_out = |&(scope, member): &(Scope, MemberKey)| {
+        !authority.removals(scope, member).is_empty()
+            && authority.is_member(scope, member)
+            && authority
+                .epoch(scope)
+                .is_some_and(|epoch| authority.left_out_by_removal(epoch, member))
+    };
+    admitted.filter(shut_out).map(|(scope, _)| scope).collect()
 }
 
 fn scope_of(core: &Core, epoch: EventId) -> Option<Scope> {
