@@ -60,3 +60,5 @@ Plots gained crowds and the small quorum at da94bb1, so a seed before that is an
 | 3efeee9 | 0..2500, `--insider` | 2 | Like bug 7 |
 | b3d9be6 | 2500..14500 | 12 | Bugs 9 to 14, and four false alarms |
 | 6643d84 | 2500..5500, `--insider` | 0 | |
+| ff9bc78 | 0..100100 | 40 | Bugs 15 onwards, and seven false alarms. Eight minutes on 88 cores |
+| 1c792de | 0..100100 | 0 | |
