@@ -1,7 +1,8 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
+PLOTTER := .tools/plotter
 
-.PHONY: bench bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
+.PHONY: bench plots bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: web test-web bench-web browser screenshots
 
 # Builds bin/moot, with the web app inside it.
@@ -36,11 +37,18 @@ test-nostr-rs-relay: $(NOSTR_RS_RELAY)
 	NOSTR_RS_RELAY=$(NOSTR_RS_RELAY) cargo test --locked -p moot --test e2e on_stock_relays
 
 # The runs behind docs/performance.md, or those that match ONLY='members-*', and its plots. Over an hour on 32 cores.
-bench: tools
-	@scripts/need python3 python3
+bench: tools $(PLOTTER)
 	cargo build --release --locked -p moot -p moot-lab
 	scripts/bench $(TARGET)/release '$(or $(ONLY),*)'
-	scripts/plot
+	$(MAKE) plots
+
+# Redraws docs/plots from results/runs.jsonl.
+plots: $(PLOTTER)
+	$(PLOTTER)/bin/python scripts/plot
+
+$(PLOTTER):
+	@scripts/need python3 python3-venv
+	python3 -m venv $@ && $@/bin/pip install --quiet 'matplotlib>=3.7,<4' || { rm -rf $@; exit 1; }
 
 # Our relay beside two others, on 4 cores each. About six minutes; ARGS='--help' lists the choices.
 bench-relay: build $(NOSTR_RS_RELAY)

@@ -1,0 +1,40 @@
+# Signature cost
+
+**The problem.** The starting design held that checking signatures is most of a reader's work, at about 32 µs for Schnorr
+against 15 to 21 µs for batched Ed25519. Should members sign with Ed25519?
+
+**Measured** in a scratch crate, not in the product: `secp256k1` 0.29 and `ed25519-dalek` 2, 4,096 signatures over 32-byte
+hashes, each by a different key. A check includes parsing the key, as ours does. These are the thread's CPU times in nine
+alternating rounds, on a Xeon that was overloaded by other work, so trust the ratios more than the figures.
+
+| µs for one signature | Median | Range |
+| --- | --- | --- |
+| Schnorr, check | 47.3 | 39.4 to 65.7 |
+| … with the key already parsed | 44.1 | 34.1 to 59.4 |
+| Ed25519, one strict check | 55.1 | 52.8 to 67.2 |
+| … in a batch of 2 | 45.2 | 40.5 to 54.4 |
+| … 4 | 34.4 | 32.3 to 43.5 |
+| … 16 | 26.2 | 25.3 to 34.6 |
+| … 64 | 26.4 | 25.5 to 35.5 |
+| … 256 | 20.8 | 20.2 to 26.6 |
+| Schnorr, sign | 26.8 | 21.1 to 33.1 |
+| Ed25519, sign | 19.4 | 17.7 to 29.1 |
+
+**What it would buy.** One of Tidewater's readers gets about 600 messages a second, whose authors' signatures take 2.8% of a
+core. Gathered for 20 ms they make batches of 12, which would take about 1.7%. A quiet channel has nothing to batch, and would
+pay more than now. A first join would gain most: about 0.3 s for each 10,000 events in the log. Relays would gain nothing,
+since Nostr fixes the outer signature.
+
+**What it would cost.**
+
+- A member is a Nostr key, which signs and also agrees on wraps. Ed25519 means a second key for each, bound to the first in
+  the log: at least 32 bytes more, on the 87 that a member costs every newcomer.
+- The library's batched and single checks do not accept exactly the same signatures. An insider could craft a control event
+  that some clients fold and others refuse, unless all kept to one rule such as ZIP 215.
+- One bad signature fails its batch, which is then checked singly. A member who sends one every 20 ms would make reading
+  dearer than it is now.
+
+**Chosen: Schnorr throughout.** One percent of a core does not pay for a second identity and a new way to disagree.
+
+**Wrong guesses.** We expected Ed25519 to be faster even singly, and it was not. Keeping parsed keys would save about 7%, which
+is within the noise.
