@@ -138,6 +138,18 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
 /// Whether a message was sealed under a key that `secrecy` denies to a reader who has been readmitted, and who had not
 /// just had the time, with a steward in reach, to get that key replaced.
 fn was_still_locked_out(case: &Case<'_>, reader: u32, number: u32) -> bool {
+    // Spares a fold for each miss by a reader who was never removed, of which an overloaded run has millions.
+    let key = case.key(reader);
+    let scopes = case
+        .stage
+        .script()
+        .channels
+        .get(case.stage.planned(number).channel as usize)
+        .map(|channel| channel.scope());
+    let mut scopes = scopes.into_iter().chain([folkmoot_protocol::ids::Scope::Community]);
+    if !scopes.any(|scope| case.whole.removals(scope, key).next().is_some()) {
+        return false;
+    }
     let Some((community, channel)) = case.sent(number).and_then(|sent| sent.key) else {
         return false;
     };
