@@ -85,6 +85,18 @@ Each was a false alarm from the simulator, and was settled by the design's words
 A second review of these corrections found two checks too loose, and both were tightened: only sitting staff can excuse an early
 rotation by withholding a parent, and a relay whose lies lose nothing is still held to its acknowledgements.
 
+A third review, of the last three changes to tests:
+
+- **The excuse for a readmitted reader was too loose, and hid a bug.** It rightly covers only keys that `secrecy` denies to the
+  reader, but it had no end while the reader was away, even with a steward online throughout. Only the readmission's signer
+  rotated unasked. Since 051d0a8 every steward does, and the excuse ends once one has had 10 s with the readmission saved. With
+  that, seeds 0 to 9,999 pass, and the plot in `races.rs` fails on 40 of 40 seeds if the fix is taken out.
+- **Leaving out an event that died with its signer is as strict** for everyone else. It was never saved, so it set no deadline,
+  and `authority`, `same_state` and `saved_at_three` still see it. Only its signer's own `silence` and `secrecy` for such a
+  ban go unjudged, until the disk is lost.
+- **The hostile tests' check for spinning is as strict.** A client may be given the time twice in a tick, but the clock stands
+  still meanwhile, so one that keeps asking for a moment that has passed always fails.
+
 ## Under load
 
 At 5330138 we ran 16 of `scenarios/faults`, once each, with real relay processes: `ban-wave`, `demotion-races-ban`,

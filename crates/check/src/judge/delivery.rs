@@ -1,5 +1,7 @@
 //! What is sent gets saved, and what is saved is kept and reaches its readers.
 
+use folkmoot_protocol::message::EpochRef;
+
 use super::Case;
 use super::secrecy::removed_before;
 use crate::limits::GRACE;
@@ -7,6 +9,7 @@ use crate::promise::{Promise, Tally};
 use crate::record::Slice;
 use crate::recorder::{Fate, Gap, Owed};
 use crate::report::Observed;
+use crate::rules::Fold;
 use crate::{Time, seconds, short};
 
 pub fn check(
@@ -135,8 +138,8 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
     }
 }
 
-/// Whether a message was sealed under a key that `secrecy` denies to a reader who has been readmitted, and who had not
-/// just had the time, with a steward in reach, to get that key replaced.
+/// Whether a message was sealed under a key that `secrecy` denies to a reader who has been readmitted, before a steward
+/// had had the time to replace that key, either unasked or at the reader's request.
 fn was_still_locked_out(case: &Case<'_>, reader: u32, number: u32) -> bool {
     // Spares a fold for each miss by a reader who was never removed, of which an overloaded run has millions.
     let key = case.key(reader);
@@ -156,9 +159,26 @@ fn was_still_locked_out(case: &Case<'_>, reader: u32, number: u32) -> bool {
     let at = case.stage.planned(number).at;
     let spell = case.witness(reader).and_then(|reader| reader.presence.at(at - GRACE));
     let could_ask = spell.is_some_and(|spell| spell.is_whole() && spell.during.end >= at);
-    let denied = |epoch| removed_before(case, epoch).contains(&case.key(reader));
+    let denied = |epoch| {
+        removed_before(case, epoch).contains(&case.key(reader))
+            && !steward_had_time(case, reader, epoch, at)
+    };
     !(could_ask && case.had_steward(at - GRACE..at))
         && [community].into_iter().chain(channel).any(denied)
+}
+
+/// Whether the reader was readmitted after `epoch`, and a steward then had the time to replace it before `at`.
+fn steward_had_time(case: &Case<'_>, reader: u32, epoch: EpochRef, at: Time) -> bool {
+    let (Case { log, whole, .. }, reader) = (case, case.key(reader));
+    let Some(epoch) = log.number(short(&epoch)) else { return false };
+    let Some(scope) = log.rotated(epoch) else { return false };
+    whole.admissions(scope, reader).any(|admission| {
+        let Some(saved) = case.firmly_saved(admission) else { return false };
+        saved + GRACE <= at
+            && (case.had_steward(saved..saved + GRACE) || case.had_steward(at - GRACE..at))
+            && !log.in_past(admission, epoch)
+            && Fold::new(log, log.closure([admission])).is_member(scope, reader)
+    })
 }
 
 /// A reliable relay still has every message that it acknowledged.
