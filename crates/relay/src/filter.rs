@@ -14,7 +14,7 @@ use crate::limits::{Limits, MAX_HAVE_MS};
 use crate::term::{Field, Term};
 
 /// Met by an event that has any of these terms, which are sorted and of one field.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 struct Condition {
     terms: Box<[Term]>,
     /// A guess at how few events meet it; the lowest is looked up, and the rest are checked.
@@ -39,22 +39,50 @@ impl Condition {
         Self { breadth: (breadth, terms.len()), terms: terms.into() }
     }
 
+    /// An event's `terms` are sorted too. Either list may have thousands, so the shorter is the one walked.
     fn is_met(&self, terms: &[Term]) -> bool {
-        let field = self.terms.first().map(|term| term.field());
-        let mut relevant = terms.iter().filter(|term| Some(term.field()) == field);
-        relevant.any(|term| self.terms.binary_search(term).is_ok())
+        let (Some(first), Some(last)) = (self.terms.first(), self.terms.last()) else {
+            return false;
+        };
+        let relevant = &terms[terms.partition_point(|term| term < first)..];
+        let relevant = &relevant[..relevant.partition_point(|term| term <= last)];
+        let mut lists = [relevant, &self.terms];
+        lists.sort_by_key(|list| list.len());
+        lists[0].iter().any(|term| lists[1].binary_search(term).is_ok())
+    }
+
+    fn feed(&self, hash: &mut Sha256) {
+        hash.update(self.terms.len().to_be_bytes());
+        self.terms.iter().for_each(|term| hash.update(term.to_bytes()));
     }
 }
 
 /// What remains to be checked of an event that was found by its filter's lookup, dates aside.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default)]
 pub struct Residue {
     conditions: Vec<Condition>,
     /// Sorted. They are looked up by short id, and here compared in full.
     ids: Option<Box<[Id]>>,
+    /// Of the rest, which would otherwise be compared once for each term that its filter is looked up by.
+    digest: [u8; 32],
+}
+
+impl PartialEq for Residue {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
 }
 
 impl Residue {
+    fn finish(mut self) -> Arc<Self> {
+        let (mut hash, ids) = (Sha256::new(), self.ids.as_deref());
+        hash.update(ids.map_or(u64::MAX, |ids| ids.len() as u64).to_be_bytes());
+        hash.update(ids.unwrap_or_default().as_flattened());
+        self.conditions.iter().for_each(|condition| condition.feed(&mut hash));
+        self.conditions.shrink_to_fit();
+        Self { digest: hash.finalize().into(), ..self }.into()
+    }
+
     pub fn needs_terms(&self) -> bool {
         !self.conditions.is_empty()
     }
@@ -144,8 +172,7 @@ impl Filter {
         }
         residue.conditions.sort_by_key(|condition| Reverse(condition.breadth));
         let lookup = residue.conditions.pop();
-        residue.conditions.shrink_to_fit();
-        Ok(Self { lookup, residue: residue.into(), since, until, limit, have, linger })
+        Ok(Self { lookup, residue: residue.finish(), since, until, limit, have, linger })
     }
 
     /// Every match has one of these terms. `None` if the filter asks only about dates.
@@ -171,17 +198,9 @@ impl Filter {
 
     /// Equal only for filters whose newest `limit` matches are the same.
     pub fn fingerprint(&self, limit: usize) -> [u8; 32] {
-        let mut hash = Sha256::new();
-        let ids = self.residue.ids.as_deref();
-        let count = ids.map_or(u64::MAX, |ids| ids.len() as u64);
-        hash.update(
-            [self.since, self.until, limit as u64, count].map(u64::to_be_bytes).as_flattened(),
-        );
-        hash.update(ids.unwrap_or_default().as_flattened());
-        for terms in self.conditions() {
-            hash.update(terms.len().to_be_bytes());
-            terms.iter().for_each(|term| hash.update(term.to_bytes()));
-        }
+        let mut hash = Sha256::new_with_prefix(self.residue.digest);
+        hash.update([self.since, self.until, limit as u64].map(u64::to_be_bytes).as_flattened());
+        self.lookup.iter().for_each(|condition| condition.feed(&mut hash));
         hash.finalize().into()
     }
 }

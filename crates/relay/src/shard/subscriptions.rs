@@ -14,6 +14,9 @@ use crate::reply::Haves;
 use crate::request::Name;
 use crate::term::Term;
 
+/// With no more than this on an event, checking a filter again is cheaper than remembering.
+const FEW_TERMS: usize = 16;
+
 #[derive(Debug)]
 pub struct Subscription {
     pub connection: ConnectionKey,
@@ -127,9 +130,16 @@ impl Subscriptions {
         let date = event.position.created_at();
         let terms = event.terms.iter().copied().map(Some).chain([None]);
         let audiences = terms.filter_map(|term| self.by_term.get(&term)).flatten();
-        for audience in
-            audiences.filter(|audience| audience.residue.is_met(&event.position.id, &event.terms))
-        {
+        // A filter is met under each term that it shares with the event, and must not be checked as often.
+        let mut verdicts = (event.terms.len() > FEW_TERMS).then(HashMap::default);
+        let is_met = |Audience { residue, .. }: &&Audience| {
+            let check = || residue.is_met(&event.position.id, &event.terms);
+            match &mut verdicts {
+                Some(verdicts) => *verdicts.entry(Arc::as_ptr(residue)).or_insert_with(check),
+                None => check(),
+            }
+        };
+        for audience in audiences.filter(is_met) {
             for member in audience
                 .members
                 .iter()
