@@ -1,7 +1,6 @@
 //! Decides whether a published event is taken, and keeps it findable until it is on disk.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
@@ -9,22 +8,20 @@ use parking_lot::RwLock;
 use crate::error::Refusal;
 use crate::event::{Position, Verified, unix_now};
 use crate::filter::Filter;
-use crate::limits::MAX_QUEUED_BYTES;
+use crate::limits::{MAX_QUEUED_BYTES, PENDING_PER_LOOK};
 use crate::relay::Shared;
-use crate::store::{Outcome, Txn};
 
 #[derive(Debug)]
 pub enum Admission {
-    /// There is nothing to do but to say OK.
-    Known(Outcome),
     /// To be delivered and acknowledged at once.
     Ephemeral,
     /// To be delivered at once, and acknowledged by the writer.
     New,
-    /// Already on its way to the disk. The writer acknowledges it once it is there.
-    Repeated,
+    /// Only the store can tell. If the writer finds it new, it is delivered then, or refused if there was no room.
+    Doubtful { room: Result<(), Refusal> },
 }
 
+/// Runs on a shard, so it never reads the store.
 pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusal> {
     let limits = &shared.config.limits;
     limits.check_date(event.position.created_at(), unix_now())?;
@@ -35,30 +32,29 @@ pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusa
         return Ok(Admission::Ephemeral);
     }
 
-    let tables = shared.store.tables()?;
-    match Txn::new(&tables).judge(event)?? {
-        Outcome::New => {}
-        known => return Ok(Admission::Known(known)),
-    }
-    if let Some(trouble) = &*shared.storage_trouble.read() {
-        return Err(trouble.clone());
-    }
+    let trouble = shared.storage_trouble.read().clone();
+    let quota = limits.max_storage_bytes;
+    let quota =
+        quota.map(|quota| shared.store.tables().map(|tables| (quota, tables))).transpose()?;
     let mut pending = shared.pending.0.write();
     let wanted = pending.bytes + event.json.len();
-    let Entry::Vacant(place) = pending.events.entry(event.position) else {
-        return Ok(Admission::Repeated);
-    };
     if wanted > MAX_QUEUED_BYTES {
         return Err(Refusal::Overloaded);
     }
-    if limits.max_storage_bytes.is_some_and(|quota| tables.stored_bytes() + wanted as u64 > quota) {
-        return Err(Refusal::QuotaFull);
-    }
-    place.insert(event.clone());
+    let full = quota.is_some_and(|(quota, tables)| tables.stored_bytes() + wanted as u64 > quota);
+    let room = trouble.or(full.then_some(Refusal::QuotaFull)).map_or(Ok(()), Err);
+    let admission = match shared.memory.seen.is_new(event) {
+        true => room.map(|()| Admission::New)?,
+        false => Admission::Doubtful { room },
+    };
+    // Under the lock, so that no event is new to two shards, or seen by a query in one place and not in the other.
     pending.bytes = wanted;
-    // Under the lock, so that no query sees the event in one place and not in the other.
-    shared.memory.learn(event);
-    Ok(Admission::New)
+    shared.memory.expect(event);
+    if let Admission::New = admission {
+        pending.events.insert(event.position, event.clone());
+        shared.memory.learn(event);
+    }
+    Ok(admission)
 }
 
 /// Events that subscribers may already have heard of, but that the store does not show yet.
@@ -68,6 +64,7 @@ pub struct Pending(RwLock<PendingEvents>);
 #[derive(Debug, Default)]
 struct PendingEvents {
     events: BTreeMap<Position, Arc<Verified>>,
+    /// Of all that is with the writer, the doubtful included.
     bytes: usize,
 }
 
@@ -76,20 +73,26 @@ impl Pending {
         self.0.read().events.get(position).cloned()
     }
 
+    /// Lets go of the lock now and then: behind a slow disk there are many, and shards need it for every event.
     pub fn matches(&self, filter: &Filter) -> Vec<Position> {
-        let pending = self.0.read();
-        pending
-            .events
-            .values()
-            .filter(|event| filter.matches(event))
-            .map(|event| event.position)
-            .collect()
+        let (mut found, mut from) = (vec![], Some(Position::first_of(filter.until)));
+        while let Some(first) = from {
+            let pending = self.0.read();
+            let mut events = (pending.events.range(first..).map(|(_, event)| event))
+                .take_while(|event| event.position.created_at() >= filter.since);
+            let look = events.by_ref().take(PENDING_PER_LOOK);
+            found.extend(look.filter(|event| filter.matches(event)).map(|event| event.position));
+            from = events.next().map(|event| event.position);
+        }
+        found
     }
 
-    /// Returns whether the event was pending.
-    pub fn release(&self, position: &Position) -> bool {
+    /// To be called once the writer is done with `event`.
+    pub fn release(&self, event: &Verified, admission: &Admission) {
         let mut pending = self.0.write();
-        let released = pending.events.remove(position);
-        released.inspect(|event| pending.bytes -= event.json.len()).is_some()
+        pending.bytes -= event.json.len();
+        if let Admission::New = admission {
+            pending.events.remove(&event.position);
+        }
     }
 }

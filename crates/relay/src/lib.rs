@@ -37,6 +37,8 @@ mod shard;
 mod socket;
 mod store;
 mod term;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod writer;
 

@@ -118,6 +118,9 @@ pub const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
 /// Events are refused while this much waits for the disk, or for any one shard.
 pub const MAX_QUEUED_BYTES: usize = 128 << 20;
 
+/// Events awaiting the disk that a query looks through while shards cannot add to them: about 30 µs.
+pub const PENDING_PER_LOOK: usize = 256;
+
 /// Stored events are fetched in slices of this size, and only for a connection with less unsent.
 /// It is how far a catch-up can delay a live event on the same connection.
 pub const SLICE_BYTES: usize = 128 << 10;
@@ -145,6 +148,9 @@ pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(3);
 
 /// Room for the engine to flush its memory and merge a few tables.
 pub const USUAL_FREE_BYTES: u64 = 256 << 20;
+
+/// Beyond its limit of WebSockets, the sockets that a client may have open: to ask for a document, or be told why not.
+pub const SPARE_SOCKETS: usize = 64;
 
 /// Descriptors that connections may not use, so that the database can always open its files.
 pub const RESERVED_FILES: u64 = 320;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-use crate::limits::RESERVED_FILES;
+use crate::limits::{RESERVED_FILES, SPARE_SOCKETS};
 use crate::mailbox::Letter;
 use crate::relay::Shared;
 
@@ -52,6 +52,11 @@ impl Listener {
         let mut shards = shared.mailboxes.iter().cycle();
         let mut events = Events::with_capacity(2);
         let mut timeout = None;
+        // Behind a proxy every socket has one address, and it is for the proxy to turn away the silent.
+        let (config, sockets) = (&shared.config, Clients::default());
+        let most = config.limits.connections_per_client;
+        let most = most.filter(|_| config.client_address_header.is_none());
+        let most = most.map(|limit| limit.saturating_add(SPARE_SOCKETS));
         loop {
             if let Err(error) = self.poll.poll(&mut events, timeout) {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");
@@ -61,10 +66,11 @@ impl Listener {
             }
             timeout = Some(RETRY);
             while shared.metrics.connections.get() < capacity {
-                match self.socket.accept().and_then(|(stream, _)| tune(stream)) {
-                    Ok(stream) => {
+                match self.socket.accept().and_then(|(stream, peer)| Ok((tune(stream)?, peer))) {
+                    Ok((stream, peer)) => {
+                        let Some(seat) = sockets.seat(peer.ip(), most) else { continue };
                         shared.metrics.connections.add(1);
-                        shards.next().expect("a cycle").post([Letter::Connection(stream)]);
+                        shards.next().expect("a cycle").post([Letter::Connection(stream, seat)]);
                     }
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                         timeout = None;
@@ -100,7 +106,7 @@ fn tune(stream: TcpStream) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// How many WebSockets each client has open.
+/// How many sockets, or WebSockets, each client has open.
 #[derive(Debug, Default, Clone)]
 pub struct Clients(Arc<Mutex<HashMap<IpAddr, usize>>>);
 

@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use parking_lot::Mutex;
 
 use crate::event::Verified;
+use crate::listener::Seat;
 use crate::reader::Slice;
 use crate::shard::ConnectionKey;
 use crate::writer::Receipt;
@@ -20,8 +21,8 @@ pub struct ReturnAddress {
 
 #[derive(Debug)]
 pub enum Letter {
-    Connection(TcpStream),
-    /// Published on another shard.
+    Connection(TcpStream, Seat),
+    /// Published on another shard, or found by the writer to be new.
     Event(Arc<Verified>),
     Receipt(ConnectionKey, Receipt),
     Slice(ConnectionKey, Slice),

@@ -15,7 +15,7 @@ use crate::intake::Pending;
 use crate::limits::SLICE_BYTES;
 use crate::listener::{Clients, Listener};
 use crate::mailbox::{Letter, Mailbox};
-use crate::memory::Memory;
+use crate::memory::{Memory, Seen};
 use crate::metrics::Metrics;
 use crate::rate::Bucket;
 use crate::reader;
@@ -41,7 +41,7 @@ pub struct Shared {
 /// A running relay. It has threads of its own, and needs no async runtime. Dropping it stops it.
 pub struct Relay {
     address: SocketAddr,
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     stop_listening: Waker,
     threads: Vec<JoinHandle<()>>,
 }
@@ -50,6 +50,7 @@ impl Relay {
     /// Returns once the relay is serving.
     pub fn start(config: Config) -> Result<Self, Error> {
         let store = Store::open(&config.data)?;
+        let memory = Memory::new(Seen::load(&*store.tables()?)?);
         let (listener, stop_listening) = Listener::bind(config.listen)
             .map_err(|source| Error::Listen { address: config.listen, source })?;
 
@@ -68,7 +69,7 @@ impl Relay {
             config,
             store,
             pending: Pending::default(),
-            memory: Memory::default(),
+            memory,
             storage_trouble: RwLock::default(),
             mailboxes,
             clients: Clients::default(),

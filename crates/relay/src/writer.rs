@@ -7,6 +7,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 
 use crate::error::{Error, Refusal};
 use crate::event::{Event, Id, Position, Verified, unix_now};
+use crate::intake::Admission;
 use crate::mailbox::{Letter, ReturnAddress};
 use crate::relay::Shared;
 use crate::store::{Outcome, Txn, Verdict};
@@ -23,6 +24,7 @@ const UPKEEP_EVERY: Duration = Duration::from_secs(1);
 pub struct Submission {
     pub from: ReturnAddress,
     pub event: Arc<Verified>,
+    pub admission: Admission,
 }
 
 #[derive(Debug)]
@@ -91,22 +93,31 @@ impl<'a> Writer<'a> {
             committed.unwrap_or_else(|failure| (vec![Err(failure); group.len()], vec![]));
 
         let Shared { pending, memory, .. } = self.shared;
-        for (Submission { event, .. }, verdict) in group.iter().zip(&verdicts) {
-            match (pending.release(&event.position), verdict) {
-                // The repeat of an event that failed the first time.
-                (false, Ok(Outcome::New)) => memory.learn(event),
-                (_, Ok(Outcome::New | Outcome::Duplicate)) => {}
-                _ => memory.forget(event),
+        let mut undelivered = vec![];
+        for (Submission { event, admission, .. }, verdict) in group.iter().zip(&verdicts) {
+            pending.release(event, admission);
+            match (admission, verdict) {
+                (Admission::New, Ok(Outcome::New | Outcome::Duplicate)) => {}
+                (Admission::New, _) => memory.forget(event),
+                // If it is pending, this copy has overtaken one that was delivered.
+                (_, Ok(Outcome::New)) if pending.get(&event.position).is_none() => {
+                    memory.learn(event);
+                    undelivered.push(event);
+                }
+                _ => {}
             }
         }
         // Only now, because some may have been pending too.
         removed.iter().for_each(|event| memory.forget(event));
+        for mailbox in self.shared.mailboxes.iter().filter(|_| !undelivered.is_empty()) {
+            mailbox.post(undelivered.iter().map(|&event| Letter::Event(event.clone())));
+        }
         for (shard, mailbox) in self.shared.mailboxes.iter().enumerate() {
             let own = group
                 .iter()
                 .zip(&verdicts)
                 .filter(|(submission, _)| submission.from.shard == shard);
-            mailbox.post(own.map(|(Submission { from, event }, verdict)| {
+            mailbox.post(own.map(|(Submission { from, event, .. }, verdict)| {
                 let (id, bytes) = (event.position.id, event.json.len());
                 Letter::Receipt(from.connection, Receipt { id, bytes, verdict: verdict.clone() })
             }));
@@ -118,7 +129,13 @@ impl<'a> Writer<'a> {
         let started = Instant::now();
         let tables = self.shared.store.tables()?;
         let mut txn = Txn::new(&tables);
-        let verdicts = group.iter().map(|submission| txn.add(&submission.event));
+        let verdicts = group.iter().map(|Submission { event, admission, .. }| match admission {
+            Admission::Doubtful { room: Err(full) } => Ok(match txn.judge(event)? {
+                Ok(Outcome::New) => Err(full.clone()),
+                known => known,
+            }),
+            _ => txn.add(event),
+        });
         let verdicts = verdicts.collect::<Result<_, _>>()?;
         let removed = txn.commit()?;
         self.shared.metrics.commits.add(1);

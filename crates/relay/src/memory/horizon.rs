@@ -46,6 +46,6 @@ impl Horizon {
     }
 }
 
-fn just_after(date: u64) -> u32 {
+pub(super) fn just_after(date: u64) -> u32 {
     u32::try_from(date).unwrap_or(u32::MAX).saturating_add(1)
 }

@@ -6,28 +6,41 @@
 mod answers;
 mod horizon;
 mod recent;
+mod seen;
 
 use std::sync::Arc;
 
 pub use self::answers::{Answers, Moment};
 pub use self::horizon::Horizon;
 pub use self::recent::Recent;
+pub use self::seen::Seen;
 use crate::event::{Event, Position, Verified};
 use crate::filter::Filter;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Memory {
     pub answers: Answers,
     pub horizon: Horizon,
     pub recent: Recent,
+    pub seen: Seen,
 }
 
 impl Memory {
-    /// To be called as `event` becomes visible to queries, and before anyone is told of it.
-    pub fn learn(&self, event: &Arc<Verified>) {
+    pub fn new(seen: Seen) -> Self {
+        let (answers, horizon, recent) = Default::default();
+        Self { answers, horizon, recent, seen }
+    }
+
+    /// To be called before `event` goes to the writer, since even a commit that fails may store it.
+    pub fn expect(&self, event: &Event) {
         for &term in &event.terms {
             self.horizon.raise(term, event.position.created_at());
         }
+        self.seen.enter(event);
+    }
+
+    /// To be called as `event` becomes visible to queries, and before anyone is told of it.
+    pub fn learn(&self, event: &Arc<Verified>) {
         self.answers.invalidate(event);
         self.recent.insert(event.clone());
     }

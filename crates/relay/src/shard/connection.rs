@@ -40,6 +40,8 @@ pub struct Connection {
     pub stream: TcpStream,
     pub phase: Phase,
     pub output: Output,
+    /// Among its address's sockets, and once upgraded among its client's WebSockets.
+    _socket_seat: Seat,
     pub seat: Option<Seat>,
     /// When it was accepted, last sent a frame, or began to close.
     pub last_active: Instant,
@@ -58,12 +60,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream, limits: &Limits, now: Instant) -> Self {
+    pub fn new(stream: TcpStream, seat: Seat, limits: &Limits, now: Instant) -> Self {
         let allowance = |rate| Bucket::full(rate, limits.burst_events.into(), now);
         Self {
             stream,
             phase: Phase::Http(vec![]),
             output: Output::new(now),
+            _socket_seat: seat,
             seat: None,
             last_active: now,
             has_input: false,

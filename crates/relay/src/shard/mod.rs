@@ -27,6 +27,7 @@ use self::subscriptions::Subscriptions;
 use crate::event::Verified;
 use crate::http::{self, Answer};
 use crate::limits::{HANDSHAKE_TIMEOUT, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE};
+use crate::listener::Seat;
 use crate::mailbox::{Letter, ReturnAddress};
 use crate::reader::Task;
 use crate::relay::Shared;
@@ -227,7 +228,7 @@ impl<'a> Shard<'a> {
     fn open_mail(&mut self) {
         for letter in self.shared.mailboxes[self.index].take() {
             match letter {
-                Letter::Connection(stream) => self.adopt(stream),
+                Letter::Connection(stream, seat) => self.adopt(stream, seat),
                 Letter::Event(event) => self.deliver(&event),
                 Letter::Receipt(key, receipt) => self.acknowledge(key, &receipt),
                 Letter::Slice(key, slice) => self.take_slice(key, slice),
@@ -239,9 +240,9 @@ impl<'a> Shard<'a> {
         }
     }
 
-    fn adopt(&mut self, stream: TcpStream) {
-        let key =
-            self.connections.insert(Connection::new(stream, &self.shared.config.limits, self.now));
+    fn adopt(&mut self, stream: TcpStream, seat: Seat) {
+        let connection = Connection::new(stream, seat, &self.shared.config.limits, self.now);
+        let key = self.connections.insert(connection);
         let token = Token(key.data().as_ffi() as usize);
         let interest = Interest::READABLE | Interest::WRITABLE;
         if let Err(error) =

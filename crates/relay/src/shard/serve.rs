@@ -70,17 +70,16 @@ impl Shard<'_> {
         }
         let event = Arc::new(Verified::parse(json, self.shared.config.limits.max_event_bytes)?);
         let admission = admit(self.shared, &event)?;
-        match admission {
-            Admission::Known(outcome) => self.say_ok(key, &event.position.id, &Ok(outcome)),
-            Admission::Ephemeral => self.say_ok(key, &event.position.id, &Ok(Outcome::New)),
-            Admission::New | Admission::Repeated => {
-                let from = ReturnAddress { shard: self.index, connection: key };
-                let submission = Submission { from, event: event.clone() };
-                self.to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
-                connection.unacknowledged += event.json.len();
-            }
+        let is_new = !matches!(admission, Admission::Doubtful { .. });
+        if let Admission::Ephemeral = admission {
+            self.say_ok(key, &event.position.id, &Ok(Outcome::New));
+        } else {
+            let from = ReturnAddress { shard: self.index, connection: key };
+            let submission = Submission { from, event: event.clone(), admission };
+            self.to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
+            connection.unacknowledged += event.json.len();
         }
-        if let Admission::New | Admission::Ephemeral = admission {
+        if is_new {
             self.deliver(&event);
             self.published.push(event);
         }

@@ -14,13 +14,13 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fjall::config::{FilterPolicy, PartitioningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 pub use self::scan::Scan;
 pub use self::txn::{Outcome, Txn, Verdict};
 use crate::error::Error;
-use crate::event::{Event, Position};
+use crate::event::{Event, Id, Position};
 use crate::limits::USUAL_FREE_BYTES;
 use crate::term::Term;
 
@@ -74,9 +74,9 @@ impl Store {
 }
 
 pub struct Tables {
-    events: Keyspace,
+    pub(crate) events: Keyspace,
     index: Keyspace,
-    marks: Keyspace,
+    pub(crate) marks: Keyspace,
     database: Database,
     stored_bytes: AtomicU64,
 }
@@ -116,6 +116,17 @@ impl Tables {
         Ok(tables)
     }
 
+    /// Does what the engine's worker is too busy for. Every commit to a full memtable queues another request to it, and
+    /// once that queue is full the worker can block on it for ever, and flush nothing more.
+    fn seal_full_memtables(&self) -> Result<(), Error> {
+        for table in [&self.events, &self.index, &self.marks] {
+            if table.tree.active_memtable().size() > MEMTABLE_BYTES {
+                table.rotate_memtable()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Of event JSON.
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes.load(Ordering::Relaxed)
@@ -135,6 +146,13 @@ impl Tables {
         range: RangeInclusive<Position>,
     ) -> impl DoubleEndedIterator<Item = Entry> {
         self.events.range(range.start().to_bytes()..=range.end().to_bytes()).map(entry)
+    }
+
+    /// The ids that somebody has asked to be deleted.
+    pub fn deleted_ids(&self) -> impl Iterator<Item = Result<Id, Error>> {
+        self.marks.prefix(txn::DELETED).map(|guard| {
+            guard.key()?[txn::DELETED.len()..].first_chunk().copied().ok_or(Error::Damaged)
+        })
     }
 
     /// Reports the newest date of some tags, starting at `from`. Returns where to go on, if anywhere.

@@ -13,6 +13,8 @@ use crate::term::{Field, Term};
 /// An index entry repeats at most this many terms, or an event's entries would grow quadratically.
 const MAX_REPEATED_TERMS: usize = 6;
 
+pub(super) const DELETED: &[u8] = b"d";
+
 /// Why a publisher is told OK.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Outcome {
@@ -47,7 +49,7 @@ impl<'a> Mark<'a> {
         match self {
             Self::Filled(slot) => [b"f", &slot.0[..]].concat(),
             Self::Cleared(slot) => [b"c", &slot.0[..]].concat(),
-            Self::Deleted(id, author) => [b"d", &id[..], &author[..]].concat(),
+            Self::Deleted(id, author) => [DELETED, &id[..], &author[..]].concat(),
             Self::StoredBytes => b"s".into(),
         }
     }
@@ -209,6 +211,7 @@ impl<'a> Txn<'a> {
         if self.events.is_empty() {
             return Ok(vec![]);
         }
+        self.tables.seal_full_memtables()?;
         let Tables { events, index, marks, database, stored_bytes } = self.tables;
         let mut batch = database.batch().durability(Some(PersistMode::SyncData));
         let mut postings = vec![];

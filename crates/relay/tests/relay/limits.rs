@@ -1,13 +1,15 @@
 //! Each limit refuses what it should, says so, and harms nobody else.
 
+use std::io::Read;
 use std::time::{Duration, Instant};
 
 use folkmoot_relay::{Config, Limits, Relay};
+use nostr::Keys;
 use serde_json::{Value, json};
 use tungstenite::client::IntoClientRequest;
 
 use crate::Fixture;
-use crate::client::{dial, envelope, now, wait_until};
+use crate::client::{dial, envelope, now, sign, wait_until};
 
 fn large_events(address: &str, count: u64) -> Vec<Value> {
     (0..count).map(|age| envelope(address, now() - age, 60_000)).collect()
@@ -179,4 +181,56 @@ fn a_disk_without_its_reserve_is_read_but_not_written() {
         Err("error: the relay's disk is full".into())
     );
     assert_eq!(client.query(json!({})), [event]);
+}
+
+#[test]
+fn one_address_cannot_take_every_descriptor_by_saying_nothing() {
+    let fixture = Fixture::with(Limits { connections_per_client: Some(4), ..Limits::DEFAULT });
+    let silent: Vec<_> = (0..200).map(|_| dial(&fixture.relay.url())).collect();
+    silent[199].set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    assert_eq!((&silent[199]).read(&mut [0]).unwrap(), 0);
+    drop(silent);
+    let url = fixture.relay.url();
+    wait_until("it may connect again", || tungstenite::client(&url, dial(&url)).is_ok());
+}
+
+fn values(prefix: &str, count: usize) -> Vec<String> {
+    (0..count).map(|n| format!("{prefix}{n:04x}")).collect()
+}
+
+/// The least of several tries, so that a busy machine does not decide.
+fn quickest(mut work: impl FnMut()) -> Duration {
+    let time = |_| {
+        let began = Instant::now();
+        work();
+        began.elapsed()
+    };
+    (0..5).map(time).min().unwrap()
+}
+
+#[test]
+fn filters_built_against_an_event_do_not_multiply_its_cost() {
+    let fixture = Fixture::new();
+    let mut client = fixture.connect();
+    let (looked_up, others) = (values("a", 900), values("b", 1_000));
+    let tags = looked_up.iter().map(|value| ["a", value]);
+    let tags: Vec<_> = tags.chain(others.iter().map(|value| ["b", value])).collect();
+    let event = sign(&Keys::generate(), 20_000, now(), &tags, "");
+    let alone = quickest(|| _ = client.publish(&event).unwrap());
+    for n in 0..32 {
+        let filter = json!({ "#a": looked_up, "#b": values(&n.to_string(), 1_000), "limit": 0 });
+        client.subscribe(&n.to_string(), &[filter]);
+    }
+    let matched = quickest(|| _ = client.publish(&event).unwrap());
+    assert!(matched < 20 * alone, "{matched:?} against {alone:?}");
+}
+
+#[test]
+fn a_second_copy_of_a_large_filter_costs_no_more_than_the_first() {
+    let fixture = Fixture::new();
+    let mut client = fixture.connect();
+    let filter = [json!({ "#a": values("", 16_000), "#b": values("", 16_001), "limit": 0 })];
+    let first = quickest(|| _ = client.subscribe("first", &filter));
+    let second = quickest(|| _ = client.subscribe("second", &filter));
+    assert!(second < 4 * first, "{second:?} against {first:?}");
 }

@@ -179,3 +179,24 @@ fn a_breach_of_websocket_closes_the_connection_with_its_code() {
         assert!(matches!(client.0.read(), Ok(Message::Close(Some(frame))) if frame.code == code));
     }
 }
+
+/// There are more than the relay looks at when it starts, so for the oldest only the store can tell.
+#[test]
+fn after_a_restart_each_new_event_is_delivered_once_and_no_old_one() {
+    let (fixture, author, start) = (Fixture::new(), Keys::generate(), now());
+    let stored: Vec<_> = (0..4_200).map(|age| envelope("a", start - age, 1)).collect();
+    let deleted = sign(&author, 1, start, &[["z", "a"]], "");
+    let deletion = sign(&author, 5, 1, &[["e", deleted["id"].as_str().unwrap()]], "");
+    fixture.connect().publish_all(&stored);
+    fixture.connect().publish(&deletion).unwrap();
+
+    let fixture = Fixture::open(fixture.stop(), folkmoot_relay::Limits::UNTHROTTLED);
+    let (mut publisher, mut reader) = (fixture.connect(), fixture.connect());
+    reader.subscribe("live", &[json!({ "#z": ["a"], "limit": 0 })]);
+    publisher.publish_all(&stored[4_000..]);
+    assert!(publisher.publish(&deleted).unwrap_err().starts_with("blocked:"));
+    for new in [1, start, 2].map(|date| envelope("a", date, 1)) {
+        publisher.publish_all(&[new.clone(), new.clone()]);
+        assert_eq!(reader.receive(), json!(["EVENT", "live", new]));
+    }
+}
