@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::community::Origin;
 use crate::driver::WebSockets;
-use crate::store::{Card, Ledger, Seat, create_folder, write_file};
+use crate::store::{Card, Ledger, Seat, create_folder, take_turn, write_file};
 use crate::{Community, Duty, Error, Identity, Result, blocking, lock};
 
 const PROFILE: &str = "profile.json";
@@ -153,6 +153,7 @@ impl Home {
     /// Starts from the file, so that it never undoes what another process has set since.
     fn change_profile(&self, change: impl FnOnce(&mut Profile)) -> Result<()> {
         let mut current = lock(&self.0.profile);
+        let _turn = take_turn(&self.dir().join("profile.lock"))?;
         let mut profile = Profile::read(self.dir())?;
         change(&mut profile);
         profile.write(self.dir(), true)?;

@@ -16,7 +16,8 @@ impl Community {
     pub async fn set_relays(&self, relays: Vec<String>) -> Result<()> {
         check_relays(&relays)?;
         // Relays that are going and are out of reach have nothing to give, and would only raise the quorum.
-        let old = self.status().await?.relays.into_iter();
+        // While we are offline ourselves they would all seem so, and the history would be left behind.
+        let old = self.until(|status| status.caught_up).await?.relays.into_iter();
         let leaving = old.filter(|relay| relay.connected && !relays.contains(&relay.url));
         let both: Vec<_> = relays.iter().cloned().chain(leaving.map(|relay| relay.url)).collect();
         if both.len() > MAX_RELAYS {

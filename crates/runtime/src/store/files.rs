@@ -25,6 +25,11 @@ pub(super) fn open_file(path: &Path) -> io::Result<File> {
     OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
+/// Waits until no other process holds this lock, and holds it until the file is dropped.
+pub(crate) fn take_turn(path: &Path) -> Result<File> {
+    open_file(path).and_then(|file| file.lock().map(|()| file)).map_err(Error::at(path))
+}
+
 fn sync_name(path: &Path) -> io::Result<()> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
     File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
@@ -45,9 +50,7 @@ pub(crate) fn write_file(path: &Path, contents: &[u8], replace: bool) -> io::Res
 /// Opens a database, giving a new one `schema`.
 pub(super) fn open_database(path: &Path, schema: &str, synchronous: &str) -> Result<Connection> {
     // Two processes that switch a new database to WAL at once can fail without waiting for each other.
-    let turn = path.with_file_name("opening.lock");
-    let _turn =
-        open_file(&turn).and_then(|file| file.lock().map(|()| file)).map_err(Error::at(turn))?;
+    let _turn = take_turn(&path.with_file_name("opening.lock"))?;
     // SQLite copies these permissions to its logs. An existing file must not be opened here: closing it would drop
     // this process's locks on it.
     if !path.exists() {

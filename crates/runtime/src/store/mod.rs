@@ -23,7 +23,7 @@ use std::thread::{self, JoinHandle};
 
 pub(crate) use archive::Archive;
 pub(crate) use archivist::{Archivist, Job};
-pub(crate) use files::{create_folder, write_file};
+pub(crate) use files::{create_folder, take_turn, write_file};
 pub(crate) use ledger::{Card, Ledger};
 pub(crate) use locks::{Seat, Stewardship};
 pub use post::{Acks, Cursor, Mark, Page, Post, Reaction};

@@ -1,0 +1,58 @@
+//! What a home must not lose.
+
+use std::time::Duration;
+
+use folkmoot_relay::{Config, Relay};
+use folkmoot_runtime::protocol::message::Body;
+use folkmoot_runtime::{Duty, Home, Identity, Page, Result, names};
+
+#[test]
+fn a_passphrase_is_not_undone_by_another_process() {
+    let folder = tempfile::tempdir().unwrap();
+    let home = Home::create(folder.path(), "Ana", Identity::generate(), None).unwrap();
+    let other = Home::open(folder.path(), None).unwrap();
+    for _ in 0..5 {
+        home.set_passphrase(None).unwrap();
+        std::thread::scope(|scope| {
+            let protecting = scope.spawn(|| home.set_passphrase(Some("tide")).unwrap());
+            while !protecting.is_finished() {
+                other.set_name("Ana").unwrap();
+            }
+        });
+        assert!(Home::open(folder.path(), None).is_err(), "the key is in the clear again");
+    }
+}
+
+async fn move_on_opening() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = |name| Relay::start(Config::new(folder.path().join(name))).unwrap();
+    let (old, new, identity) = (relay("old"), relay("new"), Identity::generate());
+    let home = |name| Home::create(folder.path().join(name), name, identity.clone(), None);
+    let first = home("first")?;
+    let owner = first.found("Commons", vec![old.url()], Duty::Steward).await?;
+    let general = names::channel(&owner.view().await?, "general")?.id;
+    owner.send_tracked(general, Body::text("worth keeping")).await?.saved().await?;
+    owner.close().await?;
+
+    // The move is asked for while the old relay is out of reach.
+    let listen = old.address();
+    old.stop();
+    let owner = first.connect(owner.id(), Duty::Steward).await?;
+    let (moved, old) = tokio::join!(owner.set_relays(vec![new.url()]), async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        Relay::start(Config { listen, ..Config::new(folder.path().join("old")) }).unwrap()
+    });
+    moved?;
+    old.stop();
+
+    let second = home("second")?.recover(owner.address().await?, Duty::Member).await?;
+    second.until(|status| status.hold.is_none()).await?;
+    second.fetch_history(general, None, 9).await?;
+    assert_eq!(second.page(general, Page::Newest, 9).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_asked_for_while_offline_takes_the_history_along() {
+    tokio::time::timeout(Duration::from_secs(120), move_on_opening()).await.unwrap().unwrap();
+}
