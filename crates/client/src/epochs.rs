@@ -8,7 +8,7 @@ use folkmoot_protocol::authority::Removal;
 use folkmoot_protocol::authority::{Rotation, Verdict, Void};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::keys::{self, EpochSecret, Keyring, Opening, PieceName};
+use folkmoot_protocol::keys::{self, EpochSecret, Opening, PieceName};
 use folkmoot_protocol::limits::MAX_EPOCHS_ASKED;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::Place;
@@ -18,7 +18,7 @@ use crate::limits::*;
 use crate::net::{Lane, Search, SearchId};
 use crate::pieces::PieceStore;
 use crate::record::Key;
-use crate::{Event, Hold};
+use crate::{Event, Hold, rules};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Attempt {
@@ -58,8 +58,10 @@ pub struct Epochs {
     tried: Option<u64>,
     /// Delivered before their rotations arrived.
     early: VecDeque<(EventId, EpochSecret)>,
-    /// The waiting rotation whose pieces are being fetched ahead, and the piece that it needs next, if any.
-    ahead: Option<(EventId, Option<PieceName>)>,
+    /// The waiting rotation whose pieces are being fetched ahead, and the version of the pieces when we last looked.
+    ahead: Option<(EventId, u64)>,
+    /// How many rotations that has been done for.
+    looked_ahead: usize,
     inbox: Option<SearchId>,
     inbox_read: Option<Duration>,
     /// The epoch last reported as adopted.
@@ -184,26 +186,21 @@ impl Epochs {
     /// A returner has the newest rotation long before its past, and can spend that time on the rounds of fetching that
     /// opening it takes. Only the pieces are kept: nothing says yet that it counts.
     fn look_ahead(&mut self, core: &mut Core, pieces: &mut PieceStore) {
-        if self.ahead.is_none() {
-            let rotations = core.authority.waiting().filter(|event| {
-                matches!(event.action(), Action::Rotate { scope: Scope::Community, .. })
-            });
-            self.ahead = rotations.max_by_key(|event| event.at()).map(|event| (event.id(), None));
-        } else if self.ahead.is_some_and(|(_, needed)| needed.is_none_or(|name| !pieces.has(&name)))
+        let authority = core.authority.clone();
+        let rotations = authority.waiting().filter(|event| {
+            matches!(event.action(), Action::Rotate { scope: Scope::Community, .. })
+                && rules::is_staff(&authority, event.signer())
+        });
+        // The first relay to answer may have shown an old one.
+        let Some(newest) = rotations.max_by_key(|event| event.at()) else { return };
+        let now = (newest.id(), pieces.version);
+        let before = self.ahead.replace(now);
+        self.looked_ahead += usize::from(before.is_none_or(|(epoch, _)| epoch != newest.id()));
+        if before != Some(now)
+            && self.looked_ahead <= RIVALS
+            && let Some(name) = keys::next_piece(&core.me, newest, &pieces.cache)
         {
-            return self
-                .ahead
-                .and_then(|(_, needed)| needed)
-                .into_iter()
-                .for_each(|name| _ = pieces.need(core, name));
-        }
-        if let Some((epoch, needed)) = &mut self.ahead {
-            *needed =
-                match Keyring::default().open(&core.me, &core.authority, *epoch, &pieces.cache) {
-                    Opening::Needs(name) => Some(name),
-                    Opening::Opened(_) | Opening::Refused(_) => None,
-                };
-            needed.iter().for_each(|&name| _ = pieces.need(core, name));
+            pieces.need(core, name);
         }
     }
 

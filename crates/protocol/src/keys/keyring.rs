@@ -7,6 +7,7 @@ use super::{Dealer, EpochSecret, PieceName, Pieces, Prefix, SignedHeader, TextKe
 use crate::authority::Authority;
 use crate::codec::{Codec, DecodeError, Reader};
 use crate::codec_enum;
+use crate::control::ControlEvent;
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::{EventId, MemberKey, Scope};
 
@@ -177,6 +178,11 @@ pub(super) fn rotation(authority: &Authority, epoch: EventId) -> Result<SignedHe
         .filter(|_| authority.is_placed(epoch))
         .ok_or(Refusal::UnknownEpoch)?;
     SignedHeader::of(event).map_err(|_| Refusal::Rubbish { maker: event.signer() })
+}
+
+/// The next piece on our way to a rotation's secret. It opens nothing, so the rotation need not be placed.
+pub fn next_piece(me: &SecretKey, event: &ControlEvent, pieces: &impl Pieces) -> Option<PieceName> {
+    Path { me, rotation: &SignedHeader::of(event).ok()?, pieces }.next_piece()
 }
 
 /// One small part of a keyring, for the client's disk. It holds secrets.

@@ -28,7 +28,7 @@ pub use delivery::{DeliveryError, deliver, deliverable, may_deliver, open_delive
 pub use epoch::{EpochSecret, TextKey};
 pub use forest::Forest;
 pub use header::{Header, Link, SignedHeader};
-pub use keyring::{Keyring, Opening, Record, Refusal};
+pub use keyring::{Keyring, Opening, Record, Refusal, next_piece};
 pub use piece::{Child, Children, Cohort, Contents, Piece, PieceName};
 pub use plan::{Estimate, Repairs};
 pub use prefix::{Position, Prefix, routes};

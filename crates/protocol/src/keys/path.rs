@@ -76,6 +76,14 @@ impl<P: Pieces> Path<'_, P> {
         Ok((secret, opened))
     }
 
+    /// The next piece that `open` would need, with no cohorts held.
+    pub fn next_piece(&self) -> Option<PieceName> {
+        match self.descend(&[]) {
+            Err(Opening::Needs(name)) => Some(name),
+            _ => None,
+        }
+    }
+
     /// Walks down until it meets a cohort whose secret we hold, or ourselves.
     fn descend<'h>(&self, held: &'h [Held]) -> Result<(Vec<Step>, Option<&'h Held>), Opening> {
         let not_included = Opening::Refused(Refusal::NotIncluded);
