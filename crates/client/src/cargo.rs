@@ -1,8 +1,9 @@
 //! A parcel, opened and decoded.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::control::{ControlEvent, Unverified};
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::Piece;
@@ -16,6 +17,12 @@ pub enum Cargo {
     /// `needs` are the parents that lie outside the pack.
     Pack {
         events: Vec<Unverified>,
+        needs: Vec<EventId>,
+        weight: usize,
+    },
+    /// A pack whose signatures were checked while it waited for its turn, up to the first that was forged.
+    Checked {
+        events: Vec<Arc<ControlEvent>>,
         needs: Vec<EventId>,
         weight: usize,
     },
@@ -47,7 +54,7 @@ impl Cargo {
         })
     }
 
-    pub fn events(&self) -> &[Unverified] {
+    pub fn unverified(&self) -> &[Unverified] {
         match self {
             Self::Event(event) => std::slice::from_ref(event),
             Self::Pack { events, .. } => events,
@@ -55,17 +62,31 @@ impl Cargo {
         }
     }
 
+    pub fn verified(&self) -> &[Arc<ControlEvent>] {
+        match self {
+            Self::Checked { events, .. } => events,
+            _ => &[],
+        }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = EventId> {
+        let verified = self.verified().iter().map(|event| event.id());
+        self.unverified().iter().map(Unverified::id).chain(verified)
+    }
+
     /// About the memory that a pack takes, which can be 15 times its size. None counts for less than a full one's size.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Pack { weight, .. } => MAX_PAYLOAD_BYTES.max(*weight),
+            Self::Pack { weight, .. } | Self::Checked { weight, .. } => {
+                MAX_PAYLOAD_BYTES.max(*weight)
+            }
             _ => 0,
         }
     }
 
     pub fn needs(&self) -> &[EventId] {
         match self {
-            Self::Pack { needs, .. } => needs,
+            Self::Pack { needs, .. } | Self::Checked { needs, .. } => needs,
             _ => &[],
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_protocol::authority::{Authority, Verdict};
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{ControlEvent, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::limits::MAX_PARENTS;
@@ -49,7 +49,7 @@ impl Step {
 }
 
 fn is_authorised(authority: &Authority, id: EventId) -> bool {
-    authority.verdict(id).is_some_and(Verdict::is_authorised)
+    authority.event_rank(id).is_some()
 }
 
 /// An envelope of control events, and who published it.
@@ -72,7 +72,7 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn receive(&mut self, core: &mut Core, consignment: Consignment) {
+    pub fn receive(&mut self, core: &mut Core, mut consignment: Consignment) {
         // Replays count too: enough of them would bury the newest events.
         if let Cargo::Event(event) = &*consignment.cargo
             && (core.authority.holds(event.id()) || is_nobodys(core, event))
@@ -80,6 +80,15 @@ impl Log {
             return self.note_junk(core, consignment.publisher);
         }
         if !is_ready(&consignment, &core.authority) {
+            // Packs come from many relays at once, and the first may well come last.
+            if let Cargo::Pack { needs, weight, .. } = &*consignment.cargo
+                && core.shared.is_none()
+                && !self.is_flooded()
+            {
+                let events = verify(&core.authority, &consignment.cargo, &None);
+                let (needs, weight) = (needs.clone(), *weight);
+                consignment.cargo = Arc::new(Cargo::Checked { events, needs, weight });
+            }
             self.stash.push(consignment);
             while self.stash.iter().map(|pack| pack.cargo.weight()).sum::<usize>() > STASH_BYTES {
                 let oldest = self.stash.remove(0);
@@ -105,11 +114,12 @@ impl Log {
     }
 
     fn fold(&mut self, core: &mut Core, Consignment { id, publisher, cargo }: &Consignment) {
-        let brings = |missing| cargo.events().iter().any(|event| event.id() == missing);
+        let brings = |missing| cargo.ids().any(|id| id == missing);
         self.finds += u64::from(core.authority.waiting_for().any(brings));
         // Clients that catch up fold the same packs, but each with other new events waiting for them.
-        let set_aside = match (&core.shared, &**cargo) {
-            (Some(_), Cargo::Pack { .. }) if !core.settled => {
+        let is_pack = matches!(**cargo, Cargo::Pack { .. });
+        let set_aside = match &core.shared {
+            Some(_) if is_pack && !core.settled => {
                 Arc::make_mut(&mut core.authority).take_waiting()
             }
             _ => Vec::new(),
@@ -119,7 +129,7 @@ impl Log {
             shared => {
                 let (next, step) = once(
                     shared,
-                    |memos| &memos.steps,
+                    if is_pack { |memos| &memos.packs } else { |memos| &memos.steps },
                     (core.authority.held(), *id),
                     || {
                         let mut next = core.authority.clone();
@@ -131,8 +141,7 @@ impl Log {
                 step
             }
         };
-        let waits =
-            || cargo.events().first().is_some_and(|event| !core.authority.is_placed(event.id()));
+        let waits = || cargo.ids().next().is_some_and(|id| !core.authority.is_placed(id));
         if !step.placed.iter().any(|(_, authorised)| *authorised) && (core.settled || !waits()) {
             self.note_junk(core, *publisher);
         }
@@ -196,8 +205,7 @@ impl Log {
 
     /// What the stashed packs wait for, and none of them holds.
     pub fn stash_needs(&self, authority: &Authority) -> Vec<EventId> {
-        let stashed: BTreeSet<_> =
-            self.stash.iter().flat_map(|pack| pack.cargo.events()).map(Unverified::id).collect();
+        let stashed: BTreeSet<_> = self.stash.iter().flat_map(|pack| pack.cargo.ids()).collect();
         let needs = self.stash.iter().flat_map(|pack| pack.cargo.needs()).copied();
         needs
             .filter(|id| !authority.holds(*id) && !stashed.contains(id))
@@ -234,17 +242,20 @@ fn grants_to(grant: &ControlEvent, holder: MemberKey) -> bool {
 }
 
 fn fold(authority: &mut Arc<Authority>, cargo: &Cargo, shared: &Option<Shared>) -> Step {
-    let community = authority.community();
-    let new: Vec<_> = cargo.events().iter().filter(|event| !authority.holds(event.id())).collect();
-    // A pack with one forged event is a forger's, and the rest of it is not worth checking.
-    let verified = new.into_iter().map_while(|event| {
-        let key = (event.id(), *event.signature());
-        once(
-            shared,
-            |memos| &memos.verified,
-            key,
-            || event.clone().verify(community).ok().map(Arc::new),
-        )
-    });
-    Step::take(authority, verified)
+    let events =
+        verify(authority, cargo, shared).into_iter().chain(cargo.verified().iter().cloned());
+    let new: Vec<_> = events.filter(|event| !authority.holds(event.id())).collect();
+    Step::take(authority, new.into_iter())
+}
+
+/// A pack with one forged event is a forger's, and the rest of it is not worth checking.
+fn verify(authority: &Authority, cargo: &Cargo, shared: &Option<Shared>) -> Vec<Arc<ControlEvent>> {
+    let check = |event: &Unverified| {
+        let verify = || event.clone().verify(authority.community()).ok().map(Arc::new);
+        once(shared, |memos| &memos.verified, (event.id(), *event.signature()), verify)
+    };
+    let events = cargo.unverified().iter();
+    events
+        .map_while(|event| authority.event(event.id()).cloned().or_else(|| check(event)))
+        .collect()
 }

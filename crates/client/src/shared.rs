@@ -29,6 +29,8 @@ pub(crate) struct Memos {
     pub verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
     /// What an envelope does to a fold that holds certain events.
     pub steps: Memo<([u8; 32], NostrId), Folded>,
+    /// The same for packs, which every newcomer needs again, and which single events would soon crowd out.
+    pub packs: Memo<([u8; 32], NostrId), Folded>,
     pub messages: Memo<NostrId, Option<Arc<Message>>>,
 }
 
@@ -39,6 +41,7 @@ impl Default for Shared {
             parcels,
             verified,
             steps: Memo::new(8_192),
+            packs: Memo::new(4_096),
             messages: Memo::new(32_768),
         }))
     }
