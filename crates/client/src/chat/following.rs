@@ -267,6 +267,8 @@ impl Following {
             self.since = Some(self.owed_since(core));
         }
         self.starting = false;
+        // A short absence is one search for all its channels. In a long one, a busy channel would crowd out the rest.
+        let mut recent: BTreeMap<u64, Vec<Tag>> = BTreeMap::new();
         for (&channel, follow) in &mut self.channels {
             let readable = core.settled
                 && core
@@ -284,14 +286,15 @@ impl Following {
                     core.net.stirred = true;
                 }
                 Follow::New(since) if readable => {
-                    self.backlogs.extend(since.map(|since| {
+                    if let Some(since) = since {
                         let secrets = core.keyring.addresses(&core.authority, channel.scope());
-                        let tags = secrets
-                            .iter()
-                            .map(|(_, secret)| Tag::channel(secret, channel))
-                            .collect();
-                        Backlog::fetch(core, tags, since)
-                    }));
+                        let tags = secrets.iter().map(|(_, secret)| Tag::channel(secret, channel));
+                        if since.saturating_add(STALE_S) >= core.io.unix_s() {
+                            recent.entry(since).or_default().extend(tags);
+                        } else {
+                            self.backlogs.push(Backlog::fetch(core, tags.collect(), since));
+                        }
+                    }
                     *follow = Follow::Starting;
                     core.net.stirred = true;
                 }
@@ -303,6 +306,8 @@ impl Following {
             }
             self.starting |= !matches!(follow, Follow::Running);
         }
+        self.backlogs
+            .extend(recent.into_iter().map(|(since, tags)| Backlog::fetch(core, tags, since)));
     }
 }
 
