@@ -7,7 +7,7 @@ use folkmoot_protocol::codec::Codec;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::limits::CLOCK_JUMP_MS;
+use crate::limits::{CLOCK_JUMP_MS, LAST_LOOK};
 use crate::record::Key;
 use crate::{Event, Now, Output, Write};
 
@@ -90,6 +90,15 @@ impl Io {
 
     pub fn timeout(&self) -> Duration {
         self.wake
+    }
+
+    /// Like `due`, for giving up on a relay. If we come late to that ourselves, its answer may be waiting unread, so it
+    /// gets one `last_look`.
+    pub fn is_overdue(&mut self, time: Duration, last_look: &mut Duration) -> bool {
+        if self.now > time + LAST_LOOK && *last_look < time {
+            *last_look = self.now + LAST_LOOK;
+        }
+        self.due(time.max(*last_look))
     }
 
     /// A wait that doubles with each attempt between two bounds, less a random part so that clients spread out.

@@ -112,6 +112,8 @@ pub const SEEN_JUST_NOW: usize = 875;
 pub const BULK_FETCH: usize = 6;
 /// The least wait for a fetch before asking another relay, for small events and for large.
 pub const FETCH_PATIENCE: (Duration, Duration) = (ms(100), ms(1_000));
+/// A client that is this late in noticing a relay's silence reads on for as long again, before it asks elsewhere.
+pub const LAST_LOOK: Duration = ms(30);
 /// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.
 pub const STRAGGLERS: (Duration, Duration) = (ms(1_000), secs(30));
 /// How long it waits for them after the first has answered, majority or not.

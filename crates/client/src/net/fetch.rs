@@ -51,6 +51,7 @@ struct Fetch {
     progress: Duration,
     /// Its ids have been given to other relays.
     overdue: bool,
+    last_look: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -244,7 +245,7 @@ impl Net {
             let least = if fetch.lane == Lane::Bulk { FETCH_PATIENCE.1 } else { FETCH_PATIENCE.0 };
             let patience =
                 least + self.links[index].round_trip.unwrap_or_default().min(FETCH_PATIENCE.1) * 3;
-            if io.due(fetch.progress + patience.max(overload)) {
+            if io.is_overdue(fetch.progress + patience.max(overload), &mut fetch.last_look) {
                 fetch.overdue = true;
                 self.wants.ready.extend(fetch.ids.iter().map(|&id| (fetch.lane, id)));
             }
@@ -309,7 +310,14 @@ impl Net {
             let subscription = self.links[index].ask(Asker::Fetch, lane, false, &[filter], io);
             self.wants.fetches.insert(
                 (index, subscription),
-                Fetch { lane, ids, sent: io.now, progress: io.now, overdue: false },
+                Fetch {
+                    lane,
+                    ids,
+                    sent: io.now,
+                    progress: io.now,
+                    overdue: false,
+                    last_look: Duration::ZERO,
+                },
             );
             io.wake_at(io.now + FETCH_PATIENCE.0);
         }

@@ -139,6 +139,7 @@ pub struct Running {
     parts: Vec<Part>,
     began: Duration,
     progress: Duration,
+    last_look: Duration,
     /// When the first relay had answered, and when a majority had.
     first: Option<Duration>,
     majority: Option<Duration>,
@@ -242,6 +243,7 @@ impl Net {
             parts,
             began: io.now,
             progress: io.now,
+            last_look: Duration::ZERO,
             first: None,
             majority: None,
             cut: None,
@@ -429,16 +431,14 @@ impl Net {
         let round_trip = self.round_trip();
         if asked.without(busy).count() <= asked.count() / 2 {
             let quick = asked.count() == 1 && running.search.method == Method::Direct;
-            return io.due(
-                running.progress
-                    + if quick {
-                        (FETCH_PATIENCE.0 + round_trip * 4).max(self.grace(Lane::Chat) * 2)
-                    } else {
-                        SILENCE / 2
-                    },
-            );
+            let patience = match quick {
+                true => (FETCH_PATIENCE.0 + round_trip * 4).max(self.grace(Lane::Chat) * 2),
+                false => SILENCE / 2,
+            };
+            return io.is_overdue(running.progress + patience, &mut running.last_look);
         }
         let majority = *running.majority.get_or_insert(io.now);
-        io.due((running.progress + STRAGGLERS.0 + round_trip * 2).min(majority + STRAGGLERS.1))
+        let end = (running.progress + STRAGGLERS.0 + round_trip * 2).min(majority + STRAGGLERS.1);
+        io.is_overdue(end, &mut running.last_look)
     }
 }

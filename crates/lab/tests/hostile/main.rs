@@ -5,6 +5,7 @@ mod fuzz;
 mod moot;
 mod outsiders;
 mod relays;
+mod returning;
 mod staff;
 mod talkers;
 mod unread;

@@ -1,0 +1,121 @@
+//! What has made a return slow or dear, and what its short cuts must not let through.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_client::StaffCommand;
+use folkmoot_protocol::control::{Action, Draft, Unverified};
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{PublicKey, Scope};
+use folkmoot_protocol::keys::SignedHeader;
+use folkmoot_protocol::pack::pack;
+use folkmoot_protocol::wire::{Parcel, Place};
+
+use crate::moot::*;
+
+fn ban(target: PublicKey) -> Action {
+    Action::Ban { targets: vec![target], purge: false, reason: None }
+}
+
+/// Yul is away for ten packs of bans and a rotation.
+fn after_a_wave() -> Moot {
+    let mut moot = Moot::on(3, true);
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    for _ in 0..10 {
+        for _ in 0..130 {
+            let action = ban(PublicKey(crypto::random(&mut moot.rng)));
+            let event = moot.draft(MEG, action).sign(&moot.secret_key(MEG)).unwrap();
+            let offset = moot.fold(OWNER).frontier() + event.size() as u64;
+            moot.publish(MEG, |publisher, rng| publisher.control(&event, offset, rng));
+        }
+        moot.wait(1);
+    }
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.members[YUL].lag = Duration::from_millis(40);
+    moot
+}
+
+fn fetches_packs(passing: &Passing<'_>) -> bool {
+    let subscription = passing.cause.split('"').nth(3).and_then(|name| name.parse::<u64>().ok());
+    passing.member == YUL
+        && passing.cause.contains("short_ids")
+        && subscription.is_some_and(|name| name % 16 == 6)
+}
+
+/// Waits for Yul to be able to send, and gives what she has downloaded since she had `before` bytes.
+fn cost(moot: &mut Moot, before: usize) -> usize {
+    moot.wait(3);
+    assert_eq!(moot.members[YUL].client.status().hold, None);
+    assert_eq!(moot.fold(YUL).fingerprint(), moot.fold(OWNER).fingerprint());
+    moot.members[YUL].received_bytes - before
+}
+
+#[test]
+fn the_key_is_fetched_while_the_packs_are_on_their_way() {
+    let mut moot = after_a_wave();
+    let rotation = SignedHeader::of(moot.fold(OWNER).event(moot.epoch()).unwrap()).unwrap();
+    let top = moot.address.control.piece_address(rotation.header.top.unwrap()).to_string();
+    let asked = Rc::new(Cell::new(false));
+    let seen = asked.clone();
+    moot.tamper = Box::new(move |passing| {
+        seen.set(seen.get() || (passing.member == YUL && passing.cause.contains(&top)));
+        if fetches_packs(&passing) { Vec::new() } else { vec![passing.frame] }
+    });
+    moot.restart(YUL);
+    moot.wait(1);
+    assert!(!moot.fold(YUL).is_placed(moot.epoch()));
+    assert!(asked.get());
+}
+
+#[test]
+fn a_returner_who_is_too_busy_to_read_downloads_no_more_for_it() {
+    let mut moot = after_a_wave();
+    let before = moot.members[YUL].received_bytes;
+    moot.restart(YUL);
+    let usual = cost(&mut moot, before);
+
+    let mut moot = after_a_wave();
+    let unread = Rc::new(RefCell::new(Vec::new()));
+    let (socket, mut first) = (unread.clone(), None);
+    // One relay's share of the packs stays in its socket.
+    moot.tamper = Box::new(move |passing| {
+        if fetches_packs(&passing)
+            && *first.get_or_insert_with(|| passing.cause.to_owned()) == passing.cause
+        {
+            socket.borrow_mut().push((passing.relay, passing.frame));
+            return Vec::new();
+        }
+        vec![passing.frame]
+    });
+    let before = moot.members[YUL].received_bytes;
+    moot.restart(YUL);
+    (0..25).for_each(|_| moot.tick());
+    assert!(!unread.borrow().is_empty());
+    moot.members[YUL].running = false;
+    moot.wait(7);
+    moot.members[YUL].running = true;
+    moot.tick();
+    moot.members[YUL].lag = Duration::ZERO;
+    unread.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, YUL, frame));
+    let busy = cost(&mut moot, before);
+    assert!(busy < usual * 11 / 10, "{busy} bytes against {usual}");
+}
+
+#[test]
+fn a_pack_that_comes_before_its_turn_is_believed_only_up_to_a_forgery() {
+    let mut moot = Moot::new();
+    let (merge, ann) = (Action::Merge { packed: false }, moot.secret_key(ANN));
+    let late = moot.draft(ANN, merge.clone()).sign(&ann).unwrap();
+    let genuine = Draft { parents: vec![late.id()], ..moot.draft(ANN, merge) }.sign(&ann).unwrap();
+    let draft = Draft { parents: vec![genuine.id()], ..moot.draft(ANN, ban(moot.key(MEG))) };
+    let forged = Unverified::new(ann.public(), draft, *genuine.signature()).unwrap();
+    let events = [genuine, forged.checked_before()].map(Arc::new);
+    let (parcel, inbox) = (Parcel::Pack(pack(&events).remove(0).bytes.into()), moot.key(YUL));
+    moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, &[Place::Inbox(inbox)], rng));
+    moot.publish(ANN, |publisher, rng| publisher.control(&late, 0, rng));
+    moot.wait(1);
+    assert!(moot.fold(YUL).is_placed(events[0].id()));
+    assert!(!moot.fold(YUL).holds(events[1].id()));
+}
