@@ -10,11 +10,13 @@ mod steps;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod troubles;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub use derived::{Seed, channel_id, member_name};
+pub use troubles::{Mishap, Troubles};
 
 use self::cast::Cast;
 use self::load::Stream;
@@ -55,6 +57,8 @@ pub struct Plan {
     pub relay_faults: Vec<FaultCast>,
     /// One for each of the scenario's insiders.
     pub insiders: Vec<InsiderCast>,
+    /// What befalls the run's machines from outside.
+    pub troubles: Troubles,
     /// What the scenario asks for and the plan could not arrange.
     pub not_run: Vec<String>,
     /// What the history calls the relays. Members of the run find them by number, so these need not resolve.
@@ -195,6 +199,8 @@ pub struct Partition {
     pub step: Option<usize>,
     /// Each side's relays: bit `n` for relay `n`.
     pub relays: Vec<u16>,
+    /// The network itself is split, so the lab has nothing to impose.
+    pub real: bool,
     named: BTreeMap<MemberNo, usize>,
     others: Option<usize>,
 }
@@ -314,6 +320,7 @@ impl Plan {
             partitions,
             relay_faults,
             insiders,
+            troubles: Troubles::default(),
             not_run,
         };
         plan.choose_unshared();
@@ -344,6 +351,17 @@ impl Plan {
         (0..).zip(&self.members).filter(|(_, member)| member.runs)
     }
 
+    /// Those whom these workers run. They are dealt in turn within each kind, so that every worker has as much to do.
+    /// Sorted.
+    pub fn members_of(&self, workers: &[u32], of: u32) -> Vec<MemberNo> {
+        let mut members: Vec<_> = self.running().collect();
+        members.sort_by_key(|(_, m)| (m.active, m.origin == Origin::Online, m.unshared));
+        let own = (0..of).cycle().zip(members).filter(|(worker, _)| workers.contains(worker));
+        let mut own: Vec<_> = own.map(|(_, (number, _))| number).collect();
+        own.sort_unstable();
+        own
+    }
+
     pub fn is_insider(&self, member: MemberNo) -> bool {
         self.insiders.iter().any(|insider| insider.who.binary_search(&member).is_ok())
     }
@@ -358,7 +376,8 @@ impl Plan {
         })
     }
 
-    /// Whether so many relays are destroyed, or black holes to this member, that it cannot reach a quorum.
+    /// Whether so many relays are destroyed, or black holes to this member, that it cannot reach a quorum; or its
+    /// own machine is out of action.
     pub fn is_stranded(&self, member: MemberNo, at: Micros) -> bool {
         let mut lost = 0u16;
         for (fault, cast) in self.scenario.relay_faults.iter().zip(&self.relay_faults) {
@@ -375,6 +394,7 @@ impl Plan {
         }
         let population = &self.scenario.population;
         population.relays - (lost.count_ones() as usize) < population.quorum()
+            || self.troubles.keep_away(member, at)
     }
 
     /// Whether what belongs to this step, or to none, may come later than planned.

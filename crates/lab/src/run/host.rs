@@ -13,7 +13,7 @@ use super::usage::{Role, Usage, cpu_under_load, peak_memory_mb};
 use super::{Run, RunArgs, process, sync};
 use crate::history::Folder;
 use crate::scenario::RelayLimits;
-use crate::time::{Micros, SECOND};
+use crate::time::{Micros, SECOND, seconds};
 use crate::{front, outage};
 
 /// The relays outlast the final checks by this much, so that no client sees them go.
@@ -45,18 +45,22 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let run = Run::load(args.run)?;
     ensure!(index < run.args.relays.len(), "there is no relay {index}");
     let time = tokio::spawn(sync::serve(listen, run.clock));
+    let is_back = data.exists() && run.clock.now() > 0;
     if !data.exists() {
         outage::copy_folder(&Folder(&run.args.history).relay(), &data)?;
+        // The history is not to be lost with the power.
+        rustix::fs::syncfs(std::fs::File::open(&data)?)?;
     }
     let (fronted, limits) = (front::needed(&run.plan, index), &run.plan.scenario.relay_limits);
     let backend = if fronted { private_address() } else { listen };
     let relay = program.process(limits, backend, data).await?;
     relay.start().await?;
+    let back_at_s = is_back.then(|| seconds(run.clock.now()));
     let mut fronts = if fronted { front::spawn(&run, index, listen, backend)? } else { Vec::new() };
 
     let fronts_cpu_s = || fronts.iter().filter_map(|front| process::cpu_s(front.id()?)).sum();
     let watching = async {
-        let cpu_s = cpu_under_load(&run, || [relay.cpu_s(), fronts_cpu_s()]).await;
+        let cpu_s = cpu_under_load(&run, run.plan.end(), || [relay.cpu_s(), fronts_cpu_s()]).await;
         run.clock.sleep_until(run.plan.end() + LINGER).await;
         Ok(cpu_s)
     };
@@ -74,7 +78,7 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let (was_up, name) = (relay.pid().is_some(), format!("relay-{index}"));
     let usage = Usage {
         peak_memory_mb: relay.pid().map_or(0.0, peak_memory_mb),
-        ..Usage::of_this_process(Role::Relay { index, fronts_cpu_s }, cpu_s, not_run)
+        ..Usage::of_this_process(Role::Relay { index, fronts_cpu_s, back_at_s }, cpu_s, not_run)
     };
     drop(fronts);
     relay.kill().await;

@@ -137,6 +137,7 @@ async fn play(
         relays: urls,
         start: (unix_micros() / 1000) as u64 + (warm_up * 1000.0) as u64,
         out: folder.join("records"),
+        troubles: None,
     };
     if args.visitors {
         let invite = Past::load(Folder(&run.history), plan)?.invite;

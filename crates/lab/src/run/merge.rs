@@ -12,7 +12,7 @@ use serde_json::json;
 use super::usage::{self, Machine, Role, Usage};
 use super::{Run, RunArgs, script};
 use crate::history::Folder;
-use crate::plan::{Origin, Plan};
+use crate::plan::{Mishap, Origin, Plan};
 use crate::tally::Tally;
 
 /// A warm-up that leaves more than this share of the members behind did not produce the scenario's start.
@@ -114,7 +114,7 @@ fn assess(run: &Run) -> anyhow::Result<(Report, String)> {
         not_run: not_run.concat(),
         shared_state: shared_state(plan),
         machine,
-        machines: usages.machines(),
+        machines: usages.machines(plan),
     });
     report.apply_limits(&plan.scenario.pass.limits);
     Ok((report, usages.summary(plan)))
@@ -130,6 +130,20 @@ fn shared_state(plan: &Plan) -> String {
              signature checks and opened messages."
         ),
     }
+}
+
+/// The least, the median and the most that one process used.
+fn spread(usages: &BTreeMap<usize, Usage>, plan: &Plan) -> serde_json::Value {
+    let of = |pick: &dyn Fn(&Usage) -> f64| {
+        let mut values: Vec<_> = usages.values().map(pick).collect();
+        values.sort_by(f64::total_cmp);
+        json!({ "min": values.first(), "median": values.get(values.len() / 2), "max": values.last() })
+    };
+    json!({
+        "count": usages.len(),
+        "cores_busy": of(&|usage| usage.cpu_s / plan.scenario.duration_s),
+        "peak_memory_mb": of(&|usage| usage.peak_memory_mb),
+    })
 }
 
 /// By index.
@@ -166,6 +180,18 @@ impl Usages {
         if !missing.is_empty() {
             not_run.insert(format!("the members of workers {missing:?}, who left no record"));
         }
+        not_run.extend(plan.troubles.relays(Mishap::PowerLoss).filter_map(|relay| {
+            let back = self.back_at_s().contains_key(&relay);
+            (!back)
+                .then(|| format!("the power loss of relay {relay}, which was never started again"))
+        }));
+        let destroyed: Vec<_> = plan.troubles.relays(Mishap::Destroyed).collect();
+        let silent = (0..plan.scenario.population.relays)
+            .filter(|relay| !self.relays.contains_key(relay) && !destroyed.contains(relay));
+        // Relays that the lab did not start leave nothing.
+        if !self.relays.is_empty() {
+            not_run.extend(silent.map(|n| format!("relay {n}, whose host left no record")));
+        }
         let online = plan.members.iter().filter(|member| member.origin == Origin::Online).count();
         if self.late() > MOST_LATE * online as f64 {
             let late = self.late();
@@ -174,6 +200,14 @@ impl Usages {
             ));
         }
         Vec::from_iter(not_run)
+    }
+
+    fn back_at_s(&self) -> BTreeMap<usize, f64> {
+        let back = |usage: &Usage| match usage.role {
+            Role::Relay { index, back_at_s, .. } => Some((index, back_at_s?)),
+            Role::Worker { .. } => None,
+        };
+        self.all().filter_map(back).collect()
     }
 
     fn clock(&self, pick: impl Fn(&super::sync::ClockError) -> f64) -> Option<f64> {
@@ -222,7 +256,7 @@ impl Usages {
     }
 
     /// Nothing if there was only one.
-    fn machines(&self) -> Option<serde_json::Value> {
+    fn machines(&self, plan: &Plan) -> Option<serde_json::Value> {
         let machines: BTreeSet<_> = self.all().map(|usage| &usage.machine).collect();
         let mut kinds = BTreeMap::new();
         for Machine { processor, cores, memory_mb, .. } in &machines {
@@ -235,7 +269,16 @@ impl Usages {
         (machines.len() > 1).then(|| {
             json!({
                 "count": machines.len(),
+                "cores": machines.iter().map(|machine| machine.cores).sum::<usize>(),
                 "kinds": kinds,
+                "workers": spread(&self.workers, plan),
+                "relays": self.relays.values().map(|usage| json!({
+                    "role": usage.role,
+                    "cores": usage.machine.cores,
+                    "cores_busy": usage.cpu_s / plan.scenario.duration_s,
+                    "peak_memory_mb": usage.peak_memory_mb,
+                })).collect::<Vec<_>>(),
+                "troubles": plan.troubles.all,
                 "clock_corrected_max_ms": self.clock(|clock| clock.corrected_ms.abs()),
                 "workers_with_unmeasured_clocks": unmeasured.count(),
             })

@@ -3,7 +3,7 @@
 use folkmoot_check::{Account, Planned, Script};
 
 use super::Run;
-use crate::plan::{ChannelNo, Deed, NEXT_ROTATOR, Plan, Send, channel_id, member_name};
+use crate::plan::{ChannelNo, Deed, Mishap, NEXT_ROTATOR, Plan, Send, channel_id, member_name};
 use crate::scenario::{Quorum, RelayBehaviour, Relays};
 use crate::time::micros;
 use crate::victims;
@@ -83,7 +83,7 @@ fn accounts(run: &Run) -> Vec<Account> {
 }
 
 fn unreliable_relays(plan: &Plan, busiest: &[(usize, usize)]) -> Vec<usize> {
-    let mut relays = Vec::new();
+    let mut relays: Vec<_> = plan.troubles.relays(Mishap::Destroyed).collect();
     for (index, fault) in plan.scenario.relay_faults.iter().enumerate() {
         // These lose nothing that was acknowledged.
         use RelayBehaviour::*;

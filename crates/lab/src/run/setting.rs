@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 
 use crate::history::{Folder, Past};
-use crate::plan::Plan;
+use crate::plan::{Plan, Troubles};
 use crate::scenario::Scenario;
 use crate::time::RunClock;
 
@@ -55,6 +55,9 @@ pub struct RunArgs {
     /// The folder for records
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
+    /// What will be done to the machines from outside, as docs/lab.md describes it
+    #[arg(long, value_name = "FILE")]
+    pub troubles: Option<PathBuf>,
 }
 
 impl RunArgs {
@@ -63,6 +66,7 @@ impl RunArgs {
         let mut args = self.plan.to_args();
         args.extend(["--history".into(), self.history.clone().into()]);
         args.extend(["--out".into(), self.out.clone().into()]);
+        args.extend(self.troubles.iter().flat_map(|file| ["--troubles".into(), file.into()]));
         args.push(format!("--relays={}", self.relays.join(",")).into());
         args.push(format!("--start={}", self.start).into());
         args
@@ -79,7 +83,10 @@ pub struct Run {
 
 impl Run {
     pub fn load(args: RunArgs) -> anyhow::Result<Self> {
-        let plan = args.plan.plan()?;
+        let mut plan = args.plan.plan()?;
+        if let Some(file) = &args.troubles {
+            plan.expect(Troubles::load(file)?)?;
+        }
         let past = Past::load(Folder(&args.history), &plan)?;
         let relays = plan.scenario.population.relays;
         ensure!(args.relays.len() == relays, "the scenario has {relays} relays");

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Run;
 use super::sync::ClockError;
+use crate::time::Micros;
 
 pub const SUFFIX: &str = ".usage.json";
 
@@ -31,7 +32,12 @@ pub enum Role {
         clock: Option<ClockError>,
     },
     /// The figures beside it are the real relay's alone.
-    Relay { index: usize, fronts_cpu_s: f64 },
+    Relay {
+        index: usize,
+        fronts_cpu_s: f64,
+        /// When it listened again, if its host was started in the middle of the run. CPU is counted from then.
+        back_at_s: Option<f64>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,11 +85,15 @@ impl Usage {
     }
 }
 
-/// How much some counts of CPU seconds grow while the load lasts.
-pub async fn cpu_under_load<const N: usize>(run: &Run, read: impl Fn() -> [f64; N]) -> [f64; N] {
+/// How much some counts of CPU seconds grow while the load lasts, or until `end` if that is sooner.
+pub async fn cpu_under_load<const N: usize>(
+    run: &Run,
+    end: Micros,
+    read: impl Fn() -> [f64; N],
+) -> [f64; N] {
     run.clock.sleep_until(0).await;
     let before = read();
-    run.clock.sleep_until(run.plan.duration()).await;
+    run.clock.sleep_until(run.plan.duration().min(end)).await;
     let after = read();
     std::array::from_fn(|n| after[n] - before[n])
 }

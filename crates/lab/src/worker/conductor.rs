@@ -23,7 +23,7 @@ pub enum Prompt {
     Excuse(bool),
     /// The plan's partition of this number is now in force.
     Partition(usize),
-    /// Too few relays are in reach for a quorum, or enough are again.
+    /// Too few relays are in reach for a quorum or its machine is out of action, or that is over.
     Stranded(bool),
     /// From now on, its next rotation is the cue for this step.
     WatchRotation(usize),
@@ -86,14 +86,15 @@ impl Conductor {
                     self.prompt(number, cast.at, Prompt::WatchRotation(step));
                 }
             }
-            for at in plan.relay_faults.iter().flat_map(|cast| [cast.during.start, cast.during.end])
+            let faults = plan.relay_faults.iter().map(|cast| cast.during.clone());
+            for at in faults.chain(plan.troubles.absences()).flat_map(|time| [time.start, time.end])
             {
                 let stranded = plan.is_stranded(number, at);
                 if stranded != plan.is_stranded(number, at - 1) {
                     self.prompt(number, at, Prompt::Stranded(stranded));
                 }
             }
-            self.prompt(number, plan.end(), Prompt::Finish);
+            self.prompt(number, self.worker.end, Prompt::Finish);
         }
         for insider in &plan.insiders {
             for &member in insider.who.iter().chain(&insider.victims) {
@@ -136,7 +137,9 @@ impl Conductor {
         {
             return;
         }
-        network.enter(index);
+        if !partition.real {
+            network.enter(index);
+        }
         let now = run.clock.now();
         self.members.keys().for_each(|&member| self.prompt(member, now, Prompt::Partition(index)));
     }

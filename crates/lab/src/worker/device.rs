@@ -115,8 +115,8 @@ impl Device {
             return Ok((Store::Memory(std::mem::take(&mut self.memory)), saved));
         }
         let unannounced = Unannounced::default();
-        let (messages, witness, worker) =
-            (unannounced.clone(), witness.clone(), self.worker.clone());
+        let (messages, witness, worker, member) =
+            (unannounced.clone(), witness.clone(), self.worker.clone(), self.member);
         let (sqlite, saved) = self.open_sqlite(move |update| match update {
             Update::Posted { post, .. } => {
                 let message =
@@ -127,7 +127,12 @@ impl Device {
                         .cannot("a store announced a post twice, or one it was not given".into()),
                 }
             }
-            Update::Disk(Some(error)) => worker.cannot(format!("a member's disk failed: {error}")),
+            Update::Disk(Some(error)) => {
+                let run = &worker.run;
+                if run.plan.troubles.disk_full_until(member, run.clock.now()).is_none() {
+                    worker.cannot(format!("a member's disk failed: {error}"));
+                }
+            }
             _ => {}
         })?;
         Ok((Store::Sqlite(sqlite, unannounced), saved))

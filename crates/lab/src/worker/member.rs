@@ -128,6 +128,15 @@ impl Member {
     }
 
     fn obey(&mut self, prompt: Prompt) -> anyhow::Result<()> {
+        // A client can be neither opened nor cleanly closed on a full disk.
+        let run = &self.worker.run;
+        if (self.life.is_none() || matches!(prompt, Prompt::Do(Deed::Stop, _)))
+            && matches!(prompt, Prompt::Do(..) | Prompt::Press(_))
+            && let Some(room) = run.plan.troubles.disk_full_until(self.number, run.clock.now())
+        {
+            self.schedule(room, prompt);
+            return Ok(());
+        }
         match prompt {
             Prompt::Do(..) | Prompt::Press(_) if self.troubles.crashed > 0 => {
                 self.put_off.push(prompt)

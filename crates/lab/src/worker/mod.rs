@@ -34,10 +34,10 @@ use self::cues::{Cue, Cues};
 use crate::history::{Folder, Logs};
 use crate::insider::Insiders;
 use crate::network::Network;
-use crate::plan::{MemberNo, Origin, Plan};
 use crate::run::usage::{Role, Usage, cpu_under_load};
 use crate::run::{Run, RunArgs, process, script, sync};
 use crate::scenario::Verb;
+use crate::time::Micros;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct WorkerArgs {
@@ -68,6 +68,8 @@ struct Progress {
 struct Worker {
     run: Arc<Run>,
     index: u32,
+    /// When it hands in its record, which is early if its machine is to be destroyed.
+    end: Micros,
     stage: Arc<Stage>,
     logs: Logs,
     shared: Shared,
@@ -106,6 +108,7 @@ impl Worker {
             (1..).zip(self.run.plan.scenario.steps.iter().zip(&self.steps))
         {
             if matches!(step.verb, Verb::FetchHistory | Verb::Follow)
+                && self.end == self.run.plan.end()
                 && done.saved.load(Relaxed) < done.units
             {
                 self.cannot(format!("step {number}: some members never finished loading"));
@@ -115,24 +118,15 @@ impl Worker {
     }
 }
 
-/// Dealt in turn within each kind, so that every worker has as much to do. Sorted.
-fn share(plan: &Plan, index: u32, of: u32) -> Vec<MemberNo> {
-    let mut members: Vec<_> = plan.running().collect();
-    members.sort_by_key(|(_, m)| (m.active, m.origin == Origin::Online, m.unshared));
-    let own = members.into_iter().skip(index as usize).step_by(of as usize);
-    let mut own: Vec<_> = own.map(|(number, _)| number).collect();
-    own.sort_unstable();
-    own
-}
-
 pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     ensure!(args.index < args.of, "--index must be less than --of");
     process::raise_open_files()?;
     let mut run = Run::load(args.run)?;
+    ensure!([0, args.of].contains(&run.plan.troubles.workers), "the troubles are for another --of");
     let agreement = sync::measure(&run).await;
     agreement.inspect(|agreement| run.clock.advance(agreement.behind));
     let run = Arc::new(run);
-    let members = share(&run.plan, args.index, args.of);
+    let members = run.plan.members_of(&[args.index], args.of);
     let progress = |step| {
         let own = conductor::units(&run.plan, step).filter(|m| members.binary_search(m).is_ok());
         Progress { units: own.count() as u64, saved: 0.into() }
@@ -141,6 +135,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     std::fs::create_dir_all(&data)?;
     let worker = Arc::new(Worker {
         index: args.index,
+        end: run.plan.troubles.last_moment(args.index).unwrap_or(run.plan.end()),
         stage: Arc::new(Stage::new(script::script(&run, &[]))),
         logs: Logs::load(Folder(&run.args.history), &run.past)?,
         shared: Shared::default(),
@@ -161,7 +156,8 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     let run = &worker.run;
     let watching = async {
         let [cpu_s] =
-            cpu_under_load(run, || [process::cpu_s(std::process::id()).unwrap_or(0.0)]).await;
+            cpu_under_load(run, worker.end, || [process::cpu_s(std::process::id()).unwrap_or(0.0)])
+                .await;
         Ok((cpu_s, sync::measure(run).await))
     };
     let (outcome, (cpu_s, afterwards)) = tokio::try_join!(lanes::run(&worker, lanes), watching)?;
