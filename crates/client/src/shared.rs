@@ -1,7 +1,7 @@
 //! Work that many clients of one community would all do alike, done once.
 
 use std::hash::{BuildHasher, Hash};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, RwLock};
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::ControlEvent;
@@ -14,7 +14,7 @@ use crate::cargo::Cargo;
 use crate::io::Recent;
 use crate::log::Step;
 
-const SHARDS: usize = 64;
+const SHARDS: usize = 256;
 
 type Folded = (Arc<Authority>, Arc<Step>);
 
@@ -36,45 +36,43 @@ pub(crate) struct Memos {
 
 impl Default for Shared {
     fn default() -> Self {
-        let (parcels, verified) = (Memo::new(8_192), Memo::new(32_768));
+        let (parcels, verified) = (Memo::new(16_384), Memo::new(32_768));
         Self(Arc::new(Memos {
             parcels,
             verified,
-            steps: Memo::new(8_192),
             packs: Memo::new(4_096),
+            steps: Memo::new(16_384),
             messages: Memo::new(32_768),
         }))
     }
 }
 
+/// Nobody ever waits here, and does the work again rather than that. All readers want the same message at the same
+/// moment, so one who was put to sleep half-way through it would stop them all.
 #[derive(Debug)]
 pub(crate) struct Memo<K, V> {
-    shards: Vec<Mutex<Recent<K, Arc<OnceLock<V>>>>>,
+    shards: Vec<RwLock<Recent<K, V>>>,
     hasher: foldhash::fast::RandomState,
 }
 
 impl<K: Eq + Hash, V: Clone> Memo<K, V> {
     fn new(size: usize) -> Self {
-        let shards = (0..SHARDS).map(|_| Mutex::new(Recent::new(size / SHARDS))).collect();
+        let shards = (0..SHARDS).map(|_| RwLock::new(Recent::new(size / SHARDS))).collect();
         Self { shards, hasher: Default::default() }
     }
 
     fn get_or(&self, key: K, work: impl FnOnce() -> V) -> V {
         let shard = &self.shards[self.hasher.hash_one(&key) as usize % SHARDS];
-        let mut shard = shard.lock().unwrap_or_else(PoisonError::into_inner);
-        let cell = match shard.get(&key) {
-            Some(cell) => match cell.get() {
-                Some(value) => return value.clone(),
-                None => cell.clone(),
-            },
-            None => {
-                let cell = Arc::new(OnceLock::new());
-                shard.insert(key, cell.clone());
-                cell
-            }
-        };
-        drop(shard);
-        cell.get_or_init(work).clone()
+        if let Some(known) = shard.try_read().ok().and_then(|shard| shard.get(&key).cloned()) {
+            return known;
+        }
+        let value = work();
+        let Ok(mut shard) = shard.try_write() else { return value };
+        // The first result is the one that all keep, so that they share its memory too.
+        shard.get(&key).cloned().unwrap_or_else(|| {
+            shard.insert(key, value.clone());
+            value
+        })
     }
 }
 
