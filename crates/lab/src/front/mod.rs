@@ -31,6 +31,9 @@ use pipe::Shared;
 /// Each takes two of a process's 20,000 open files, and one thread keeps up with this many.
 const CONNECTIONS_PER_PROCESS: usize = 4000;
 
+/// A front that runs out of work sleeps this long, so as not to be woken for every frame. Liars may be slow.
+const GATHERING: Duration = Duration::from_millis(2);
+
 const BACKLOG: u32 = 8192;
 const SAVE_TALLY_EVERY: Duration = Duration::from_millis(500);
 const MEMBER_QUERY: &str = "?member=";
@@ -84,7 +87,8 @@ pub fn spawn(
 }
 
 pub fn main(args: FrontArgs) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.on_thread_park(|| std::thread::sleep(GATHERING)).enable_all().build()?;
     LocalSet::new().block_on(&runtime, stand(args))
 }
 

@@ -352,11 +352,14 @@ impl Plan {
     }
 
     /// Those whom these workers run. They are dealt in turn within each kind, so that every worker has as much to do.
-    /// Sorted.
-    pub fn members_of(&self, workers: &[u32], of: u32) -> Vec<MemberNo> {
+    /// If there are `readers`, that many workers have all the active members and no others. Sorted.
+    pub fn members_of(&self, workers: &[u32], of: u32, readers: u32) -> Vec<MemberNo> {
         let mut members: Vec<_> = self.running().collect();
         members.sort_by_key(|(_, m)| (m.active, m.origin == Origin::Online, m.unshared));
-        let own = (0..of).cycle().zip(members).filter(|(worker, _)| workers.contains(worker));
+        let (active, rest): (Vec<_>, Vec<_>) =
+            members.into_iter().partition(|(_, member)| readers > 0 && member.active);
+        let dealt = (0..readers).cycle().zip(active).chain((readers..of).cycle().zip(rest));
+        let own = dealt.filter(|(worker, _)| workers.contains(worker));
         let mut own: Vec<_> = own.map(|(_, (number, _))| number).collect();
         own.sort_unstable();
         own

@@ -130,7 +130,7 @@ impl Plan {
             0 < during.start && during.start < during.end && during.end <= self.duration(),
             "it must begin and end while the load lasts"
         );
-        trouble.members = self.members_of(&trouble.workers, workers);
+        trouble.members = self.members_of(&trouble.workers, workers, 0);
         match trouble.what {
             _ if trouble.workers.is_empty() => {}
             Mishap::PowerLoss => bail!("a worker's record would not survive it"),
@@ -185,7 +185,7 @@ mod tests {
         ] {
             let plan = village(&format!("{trouble}\nworkers = [1]")).unwrap();
             assert_eq!(away(&plan, 4 * SECOND - 1), [0; 0], "{trouble}");
-            assert_eq!(away(&plan, 4 * SECOND), plan.members_of(&[1], 3), "{trouble}");
+            assert_eq!(away(&plan, 4 * SECOND), plan.members_of(&[1], 3, 0), "{trouble}");
             assert_eq!(away(&plan, 8 * SECOND).is_empty(), comes_back, "{trouble}");
         }
     }

@@ -123,7 +123,12 @@ async fn play(
     }
 
     let cores = std::thread::available_parallelism()?.get();
-    let workers = args.workers.map_or(workers_needed(plan, raise_open_files()?), usize::from);
+    let open_files = raise_open_files()?;
+    let [idlers, readers] = [false, true].map(|active| workers_needed(plan, active, open_files));
+    let (workers, readers) = match args.workers {
+        Some(workers) => (workers.get(), 0),
+        None => (idlers + readers, readers),
+    };
     let warm_up = args.warm_up.unwrap_or_else(|| warm_up_s(plan, cores));
     let mut program = args.program.clone();
     if program.relay_command.is_none() {
@@ -158,7 +163,9 @@ async fn play(
     for index in 0..workers {
         let mut worker = subcommand("worker")?;
         worker.args(run.to_args()).args([format!("--index={index}"), format!("--of={workers}")]);
-        worker.arg(format!("--threads={}", threads_needed(plan, cores).div_ceil(workers)));
+        let alike = if index < readers { readers } else { workers - readers };
+        let threads = threads_needed(plan, cores).div_ceil(alike);
+        worker.args([format!("--readers={readers}"), format!("--threads={threads}")]);
         start(children, format!("worker-{index}"), worker.arg("--data").arg(folder))?;
     }
     eprintln!(
@@ -199,10 +206,11 @@ async fn finish(children: &mut Children) -> anyhow::Result<()> {
 }
 
 /// The fewer the workers, the more their members share.
-fn workers_needed(plan: &Plan, open_files: u64) -> usize {
+fn workers_needed(plan: &Plan, active: bool, open_files: u64) -> usize {
     let relays = plan.scenario.population.relays;
+    let members = plan.running().filter(|(_, member)| member.active == active);
     let files =
-        plan.running().map(|(_, m)| relays + FILES_OF_AN_UNSHARED_MEMBER * usize::from(m.unshared));
+        members.map(|(_, m)| relays + FILES_OF_AN_UNSHARED_MEMBER * usize::from(m.unshared));
     (files.sum::<usize>() as f64 / (open_files as f64 * USABLE_SHARE_OF_FILES)).ceil().max(1.0)
         as usize
 }
@@ -210,7 +218,7 @@ fn workers_needed(plan: &Plan, open_files: u64) -> usize {
 /// For the members who share, in all. A thread with little to do wakes for every frame, which costs more than the frame.
 fn threads_needed(plan: &Plan, cores: usize) -> usize {
     const MEMBERS_A_THREAD: usize = 100;
-    plan.running().count().div_ceil(MEMBERS_A_THREAD).clamp(1, cores)
+    plan.running().count().div_ceil(MEMBERS_A_THREAD).clamp(1, cores * 3 / 4 + 1)
 }
 
 /// About three times what it takes on an idle machine.

@@ -11,8 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use rustix::process::{
     Resource, Rlimit, Signal, getpid, getppid, getrlimit, set_parent_process_death_signal,
-    setrlimit, setsid,
+    setrlimit,
 };
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
@@ -22,7 +23,7 @@ const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
 /// The child is killed when it is dropped, and when the thread that spawned it ends in any way at all.
 pub fn command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
-    command.stdin(Stdio::null()).kill_on_drop(true);
+    command.stdin(Stdio::null()).kill_on_drop(true).process_group(0);
     let parent = getpid();
     #[allow(unsafe_code)]
     // SAFETY: the closure makes only system calls, and neither allocates nor takes a lock.
@@ -30,8 +31,6 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
         command.pre_exec(move || {
             // A limit on file size then fails writes as a full disk does, instead of killing the writer.
             libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
-            // Linux then schedules it as a group, so that a worker's many threads do not crowd out a relay's few.
-            setsid()?;
             set_parent_process_death_signal(Some(Signal::KILL))?;
             // The parent may have died before that.
             if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
@@ -45,6 +44,23 @@ pub fn subcommand(name: &str) -> io::Result<Command> {
     let mut command = command(std::env::current_exe()?);
     command.arg(name);
     Ok(command)
+}
+
+/// Lets relays on the same machine go first, since everyone waits for them. Applies to the calling thread, and to those
+/// that it starts.
+pub fn give_way() -> io::Result<()> {
+    const NICENESS: i32 = 8;
+    Ok(rustix::process::nice(NICENESS).map(drop)?)
+}
+
+/// Keeps the calling thread to a quarter of the cores. Ten thousand members who all open a new key at once would
+/// otherwise hold up those who are talking, as they never could from machines of their own.
+pub fn keep_to_a_corner() -> io::Result<()> {
+    let allowed = sched_getaffinity(None)?;
+    let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+    let mut corner = CpuSet::new();
+    cores.iter().rev().take(cores.len().div_ceil(4)).for_each(|&core| corner.set(core));
+    Ok(sched_setaffinity(None, &corner)?)
 }
 
 /// Raises the limit on open files as far as this process may, for its children too, and gives the new limit.

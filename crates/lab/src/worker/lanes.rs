@@ -16,11 +16,13 @@ use super::conductor::{Inbox, Prompt};
 use super::member::Member;
 use crate::heap::Account;
 use crate::plan::{MemberNo, Origin};
+use crate::run::process;
 use crate::time::Micros;
 
 /// A thread of many members that runs out of work sleeps this long before it looks for more. Otherwise it is woken for
-/// every frame, which costs it and the relay more than the frame does. It can only make the latencies worse.
-const GATHERING: Duration = Duration::from_millis(1);
+/// every frame, which costs it and the relay more than the frame does. It can only make the latencies worse. The second is
+/// for passive members, who wait 300 ms for a ban anyway.
+const GATHERING: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(10));
 
 type Seat = (MemberNo, Inbox, UnboundedReceiver<(Micros, Prompt)>);
 
@@ -33,7 +35,8 @@ pub enum Lane {
     Alone(MemberNo),
     /// Passive members who join or return.
     Arrivals(usize),
-    Residents(usize),
+    Idlers(usize),
+    Readers(usize),
 }
 
 #[derive(Default)]
@@ -49,8 +52,11 @@ pub fn seat(
     threads: usize,
 ) -> (BTreeMap<MemberNo, Inbox>, BTreeMap<Lane, Vec<Seat>>) {
     let (mut inboxes, mut lanes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-    // The active and the passive are dealt separately, since they cost so differently.
-    let mut dealt = [0, 0];
+    let mut dealt = [0; 3];
+    let mut next = |kind: usize| {
+        dealt[kind] += 1;
+        dealt[kind] % threads
+    };
     for &number in members {
         let member = &worker.run.plan.members[number as usize];
         let arrives = member.origin != Origin::Online;
@@ -58,10 +64,12 @@ pub fn seat(
             Lane::Unshared(number)
         } else if member.stewards || arrives && member.active {
             Lane::Alone(number)
+        } else if arrives {
+            Lane::Arrivals(next(0))
+        } else if member.active {
+            Lane::Readers(next(1))
         } else {
-            let turn = &mut dealt[usize::from(member.active)];
-            *turn += 1;
-            if arrives { Lane::Arrivals(*turn % threads) } else { Lane::Residents(*turn % threads) }
+            Lane::Idlers(next(2))
         };
         let (inbox, prompts) = mpsc::unbounded_channel();
         inboxes.insert(number, inbox.clone());
@@ -90,8 +98,13 @@ pub async fn run(
 
 fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<Outcome> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let passive = matches!(lane, Lane::Arrivals(_) | Lane::Idlers(_));
     if seats.len() > 1 {
-        runtime.on_thread_park(|| std::thread::sleep(GATHERING));
+        let gathering = if passive { GATHERING.1 } else { GATHERING.0 };
+        runtime.on_thread_park(move || std::thread::sleep(gathering));
+    }
+    if passive && worker.readers_apart {
+        process::keep_to_a_corner()?;
     }
     LocalSet::new().block_on(&runtime.enable_all().build()?, async {
         let mut members = JoinSet::new();

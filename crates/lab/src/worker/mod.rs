@@ -49,6 +49,10 @@ pub struct WorkerArgs {
     /// How many workers there are
     #[arg(long, value_name = "N")]
     of: u32,
+    /// Give all the active members to this many workers, the first, and the passive to the rest [default: mix them]
+    #[arg(long, value_name = "N", default_value_t = 0, hide_default_value = true)]
+    #[arg(conflicts_with = "troubles")]
+    readers: u32,
     /// Threads for the members who share [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -70,6 +74,8 @@ struct Worker {
     index: u32,
     /// When it hands in its record, which is early if its machine is to be destroyed.
     end: Micros,
+    /// No active member shares anything with a passive one, and so never waits for one.
+    readers_apart: bool,
     stage: Arc<Stage>,
     logs: Logs,
     shared: Shared,
@@ -120,13 +126,15 @@ impl Worker {
 
 pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     ensure!(args.index < args.of, "--index must be less than --of");
+    ensure!(args.readers < args.of, "--readers must be less than --of");
     process::raise_open_files()?;
+    process::give_way()?;
     let mut run = Run::load(args.run)?;
     ensure!([0, args.of].contains(&run.plan.troubles.workers), "the troubles are for another --of");
     let agreement = sync::measure(&run).await;
     agreement.inspect(|agreement| run.clock.advance(agreement.behind));
     let run = Arc::new(run);
-    let members = run.plan.members_of(&[args.index], args.of);
+    let members = run.plan.members_of(&[args.index], args.of, args.readers);
     let progress = |step| {
         let own = conductor::units(&run.plan, step).filter(|m| members.binary_search(m).is_ok());
         Progress { units: own.count() as u64, saved: 0.into() }
@@ -136,6 +144,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     let worker = Arc::new(Worker {
         index: args.index,
         end: run.plan.troubles.last_moment(args.index).unwrap_or(run.plan.end()),
+        readers_apart: args.readers > 0,
         stage: Arc::new(Stage::new(script::script(&run, &[]))),
         logs: Logs::load(Folder(&run.args.history), &run.past)?,
         shared: Shared::default(),
