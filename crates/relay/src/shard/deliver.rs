@@ -29,10 +29,13 @@ impl HaveTimers {
         Self { origin, by_step: BTreeMap::new() }
     }
 
-    fn set(&mut self, key: SubscriptionKey, latest: Instant) {
+    /// Gives the step for which it is set.
+    fn set(&mut self, key: SubscriptionKey, latest: Instant) -> u64 {
         // The poll's timeout is rounded up to a millisecond.
         let millis = ((latest - self.origin).as_millis() as u64).saturating_sub(1);
-        self.by_step.entry(millis / GRID.as_millis() as u64).or_default().push(key);
+        let step = millis / GRID.as_millis() as u64;
+        self.by_step.entry(step).or_default().push(key);
+        step
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -40,9 +43,9 @@ impl HaveTimers {
         Some(self.origin + Duration::from_millis(step * GRID.as_millis() as u64))
     }
 
-    fn pop_due(&mut self, now: Instant) -> Option<Vec<SubscriptionKey>> {
+    fn pop_due(&mut self, now: Instant) -> Option<(u64, Vec<SubscriptionKey>)> {
         self.deadline().filter(|deadline| *deadline <= now)?;
-        self.by_step.pop_first().map(|(_, keys)| keys)
+        self.by_step.pop_first()
     }
 }
 
@@ -69,7 +72,10 @@ impl Fanout<'_> {
             self.ids += 1;
             subscription.haves.push(&event.position);
             match subscription.haves.count() {
-                1 => self.timers.set(key, self.now + wait),
+                1 => {
+                    subscription.gathering_since = self.now;
+                    subscription.due = self.timers.set(key, self.now + wait);
+                }
                 MAX_IDS_PER_HAVE => self.announce(subscription),
                 _ => {}
             }
@@ -90,7 +96,7 @@ impl Fanout<'_> {
                 .and_then(|linger| linger.checked_sub(output.since_write(self.now)));
             if let Some(wait) = wait.filter(|_| output.unsent() < SLICE_BYTES) {
                 if !std::mem::replace(&mut subscription.lingering, true) {
-                    self.timers.set(key, self.now + wait);
+                    subscription.due = self.timers.set(key, self.now + wait);
                 }
                 return;
             }
@@ -143,11 +149,27 @@ impl Shard<'_> {
         });
     }
 
+    /// The connection is about to be written to. What has waited half its time goes along, and saves a write of its own.
+    pub(super) fn announce_early(&mut self, key: ConnectionKey) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        for &key in &connection.subscriptions {
+            let subscription = &mut self.subscriptions.all[key];
+            subscription.lingering = false;
+            let waited = self.now - subscription.gathering_since;
+            if subscription.haves.count() > 0 && subscription.have <= Some(waited * 2) {
+                let haves = std::mem::take(&mut subscription.haves);
+                connection.output.frames.have(&subscription.name, haves);
+            }
+        }
+    }
+
     pub(super) fn announce_due(&mut self) {
-        while let Some(keys) = self.have_timers.pop_due(self.now) {
+        while let Some((step, keys)) = self.have_timers.pop_due(self.now) {
             self.fan_out(|fanout, subscriptions| {
                 for key in keys {
-                    subscriptions.all.get_mut(key).into_iter().for_each(|due| fanout.announce(due));
+                    // A write may have taken along what this was set for.
+                    let due = subscriptions.all.get_mut(key).filter(|each| each.due == step);
+                    due.into_iter().for_each(|due| fanout.announce(due));
                 }
             });
         }

@@ -45,6 +45,9 @@ pub const MAIL: Token = Token(0);
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// A turn stops reading after this long, so that publishers cannot starve readers.
 const READING_TURN: Duration = Duration::from_millis(5);
+/// Being woken costs the waker and us more than a small event does. So once this many turns have come faster than one in
+/// this time, the shard sleeps between them and lets the work gather.
+const TURNS: (u32, Duration) = (32, Duration::from_millis(2));
 
 pub struct Shard<'a> {
     index: usize,
@@ -95,11 +98,17 @@ impl<'a> Shard<'a> {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1024);
         let mut buffer = vec![0; READ_BYTES];
-        let mut writing = Duration::ZERO;
+        let (mut writing, mut paced) = (Duration::ZERO, self.now);
         while self
             .stop_by
             .is_none_or(|deadline| self.now < deadline && !self.connections.is_empty())
         {
+            paced = paced.max(self.now) + TURNS.1;
+            if self.readable.is_empty() {
+                let ahead = paced.saturating_duration_since(Instant::now());
+                std::thread::sleep(ahead.saturating_sub(TURNS.1 * TURNS.0));
+            }
+            paced = paced.min(Instant::now() + TURNS.1 * TURNS.0);
             let timeout = self.next_deadline().saturating_duration_since(Instant::now());
             if let Err(error) = self.poll.poll(&mut events, Some(timeout)) {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "polling failed: {error}");

@@ -203,6 +203,7 @@ impl Shard<'_> {
 
     /// Makes one system call, and returns how many bytes it took.
     fn write(&mut self, key: ConnectionKey, most: usize) -> usize {
+        self.announce_early(key);
         let Some(connection) = self.connections.get_mut(key) else { return 0 };
         let output = &mut connection.output;
         let offered = &output.frames.0[output.written..][..most.min(output.unsent())];

@@ -124,7 +124,7 @@ impl Shard<'_> {
         }
         let filters = filters.iter().map(|json| Filter::parse(json, limits));
         let filters: Arc<[Filter]> = filters.collect::<Result<_, _>>()?;
-        let mut subscription = Subscription::new(key, name.clone(), filters.clone());
+        let mut subscription = Subscription::new(key, name.clone(), filters.clone(), self.now);
         let open = connection.subscriptions.iter().map(|&other| &self.subscriptions.all[other]);
         if open.chain([&subscription]).map(Subscription::values).sum::<usize>()
             > MAX_VALUES_PER_CONNECTION

@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
@@ -25,6 +25,9 @@ pub struct Subscription {
     /// For a subscription to short ids, how long they may be gathered.
     pub have: Option<Duration>,
     pub haves: Haves,
+    pub gathering_since: Instant,
+    /// The step of the timer that was last set for it.
+    pub due: u64,
     pub linger: Option<Duration>,
     /// Events are waiting in the connection's output, and a timer is set to write them.
     pub lingering: bool,
@@ -35,9 +38,15 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(connection: ConnectionKey, name: Name, filters: Arc<[Filter]>) -> Self {
+    pub fn new(
+        connection: ConnectionKey,
+        name: Name,
+        filters: Arc<[Filter]>,
+        now: Instant,
+    ) -> Self {
         let have = filters.iter().filter_map(|filter| filter.have).min();
-        let linger = filters.iter().filter_map(|filter| filter.linger).min();
+        let linger =
+            filters.iter().filter_map(|filter| filter.linger).min().filter(|_| have.is_none());
         Self {
             connection,
             name,
@@ -45,6 +54,8 @@ impl Subscription {
             have,
             linger,
             lingering: false,
+            gathering_since: now,
+            due: 0,
             haves: Haves::default(),
             held: None,
             last_match: 0,
