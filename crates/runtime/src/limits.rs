@@ -39,6 +39,10 @@ pub const SAVE_WITHOUT_DISK: Duration = Duration::from_secs(5);
 /// one frame of a screen. A message after a quiet spell does not wait.
 pub const COMMIT_GAP: Duration = Duration::from_millis(10);
 
+/// The least time between two syncs that have only control events to write, and that nobody waits for. A ban wave would
+/// otherwise have every member's disk sync ten times a second, for what a crash only means fetching again.
+pub const CONTROL_COMMIT_GAP: Duration = Duration::from_secs(1);
+
 /// Commits of messages between checkpoints: about 20 MB of write-ahead log.
 pub const COMMITS_PER_CHECKPOINT: u32 = 300;
 

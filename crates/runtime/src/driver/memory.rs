@@ -12,7 +12,9 @@ use super::Storage;
 #[derive(Debug, Clone, Default)]
 pub struct Memory {
     records: BTreeMap<Vec<u8>, Vec<u8>>,
-    shown: HashSet<MessageId>,
+    /// By the second in which they were written, which is part of what an id hashes. One set for them all would miss
+    /// the cache every time, and stop its thread whenever it doubled.
+    shown: BTreeMap<u64, HashSet<MessageId>>,
 }
 
 impl Memory {
@@ -32,6 +34,8 @@ impl Storage for Memory {
     }
 
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
-        (arrival.hidden.is_none() && self.shown.insert(arrival.message.id)).then_some(arrival)
+        let (id, second) = (arrival.message.id, arrival.message.content.written_ms / 1000);
+        let new = arrival.hidden.is_none() && self.shown.entry(second).or_default().insert(id);
+        new.then_some(arrival)
     }
 }

@@ -64,7 +64,11 @@ impl Changes {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.control.is_empty() && self.records.is_empty() && self.card.is_none()
+        self.control.is_empty() && self.is_only_control()
+    }
+
+    pub fn is_only_control(&self) -> bool {
+        self.records.is_empty() && self.card.is_none()
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use folkmoot_client::Write;
 use tokio::sync::oneshot;
@@ -10,7 +11,7 @@ use tokio::sync::oneshot;
 use super::ledger::Changes;
 use super::{Callback, Card, Ledger, Seat};
 use crate::driver::Stopped;
-use crate::limits::DISK_RETRY;
+use crate::limits::{CONTROL_COMMIT_GAP, DISK_RETRY};
 use crate::{Error, Result, lock};
 
 #[derive(Default)]
@@ -93,6 +94,7 @@ fn work(
     health: impl Fn(Option<&Error>),
 ) -> Result<()> {
     let (mut unwritten, mut failing) = (Changes::default(), false);
+    let mut committed: Option<Instant> = None;
     loop {
         let first = match queue.recv_timeout(DISK_RETRY) {
             Err(RecvTimeoutError::Disconnected) => Some(Job::Finish),
@@ -109,6 +111,12 @@ fn work(
                 Job::Finish => finished = true,
             }
         }
+        let awaited = finished || !callbacks.is_empty() || !errands.is_empty();
+        let recently = committed.is_some_and(|at| at.elapsed() < CONTROL_COMMIT_GAP);
+        if recently && !awaited && unwritten.is_only_control() {
+            continue;
+        }
+        committed = (!unwritten.is_empty()).then(Instant::now);
         let result = if unwritten.is_empty() { Ok(()) } else { ledger.commit(&unwritten, seat) };
         if result.is_ok() {
             unwritten = Changes::default();
