@@ -48,9 +48,12 @@ pub const PROMPT_RELAYS: usize = 3;
 /// In milliseconds: how long the primary may keep chat back, and how late the prompt and the other relays may announce
 /// it, in a calm stream and in a busy one. The prompt ones bound what a lying primary can cost.
 pub const CHAT_PACE: [(u64, u64, u64); 2] = [(0, 100, 1_000), (20, 400, 1_000)];
-/// The same for control events, which go to everyone. A ban must silence within a second.
+/// The same for control events, which go to everyone. A ban must silence within a second. The first event after a quiet
+/// spell never waits, so the primary may always linger, and a wave finds it ready.
 pub const CONTROL_PACE: [(u64, u64, u64); 2] =
-    [(0, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+    [(300, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+/// Staff who heard of each other's events late would fork the log more.
+pub const STAFF_PACE: (u64, u64, u64) = (0, 400, SLOWEST_HAVE_MS);
 /// No announcement is asked to be later than this.
 pub const SLOWEST_HAVE_MS: u64 = 3_000;
 /// Events a second that make a stream of chat, or of control events, busy.
@@ -107,7 +110,7 @@ pub const WANTS_PER_RELAY: usize = 30_000;
 /// Ids remembered in each of two generations, for chat and for the rest. A forgotten one costs a download.
 pub const SEEN: (usize, usize) = (28_000, 3_500);
 /// The newest of those, which are looked for most: a second or two of busy chat.
-pub const SEEN_JUST_NOW: usize = 875;
+pub const SEEN_JUST_NOW: usize = 2_048;
 /// Large events in one fetch, so that a catch-up spreads over the relays.
 pub const BULK_FETCH: usize = 6;
 /// The least wait for a fetch before asking another relay, for small events and for large.

@@ -98,7 +98,9 @@ pub fn hides(authority: &Authority, author: MemberKey, id: MessageId) -> Option<
         return Some(Hidden::RemovedByStaff);
     }
     let purges = |action: &Action| matches!(action, Action::Ban { purge: true, .. });
-    let purged = authority.is_banned(author)
+    // A reader has just looked the author up on the roster, so that is in the processor's cache.
+    let purged = !authority.is_member(Scope::Community, author)
+        && authority.is_banned(author)
         && authority
             .removals(Scope::Community, author)
             .iter()

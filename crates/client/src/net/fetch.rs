@@ -90,14 +90,18 @@ impl Wants {
 }
 
 impl Net {
-    /// Sets live announcements aside until the primary has had its chance. By then most need one look and no more.
+    /// Sets what is new in a live announcement aside, until the primary has had its chance.
     pub(super) fn announced_live(
         &mut self,
         link: usize,
         lane: Lane,
-        ids: Vec<ShortId>,
+        mut ids: Vec<ShortId>,
         io: &mut Io,
     ) {
+        ids.retain(|id| !self.seen[lane as usize].contains(id));
+        if ids.is_empty() {
+            return;
+        }
         let cause = Cause::Live(self.answerable(link, lane, io.now));
         let half_trip = self.links[link].round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
         let due = io.now + self.grace(lane) + half_trip;
@@ -111,6 +115,18 @@ impl Net {
         }));
         self.stirred |= self.wants.graced_ids > GRACED_IDS;
         io.wake_at(due);
+    }
+
+    /// Forgets the oldest announcements if the primary has delivered them, which spares waking for them.
+    fn drop_delivered(&mut self) {
+        for queue in &mut self.wants.graced {
+            let delivered = |Reverse(next): &Reverse<Graced>| {
+                next.ids.iter().all(|id| self.seen[next.lane as usize].contains(id))
+            };
+            while queue.peek().is_some_and(delivered) {
+                self.wants.graced_ids -= queue.pop().map_or(0, |Reverse(done)| done.ids.len());
+            }
+        }
     }
 
     /// The driver has left frames from this relay unread for now.
@@ -217,6 +233,7 @@ impl Net {
     }
 
     pub(super) fn drive_fetches(&mut self, io: &mut Io) {
+        self.drop_delivered();
         // If we have not read all that the primary sent, it is we who are late, and fetching chat would only slow us
         // more. Control events do not wait for that, or a primary could hide a rotation behind a flood.
         for (queue, patience) in [Duration::ZERO, UNREAD_GRACE].into_iter().enumerate() {

@@ -386,7 +386,10 @@ impl Link {
 
     pub fn delivered(&mut self, now: Duration) {
         if self.misses > 0 && self.judged.1 <= now {
-            (self.misses, self.judged.1) = (self.misses - 1, now + JUDGED_EVERY.1);
+            // What lingered comes all at once, and counts for the time that it took.
+            let from =
+                self.judged.1.max(now.saturating_sub(Duration::from_millis(CONTROL_PACE[1].0)));
+            (self.misses, self.judged.1) = (self.misses - 1, from + JUDGED_EVERY.1);
         }
     }
 

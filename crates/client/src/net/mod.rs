@@ -429,7 +429,7 @@ impl Net {
         let stale = self.links[index].is_stale(event.created_at, io);
         if live && stale {
             self.links[index].charge(1, io.now);
-            if self.last_primary == Some(index) && !self.links[index].has_credit(io.now) {
+            if self.primary() == Some(index) && !self.links[index].has_credit(io.now) {
                 self.demote(index);
             }
         } else if live {

@@ -2,7 +2,7 @@
 //!
 //! A write to a socket costs both ends more than the event in it, and in a ban wave every member is sent every ban by
 //! eight relays. But a busy stream shows up a lying primary within a few events, so while it is busy and the primary
-//! has missed nothing, the others can afford to speak seldom.
+//! has not missed twice, the others can afford to speak seldom.
 
 use std::time::Duration;
 
@@ -35,6 +35,7 @@ impl Manner {
 #[derive(Debug, Default)]
 pub struct Pace {
     pub busy: bool,
+    pub for_staff: bool,
     /// Events that have come live since `since`, and when to look at that number.
     pub events: u32,
     since: Duration,
@@ -44,8 +45,11 @@ pub struct Pace {
 impl Pace {
     /// What to ask of the relay that is `place`th among those that can send ids.
     pub fn manner(&self, lane: Lane, place: usize) -> Manner {
-        let paces = if lane == Lane::Chat { CHAT_PACE } else { CONTROL_PACE };
-        let (linger, prompt, other) = paces[usize::from(self.busy)];
+        let (linger, prompt, other) = match lane {
+            Lane::Chat => CHAT_PACE[usize::from(self.busy)],
+            _ if self.for_staff => STAFF_PACE,
+            _ => CONTROL_PACE[usize::from(self.busy)],
+        };
         match place {
             0 => Manner::Whole(linger),
             1..=PROMPT_RELAYS => Manner::Ids(prompt),

@@ -166,13 +166,13 @@ impl Net {
     pub(super) fn drive_streams(&mut self, io: &mut Io) {
         let primary = self.primary();
         let new_primary = std::mem::replace(&mut self.last_primary, primary) != primary;
-        let blameless = primary.is_some_and(|primary| self.links[primary].misses == 0);
-        // Staff who heard of each other's events late would fork the log more.
+        let blameless = primary.is_some_and(|primary| self.links[primary].misses <= MISS_WEIGHT);
         let is_staff = !self.streams[Lane::Desk as usize].addresses.is_empty();
         for (lane, stream) in Lane::ALL.into_iter().zip(&mut self.streams) {
+            stream.pace.for_staff = is_staff;
             if new_primary {
                 stream.pace.distrust(io);
-            } else if blameless && (lane == Lane::Chat || !is_staff) {
+            } else if blameless {
                 stream.pace.update(lane, io);
             }
         }
@@ -326,7 +326,7 @@ impl Net {
         if link.misses >= PRIMARY_MISSES {
             link.failed_on = Some((id, io.now));
             self.demote(primary);
-        } else if lane != Lane::Chat || link.misses > MISS_WEIGHT {
+        } else if link.misses > MISS_WEIGHT {
             self.streams[lane as usize].pace.distrust(io);
         }
     }
