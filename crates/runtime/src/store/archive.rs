@@ -73,7 +73,7 @@ impl Archive {
     pub fn open(folder: &Path, me: MemberKey) -> Result<Self> {
         let database = open_database(&folder.join("messages.db"), SCHEMA, "NORMAL")?;
         // A backstop: `checkpoint` normally runs long before, on another thread.
-        database.pragma_update(None, "wal_autocheckpoint", 16_000)?;
+        database.pragma_update(None, "wal_autocheckpoint", 64_000)?;
         database.pragma_update(None, "journal_size_limit", 32 << 20)?;
         Ok(Self { database, folder: folder.into(), me })
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use rusqlite::{Connection, TransactionBehavior};
 
-use crate::limits::LOCK_PATIENCE;
+use crate::limits::{LOCK_PATIENCE, PAGE_BYTES};
 use crate::{Error, Result};
 
 const FORMAT: u32 = 1;
@@ -65,6 +65,7 @@ pub(super) fn open_database(path: &Path, schema: &str, synchronous: &str) -> Res
     match database.pragma_query_value(None, "user_version", |row| row.get(0))? {
         FORMAT => {}
         0 => {
+            database.pragma_update(None, "page_size", PAGE_BYTES)?;
             database.pragma_update(None, "journal_mode", "WAL")?;
             let transaction = database.transaction()?;
             transaction.execute_batch(schema)?;
