@@ -194,7 +194,7 @@ fn batches(accounts: &[MemberKey]) -> Vec<Vec<MemberKey>> {
     sorted.chunks(MAX_BATCH).map(<[_]>::to_vec).collect()
 }
 
-/// The actions of a command that has passed `check`, but for rotations and approvals, which are steward's work.
+/// The actions of a command that has passed `check`, but for rotations and answers to applicants, which are steward's work.
 pub fn actions(
     core: &mut Core,
     door: Option<&Door>,
@@ -236,10 +236,6 @@ pub fn actions(
         }
         StaffCommand::Resign => vec![Action::Resign],
         StaffCommand::Edit(ref edits) => editions(core, edits.iter().cloned())?,
-        StaffCommand::Decline(ref members) => {
-            let now = Setting::Number(core.io.unix_s() + RESUME_SLACK_S);
-            editions(core, members.iter().map(|&member| (Field::Declined(member), now.clone())))?
-        }
         StaffCommand::AddToChannel { channel, ref members } => {
             let admit = |batch: Vec<MemberKey>| {
                 let members =
@@ -248,7 +244,10 @@ pub fn actions(
             };
             batches(members).into_iter().map(admit).collect()
         }
-        StaffCommand::Rotate(_) | StaffCommand::Invite(_) | StaffCommand::Approve(_) => Vec::new(),
+        StaffCommand::Rotate(_)
+        | StaffCommand::Invite(_)
+        | StaffCommand::Approve(_)
+        | StaffCommand::Decline(_) => Vec::new(),
     })
 }
 

@@ -165,6 +165,10 @@ fn carry_out(
                 .map(|done| done.map(|events| (events, None)))
                 .ok_or(Wait);
         }
+        StaffCommand::Decline(ref members) => {
+            let edits = steward.decline(core, members).ok_or(Wait)?;
+            editions(core, edits.into_iter())?
+        }
         StaffCommand::Invite(terms) => {
             let (view, secret) = (View::of(core), crypto::random(&mut core.io.rng));
             let made = Invite { address: view.address(&core.address), secret, name: view.name() };

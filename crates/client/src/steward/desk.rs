@@ -120,6 +120,11 @@ impl Desk {
         self.joins.get(&member).and_then(|join| judge(core, member, join)).is_some()
     }
 
+    /// The date of a member's request to join, or 0.
+    pub fn asked_at(&self, member: MemberKey) -> u64 {
+        self.joins.get(&member).map_or(0, |join| join.at)
+    }
+
     pub fn applicants(&self, core: &Core) -> Vec<Applicant> {
         let waiting = self.joins.iter().filter(|(member, join)| {
             judge(core, **member, join) == Some(Joining::AwaitingApproval)

@@ -13,7 +13,7 @@ mod schedule;
 
 use std::collections::BTreeMap;
 
-use folkmoot_protocol::control::{Action, Permissions};
+use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::request::{Ask, Door};
 use folkmoot_protocol::wire::Place;
@@ -32,7 +32,7 @@ use crate::limits::*;
 use crate::net::{Incoming, Lane, Links};
 use crate::pieces::PieceStore;
 use crate::staff::Signer;
-use crate::{Applicant, Refusal, rules};
+use crate::{Applicant, Refusal, Setting, rules};
 
 /// The other parts of the client that a steward works with.
 #[derive(Debug)]
@@ -123,6 +123,21 @@ impl Steward {
         self.handover.welcome(scope, members);
     }
 
+    fn has_read_desk(&self, core: &Core) -> bool {
+        self.door.is_none() || core.net.hearing(Lane::Desk).count() >= core.quorum
+    }
+
+    /// The edits that decline the requests of `members`. `None` while the desk is still being read.
+    pub fn decline(&self, core: &Core, members: &[MemberKey]) -> Option<Vec<(Field, Setting)>> {
+        let edit = |&member: &MemberKey| {
+            let field = Field::Declined(member);
+            // Applicants date their own requests, and one that was declined before must stay so.
+            let asked = self.desk.asked_at(member).max(rules::number(&core.authority, field));
+            (field, Setting::Number(asked.max(core.io.unix_s() + RESUME_SLACK_S)))
+        };
+        self.has_read_desk(core).then(|| members.iter().map(edit).collect())
+    }
+
     /// `None` while the desk is still being read.
     pub fn approve(
         &mut self,
@@ -132,8 +147,7 @@ impl Steward {
     ) -> Option<Result<Vec<EventId>, Refusal>> {
         let unknown = members.iter().find(|&&member| !self.desk.can_approve(core, member));
         if let Some(&member) = unknown {
-            let read = self.door.is_none() || core.net.hearing(Lane::Desk).count() >= core.quorum;
-            return read.then_some(Err(Refusal::NoSuchApplicant(member)));
+            return self.has_read_desk(core).then_some(Err(Refusal::NoSuchApplicant(member)));
         }
         self.desk.admit(core, signer, &mut self.handover, members.iter().copied().collect())
     }

@@ -301,10 +301,14 @@ impl Moot {
     }
 
     pub fn ask_as(&mut self, key: &SecretKey, ask: Ask) {
+        self.ask_as_of(key, self.unix_s(), ask);
+    }
+
+    pub fn ask_as_of(&mut self, key: &SecretKey, at: u64, ask: Ask) {
         let Action::Genesis { door, .. } = *self.fold(OWNER).genesis().unwrap().action() else {
             unreachable!()
         };
-        let request = Request { member: key.public(), round: 0, at: self.unix_s(), ask };
+        let request = Request { member: key.public(), round: 0, at, ask };
         let sealed = request.seal(key, self.address.community, door, &mut self.rng);
         self.publish(XAN, |publisher, rng| publisher.request(sealed.unwrap(), rng));
     }

@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
-use folkmoot_protocol::crypto;
+use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::pack::pack;
+use folkmoot_protocol::request::{Ask, Endorsement};
 use folkmoot_protocol::wire::{Parcel, Place};
 
 use crate::moot::*;
@@ -133,4 +134,28 @@ fn the_declined_are_back_in_the_queue_when_they_ask_again_and_not_before() {
     moot.wait(60);
     moot.wake(zed);
     assert_eq!(waiting(&mut moot), 0);
+}
+
+#[test]
+fn an_applicant_who_dates_a_request_far_ahead_can_be_declined() {
+    let mut moot = Moot::new();
+    moot.set(OWNER, Field::Lockdown, Setting::Number(1));
+    let invite = moot.invite();
+    for at in [moot.unix_s() + 86_400, u64::MAX] {
+        let key = SecretKey::random(&mut moot.rng);
+        let endorse = |by| Box::new(Endorsement::new(by, invite.address.community, key.public()));
+        let ask =
+            Ask::Join { invite: endorse(&invite.key()), identity: endorse(&key), name: "Z".into() };
+        let waiting = |moot: &mut Moot| {
+            moot.ask_as_of(&key, at, ask.clone());
+            moot.wait(2);
+            [OWNER, ANN].map(|staff| moot.members[staff].client.applicants().len())
+        };
+        assert_eq!(waiting(&mut moot), [1, 1]);
+        // The second time the request is no longer at the desk, and must not be reopened.
+        for _ in 0..2 {
+            moot.order(OWNER, StaffCommand::Decline(vec![key.public()]));
+            assert_eq!(waiting(&mut moot), [0, 0]);
+        }
+    }
 }
