@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use folkmoot_check::{Promise, Report, SECOND, Time};
+use folkmoot_check::{Promise, Reach, Report, SECOND, Time};
 use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent};
@@ -13,7 +13,7 @@ use folkmoot_protocol::keys::{Dealer, EpochSecret, Prefix, SignedHeader, deliver
 use folkmoot_protocol::message::{Body, Message};
 use folkmoot_protocol::wire::{Envelope, KIND, Parcel, Place, Tag};
 use moot_lab::plan::Seed;
-use moot_lab::simulate::{Deed, Entry, Observation, Plot, Tape, play};
+use moot_lab::simulate::{Deed, Disk, Entry, Observation, Plot, Tape, play};
 
 const SEED: u64 = 1;
 const MODERATOR: usize = 3;
@@ -343,4 +343,33 @@ fn a_frame_that_gives_its_sender_away() {
         let frame = format!(r##"["REQ","1",{{"#p":["{}"]}}]"##, identity.public());
         add(tape, SECOND, SENDER, Observation::Sent(0, frame.into()));
     });
+}
+
+/// The sender dies as it presses send, and the reader goes for good at `reader_goes`.
+#[test]
+fn a_pair_is_infinite_unless_the_scenario_kept_the_two_apart() {
+    let infinite = |reader_goes, doctor: fn(&Entry) -> bool| {
+        let mut plot = Plot::calm(8, 60 * SECOND);
+        // A message that is queued, because its sender has only just started.
+        plot.deed(0, SENDER, Deed::Crash);
+        plot.deed(SECOND, SENDER, Deed::Start(Disk::Kept));
+        plot.send(SECOND, SENDER, 0, 40);
+        plot.deed(SECOND + 1, SENDER, Deed::Crash);
+        plot.deed(reader_goes, READER, Deed::Crash);
+        plot.deed(20 * SECOND, SENDER, Deed::Start(Disk::Kept));
+        let (mut tape, played) = play(SEED, plot).unwrap();
+        played.unwrap();
+        tape.entries.retain(|entry| !doctor(entry));
+        tape.judge().figures["pairs_infinite"].0
+    };
+    assert_eq!(infinite(15 * SECOND, |_| false), 0.0);
+    // The sender was there all along, and only slow.
+    let away = |entry: &Entry| {
+        entry.account == SENDER && matches!(entry.what, Observation::Reach(Reach::Away))
+    };
+    assert_eq!(infinite(15 * SECOND, away), 1.0);
+    // The reader was still there when it was saved.
+    let shown =
+        |entry: &Entry| entry.account == READER && matches!(entry.what, Observation::Shown(_));
+    assert_eq!(infinite(25 * SECOND, shown), 1.0);
 }

@@ -113,9 +113,11 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
         let (promise, deadline, until) = match gap.owed {
             Owed::Fetch { asked } => (Promise::Retrievable, asked, asked + GRACE),
             Owed::Follower { until, timed } => {
+                // If the scenario took the sender away and then the reader, no client could have delivered it.
+                let too_late = !saved || secured.is_some_and(|secured| secured > until);
                 if timed
                     && !removed_by(planned.at + GRACE)
-                    && (saved || !was_cut_short(case, number))
+                    && !(too_late && was_cut_short(case, number))
                 {
                     latencies(planned, None);
                 }
