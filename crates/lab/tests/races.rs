@@ -138,3 +138,39 @@ fn a_rotation_outlives_the_only_relay_that_was_given_its_parent() {
         plot.send(14 * SECOND + seed * SECOND / 20, 7, 0, 20);
     });
 }
+
+/// The first sending condition. An idle sender has not noticed that seven of its connections hang, and the one relay that
+/// answers has never had the rotation.
+#[test]
+fn one_relay_that_answers_does_not_vouch_for_seven_that_hang() {
+    holds(|seed, plot| {
+        let reach = (0..11).map(|account| if account == 7 { 1 } else { 0xfe }).collect();
+        plot.scenes.push((0, Scene::Storm { reach, silent: true }));
+        plot.deed(SECOND, 1, Deed::Ban(vec![8]));
+        plot.send(12 * SECOND + seed * SECOND / 20, 7, 0, 20);
+        plot.scenes.push((30 * SECOND, Scene::Heal));
+    });
+}
+
+/// The third sending condition. The owner's rotation voids the admin's, and is sendable, though it is not after the ban.
+///
+///     relays 0-2:   3 bans 8 ── 2 rotates, and 7 adopts that
+///     relays 3-7:   the owner demotes 2 ── the owner rotates
+#[test]
+fn a_sender_does_not_fall_back_behind_a_ban_when_its_rotation_is_voided() {
+    holds(|seed, plot| {
+        plot.deed(-20 * SECOND, 0, Deed::SetQuorum(3));
+        [1, 4].into_iter().for_each(|steward| plot.deed(-SECOND, steward, Deed::Crash));
+        let reach = (0..11).map(|account| if account == 0 { 0b1111_1000 } else { 0b111 }).collect();
+        plot.scenes.push((0, Scene::Storm { reach, silent: false }));
+        plot.deed(2 * SECOND, 3, Deed::Ban(vec![8]));
+        plot.deed(3 * SECOND, 3, Deed::Crash);
+        plot.deed(4 * SECOND, 2, Deed::Rotate { private: false });
+        plot.deed(5 * SECOND, 0, Deed::Demote(2));
+        // With no steward left, nobody mends the key before the message is due.
+        [0, 2].into_iter().for_each(|steward| plot.deed(12 * SECOND, steward, Deed::Crash));
+        plot.scenes.push((13 * SECOND, Scene::Heal));
+        plot.send(20 * SECOND + seed * SECOND / 5, 7, 0, 20);
+        plot.deed(30 * SECOND, 0, Deed::Start(Disk::Kept));
+    });
+}
