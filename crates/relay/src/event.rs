@@ -181,6 +181,12 @@ impl Event {
         serde_json::from_slice::<Fields<'_>>(json).ok()?.event(json.to_vec()).ok()
     }
 
+    /// The index entries that it makes, and the events that it has looked up.
+    pub fn entries(&self) -> usize {
+        self.terms.len()
+            + if let Class::Deletion(targets) = &self.class { targets.len() } else { 0 }
+    }
+
     pub fn is_ephemeral(&self) -> bool {
         matches!(self.class, Class::Ephemeral)
     }

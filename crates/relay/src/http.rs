@@ -61,9 +61,7 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
     match (request.method, request.path) {
         (Some("OPTIONS"), _) => plain("200 OK", ""),
         (Some("GET"), Some("/metrics")) => {
-            if let Ok(tables) = shared.store.tables() {
-                shared.metrics.stored_bytes.set(tables.stored_bytes() as usize);
-            }
+            shared.metrics.stored_bytes.set(shared.pending.stored_bytes() as usize);
             shared.metrics.refusing_events.set(shared.storage_trouble.read().is_some().into());
             respond("200 OK", "text/plain; version=0.0.4", &shared.metrics.render())
         }

@@ -33,15 +33,12 @@ pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusa
     }
 
     let trouble = shared.storage_trouble.read().clone();
-    let quota = limits.max_storage_bytes;
-    let quota =
-        quota.map(|quota| shared.store.tables().map(|tables| (quota, tables))).transpose()?;
     let mut pending = shared.pending.0.write();
     let wanted = pending.bytes + event.json.len();
     if wanted > MAX_QUEUED_BYTES {
         return Err(Refusal::Overloaded);
     }
-    let full = quota.is_some_and(|(quota, tables)| tables.stored_bytes() + wanted as u64 > quota);
+    let full = limits.max_storage_bytes.is_some_and(|quota| pending.stored + wanted as u64 > quota);
     let room = trouble.or(full.then_some(Refusal::QuotaFull)).map_or(Ok(()), Err);
     let admission = match shared.memory.seen.is_new(event) {
         true => room.map(|()| Admission::New)?,
@@ -66,6 +63,8 @@ struct PendingEvents {
     events: BTreeMap<Position, Arc<Verified>>,
     /// Of all that is with the writer, the doubtful included.
     bytes: usize,
+    /// The store's bytes, kept here so that the quota never counts an event in both.
+    stored: u64,
 }
 
 impl Pending {
@@ -87,12 +86,18 @@ impl Pending {
         found
     }
 
-    /// To be called once the writer is done with `event`.
-    pub fn release(&self, event: &Verified, admission: &Admission) {
+    pub fn release(&self, position: &Position) {
+        self.0.write().events.remove(position);
+    }
+
+    /// The writer is done with `finished` bytes, and the store now has `stored`, if it is open.
+    pub fn account(&self, finished: usize, stored: Option<u64>) {
         let mut pending = self.0.write();
-        pending.bytes -= event.json.len();
-        if let Admission::New = admission {
-            pending.events.remove(&event.position);
-        }
+        pending.bytes -= finished;
+        pending.stored = stored.unwrap_or(pending.stored);
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.read().stored
     }
 }

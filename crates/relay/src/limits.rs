@@ -97,6 +97,9 @@ pub const MAX_VALUES_PER_CONNECTION: usize = 65_536;
 /// Each tag may become an index entry.
 pub const MAX_EVENT_TAGS: usize = 2_000;
 
+/// For every so many entries an event counts once more against the rate: one writer serves everyone. Chat has fewer.
+pub const ENTRIES_PER_EVENT: usize = 32;
+
 /// The longest that a subscriber may have short ids held back.
 pub const MAX_HAVE_MS: u64 = 10_000;
 

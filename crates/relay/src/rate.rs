@@ -26,6 +26,11 @@ impl Bucket {
         taken
     }
 
+    /// Takes `owed` even if there are not so many, so that nothing more is given until they are made up.
+    pub fn charge(&mut self, owed: usize) {
+        self.tokens -= owed as f64;
+    }
+
     pub fn give_back(&mut self, unused: usize) {
         self.tokens += unused as f64;
     }

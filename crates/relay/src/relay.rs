@@ -51,6 +51,8 @@ impl Relay {
     pub fn start(config: Config) -> Result<Self, Error> {
         let store = Store::open(&config.data)?;
         let memory = Memory::new(Seen::load(&*store.tables()?)?);
+        let pending = Pending::default();
+        pending.account(0, Some(store.tables()?.stored_bytes()));
         let (listener, stop_listening) = Listener::bind(config.listen)
             .map_err(|source| Error::Listen { address: config.listen, source })?;
 
@@ -68,7 +70,7 @@ impl Relay {
         let shared = Arc::new(Shared {
             config,
             store,
-            pending: Pending::default(),
+            pending,
             memory,
             storage_trouble: RwLock::default(),
             mailboxes,

@@ -92,10 +92,13 @@ impl<'a> Writer<'a> {
         let (verdicts, removed) =
             committed.unwrap_or_else(|failure| (vec![Err(failure); group.len()], vec![]));
 
+        self.account(group.iter().map(|submission| submission.event.json.len()).sum());
         let Shared { pending, memory, .. } = self.shared;
         let mut undelivered = vec![];
         for (Submission { event, admission, .. }, verdict) in group.iter().zip(&verdicts) {
-            pending.release(event, admission);
+            if let Admission::New = admission {
+                pending.release(&event.position);
+            }
             match (admission, verdict) {
                 (Admission::New, Ok(Outcome::New | Outcome::Duplicate)) => {}
                 (Admission::New, _) => memory.forget(event),
@@ -122,6 +125,11 @@ impl<'a> Writer<'a> {
                 Letter::Receipt(from.connection, Receipt { id, bytes, verdict: verdict.clone() })
             }));
         }
+    }
+
+    fn account(&self, finished: usize) {
+        let stored = self.shared.store.tables().map(|tables| tables.stored_bytes());
+        self.shared.pending.account(finished, stored.ok());
     }
 
     /// Also returns the events that were replaced or deleted.
@@ -179,6 +187,7 @@ impl<'a> Writer<'a> {
         {
             self.fail(error);
         }
+        self.account(0);
         if let Err(error) = self.survey() {
             tracing::warn!(%error, "cannot read the index");
         }

@@ -10,7 +10,8 @@ use crate::event::{Id, Verified, claimed_id};
 use crate::filter::Filter;
 use crate::intake::{Admission, admit};
 use crate::limits::{
-    MAX_FILTERS, MAX_RUNNING_QUERIES, MAX_SYNCS, MAX_VALUES_PER_CONNECTION, SLICE_BYTES,
+    ENTRIES_PER_EVENT, MAX_FILTERS, MAX_RUNNING_QUERIES, MAX_SYNCS, MAX_VALUES_PER_CONNECTION,
+    SLICE_BYTES,
 };
 use crate::mailbox::ReturnAddress;
 use crate::query::{Query, Reach, Reconciliation};
@@ -69,6 +70,9 @@ impl Shard<'_> {
             return Err(Refusal::TooFast);
         }
         let event = Arc::new(Verified::parse(json, self.shared.config.limits.max_event_bytes)?);
+        if let Some(bucket) = &mut connection.event_allowance {
+            bucket.charge(event.entries() / ENTRIES_PER_EVENT);
+        }
         let admission = admit(self.shared, &event)?;
         let is_new = !matches!(admission, Admission::Doubtful { .. });
         if let Admission::Ephemeral = admission {

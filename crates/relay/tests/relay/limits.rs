@@ -234,3 +234,17 @@ fn a_second_copy_of_a_large_filter_costs_no_more_than_the_first() {
     let second = quickest(|| _ = client.subscribe("second", &filter));
     assert!(second < 4 * first, "{second:?} against {first:?}");
 }
+
+#[test]
+fn an_event_with_many_tags_spends_more_of_the_allowance() {
+    let limits = Limits { events_per_connection_s: Some(0.1), burst_events: 50, ..Limits::DEFAULT };
+    let fixture = Fixture::with(limits);
+    let (distinct, id) = (values("", 2_000), "0".repeat(64));
+    let indexed: Vec<_> = distinct.iter().map(|value| ["t", value]).collect();
+    for (kind, tags) in [(1, indexed), (5, vec![["e", &id]; 850])] {
+        let mut client = fixture.connect();
+        let mut publish = || client.publish(&sign(&Keys::generate(), kind, now(), &tags, ""));
+        publish().unwrap();
+        assert!((0..3).any(|_| publish().is_err_and(|why| why.starts_with("rate-limited:"))));
+    }
+}
