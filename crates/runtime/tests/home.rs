@@ -56,3 +56,19 @@ async fn move_on_opening() -> Result<()> {
 async fn a_move_asked_for_while_offline_takes_the_history_along() {
     tokio::time::timeout(Duration::from_secs(120), move_on_opening()).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn a_move_given_again_keeps_the_old_relays_while_the_new_are_out_of_reach() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = |name| Relay::start(Config::new(folder.path().join(name))).unwrap();
+    let (old, new) = (["a", "b"].map(relay), relay("new").url());
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", old.iter().map(Relay::url).collect(), Duty::Steward).await?;
+    owner.until(|status| status.unsaved == 0 && status.hold.is_none()).await?;
+    for _ in 0..2 {
+        let moving = owner.set_relays(vec![new.clone()]);
+        assert!(tokio::time::timeout(Duration::from_secs(2), moving).await.is_err());
+        assert!(owner.view().await?.relays().contains(&old[0].url()));
+    }
+    Ok(())
+}

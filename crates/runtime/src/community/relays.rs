@@ -1,6 +1,6 @@
 //! Moving a community to other relays without leaving its history behind.
 
-use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_client::{Command, RelayStatus, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::limits::MAX_RELAYS;
@@ -32,8 +32,9 @@ impl Community {
         unfilled.retain(|url| !before.contains(url));
         if unfilled.is_empty() && both != relays {
             // What is only on a relay that goes must move. This is also how an interrupted change looks.
-            let staying = self.status().await?.relays.into_iter().filter(|relay| relay.connected);
-            unfilled = staying.map(|relay| relay.url).filter(|url| relays.contains(url)).collect();
+            let stays = |relay: &RelayStatus| relay.connected && relays.contains(&relay.url);
+            let status = self.until(|status| status.relays.iter().any(stays)).await?;
+            unfilled = status.relays.into_iter().filter(stays).map(|relay| relay.url).collect();
         }
         if !unfilled.is_empty() {
             self.task(Command::Refill(unfilled)).await?;
