@@ -95,8 +95,8 @@ Each correction was checked by the author of the checker, who did not make it.
   events a second, and catch-ups of 3.6 MB.
 - **With exactly a quorum in reach and one liar among them**, a few messages took 5 to 13 s in `partition-with-liars`. The
   likely cause is a sender rightly waiting for the liar to show the rotation; that was not confirmed.
-- **`relays-lose-power` has 12 infinite pairs in every run**, with no promise broken. All are saved messages of one sender,
-  queued during the outage. Probably they were saved after those readers had moved on; that was not confirmed.
+- **`relays-lose-power` had 12 infinite pairs in every run**, with no promise broken. They were saved after those readers had
+  moved on, and [the checker was wrong](hostile-review-of-the-relay-and-runtime.md#the-checker) to count them.
 - **`tidewater-relay-killed.toml` is not among these results.** It needs a whole machine.
 
 ## How the faults are made
