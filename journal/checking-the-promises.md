@@ -64,7 +64,8 @@ in one line at a time and ran `moot-lab simulate --seeds 0..300`.
 Eleven members fit one cohort, so nothing was ever reused: half the seeds now admit a crowd. The last two still pass. We think
 that the first stays within the 10 s that the promise allows, since a silent connection is dropped by then. The second needs a
 void rotation with a removal that its replacement has not seen, which 300 random plots do not produce. It did show that the
-checker had no check for that condition, and now it has.
+checker had no check for that condition, and now it has. [Written plots](hostile-review-of-the-relay-and-runtime.md#the-checker) have since
+caught both, and shown the first guess wrong: an idle sender takes longer than 10 s to drop a silent connection.
 
 ## Where the checker was wrong
 

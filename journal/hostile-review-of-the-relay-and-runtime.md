@@ -3,7 +3,7 @@
 An independent review read the source of the relay and of the runtime (but for the audit log's wording), and the parts of fjall
 that the relay leans on. It held them to [what a client can rely on](../docs/relay.md#what-a-client-can-rely-on), and looked for lost data,
 wrong answers, panics and ways for one connection to stall the rest. It found no panic, and no way to lose an acknowledged
-event. Each fixed finding but one was first shown by a failing test:
+event. Each fixed finding but one was shown by a failing test:
 
     cargo test -p folkmoot-relay --lib --test relay
     cargo test -p folkmoot-runtime --test home
@@ -81,7 +81,14 @@ them at 33.6 s, and those readers had left or stopped following between 20.0 and
 sender's unsaved messages, but counted the saved ones as lost. It now leaves out a pair only if the scenario took the sender away
 within 10 s *and* the message was saved after the reader had gone. No promise is judged differently.
 
-Two written plots in `races.rs` catch the breaks that [random seeds missed](checking-the-promises.md#can-it-fail).
+Two written plots in `races.rs` catch the breaks that [random seeds missed](checking-the-promises.md#can-it-fail). Of their 40 seeds each:
+
+| Break | Seeds that fail `no_stale_key` |
+| --- | --- |
+| None | 0 |
+| Forget the third sending condition | 40 |
+| A send quorum of one relay | 40 |
+| One fresh relay is enough, if a quorum is connected | 32 (2 when the plot sent later, after most hung connections had been dropped) |
 
 ## Open
 
