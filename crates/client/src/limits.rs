@@ -180,6 +180,8 @@ pub const RUMOUR: Duration = secs(2);
 
 /// Bytes of key material at hand, and how long it is kept once no more comes.
 pub const PIECES: (usize, Duration) = (6 << 20, secs(30));
+/// A relay that lacks more pieces than this is passed over for the next, so many times, before all are asked to list them.
+pub const PIECE_DETOURS: (usize, usize) = (8, PROMPT_RELAYS);
 /// Earlier epochs opened at once, so that their pieces fit.
 pub const EPOCHS_AT_ONCE: usize = 64;
 /// Losing and void epochs that a member opens unasked, to learn their addresses.

@@ -13,6 +13,8 @@ use crate::net::{Lane, Search, SearchId};
 #[derive(Debug, Default)]
 struct Need {
     attempts: u32,
+    /// Single relays that were asked in vain before the first attempt.
+    detours: usize,
     due: Duration,
     searching: bool,
     /// Someone has asked for it since the last search ended.
@@ -24,6 +26,8 @@ pub struct PieceStore {
     pub cache: PieceCache,
     needs: BTreeMap<PieceName, Need>,
     searches: Vec<(SearchId, Vec<PieceName>)>,
+    /// The search that asks one relay. A second would wait behind it there, and be taken for unanswered.
+    direct: Option<SearchId>,
     last_used: Duration,
     /// Which relay is asked first. One that lacked a piece probably lacks the next.
     source: usize,
@@ -38,6 +42,7 @@ impl PieceStore {
             cache,
             needs: BTreeMap::new(),
             searches: Vec::new(),
+            direct: None,
             last_used: Duration::ZERO,
             source: 0,
             version: 0,
@@ -72,14 +77,17 @@ impl PieceStore {
             .searches
             .extract_if(.., |(search, _)| core.net.finished(*search).is_some())
             .collect();
-        for (_, names) in ended {
-            self.source += usize::from(
-                names
-                    .iter()
-                    .any(|name| self.needs.get(name).is_some_and(|need| need.attempts == 0)),
-            );
+        for (search, names) in ended {
+            let direct = self.direct.take_if(|direct| *direct == search).is_some();
+            let lacked =
+                names.iter().filter(|name| direct && self.needs.contains_key(name)).count();
+            self.source += usize::from(lacked > 0);
             for name in names {
                 let Some(need) = self.needs.get_mut(&name) else { continue };
+                if lacked > PIECE_DETOURS.0 && need.detours < PIECE_DETOURS.1 {
+                    (need.detours, need.searching) = (need.detours + 1, false);
+                    continue;
+                }
                 let wait = if need.attempts == 0 {
                     Duration::ZERO
                 } else {
@@ -87,6 +95,7 @@ impl PieceStore {
                 };
                 *need = Need {
                     attempts: need.attempts + 1,
+                    detours: need.detours,
                     due: core.io.now + wait,
                     searching: false,
                     renewed: false,
@@ -100,6 +109,7 @@ impl PieceStore {
             *self = Self {
                 version: self.version + 1,
                 searches: std::mem::take(&mut self.searches),
+                direct: self.direct,
                 ..Self::new()
             };
             core.net.forget(Lane::Bulk);
@@ -116,6 +126,9 @@ impl PieceStore {
             .iter_mut()
             .filter(|(_, need)| need.renewed && !need.searching && core.io.due(need.due))
         {
+            if need.attempts == 0 && self.direct.is_some() {
+                continue;
+            }
             need.searching = true;
             if need.attempts == 0 {
                 first.push(*name)
@@ -138,7 +151,9 @@ impl PieceStore {
             } else {
                 search.directly().on(core.net.best(self.source).into_iter().collect())
             };
-            self.searches.push((core.net.search(search, &core.io), names));
+            let search = core.net.search(search, &core.io);
+            self.direct = if retry { self.direct } else { Some(search) };
+            self.searches.push((search, names));
         }
     }
 }
