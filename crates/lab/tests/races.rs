@@ -174,3 +174,24 @@ fn a_sender_does_not_fall_back_behind_a_ban_when_its_rotation_is_voided() {
         plot.deed(30 * SECOND, 0, Deed::Start(Disk::Kept));
     });
 }
+
+/// Account 5 hears of the rotation only once the reader has passed it on, and until then sends to the address that it left.
+#[test]
+fn a_reader_that_starts_just_after_the_addresses_move_hears_the_old_ones_out() {
+    holds(|seed, plot| {
+        plot.delay = SECOND / 20..SECOND / 10;
+        plot.deed(-20 * SECOND, 0, Deed::SetQuorum(3));
+        let storm = |reader| {
+            let mut reach = vec![0b1111_1000; 11];
+            (reach[5], reach[7]) = (0b111, reader);
+            Scene::Storm { reach, silent: false }
+        };
+        plot.scenes.push((0, storm(0b1111_1000)));
+        plot.deed(SECOND, 0, Deed::Rotate { private: false });
+        plot.deed(5 * SECOND, 7, Deed::Crash);
+        plot.scenes.push((5 * SECOND, storm(0xff)));
+        plot.deed(6 * SECOND, 7, Deed::Start(Disk::Kept));
+        (0..20).for_each(|n| plot.send(6 * SECOND + seed + n * SECOND / 8, 5, 0, 20));
+        plot.scenes.push((12 * SECOND, Scene::Heal));
+    });
+}

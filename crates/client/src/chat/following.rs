@@ -209,7 +209,10 @@ impl Following {
             self.changed = true;
             let rotations = authority.rotations(scope).map(|rotation| rotation.event.id());
             let unheard = rotations.filter(|&id| core.keyring.text_key(id).is_none()).collect();
-            Addresses { current: current.clone(), old: Vec::new(), unheard }
+            let until = core.io.now + OLD_ADDRESSES;
+            let old =
+                lately_left(core, scope, &current).into_iter().map(|left| (left, until)).collect();
+            Addresses { current: current.clone(), old, unheard }
         });
         let listened = |addresses: &Addresses, secret: &Secret| {
             addresses.current == *secret || addresses.old.iter().any(|(old, _)| old == secret)
@@ -309,6 +312,20 @@ impl Following {
         self.backlogs
             .extend(recent.into_iter().map(|(since, tags)| Backlog::fetch(core, tags, since)));
     }
+}
+
+/// The addresses in use just before we started, where a sender who has not heard of the move still sends.
+fn lately_left(core: &Core, scope: Scope, current: &Secret) -> Vec<Secret> {
+    let all = core.keyring.addresses(&core.authority, scope);
+    // No relay may have set our clock yet.
+    let lately = core.io.unix_s().saturating_sub(UNCORRECTED_SLACK_S);
+    let moved = |&(first, _): &(EventId, Secret)| {
+        core.authority.event(first).is_some_and(|rotation| rotation.at() >= lately)
+    };
+    let from = all.iter().position(moved).map_or(all.len(), |first| first.saturating_sub(1));
+    let newest = all.len().saturating_sub(RIVALS);
+    let left = all.into_iter().skip(from.max(newest)).map(|(_, secret)| secret);
+    left.filter(|secret| secret != current).collect()
 }
 
 impl Backlog {
