@@ -373,3 +373,29 @@ fn a_pair_is_infinite_unless_the_scenario_kept_the_two_apart() {
         |entry: &Entry| entry.account == READER && matches!(entry.what, Observation::Shown(_));
     assert_eq!(infinite(25 * SECOND, shown), 1.0);
 }
+
+/// The first message waits for its sender's return, and so is the newest of three.
+#[test]
+fn a_backlog_is_owed_the_newest_by_their_sealing() {
+    let mut plot = Plot::calm(8, 60 * SECOND);
+    plot.deed(0, SENDER, Deed::Crash);
+    plot.deed(SECOND, SENDER, Deed::Start(Disk::Kept));
+    plot.send(SECOND, SENDER, 0, 40);
+    plot.deed(SECOND + 1, SENDER, Deed::Crash);
+    plot.send(3 * SECOND, 7, 0, 40);
+    plot.send(5 * SECOND, 8, 0, 40);
+    plot.deed(20 * SECOND, SENDER, Deed::Start(Disk::Kept));
+    let (tape, played) = play(SEED, plot).unwrap();
+    played.unwrap();
+    let misses_without = |author| {
+        let mut tape = tape.clone();
+        tape.entries.retain(|entry| match &entry.what {
+            Observation::Shown(message) => message.content.author != key(author).public(),
+            _ => true,
+        });
+        add(&mut tape, 31 * SECOND, READER, Observation::Fetched(30 * SECOND, 0, Some(2)));
+        tape.entries.sort_by_key(|entry| entry.at);
+        tape.judge().promises[&Promise::Retrievable].violated
+    };
+    assert_eq!([SENDER, 7, 8].map(misses_without), [1, 0, 1]);
+}

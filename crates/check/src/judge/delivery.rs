@@ -1,5 +1,7 @@
 //! What is sent gets saved, and what is saved is kept and reaches its readers.
 
+use std::cmp::Reverse;
+
 use folkmoot_protocol::message::EpochRef;
 
 use super::Case;
@@ -93,12 +95,32 @@ fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &
     }
 }
 
+/// All of a gap, or its part in the newest messages. One that waited to be sent is as new as its sealing.
+fn owed(case: &Case<'_>, gap: &Gap) -> Vec<u32> {
+    let Owed::Fetch { asked, newest: Some(count) } = gap.owed else {
+        return gap.positions.clone().collect();
+    };
+    let (stage, end) = (case.stage, asked + GRACE);
+    let age = |position: u32| {
+        let number = stage.timeline(gap.channel)[position as usize];
+        let sealed = case.sent(number).and_then(|sent| sent.sealed).filter(|&sealed| sealed < end);
+        Reverse((sealed.unwrap_or(stage.planned(number).at), position))
+    };
+    let mut newest: Vec<_> = stage.positions_in(gap.channel, Time::MIN..end).map(age).collect();
+    if count < newest.len() {
+        newest.select_nth_unstable(count);
+        newest.truncate(count);
+    }
+    let positions = newest.into_iter().map(|Reverse((_, position))| position);
+    positions.filter(|position| gap.positions.contains(position)).collect()
+}
+
 fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed) {
     let (stage, reader) = (case.stage, gap.reader);
     let script = stage.script();
     let mut latencies =
         observed.latencies.entry(Slice::of(stage, reader)).or_default().adder(stage);
-    for position in gap.positions.clone() {
+    for position in owed(case, gap) {
         let number = stage.timeline(gap.channel)[position as usize];
         let planned = stage.planned(number);
         let (saved, secured) = match case.sent(number).map(|sent| &sent.fate) {
@@ -111,7 +133,7 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
                 || case.was_removed(reader, case.scope(planned), planned.at - GRACE..time, true)
         };
         let (promise, deadline, until) = match gap.owed {
-            Owed::Fetch { asked } => (Promise::Retrievable, asked, asked + GRACE),
+            Owed::Fetch { asked, .. } => (Promise::Retrievable, asked, asked + GRACE),
             Owed::Follower { until, timed } => {
                 // If the scenario took the sender away and then the reader, no client could have delivered it.
                 let too_late = !saved || secured.is_some_and(|secured| secured > until);

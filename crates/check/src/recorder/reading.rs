@@ -36,8 +36,8 @@ pub struct Gap {
 pub enum Owed {
     /// To a follower who was listening until then. A `timed` pair is also part of the latencies.
     Follower { until: Time, timed: bool },
-    /// To a fetch of history that began then.
-    Fetch { asked: Time },
+    /// To a fetch of history that began then, if it is among the `newest`. Only the judge knows when each was sealed.
+    Fetch { asked: Time, newest: Option<usize> },
 }
 
 /// It goes on across a restart if the client is asked to make up what it missed.
@@ -235,10 +235,10 @@ impl Reading {
         let before = stage.positions_in(channel, Time::MIN..asked).end;
         let at_most = stage.positions_in(channel, Time::MIN..asked + GRACE).end;
         let first = newest.map_or(0, |count| (at_most as usize).saturating_sub(count) as u32);
-        for (position, shown) in self.cells(channel, first..before) {
-            record.tally.count(Promise::Retrievable, 1);
+        record.tally.count(Promise::Retrievable, before.saturating_sub(first).into());
+        for (position, shown) in self.cells(channel, 0..before) {
             if shown.is_none() {
-                self.miss(channel, position, Owed::Fetch { asked }, &mut record.gaps);
+                self.miss(channel, position, Owed::Fetch { asked, newest }, &mut record.gaps);
             }
         }
     }

@@ -34,6 +34,8 @@ pub struct Sent {
     pub envelopes: Vec<([u8; 8], Relays)>,
     /// The key of its latest sealing.
     pub key: Option<Epochs>,
+    /// When that left the client.
+    pub sealed: Option<Time>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +132,7 @@ impl Sending {
         let fate = answer
             .as_ref()
             .map_or_else(|why| Fate::Refused(why.to_string().into()), |_| Fate::Queued);
-        self.messages.insert(number, Sent { fate, envelopes: Vec::new(), key: None });
+        self.messages.insert(number, Sent { fate, envelopes: Vec::new(), key: None, sealed: None });
     }
 
     pub fn progressed(
@@ -243,6 +245,7 @@ impl Sending {
         sent.envelopes.push((envelope.to_be_bytes(), 0));
         let key = (message.key.community, message.key.channel);
         if sent.key.replace(key) != Some(key) {
+            sent.sealed = Some(context.now);
             let run = self.runs.pop_if(|run| self.run_is_open && run.key == key);
             let count = run.map_or(0, |run| run.count) + 1;
             self.runs.push(Run { key, count, last: context.now, heads: context.heads.to_vec() });

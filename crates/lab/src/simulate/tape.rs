@@ -28,8 +28,8 @@ pub enum Observation {
     Stored(Write),
     Sent(usize, Arc<str>),
     Received(usize, Arc<str>),
-    /// All of a channel, as asked for at this time.
-    Fetched(Time, u32),
+    /// All of a channel or so many of its newest, as asked for at this time.
+    Fetched(Time, u32, Option<usize>),
     Believes(Arc<Authority>),
     /// Only for people.
     Note(String),
@@ -72,8 +72,8 @@ impl Tape {
                 Observation::Stored(write) => recorder.stored(write),
                 Observation::Sent(relay, frame) => recorder.sent(now, *relay, frame),
                 Observation::Received(relay, frame) => recorder.received(now, *relay, frame),
-                Observation::Fetched(asked_at, channel) => {
-                    recorder.fetched(*asked_at, now, *channel, None)
+                Observation::Fetched(asked_at, channel, newest) => {
+                    recorder.fetched(*asked_at, now, *channel, *newest)
                 }
                 Observation::Believes(authority) => recorder.believes(now, authority),
                 Observation::Note(_) => {}

@@ -301,7 +301,7 @@ impl World {
                 match (fetch, next) {
                     (Some((channel, began)), Some(_)) => self.fetch(account, channel, next, began),
                     (Some((channel, began)), None) => {
-                        self.observe(account, Observation::Fetched(began, channel))
+                        self.observe(account, Observation::Fetched(began, channel, None))
                     }
                     (None, _) => {}
                 }
