@@ -106,6 +106,8 @@ pub struct Link {
     pub round_trip: Option<Duration>,
     pub last_heard: Duration,
     pub last_sent: Duration,
+    /// Until when its deadline is put off, because we were late for it ourselves.
+    pub last_look: Duration,
     pub keepalive: Duration,
     /// The relay has answered something that we sent at this time. Frames alone prove less: they may have sat in a
     /// buffer while we slept.
@@ -163,6 +165,7 @@ impl Link {
             round_trip: None,
             last_heard: io.now,
             last_sent: io.now,
+ last_look: Duration::ZERO,
             keepalive: KEEPALIVE.1.mul_f64(io.rng.random_range(0.8..1.0)),
             answered: None,
             fresh: None,

@@ -550,7 +550,7 @@ impl Net {
             State::Connecting { since, .. } => Some(since + SILENCE),
             State::Open { .. } => link.deadline(),
         };
-        if deadline.is_some_and(|deadline| io.due(deadline)) {
+        if deadline.is_some_and(|deadline| io.is_overdue(deadline, &mut link.last_look)) {
             self.drop_link(index, io);
             self.demote(index);
         }
