@@ -47,6 +47,11 @@ Busy chat lingers too, for 20 ms. With that, and the mending of the wrong guesse
 one 32-core machine: 27 cores busy, p50 28 ms and p99 250 ms. We then tried a longer linger for control events, with the
 lab's passive members on threads of a lower priority. That gave 270 ms on the same machine, and was not kept.
 
+Later the primary's linger for control events became permanent, except for staff. It counts from the last write, so a lone ban
+never waits for it, and a wave no longer begins with six seconds of 120,000 writes a second. One miss no longer ends the busy
+pace either: a relay's hiccup had sent all its members back to prompt announcements for 15 s, at four times the writes.
+[Carrying Tidewater](carrying-tidewater.md) has the rest of that round.
+
 ## Wrong guesses
 
 - **That a miss is the primary's fault.** Three ways it was not, each of which made overload feed itself. Events that the

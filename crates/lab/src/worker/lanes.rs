@@ -33,7 +33,7 @@ pub enum Lane {
     Unshared(MemberNo),
     /// A steward, who rebuilds keys, or a reader who has catching up to do first.
     Alone(MemberNo),
-    /// Passive members who join or return.
+    /// Those who join or return, and whose reading is not timed.
     Arrivals(usize),
     Idlers(usize),
     Readers(usize),
@@ -62,7 +62,8 @@ pub fn seat(
         let arrives = member.origin != Origin::Online;
         let lane = if member.unshared {
             Lane::Unshared(number)
-        } else if member.stewards || arrives && member.active {
+        } else if member.stewards || arrives && member.active && !worker.run.plan.is_insider(number)
+        {
             Lane::Alone(number)
         } else if arrives {
             Lane::Arrivals(next(0))
