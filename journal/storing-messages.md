@@ -47,6 +47,26 @@ off and not saved: a home that has searched once pays for the index again.
 The aim was 30 µs, and it is **missed**. Nearly half of what remains is in the kernel, mostly writing pages a hundred times a
 second. Fewer commits would buy that with latency, and showing before the commit with exactly-once.
 
+## Ids that end in their time
+
+Ten seconds into an archive of 100,000 hid the real cost. In the whole of Tidewater, some 270 s and 160,000 messages in, the thirty
+readers who store what they read fell up to a minute behind, while everyone else was on time. Each message rewrote a random page
+of the index of ids, first in the log and again at the checkpoint. Together they wrote 161 MB/s for 3 MB/s of messages, to a disk
+that the relays needed too, and the index had outgrown SQLite's cache. A phone would have fared no better.
+
+| In Tidewater, all readers together | Written | Storing threads | At 270 s |
+| --- | --- | --- | --- |
+| Ids that are only a hash, 4 KB pages | 161 MB/s | 1.1 cores | Not reached: the disk stalled every relay first |
+| 1 KB pages and rarer checkpoints (c931435) | 71 MB/s | 2.0, rising to 4.0 | A p99 of 39 s among those readers |
+| **Ids that end in their time, 2 KB pages** | 60 MB/s | 0.7, and level | Nothing |
+
+We thought of an index of ids that is filled in large sorted steps, which needs no change to the protocol. It only puts the cost
+off: once the index is larger than a step, each id has a page to itself again. So an id is now its hash and four bytes of its
+time, and the index sorts by the time first. The time comes last so that people can still name a message by the first digits of
+its id. That lookup now reads the whole index, which only the command line does. The control log's index got the same, by date.
+
+Received control events are also synced at most once a second. A wave had made every member's disk sync for every ban.
+
 ## A send that failed and arrived
 
 On a real full disk (a 1 MB tmpfs), `moot send` said that the disk was full and exited with 1, and the message appeared for

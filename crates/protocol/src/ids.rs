@@ -95,9 +95,10 @@ id!(
     16
 );
 id!(
-    /// The hash of a message's author, channel and content.
+    /// The hash of a message's author, channel and content, and then when it was written. A store that sorts by the
+    /// time first only ever writes at its end.
     MessageId,
-    16
+    20
 );
 id!(
     /// A hash of a Nostr identity that only staff can compute, by which they recognise a banned one.

@@ -44,8 +44,8 @@ pub enum Error {
     DiskFull,
     #[error("another program has kept these files locked; is it suspended?")]
     Busy,
-    #[error("these files were written by a newer version of Folkmoot")]
-    NewerFormat,
+    #[error("these files were written by another version of Folkmoot")]
+    OtherFormat,
     #[error("the stored {0} is damaged, or belongs to another identity")]
     Damaged(&'static str),
     #[error("cannot use {path}: {error}")]

@@ -43,11 +43,11 @@ pub const COMMIT_GAP: Duration = Duration::from_millis(10);
 /// otherwise have every member's disk sync ten times a second, for what a crash only means fetching again.
 pub const CONTROL_COMMIT_GAP: Duration = Duration::from_secs(1);
 
-/// Of the databases. Each message dirties a page of the index of ids, and all of that page goes to the disk.
-pub const PAGE_BYTES: u32 = 1_024;
+/// Of the databases. A commit of a few messages dirties the last page of each channel, and all of it goes to the disk.
+pub const PAGE_BYTES: u32 = 2_048;
 
-/// Commits of messages between checkpoints: about 25 MB of write-ahead log.
-pub const COMMITS_PER_CHECKPOINT: u32 = 1_000;
+/// Commits of messages between checkpoints: about 10 MB of write-ahead log.
+pub const COMMITS_PER_CHECKPOINT: u32 = 300;
 
 /// Bytes of messages that may wait for the disk. Later ones are dropped, and fetched again at the next start.
 pub const MAX_UNSTORED_BYTES: usize = 64 << 20;

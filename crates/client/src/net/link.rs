@@ -165,7 +165,7 @@ impl Link {
             round_trip: None,
             last_heard: io.now,
             last_sent: io.now,
- last_look: Duration::ZERO,
+            last_look: Duration::ZERO,
             keepalive: KEEPALIVE.1.mul_f64(io.rng.random_range(0.8..1.0)),
             answered: None,
             fresh: None,

@@ -47,7 +47,7 @@ fn a_relay_cannot_put_other_content_under_an_id() {
 #[test]
 fn short_messages_all_look_alike() {
     let size = |body| envelope(&sealing(body)).frame.len();
-    let reaction = Body::React { to: MessageId([1; 16]), emoji: "👍".into(), on: true };
+    let reaction = Body::React { to: MessageId([1; 20]), emoji: "👍".into(), on: true };
     assert_eq!(size(Body::text("")), size(Body::text("x".repeat(100))));
     assert_eq!(size(Body::text("")), size(reaction));
 }
@@ -63,7 +63,7 @@ fn the_largest_things_fit_a_nostr_event() {
     let mentions: Vec<MemberKey> = (0..MAX_MENTIONS).map(|n| PublicKey([n as u8; 32])).collect();
     let text = "x".repeat(MAX_MESSAGE_BYTES);
     let message =
-        envelope(&sealing(Body::Post { text, reply_to: Some(MessageId([1; 16])), mentions }));
+        envelope(&sealing(Body::Post { text, reply_to: Some(MessageId([1; 20])), mentions }));
     let piece = Parcel::Piece(vec![1; MAX_PAYLOAD_BYTES].into());
     let parcel = control().seal(&piece, &[Place::Archive; 3], &key(1), u64::MAX, &mut rng());
     assert!(message.frame.len().max(parcel.frame.len()) <= MAX_NOSTR_EVENT_BYTES);

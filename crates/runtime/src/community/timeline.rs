@@ -76,7 +76,7 @@ impl Community {
     /// The one stored post whose id starts with these hex digits.
     pub async fn find_post(&self, prefix: &str) -> Result<Post> {
         let bounds =
-            format!("{prefix:0<32}").parse().ok().zip(format!("{prefix:f<32}").parse().ok());
+            format!("{prefix:0<40}").parse().ok().zip(format!("{prefix:f<40}").parse().ok());
         let found = match bounds {
             Some((low, high)) => self.read(move |reader| reader.between(low, high, 2)).await?,
             None => Vec::new(),

@@ -18,11 +18,13 @@ use crate::limits::POSTS_PER_INDEXING;
 
 const SCHEMA: &str = "
     CREATE TABLE posts (
-        serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, channel BLOB NOT NULL, author BLOB NOT NULL,
+        serial INTEGER PRIMARY KEY, id BLOB NOT NULL, channel BLOB NOT NULL, author BLOB NOT NULL,
         name TEXT NOT NULL, at_ms INTEGER NOT NULL, live INTEGER NOT NULL, reply_to BLOB, mentions BLOB NOT NULL,
         mentions_me INTEGER NOT NULL, edited INTEGER NOT NULL DEFAULT 0, deleted INTEGER NOT NULL DEFAULT 0,
         unverified INTEGER NOT NULL, text TEXT NOT NULL
     );
+    -- By the time at the id's end. By the hash at its start, every message would rewrite a page of its own.
+    CREATE UNIQUE INDEX ids ON posts (substr(id, 17), id);
     CREATE INDEX timeline ON posts (channel, at_ms, id);
     CREATE INDEX mentions ON posts (channel, at_ms) WHERE mentions_me;
     CREATE TABLE amendments (
@@ -73,7 +75,7 @@ impl Archive {
     pub fn open(folder: &Path, me: MemberKey) -> Result<Self> {
         let database = open_database(&folder.join("messages.db"), SCHEMA, "NORMAL")?;
         // A backstop: `checkpoint` normally runs long before, on another thread.
-        database.pragma_update(None, "wal_autocheckpoint", 64_000)?;
+        database.pragma_update(None, "wal_autocheckpoint", 32_000)?;
         database.pragma_update(None, "journal_size_limit", 32 << 20)?;
         Ok(Self { database, folder: folder.into(), me })
     }
@@ -143,7 +145,7 @@ impl Archive {
         }
         let delete = concat!(
             "UPDATE posts SET deleted = 1, edited = 0, mentions_me = 0, text = ''
-            WHERE id = ? AND EXISTS (SELECT 1 ",
+            WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND EXISTS (SELECT 1 ",
             by_its_author!(),
             " AND kind = 'delete')"
         );
@@ -152,7 +154,7 @@ impl Archive {
             "UPDATE posts SET edited = 1, text = (SELECT a.text ",
             by_its_author!(),
             " AND kind = 'edit' ORDER BY written_ms DESC, a.id DESC LIMIT 1)
-            WHERE id = ? AND EXISTS (SELECT 1 ",
+            WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND EXISTS (SELECT 1 ",
             by_its_author!(),
             " AND kind = 'edit')"
         );

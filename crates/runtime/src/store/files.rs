@@ -10,7 +10,7 @@ use rusqlite::{Connection, TransactionBehavior};
 use crate::limits::{LOCK_PATIENCE, PAGE_BYTES};
 use crate::{Error, Result};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 pub(crate) fn create_folder(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))?;
@@ -72,7 +72,7 @@ pub(super) fn open_database(path: &Path, schema: &str, synchronous: &str) -> Res
             transaction.pragma_update(None, "user_version", FORMAT)?;
             transaction.commit()?;
         }
-        _ => return Err(Error::NewerFormat),
+        _ => return Err(Error::OtherFormat),
     }
     Ok(database)
 }

@@ -18,11 +18,15 @@ use folkmoot_protocol::invite::Address;
 use rusqlite::{Connection, OptionalExtension, Params, params};
 
 use super::Seat;
+use super::archive::time;
 use super::files::open_database;
 use crate::{Error, Result};
 
 const SCHEMA: &str = "
-    CREATE TABLE control (serial INTEGER PRIMARY KEY, id BLOB NOT NULL UNIQUE, event BLOB NOT NULL);
+    -- The date keeps new events together in the index.
+    CREATE TABLE control (
+        serial INTEGER PRIMARY KEY, at INTEGER NOT NULL, id BLOB NOT NULL, event BLOB NOT NULL, UNIQUE (at, id)
+    );
     -- Unsent work has the seat of the process that is doing it. All processes share the other records.
     CREATE TABLE records (tag BLOB NOT NULL UNIQUE, seat INTEGER, sealed BLOB NOT NULL);
     CREATE INDEX work ON records (seat) WHERE seat IS NOT NULL;
@@ -145,8 +149,8 @@ impl Ledger {
         let run =
             |sql, values: &[&dyn rusqlite::ToSql]| transaction.prepare_cached(sql)?.execute(values);
         for event in &changes.control {
-            let add = "INSERT OR IGNORE INTO control (id, event) VALUES (?, ?)";
-            run(add, params![event.id().0, event.to_bytes()])?;
+            let add = "INSERT OR IGNORE INTO control (at, id, event) VALUES (?, ?, ?)";
+            run(add, params![time(event.at()), event.id().0, event.to_bytes()])?;
         }
         for (key, value) in &changes.records {
             let tag: [u8; 16] = self.key.tag("folkmoot/1/record", &[key]);

@@ -44,7 +44,7 @@ impl Reader {
             "posts LEFT JOIN saved USING (id) WHERE channel = ? AND (at_ms, id) > (?, ?) ORDER BY at_ms, id"
         );
         let (sql, at_ms, id) = match page {
-            Page::Newest => (before, u64::MAX, [u8::MAX; 16]),
+            Page::Newest => (before, u64::MAX, [u8::MAX; _]),
             Page::Before(cursor) => (before, cursor.at_ms, cursor.id.0),
             Page::After(cursor) => (after, cursor.at_ms, cursor.id.0),
         };
@@ -54,13 +54,18 @@ impl Reader {
     }
 
     pub fn post(&self, id: MessageId) -> Result<Option<Post>> {
-        let sql = select_posts!("posts LEFT JOIN saved USING (id) WHERE id = ?");
+        let sql = select_posts!(
+            "posts LEFT JOIN saved USING (id) WHERE substr(id, 17) = substr(?1, 17) AND id = ?1"
+        );
         Ok(self.posts(sql, [id.0], 1)?.pop())
     }
 
-    /// The posts whose ids lie between these two.
+    /// The posts whose ids lie between these two. It reads every id.
     pub fn between(&self, low: MessageId, high: MessageId, limit: usize) -> Result<Vec<Post>> {
-        let sql = select_posts!("posts LEFT JOIN saved USING (id) WHERE id BETWEEN ? AND ?");
+        let sql = select_posts!(
+            "posts LEFT JOIN saved USING (id)
+            WHERE serial IN (SELECT serial FROM posts INDEXED BY ids WHERE id BETWEEN ? AND ?)"
+        );
         self.posts(sql, [low.0, high.0], limit)
     }
 
@@ -141,7 +146,8 @@ impl Reader {
     pub(super) fn amended(&self, after: u64) -> Result<Vec<Post>> {
         let sql = select_posts!(
             "posts LEFT JOIN saved USING (id)
-            WHERE id IN (SELECT target FROM amendments WHERE serial > ?)"
+            WHERE serial IN (SELECT p.serial FROM amendments AS a CROSS JOIN posts AS p
+                WHERE a.serial > ? AND substr(p.id, 17) = substr(target, 17) AND p.id = target)"
         );
         self.posts(sql, [after], usize::MAX)
     }
@@ -191,7 +197,7 @@ impl Reader {
             WHERE target = ? AND channel = ? AND kind IN ('on', 'off') ORDER BY written_ms, id";
         let toggle = |row: &Row<'_>| Ok(((row.get(0)?, PublicKey(row.get(1)?)), row.get(2)?));
         let mut latest = BTreeMap::<(String, MemberKey), bool>::new();
-        latest.extend(self.rows::<(_, bool)>(sql, [post.id.0, post.channel.0], toggle)?);
+        latest.extend(self.rows::<(_, bool)>(sql, params![post.id.0, post.channel.0], toggle)?);
         let mut reactions: Vec<Reaction> = Vec::new();
         for ((emoji, by), _) in
             latest.into_iter().filter(|((_, by), on)| *on && !(self.hides)(*by, post.id))

@@ -207,7 +207,7 @@ async fn pages_cover_one_busy_millisecond_and_skip_what_is_hidden() {
     {
         back.splice(..0, older.to_vec());
     }
-    let start = Page::After(Cursor { at_ms: 0, id: MessageId([0; 16]) });
+    let start = Page::After(Cursor { at_ms: 0, id: MessageId([0; 20]) });
     assert_eq!(back, process.reader.page(HALL, start, 100).unwrap());
     assert_eq!((back.len(), back.iter().all(|post| post.author == ANA)), (60, true));
 }
