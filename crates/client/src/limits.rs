@@ -208,6 +208,8 @@ pub const STRANGERS_WAIT: Duration = secs(120);
 pub const LEAVE_IS_NEWS: Duration = secs(15);
 /// Pages of history fetched at once. The rest wait their turn.
 pub const HISTORIES_AT_ONCE: usize = 8;
+/// Searches for a page of history that no relay answers, before it is reported so. Each waits 5 s.
+pub const HISTORY_TRIES: u32 = 4;
 /// How long history waits for the keys of its epochs.
 pub const HISTORY_KEY_WAIT: Duration = secs(5);
 /// Mentions fetched on starting, and how often we note that we have heard them all.

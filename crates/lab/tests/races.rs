@@ -195,3 +195,17 @@ fn a_reader_that_starts_just_after_the_addresses_move_hears_the_old_ones_out() {
         plot.scenes.push((12 * SECOND, Scene::Heal));
     });
 }
+
+/// The reader's connections hang for longer than a search waits, and not for so long that they are dropped.
+#[test]
+fn a_fetch_of_history_outlasts_a_pause_of_every_relay() {
+    holds(|seed, plot| {
+        plot.send(-5 * SECOND, 5, 0, 20);
+        plot.deed(20 * SECOND, 9, Deed::Start(Disk::Empty));
+        plot.deed(20 * SECOND, 9, Deed::Join);
+        let reach = (0..11).map(|account| if account == 9 { 0 } else { 0xff }).collect();
+        plot.scenes.push((28 * SECOND, Scene::Storm { reach, silent: true }));
+        plot.deed(28 * SECOND + 1, 9, Deed::FetchAll(0));
+        plot.scenes.push((34 * SECOND + seed * SECOND / 20, Scene::Heal));
+    });
+}

@@ -22,7 +22,8 @@ struct Page {
 #[derive(Debug)]
 enum Stage {
     Asked,
-    Searching(SearchId, Vec<Tag>),
+    /// With how many searches there have been.
+    Searching(SearchId, Vec<Tag>, u32),
     /// Waiting for the keys of what was found, since this many envelopes were locked.
     Opening {
         found: Found,
@@ -74,6 +75,10 @@ fn advance(
     reader: &Reader,
     epochs: &mut Epochs,
 ) -> Option<Result<Outcome, Refusal>> {
+    let search = |core: &mut Core, tags: Vec<Tag>, tries: u32| {
+        let search = Search::new(Lane::History, tags.clone()).until(until).newest(count);
+        Stage::Searching(core.net.search(search, &core.io), tags, tries + 1)
+    };
     if matches!(stage, Stage::Asked) {
         let scope = channel.scope();
         let secrets = core.keyring.addresses(&core.authority, scope);
@@ -97,11 +102,15 @@ fn advance(
         }
         let tags: Vec<_> =
             secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
-        let search = Search::new(Lane::History, tags.clone()).until(until).newest(count);
-        *stage = Stage::Searching(core.net.search(search, &core.io), tags);
+        *stage = search(core, tags, 0);
     }
-    if let Stage::Searching(search, tags) = stage {
-        let (found, tags) = (core.net.finished(*search)?, std::mem::take(tags));
+    if let Stage::Searching(id, tags, tries) = stage {
+        let (found, tags) = (core.net.finished(*id)?, std::mem::take(tags));
+        // When no relay answers in time, it is likelier that we were paused than that the channel is empty.
+        if found.answered.is_empty() && *tries < HISTORY_TRIES {
+            *stage = search(core, tags, *tries);
+            return None;
+        }
         *stage = Stage::Opening { found, tags, locked: usize::MAX, since: core.io.now };
     }
     let Stage::Opening { found, tags, locked, since } = stage else { return None };
