@@ -52,7 +52,7 @@ Traced on too few cores, joiners fetched up to 1.6 MB of packs again and 2.2 MB 
 A client that had not run for seconds found its deadlines past, and blamed the relays for answers that lay unread in its
 sockets. Now whoever comes 30 ms late to such a deadline reads once more first. Our first fix, to repeat the search for packs if
 some were stashed, missed the case where the newest were the unread ones, and would have let a liar prolong it. On a starved
-machine a return still took up to 3.2 MB, against 3.7 in another such run before.
+machine a return in `returners.toml` still took up to 3.2 MB, so some is still fetched twice.
 
 ## The reader who downloaded three to six copies
 
