@@ -14,7 +14,8 @@ use crate::time::{Micros, micros};
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Troubles {
-    /// How many workers the run has, which decides whose members are whose.
+    /// How many workers the run has, which decides whose members are whose. Not needed if none is troubled.
+    #[serde(default)]
     pub workers: u32,
     #[serde(rename = "trouble")]
     pub all: Vec<Trouble>,
@@ -207,8 +208,9 @@ mod tests {
     #[test]
     fn the_rehearsals_in_the_repository_can_be_planned() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/machines");
-        for name in ["ten", "hundred"] {
+        for name in ["ten", "hundred", "../tidewater"] {
             let scenario = Scenario::load(&folder.join(format!("{name}.toml")), None).unwrap();
+            let name = name.trim_start_matches("../");
             let troubles = Troubles::load(&folder.join(format!("{name}.troubles.toml"))).unwrap();
             let mut plan = Plan::new(scenario).unwrap();
             plan.expect(troubles).unwrap();
