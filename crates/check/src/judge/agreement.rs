@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use folkmoot_protocol::ids::Scope;
+use rayon::prelude::*;
 
 use super::Case;
 use crate::belief::{Belief, State};
@@ -27,7 +28,12 @@ fn states(case: &Case<'_>, tally: &mut Tally) {
             by_heads.entry(&belief.heads).or_default().push((witness.account, belief));
         }
     }
-    for (heads, beliefs) in by_heads {
+    // Each who left stopped at other heads, so Tidewater has hundreds of folds to make.
+    let (log, held) = (case.log, Vec::from_iter(by_heads.keys().map(|heads| case.under(heads))));
+    let by_the_rules =
+        |held: Option<Events>| Some(State::by_the_rules(log, &Fold::new(log, held?)));
+    let right: Vec<_> = held.into_par_iter().map(by_the_rules).collect();
+    for (beliefs, right) in by_heads.into_values().zip(right) {
         let (first, Belief { state: agreed, .. }) = beliefs[0];
         for (account, Belief { state, .. }) in &beliefs[1..] {
             tally.check(Promise::SameState, state == agreed, || {
@@ -38,8 +44,7 @@ fn states(case: &Case<'_>, tally: &mut Tally) {
             });
         }
         // A signer holds its own event for a moment before it is on the wire.
-        let Some(held) = case.under(heads) else { continue };
-        let right = State::by_the_rules(case.log, &Fold::new(case.log, held));
+        let Some(right) = right else { continue };
         for (account, Belief { state, at, .. }) in beliefs {
             tally.check(Promise::Authority, *state == right, || {
                 let (at, parts) = (seconds(*at), state.differences(&right));
