@@ -1,0 +1,92 @@
+# Real faults on many machines
+
+**The problem.** The lab's faults are its own: its power loss is SIGKILL, which keeps the page cache, and its partitions are
+a switch in the member's transport. A real fault could not even be judged, since the checker holds a member to every deadline
+unless the plan has taken it away. This is an independent review: its author wrote none of the product.
+
+## How the checker is told
+
+| Option | Verdict |
+| --- | --- |
+| Infer absences from the records, such as a gap in a member's frames | No. A client that hangs would excuse itself |
+| Say afterwards what happened | No. Workers reduce their records on the spot, and an excuse could be fitted to the result |
+| **Say beforehand, in a file that becomes part of the plan** | Chosen. It needed no change to any rule of the checker |
+
+[The file](../docs/lab.md#real-faults) makes members away, or puts them on a side, through the same code as the lab's own
+faults. What befalls relays alone excuses nobody, and nor does a slow disk, a wrong clock or a bad network. Where we looked (runs
+1 and 7), the pauses, partitions and power cuts began 0.1 to 2 s after the declared time.
+
+A destroyed worker would take its record along, and with it every control event that its staff had signed. The checker's log
+would have holes, and `authority` would be skipped for all who held those events. So such a machine is cut off first, hands in
+its record, and is destroyed 20 to 30 s later.
+
+## The runs
+
+These are all that were started. All had Tidewater's history of 40,000 members, all but the controls its three liars, and the 8 relays
+had VMs of their own. One more VM gathered the records and merged them. Traffic went through a user-space tunnel, one thread on each VM, with an
+MTU of 60,000. The processors were AMD EPYC, shared with other tenants.
+
+**We could not have 100 machines.** Asked for 101, twenty minutes apart, the provider offered 41 and then 33. So `hundred.toml` has
+not been played on the 92 one-core workers that it was written for.
+
+| | Relays, workers | Scenario | Commit | Promises | p50, p99 in ms | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8 and 6, of 1 core | `ten`, every fault | 49a99c5, with this lab | All held | 13, 324 | **Failed**: the scenario's cap of 10 a second had no room for 3 messages. It is now 20, for the same load. A script of ours had to be started again by hand |
+| 2 | The same | 25 s; a relay that never syncs loses power | The same | | 73 (p99) | **Failed, as it should**: its database would not open again |
+| 3 | The same | The same, but only its journal is never synced | The same | `retrievable` broken | | **Failed, as it should**: 2,569 acknowledged messages lost |
+| 4 | The same | `ten`, every fault | The same | All held | 12, 248 | Passed, with no repair by hand |
+| 5 | 8 of 4 cores, 32 of 3 | `tidewater-short` | 9ed0da2 | All held | 21, 85 | Passed, and met every limit |
+| 6 | The same | **Tidewater**, a relay without power from 200 to 260 s | 9ed0da2 | **Six broken** | 62, infinite | [Below](#tidewater-tips-over-at-a-rotation) |
+| 7 | 8 of 2 cores, 24 of 3 | `hundred`, every fault | 213d55f | All held | 16, 223 | Passed, with no repair by hand |
+
+Nobody shared anything, except in runs 5 and 6. "Every fault" is, in 240 s under load and through a ban wave: three power cuts on
+relays; a slow disk, a full disk, a pause and a clock two hours out, each on a relay and on workers; a two-way partition that leaves
+the majority three liars and two honest relays; a one-way partition in each direction; 30 s of 80 ms and 1% loss; and a worker and
+a relay destroyed. Run 7 checked 12.9 million deliveries and 961,000 acknowledgements and fetches. Its slowest adoption took 3.1 s.
+
+Runs 2 and 3 are the control. A preloaded library made `fsync` do nothing, which shows that the cuts do lose unsynced writes and that
+the checker sees it. In runs 1, 4, 6 and 7 the unmodified relay lost power ten times in all, and lost nothing that it had acknowledged.
+
+    moot-lab worker scenarios/machines/hundred.toml --share-nothing --troubles scenarios/machines/hundred-on-24.troubles.toml ...
+
+## What a relay's machine carries
+
+From run 5, in the wave: 10,000 connected and 620,000 deliveries a second.
+
+| | Honest | Liar, with its fronts |
+| --- | --- | --- |
+| Packets a second, in and out | 23,000 to 28,000, and 24,000 to 34,000 | 14,000 to 25,000, and 12,000 to 23,000 |
+| MB a second, in and out | 4.8, and 106 to 202 | 4.5, and 26 to 35 |
+| Cores: the relay, the fronts | 0.9 to 1.0 | 0.7 to 0.8, and 0.3 to 0.6 |
+| The tunnel's thread | 49 to 57% | 42 to 49% |
+| Retransmissions a second | 7 to 190 | 12 to 22 |
+
+The tunnel is full at about 55,000 packets a second each way, so there is less than twice the room. Measured from outside, the busiest
+of these VMs used 85 to 94% of their four cores in run 6, since the host's work for the network counts too.
+
+## Tidewater tips over at a rotation
+
+For 220 s the median second's p99 was 57 ms. The power cut cost one second at 393 ms, and the first returners little. The rotation at
+221 s was the first with only four honest relays. In those five seconds an honest relay's packets rose from 33,000 in and 40,000 out to
+51,000 and 59,000, its tunnel filled, and it retransmitted 9,000 a second. The p50 was 3.7 s by 225 s.
+
+It never recovered, even in the 50 s after the load stopped. By then the tunnels had room, but the relays used 2 to 2.5 cores instead of
+one and took in three to five times the bytes, and stewards had made 20 rotations in all. So the clients' own requests kept the overload
+going; which requests, we did not see. `adoption`, `convergence`, `sends_complete`, `delivery`, `silence` and `lockout` were broken, and
+the other twelve held. The run has not been repeated, and we do not know whether it would have tipped without the power cut.
+
+## Slow, though no promise is broken
+
+- **With a bare quorum that includes liars, a few senders wait.** In run 7's two-way partition, 7 senders on the majority's side (3% of
+  the messages) were held for 12 to 15 s, until the next rotation or the heal. Run 1 showed the same, and run 4 did not. Our reading is
+  sending condition 1: a liar that has dropped the current rotation does not count for a client that has connected since. It is unconfirmed.
+  That run's 18 infinite pairs are all such messages, whose readers had moved on before they were saved.
+- After a one-way partition heals, the p99 is 2 to 4 s for two or three seconds.
+- In runs 5 and 7 one sender's median was 1.8 to 3 s. We did not find out why.
+
+## For a larger run
+
+- Ten residents who share nothing warm up in 6 s of one core, and 30 s is enough to allow. Under `ten`'s load they take 0.2 of it, and 570 MB.
+- A worker needs 8 MB of the history, and a relay 370 MB.
+- Run 6 left 381 MB, gathered in 14 s, and took 116 s to merge on 4 cores. The checker folded each of 321 different heads in turn, and now
+  does so on every core. That has been checked to give the same report on run 7, which is too small to show a gain.
