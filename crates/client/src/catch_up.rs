@@ -4,9 +4,10 @@
 //! A large one is climbed from our own newest event upwards: through the packs, and then the loose events after them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::control::Action;
+use folkmoot_protocol::control::{Action, ControlEvent};
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::Ask;
@@ -43,6 +44,10 @@ pub struct CatchUp {
     fruitless: u32,
     /// Passes since the gap opened.
     passes: u32,
+    /// Those of them that went into the part of it that is still open, and the events that waited when they began. On
+    /// slow relays one small gap follows another, which is no reason to dig deeper.
+    effort: u32,
+    sought_for: Vec<EventId>,
     /// The last pass found nothing, though it may not have reached a quorum.
     stalled: bool,
     next_pass: Duration,
@@ -97,7 +102,7 @@ impl CatchUp {
                 log.drop_stash(core);
             }
             (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
-            (self.stalled, self.glances) = (false, 0);
+            (self.stalled, self.glances, self.effort) = (false, 0, 0);
         } else if self.gap_since.is_none() {
             self.gap_since = Some(core.io.now);
             self.next_pass =
@@ -137,7 +142,8 @@ impl CatchUp {
         let urgent =
             core.authority.waiting().any(|event| matches!(event.action(), Action::Rotate { .. }));
         let doublings = if urgent { 0 } else { GAP_BACKOFF.0.min(*count) };
-        core.net.grace(Lane::Control).max(GAP_GRACE * (1 << doublings))
+        let strain = if urgent { Duration::ZERO } else { core.net.allowance(Lane::Control) };
+        core.net.grace(Lane::Control).max(GAP_GRACE * (1 << doublings)) + strain
     }
 
     /// Looks at what is waiting, and says whether any of it is worth searching for.
@@ -178,8 +184,15 @@ impl CatchUp {
                     core.net.forget(Lane::Bulk);
                 }
                 let phase =
-                    if core.settled && self.passes == 0 { Phase::Glance } else { Phase::Packs };
-                self.passes += 1;
+                    if core.settled && self.effort == 0 { Phase::Glance } else { Phase::Packs };
+                if self.effort == 0 {
+                    let staff = |event: &&Arc<ControlEvent>| {
+                        rules::is_staff(&core.authority, event.signer())
+                    };
+                    self.sought_for =
+                        core.authority.waiting().filter(staff).map(|event| event.id()).collect();
+                }
+                (self.passes, self.effort) = (self.passes + 1, self.effort + 1);
                 self.recent_searches = (self.recent_searches.0.saturating_add(1), core.io.now);
                 self.begin(core, log, phase, (log.finds, core.authority.frontier()));
             }
@@ -198,6 +211,13 @@ impl CatchUp {
         };
         core.net.cancel(search);
         let climbed = (core.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
+        if core.settled && self.sought_for.iter().all(|&id| core.authority.is_placed(id)) {
+            (self.effort, self.glances) = (0, 0);
+            if self.passes < PATIENT_PASSES {
+                (self.pass, self.next_pass) = (None, core.io.now + self.grace(core));
+                return core.net.stirred = true;
+            }
+        }
         match phase {
             Phase::Glance if log.finds != from.0 && self.glances < GLANCES => {
                 self.glances += 1;
@@ -250,16 +270,16 @@ impl CatchUp {
     fn begin(&mut self, core: &mut Core, log: &Log, phase: Phase, from: (u64, u64)) {
         // A branch that was signed far from ours lies below our frontier, so each pass starts lower.
         let reach =
-            if self.fruitless == 0 { (1 << self.passes.saturating_sub(1).min(8)) - 1 } else { 0 };
+            if self.fruitless == 0 { (1 << self.effort.saturating_sub(1).min(8)) - 1 } else { 0 };
         let bucket = core.authority.frontier() / OFFSET_BUCKET_BYTES;
         let buckets = |place: fn(u64) -> Place<'static>, count: u64| -> Vec<Tag> {
             (bucket.saturating_sub(reach)..bucket + count)
                 .map(|bucket| core.at(place(bucket)))
                 .collect()
         };
-        let loose = if core.settled && self.passes == 1 { NEAR_BUCKETS } else { CLIMB_BUCKETS.1 };
+        let loose = if core.settled && self.effort <= 1 { NEAR_BUCKETS } else { CLIMB_BUCKETS.1 };
         let thrifty =
-            if self.passes > 2 { Links::ALL } else { core.net.thrifty(self.passes as usize) };
+            if self.effort > 2 { Links::ALL } else { core.net.thrifty(self.passes as usize) };
         let search = match phase {
             Phase::Packs => Search::new(Lane::Bulk, buckets(Place::Packs, CLIMB_BUCKETS.0))
                 .on(thrifty)

@@ -77,6 +77,16 @@ pub const DEMERIT: u32 = 8;
 pub const LATE: Duration = secs(2);
 /// How long announcements wait for a client that is behind in reading its primary.
 pub const UNREAD_GRACE: Duration = secs(4);
+/// Answers that take two round trips and this much are no sign of strain.
+pub const USUAL_SLOWNESS: Duration = ms(200);
+/// How long a slow answer is remembered.
+pub const SLOWNESS_LASTS: Duration = secs(3);
+/// The most that strain adds to a wait, and to one for control events, which leaves time to adopt a rotation in 10 s.
+pub const STRAIN_WAIT: (Duration, Duration) = (secs(20), secs(3));
+/// A primary that is behind must bring something new this often to be waited for.
+pub const STRAIN_SILENCE: Duration = secs(2);
+/// The strain is over once no primary has been replaced or waited for in this time.
+pub const STRAIN_ENDS: Duration = secs(20);
 /// A relay's standing recovers by half in this time, so that one bad minute is not held against it for ever.
 pub const FORGIVENESS: Duration = secs(600);
 /// Useless announcements that a relay may make before it is believed only when another agrees.
@@ -103,8 +113,8 @@ pub const RESUME_EVENTS: usize = 100_000;
 pub const NEWEST_CONTROL: (usize, usize) = (32, 2);
 /// Ranks whose newest control events are asked for apart. Any more share the last of these questions.
 pub const BENCHES: usize = 8;
-/// Announcements set aside while the primary has its chance: what seven relays say in the longest grace.
-pub const GRACED_IDS: usize = 60_000;
+/// Announcements set aside while the primary has its chance: what seven relays say in the longest wait.
+pub const GRACED_IDS: usize = 150_000;
 /// Announced events waiting to be fetched, from one relay.
 pub const WANTS_PER_RELAY: usize = 30_000;
 /// Ids remembered in each of two generations, for chat and for the rest. A forgotten one costs a download.
@@ -134,6 +144,8 @@ pub const REFRESH: Duration = secs(5);
 pub const ATTENTIVE: Duration = secs(60);
 /// An envelope of chat goes out within this time or is sealed afresh, so that its date says when it arrived.
 pub const CHAT_LIFETIME: Duration = secs(5);
+/// After a message has taken this long to be saved, the next go one at a time, and one more for each that is quicker.
+pub const SLOW_SAVE: Duration = secs(2);
 /// How long a saved message is kept, to be sealed again if its epoch turns out void.
 pub const RECALL: Duration = secs(60);
 /// How long a saved control event or key is still offered to the relays that lack it.
@@ -146,7 +158,7 @@ pub const RESEALS_AFTER_SAVED: u32 = 3;
 pub const WINDOW: (usize, usize) = (256, 1 << 20);
 /// Unsaved messages.
 pub const OUTBOX: usize = 100_000;
-/// Messages on their way at once. More would outlive their envelopes in a queue.
+/// Messages on their way at once, at most. More would outlive their envelopes in a queue.
 pub const OUTBOX_IN_FLIGHT: usize = 256;
 
 // The control log.

@@ -53,6 +53,8 @@ pub struct Outbox {
     hold: Option<Hold>,
     /// Some of `saved` may be under an epoch that has turned out void.
     recall: bool,
+    /// How many may be on their way, if the relays have been too slow for as many as we would like.
+    window: Option<usize>,
     last_sent_ms: u64,
     /// Our last post in each channel in slow mode.
     pub last_posts: BTreeMap<ChannelId, (MessageId, u64)>,
@@ -195,7 +197,11 @@ impl Outbox {
         }
         self.hold = None;
         let mut waiting = Vec::new();
+        let awaited = |flights: &[Flight]| {
+            flights.iter().filter(|flight| flight.intent.acks().is_none()).count()
+        };
         while self.flights.len() < OUTBOX_IN_FLIGHT
+            && self.window.is_none_or(|window| awaited(&self.flights) < window)
             && let Some(mut intent) = self.queued.pop_front()
         {
             if let Some(refusal) = refusal(core, &intent.content) {
@@ -258,6 +264,12 @@ impl Outbox {
             let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
             if acks >= core.saved_acks() {
                 if flight.intent.acks().is_none() {
+                    if core.io.now < flight.sealed + SLOW_SAVE {
+                        self.window = self
+                            .window
+                            .map(|window| window + 1)
+                            .filter(|&window| window < OUTBOX_IN_FLIGHT);
+                    }
                     let message = flight.message.clone();
                     let inside = core.scopes.contains(&message.content.channel.scope());
                     let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
@@ -269,6 +281,10 @@ impl Outbox {
                     }));
                 }
                 flight.intent.tell(core, Progress::Saved { acks, relays });
+            }
+            // Overloaded relays are better off with the queue here, where nothing in it grows old or is sent twice.
+            if flight.intent.acks().is_none() && core.io.now > flight.sealed + SLOW_SAVE {
+                self.window = Some(1);
             }
             let stale = flight.is_stale(core, epochs);
             if core.io.now <= flight.sealed + CHAT_LIFETIME * 2 {

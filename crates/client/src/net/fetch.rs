@@ -40,6 +40,8 @@ struct Graced {
     lane: Lane,
     cause: Cause,
     ids: Vec<ShortId>,
+    /// Of the oldest of them.
+    date: u64,
 }
 
 #[derive(Debug)]
@@ -96,6 +98,7 @@ impl Net {
         link: usize,
         lane: Lane,
         mut ids: Vec<ShortId>,
+        date: u64,
         io: &mut Io,
     ) {
         ids.retain(|id| !self.seen[lane as usize].contains(id));
@@ -112,6 +115,7 @@ impl Net {
             lane,
             cause,
             ids,
+            date,
         }));
         self.stirred |= self.wants.graced_ids > GRACED_IDS;
         io.wake_at(due);
@@ -237,9 +241,15 @@ impl Net {
         // If we have not read all that the primary sent, it is we who are late, and fetching chat would only slow us
         // more. Control events do not wait for that, or a primary could hide a rotation behind a flood.
         for (queue, patience) in [Duration::ZERO, UNREAD_GRACE].into_iter().enumerate() {
-            while let Some(Reverse(Graced { due, .. })) = self.wants.graced[queue].peek()
+            while let Some(&Reverse(Graced { due, lane, date, .. })) =
+                self.wants.graced[queue].peek()
                 && (self.wants.graced_ids > GRACED_IDS
-                    || io.due(self.wants.primary_unread_until.clamp(*due, *due + patience)))
+                    || io.due(
+                        self.wants
+                            .primary_unread_until
+                            .clamp(due, due + patience)
+                            .max(due + self.allowance(lane)),
+                    ) && !self.primary_is_coming(lane, date, due, io))
                 && let Some(Reverse(Graced { link, lane, cause, ids, .. })) =
                     self.wants.graced[queue].pop()
             {
@@ -256,13 +266,15 @@ impl Net {
     /// Gives the ids of a slow fetch to other relays. It stays open, in case the slow one is the only honest one.
     fn hedge(&mut self, io: &mut Io) {
         let overload = self.grace(Lane::Chat) * 2;
+        let allowances = Lane::ALL.map(|lane| self.allowance(lane));
         for (&(index, _), fetch) in
             self.wants.fetches.iter_mut().filter(|(_, fetch)| !fetch.overdue)
         {
             let least = if fetch.lane == Lane::Bulk { FETCH_PATIENCE.1 } else { FETCH_PATIENCE.0 };
             let patience =
                 least + self.links[index].round_trip.unwrap_or_default().min(FETCH_PATIENCE.1) * 3;
-            if io.is_overdue(fetch.progress + patience.max(overload), &mut fetch.last_look) {
+            let patience = patience.max(overload) + allowances[fetch.lane as usize];
+            if io.is_overdue(fetch.progress + patience, &mut fetch.last_look) {
                 fetch.overdue = true;
                 self.wants.ready.extend(fetch.ids.iter().map(|&id| (fetch.lane, id)));
             }

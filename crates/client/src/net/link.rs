@@ -104,6 +104,8 @@ pub struct Link {
     failures: u32,
     serial: u64,
     pub round_trip: Option<Duration>,
+    /// The longest that it has lately taken over a question, and when.
+    slowest: (Duration, Duration),
     pub last_heard: Duration,
     pub last_sent: Duration,
     /// Until when its deadline is put off, because we were late for it ourselves.
@@ -163,6 +165,7 @@ impl Link {
             failures: 0,
             serial: 0,
             round_trip: None,
+            slowest: Default::default(),
             last_heard: io.now,
             last_sent: io.now,
             last_look: Duration::ZERO,
@@ -343,6 +346,21 @@ impl Link {
         let sample = io.now - sent;
         self.round_trip =
             Some(self.round_trip.map_or(sample, |usual| sample.min((usual * 7 + sample) / 8)));
+    }
+
+    /// The same for a question, which unlike an event does not wait for the relay's disk.
+    pub fn question_answered(&mut self, sent: Duration, io: &Io) {
+        self.heard_back(sent, io);
+        if io.now - sent >= self.slowest.0 || io.now > self.slowest.1 + SLOWNESS_LASTS {
+            self.slowest = (io.now - sent, io.now);
+        }
+    }
+
+    /// How long questions take at present, going by those that are still open too.
+    pub fn slowness(&self, now: Duration) -> Duration {
+        let lately = Some(self.slowest.0).filter(|_| now <= self.slowest.1 + SLOWNESS_LASTS);
+        let open = self.questions.values().next().map(|oldest| now - oldest.sent);
+        lately.max(open).unwrap_or_default()
     }
 
     /// When to give up on a relay that owes an answer: soon if it says nothing at all, and later if it only stalls.

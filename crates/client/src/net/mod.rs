@@ -9,6 +9,7 @@ mod probe;
 mod publish;
 mod search;
 mod seen;
+mod strain;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use self::publish::Publication;
 use self::search::Running;
 pub use self::search::{Found, Search, SearchId};
 use self::seen::Seen;
+use self::strain::Strain;
 use self::stream::{STREAMS, Stream};
 use crate::io::{Io, Map};
 use crate::limits::*;
@@ -78,6 +80,7 @@ pub struct Net {
     last_primary: Option<usize>,
     /// How many have lately been replaced and then proved only late, and when that number last changed.
     late_primaries: (u32, Duration),
+    strain: Strain,
     pub control_address: Tag,
     /// How many relays a community that talks on fewer than half of them needs, which must do to set a clock too.
     small_quorum: Option<usize>,
@@ -106,6 +109,7 @@ impl Net {
             order: Vec::new(),
             last_primary: None,
             late_primaries: (0, Duration::ZERO),
+            strain: Strain::default(),
             control_address,
             small_quorum: None,
             benches: Vec::new(),
@@ -434,6 +438,9 @@ impl Net {
             }
         } else if live {
             self.links[index].delivered(io.now);
+            if self.last_primary == Some(index) {
+                self.strain.primary_delivered(lane, event.created_at, io.now);
+            }
             if let Some(stream) = self.streams.get_mut(lane as usize) {
                 stream.pace.events += 1;
                 // Nothing else may wake a client that only reads.
@@ -476,7 +483,7 @@ impl Net {
                 self.links[index].charge(ids.len() as u32, io.now);
             }
             self.shown_late(index, &ids, io);
-            self.announced_live(index, lane, ids, io);
+            self.announced_live(index, lane, ids, oldest, io);
         } else if let Some(Asker::Search(search)) = self.asker(index, subscription) {
             _ = self.listed((search, index, subscription), &ids, oldest, io.now);
         }
@@ -498,7 +505,7 @@ impl Net {
             .position(|listening| listening.subscription == Some(subscription));
         match (refusal, &question) {
             (Some(reason), _) if question.is_some() || stream.is_some() => link.refused(reason, io),
-            (None, Some(question)) => link.heard_back(question.sent, io),
+            (None, Some(question)) => link.question_answered(question.sent, io),
             _ => return,
         }
         self.stirred = true;
@@ -528,6 +535,7 @@ impl Net {
             self.forgiven = io.now;
             self.links.iter_mut().for_each(|link| link.demerits = link.demerits.div_ceil(2));
         }
+        self.measure_strain(io);
         self.drive_streams(io);
         self.drive_probes(io);
         self.drive_fetches(io);

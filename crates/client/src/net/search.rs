@@ -429,16 +429,17 @@ impl Net {
             }
         }
         let round_trip = self.round_trip();
+        let progress = running.progress + self.allowance(running.search.lane);
         if asked.without(busy).count() <= asked.count() / 2 {
             let quick = asked.count() == 1 && running.search.method == Method::Direct;
             let patience = match quick {
                 true => (FETCH_PATIENCE.0 + round_trip * 4).max(self.grace(Lane::Chat) * 2),
                 false => SILENCE / 2,
             };
-            return io.is_overdue(running.progress + patience, &mut running.last_look);
+            return io.is_overdue(progress + patience, &mut running.last_look);
         }
         let majority = *running.majority.get_or_insert(io.now);
-        let end = (running.progress + STRAGGLERS.0 + round_trip * 2).min(majority + STRAGGLERS.1);
+        let end = (progress + STRAGGLERS.0 + round_trip * 2).min(majority + STRAGGLERS.1);
         io.is_overdue(end, &mut running.last_look)
     }
 }

@@ -10,8 +10,8 @@ use crate::event::{Position, Verified, short};
 use crate::filter::Filter;
 use crate::term::Term;
 
-/// Of JSON: twelve seconds at 3,000 events a second, which outlasts the longest `have`.
-const CAPACITY_BYTES: usize = 24 << 20;
+/// Of JSON: forty seconds at 3,000 events a second. Readers who have fallen behind must not send us to the disk.
+const CAPACITY_BYTES: usize = 96 << 20;
 
 #[derive(Debug, Default)]
 pub struct Recent(RwLock<Events>);

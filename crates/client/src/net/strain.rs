@@ -1,0 +1,82 @@
+//! Telling a relay that withholds from one that is slow because everything is.
+//!
+//! Asking a second relay for what the first is still going to deliver doubles the load that made it slow. So whatever more
+//! relays do than can be liars is put down to strain, and waited out (journal/recovering-from-overload.md).
+
+use std::time::Duration;
+
+use super::stream::STREAMS;
+use super::{Lane, Net};
+use crate::io::Io;
+use crate::limits::*;
+
+#[derive(Debug, Default)]
+pub struct Strain {
+    /// How much longer than usual the relays take to answer. It is added to every wait for one.
+    pub delay: Duration,
+    /// Primaries replaced since the last calm spell, and when there was last a sign of trouble.
+    replaced: usize,
+    troubled: Duration,
+    /// In each stream, the newest date that the primary has delivered, and when it last delivered anything new.
+    reached: [(u64, Duration); STREAMS],
+}
+
+impl Strain {
+    pub fn primary_replaced(&mut self, now: Duration) {
+        if now > self.troubled + STRAIN_ENDS {
+            self.replaced = 0;
+        }
+        (self.replaced, self.troubled, self.reached) = (self.replaced + 1, now, Default::default());
+    }
+
+    pub fn primary_delivered(&mut self, lane: Lane, date: u64, now: Duration) {
+        if let Some(reached) = self.reached.get_mut(lane as usize) {
+            *reached = (reached.0.max(date), now);
+        }
+    }
+
+    pub fn is_general(&self, now: Duration) -> bool {
+        !self.delay.is_zero() || self.replaced > PROMPT_RELAYS && now <= self.troubled + STRAIN_ENDS
+    }
+}
+
+impl Net {
+    pub(super) fn measure_strain(&mut self, io: &Io) {
+        let usual = self.round_trip() * 2 + USUAL_SLOWNESS;
+        let slow = self.links.iter().map(|link| link.slowness(io.now)).filter(|&time| time > usual);
+        let mut slow: Vec<_> = slow.collect();
+        slow.sort_unstable();
+        let liars = self.links.len().saturating_sub(1) / 2;
+        self.strain.delay =
+            slow.into_iter().nth_back(liars).map_or(Duration::ZERO, |time| time - usual);
+    }
+
+    /// What strain adds to a wait for a relay.
+    pub fn allowance(&self, lane: Lane) -> Duration {
+        (self.strain.delay * 2).min(longest(lane))
+    }
+
+    /// Whether to go on waiting for events of `date`, which were to be fetched at `due`.
+    pub(super) fn primary_is_coming(
+        &mut self,
+        lane: Lane,
+        date: u64,
+        due: Duration,
+        io: &mut Io,
+    ) -> bool {
+        let (reached, at) = self.strain.reached[lane as usize];
+        // Dates are whole seconds, and an announcement has only its oldest.
+        let behind = reached.saturating_add(2) <= io.unix_s() && reached <= date.saturating_add(1);
+        let coming = behind
+            && self.strain.is_general(io.now)
+            && !io.due((at + STRAIN_SILENCE).min(due + longest(lane)));
+        if coming {
+            self.strain.troubled = io.now;
+        }
+        coming
+    }
+}
+
+fn longest(lane: Lane) -> Duration {
+    if lane == Lane::Control { STRAIN_WAIT.1 } else { STRAIN_WAIT.0 }
+}
