@@ -34,3 +34,6 @@ pub const VIOLATIONS_LISTED: usize = 50;
 
 /// A shorter name or text could turn up in ciphertext by chance.
 pub const LEAST_TELLTALE_BYTES: usize = 8;
+
+/// How far a message's date is believed. Clients set their clocks by the relays, which tell whole seconds.
+pub const CLOCK_ERROR: Time = 2 * SECOND;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::privacy::Telltales;
-use crate::limits::{MAX_EVENT_BYTES, SAVED_ACKS};
+use crate::limits::{CLOCK_ERROR, MAX_EVENT_BYTES, SAVED_ACKS};
 use crate::promise::{Promise, Tally};
 use crate::record::{Record, Witness};
 use crate::{Short, Stage, Time, seconds, short};
@@ -34,7 +34,7 @@ pub struct Sent {
     pub envelopes: Vec<([u8; 8], Relays)>,
     /// The key of its latest sealing.
     pub key: Option<Epochs>,
-    /// When that left the client.
+    /// The date on that, which orders a channel, as far as it is true to when it left the client.
     pub sealed: Option<Time>,
 }
 
@@ -245,7 +245,10 @@ impl Sending {
         sent.envelopes.push((envelope.to_be_bytes(), 0));
         let key = (message.key.community, message.key.channel);
         if sent.key.replace(key) != Some(key) {
-            sent.sealed = Some(context.now);
+            let dated_ms =
+                message.sent_ms.wrapping_sub(context.stage.script().start_unix_ms) as Time;
+            let true_enough = (context.now - CLOCK_ERROR, context.now + CLOCK_ERROR);
+            sent.sealed = Some(dated_ms.saturating_mul(1000).clamp(true_enough.0, true_enough.1));
             let run = self.runs.pop_if(|run| self.run_is_open && run.key == key);
             let count = run.map_or(0, |run| run.count) + 1;
             self.runs.push(Run { key, count, last: context.now, heads: context.heads.to_vec() });
