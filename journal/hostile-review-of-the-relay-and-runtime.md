@@ -90,11 +90,31 @@ Two written plots in `races.rs` catch the breaks that [random seeds missed](chec
 | A send quorum of one relay | 40 |
 | One fresh relay is enough, if a quorum is connected | 32 (2 when the plot sent later, after most hung connections had been dropped) |
 
+## Why `every-step.toml` sometimes failed
+
+Three causes. The first two are the client's, and each has a plot in `races.rs` that failed on 40 of 40 seeds.
+
+- **A client that started just after the addresses had moved lost messages.** It listened only at the new ones, while a sender
+  who had not yet heard of the rotation still used the old. It now listens for 30 s at those left in the last 300 s. Always
+  listening at the last one would have let a flooder who was shed long ago reach every client that starts.
+- **A pause of 5 s ended a fetch of history**, as "the start of the channel, and no relay answered". On a starved machine that
+  was routine. A page that no relay answers is now searched for up to four times.
+- **The checker took the newest 20 messages by when they were due.** One that was held through a partition is sealed later, and
+  takes the place of one that was due after it: a dump showed that for every miss looked at. Ordering by the time of sealing was
+  not enough, and failed 4 of 9 starved runs, because about one message in seven is dated 0.5 s or more ahead, and a page ends at
+  a whole second. It now orders by each message's own date, held to within 2 s of its sealing. As many messages are owed as before.
+  Six of six runs then passed, three to a core.
+
 ## Open
 
-All from reading, but the first.
+The first and third were seen, and the rest are from reading.
 
-- That sender took 7.3 s to catch up on its return. The cause is not known.
+- With the machine's load over 100 and the lab at the lowest priority, `relays-restored-from-backup` kept every promise but
+  missed its p99 (2,163 ms against 1,000), and `relays-lose-power` had a p99 of 11.7 s and 4 infinite pairs. Starvation is the
+  likely cause of both, and was not confirmed.
+- A page of history counts envelopes, so a message that was sealed twice takes two places, and the page may hold fewer messages
+  than were asked for. The checker makes no excuse for this.
+- The sender in `relays-lose-power` took 7.3 s to catch up on its return. The cause is not known.
 - An event still costs a shard one check for each filter that names one of its terms, and adding or removing a filter walks the
   others under each of its terms. One address may have 500,000 filters.
 - A scan merges its results after each term without charging for that, so a reconciliation over many busy tags can hold a
