@@ -100,8 +100,8 @@ Three causes. The first two are the client's, and each has a plot in `races.rs` 
 - **A pause of 5 s ended a fetch of history**, as "the start of the channel, and no relay answered". On a starved machine that
   was routine. A page that no relay answers is now searched for up to four times.
 - **The checker took the newest 20 messages by when they were due.** One that was held through a partition is sealed later, and
-  takes the place of one that was due after it: a dump showed that for every miss looked at. Ordering by the time of sealing was
-  not enough, and failed 4 of 9 starved runs, because about one message in seven is dated 0.5 s or more ahead, and a page ends at
+  takes the place of one that was due after it, as dumps of six runs showed. Ordering by the time of sealing was
+  not enough, and failed 5 of 9 runs that were three to a core, because about one message in seven is dated 0.5 s or more ahead, and a page ends at
   a whole second. It now orders by each message's own date, held to within 2 s of its sealing. As many messages are owed as before.
   Six of six runs then passed, three to a core.
 
