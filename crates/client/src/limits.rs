@@ -77,8 +77,9 @@ pub const DEMERIT: u32 = 8;
 pub const LATE: Duration = secs(2);
 /// How long announcements wait for a client that is behind in reading its primary.
 pub const UNREAD_GRACE: Duration = secs(4);
-/// Answers that take two round trips and this much are no sign of strain.
-pub const USUAL_SLOWNESS: Duration = ms(200);
+/// Answers that take two round trips and this much are no sign of strain, up to the second: a client that starts in the
+/// middle of one has never seen a true round trip.
+pub const USUAL_SLOWNESS: (Duration, Duration) = (ms(200), ms(1_500));
 /// How long a slow answer is remembered.
 pub const SLOWNESS_LASTS: Duration = secs(3);
 /// The most that strain adds to a wait, and to one for control events, which leaves time to adopt a rotation in 10 s.

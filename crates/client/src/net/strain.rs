@@ -42,7 +42,7 @@ impl Strain {
 
 impl Net {
     pub(super) fn measure_strain(&mut self, io: &Io) {
-        let usual = self.round_trip() * 2 + USUAL_SLOWNESS;
+        let usual = (self.round_trip() * 2 + USUAL_SLOWNESS.0).min(USUAL_SLOWNESS.1);
         let slow = self.links.iter().map(|link| link.slowness(io.now)).filter(|&time| time > usual);
         let mut slow: Vec<_> = slow.collect();
         slow.sort_unstable();

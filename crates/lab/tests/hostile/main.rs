@@ -7,5 +7,6 @@ mod outsiders;
 mod relays;
 mod returning;
 mod staff;
+mod strain;
 mod talkers;
 mod unread;

@@ -104,6 +104,22 @@ fn a_returner_who_is_too_busy_to_read_downloads_no_more_for_it() {
 }
 
 #[test]
+fn a_returner_downloads_no_more_from_relays_that_are_all_slow() {
+    let download = |lag| {
+        let mut moot = after_a_wave();
+        let before = moot.members[YUL].received_bytes;
+        moot.members[YUL].lag = lag;
+        moot.restart(YUL);
+        moot.wait(90);
+        moot.members[YUL].lag = Duration::ZERO;
+        moot.wait(10);
+        cost(&mut moot, before)
+    };
+    let (usual, slow) = (download(Duration::from_millis(40)), download(Duration::from_secs(6)));
+    assert!(slow < usual * 12 / 10, "{slow} bytes against {usual}");
+}
+
+#[test]
 fn a_pack_that_comes_before_its_turn_is_believed_only_up_to_a_forgery() {
     let mut moot = Moot::new();
     let (merge, ann) = (Action::Merge { packed: false }, moot.secret_key(ANN));
