@@ -268,8 +268,9 @@ pub const HANDOVER: usize = 400;
 pub const KEY_REQUEST: (Duration, Duration) = (secs(1), ms(20));
 /// How much of it may be used at once: enough to ask for a full list of epochs as often as a client does.
 pub const KEY_REQUEST_BURST: Duration = secs(60);
-/// Removals that follow one another share a rotation in this time.
-pub const ROTATION_BATCH: Duration = secs(40);
+/// Removals that follow one another share a rotation in this time. It leaves 7 s of the 45 in which they should be locked
+/// out, for sending the keys over a home connection, and five minutes of bans still take nine epochs.
+pub const ROTATION_BATCH: Duration = secs(38);
 /// How long the first removal waits for those issued with it.
 pub const ROTATION_GATHER: Duration = ms(150);
 /// How long voluntary leaves wait for a rotation to ride along with.

@@ -1,0 +1,59 @@
+# Recovering from overload
+
+**The problem.** A client that distrusts its relays asks a second one whenever the first is slow. When all are slow because they
+are full, that keeps them full. On [41 VMs](real-faults-on-many-machines.md) Tidewater tipped over at one rotation, and was no better
+50 s after the load had stopped: the relays were taking in four times their usual bytes, with nobody typing.
+
+**How we looked.** We stopped all eight relays for some seconds at peak (`kill -STOP`), and counted every request and byte by its
+purpose in a throwaway build. In MB/s over all members, with 5,000 connected and the relays held to seven cores:
+
+| | Calm | 10 to 40 s after a stop of 6 s, before | The same, after |
+| --- | --- | --- | --- |
+| Chat from the primary | 285 | 208 to 275 | 316 to 338 |
+| Chat fetched | 5 | 177 to 246 | 86 to 117 |
+| Control events fetched | 2 | 47 to 103 | 22 to 40 |
+| Packs and keys | 90 | 84, rising to 837 | 131, falling to 29 |
+| The worst return | 3 MB | 55 MB | 9 MB |
+| Outcome | | Never recovered; five promises broken | p99 under 50 ms again after 31 s, with the load still on; every promise held |
+
+These are one run each, and a build took cores from the first. The same test with 13,000 connected and a stop of 12 s had also
+failed to recover, on an otherwise idle machine.
+
+## Four loops
+
+1. **Chat came twice.** The primary's stream was seconds behind, the small announcements were not, and so everything was fetched as well.
+2. **A slow fetch went to the next relay**, and so on round all eight, while the first answers were still on their way.
+3. **One gap in the log followed another**, which looked like one gap that would not close. Each pass then dug twice as deep, until
+   members who lacked only the last few bans were downloading every pack.
+4. **Unsaved messages were sealed again** after 5 s, each new one starting from the shortest wait, while the first copy was in a queue.
+
+## The options
+
+- **Longer timeouts.** A lying primary then costs that long, always. We had once tried a grace of 4 s, and had plateaus at exactly 4 s.
+- **A budget for retries**, as RPC libraries have. But a liar that drops 30% uses up the budget, and the client must go on fetching.
+- **Let relays say that they are busy.** A liar would say so.
+- **Believe what more relays do than can be liars.** Chosen. Three of eight can be slow on purpose, but the fourth slowest is honest.
+
+So the client measures how long its questions are taking on each relay, open ones included, and the fourth slowest, less what is
+usual, is the **strain** (`net/strain.rs`). Twice that is added to every wait for a relay: up to 20 s, and 3 s for control events. Under
+strain it keeps its primary and its slow pace. It also waits for a primary whose dates show that it is working through a backlog, once
+more primaries have been replaced than can be liars.
+
+A gap's depth is now counted from the events that were waiting when the search began. And a sender whose message takes 2 s to be saved
+goes one at a time, with one more for each that is quicker, so the queue forms in the outbox, where nothing in it is sent twice.
+
+In `tests/hostile`, a returner whose relays all lag by 6 s downloads under 1.2 times the usual, where it had downloaded 7 times. A sender
+with no acknowledgements for 30 s seals under 12 envelopes, and had sealed 72.
+
+## What it costs
+
+Three liars and one honest relay that hangs can pass for an overload, and hold a reader's chat back until the dead connections are
+dropped, within 10 s. Three alone cannot. Both have a test.
+
+Recovery is still slow: half a minute for a stop of 6 s, with relays that were three quarters busy. A quarter of chat is still fetched
+needlessly meanwhile. The run above came before the rule about keeping the primary, which was aimed at that and is not measured singly.
+
+## Wrong guesses
+
+- That the doubled chat was the loop. It was the first, but it was bounded; the packs were not.
+- That the earlier fix had dealt with this. It covered a client that is itself late, and here the clients were idle.
