@@ -30,7 +30,7 @@ Several rows change more than one thing, so the gains are not known singly.
 
 - **A convoy in the lab's sharing.** Members of one process check a signature once between them, and the others waited for whoever
   had begun. All readers want the same message at the same moment, so one thread that lost its core stopped every reader.
-  They now do the work again rather than wait, which about doubles those checks.
+  They now do the work again rather than wait, which costs about half a core.
 - **A lock in the relay's store.** Every event made the shard ask the storage engine whether it was a duplicate, and the engine holds
   that lock while it syncs a new file. Eight relays with the same events flush in the same second, so all delivery stopped for
   300 ms at a time. [The review](hostile-review-of-the-relay-and-runtime.md) found it by reading, and the trace agreed.
@@ -52,7 +52,7 @@ share nothing 3.3 and their databases 1.0, relays 7.3, liars 1.2. The kernel is 
 
 - **That it was CPU.** The members use 18% less than when the run failed, and the relays 23%, some of which was the cost of failing.
 - **That idle priority is free.** Linux moves a waiting thread to an idle core at once, but not to one that runs idle-priority work, so
-  readers queued behind each other beside cores that they could have had. Pinned as well, the passive members got no time at all.
+  readers queued behind each other beside cores that they could have had. Pinned as well, the passive members got too little time.
 - **That smaller pages were the cure** for the databases. They halved the bytes, and doubled the CPU.
 - **That a short run predicts a long one.** The cut passed while the whole still failed twice, both times on the disk.
 

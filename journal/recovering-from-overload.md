@@ -7,17 +7,17 @@ are full, that keeps them full. On [41 VMs](real-faults-on-many-machines.md) Tid
 **How we looked.** We stopped all eight relays for some seconds at peak (`kill -STOP`), and counted every request and byte by its
 purpose in a throwaway build. In MB/s over all members, with 5,000 connected and the relays held to seven cores:
 
-| | Calm | 10 to 40 s after a stop of 6 s, before | The same, after |
+| | Calm | After a stop of 6 s, as it was | … and mended |
 | --- | --- | --- | --- |
-| Chat from the primary | 285 | 208 to 275 | 316 to 338 |
-| Chat fetched | 5 | 177 to 246 | 86 to 117 |
+| Chat from the primary | 285 | 95 to 275 | 316 to 338 |
+| Chat fetched | 5 | 57 to 246 | 86 to 117 |
 | Control events fetched | 2 | 47 to 103 | 22 to 40 |
 | Packs and keys | 90 | 84, rising to 837 | 131, falling to 29 |
 | The worst return | 3 MB | 55 MB | 9 MB |
 | Outcome | | Never recovered; five promises broken | p99 under 50 ms again after 31 s, with the load still on; every promise held |
 
 These are one run each, and a build took cores from the first. The same test with 13,000 connected and a stop of 12 s had also
-failed to recover, on an otherwise idle machine.
+failed to recover, with no build running.
 
 ## Four loops
 
