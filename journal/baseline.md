@@ -7,10 +7,43 @@ second, and 300 bans. It is no naive version, since it already takes whole event
     cargo build --release -p moot -p moot-lab
     target/release/moot-lab run scenarios/steady.toml
 
-The baseline and da94bb1 ran alternately on an otherwise idle virtual machine with 32 AMD EPYC cores, in this order. The last
-row is one later run on another such machine. Every promise held in all of them, and there were no other runs there.
+The baseline and 2c09146 ran alternately on an otherwise idle virtual machine with 32 AMD EPYC cores, in this order, with no
+warm-up runs and no others. Every promise held in all six. Times are from send to read, in ms, for the members that
+[share nothing](../docs/lab.md#what-a-member-is). "Withheld" is the CPU-seconds that the machine waited for its host.
 
-| Commit | p50, ms | p99, ms | p99.9, ms | Cores: members, relays | CPU-seconds that the host withheld |
+| Commit | p50 | p99 | p99.9 | p99 of the worst 10 s | p99 of all members | Cores: members, relays | Withheld |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 00f354d | 24.1 | 184 | 520 | 279 | 184 | 12.9, 8.4 | 228 |
+| 2c09146 | 15.2 | 30.0 | 356 | 30.7 | 24.6 | 7.1, 4.7 | 9 |
+| 00f354d | 16.9 | 89 | 315 | 118 | 78 | 12.5, 8.1 | 75 |
+| 2c09146 | 15.2 | 29.7 | 422 | 31.7 | 24.6 | 7.0, 4.6 | 3 |
+| 00f354d | 17.2 | 96 | 340 | 127 | 89 | 12.6, 8.1 | 65 |
+| 2c09146 | 15.2 | 30.0 | 381 | 30.5 | 24.8 | 7.2, 4.8 | 11 |
+
+**The median p99 fell from 96 ms to 30 ms, on 43% less CPU**, and the ranges are far apart. The baseline lost more to its
+host in every pair, but the earlier run below in which it lost only 6 s still had a p99 of 90 ms. The relays use 42% less.
+The members use 43% less, but that counts savings in the lab as well as in the client. The lab also times fewer deliveries
+of members that share nothing, 0.78 million against 1.10, which is why the p99 of all 9.2 million stands beside theirs.
+
+**What got worse**, as the median of three runs, with the range:
+
+| | 00f354d | 2c09146 | Target |
+| --- | --- | --- | --- |
+| From a ban to its silencing, p99 | 0.039 s (0.037 to 0.047) | 0.311 s in all three | 1 s |
+| Adoption of a new key, p99 | 0.008 s (0.004 to 0.009) | 0.250 s (0.246 to 0.250) | 1 s |
+| A first join | 1.58 s (1.57 to 1.59) | 1.71 s (1.71 to 1.73) | 5 s |
+| … its download | 4.06 MB in all three | 4.75 MB (4.37 to 4.94) | 8 MB |
+| p50 of all members | 10.8 ms (10.8 to 18.2) | 12.3 ms in all three | |
+| p99.9 | 340 ms (315 to 520) | 381 ms (356 to 422) | |
+
+The last two lie inside the baseline's range, but are worse than both of its quieter runs.
+
+## Earlier runs
+
+The first six alternated in the same way, and the last was alone on another such machine. Every promise held. The p99 of
+da94bb1 lies inside the baseline's range, so it was no proven gain.
+
+| Commit | p50 | p99 | p99.9 | Cores: members, relays | Withheld |
 | --- | --- | --- | --- | --- | --- |
 | 00f354d | 26.2 | 236 | 631 | 13.0, 8.4 | 206 |
 | da94bb1 | 16.9 | 100 | 566 | 13.0, 6.8 | 81 |
@@ -20,17 +53,11 @@ row is one later run on another such machine. Every promise held in all of them,
 | da94bb1 | 14.8 | 79 | 390 | 12.9, 6.8 | 5 |
 | e805e12 | 13.5 | 47 | 308 | 8.7, 5.8 | at most 6 |
 
-**The baseline's median p99 is 120 ms.** That of da94bb1, 100 ms, lies inside the baseline's range, so it is no proven gain.
-Its relays do use 18% less CPU. e805e12 uses about 30% less in all, and its p99 is half that of the baseline's quietest
-run. But it is one run, and did not alternate with the baseline.
-
-**What got worse.** The p99 from a ban to its silencing rose from 0.05 s to 0.32 s. The target is 1 s.
-
 ## Wrong guesses
 
-- We expected that the baseline could not carry this load, because on a machine shared with builds a run had left 40% of its
-  messages unsaved. On an idle one it carried all of it, so no lower rate was looked for.
-- We took an idle virtual machine for a quiet one. Within each commit the p99 rises with the CPU that its host withheld, by
-  more than the two commits differ. Compare CPU first, and latency only between runs that lost alike.
+- We expected that the baseline could not carry this load, since beside builds it had left 40% of its messages unsaved. On an
+  idle machine it carried all of it.
+- We took an idle virtual machine for a quiet one. The baseline's p99 goes from 89 to 236 ms as its host withholds more. Compare
+  CPU first, and latency only between runs that lost alike.
 - `steady.toml` says little about Tidewater. At the same audience, liars and a long ban wave took the p99 of e805e12 from
-  47 ms to 15 s ([performance](../docs/performance.md)).
+  47 ms to 15 s.
