@@ -109,8 +109,12 @@ impl Epochs {
 
     /// Whether there is still reason to expect a key that we lack.
     pub fn is_coming(&self, core: &Core, epoch: EventId) -> bool {
+        // History waits for the answer to a second request too. A steward who lacks the current key does not.
+        let is_current = |&scope| core.authority.epoch(scope) == Some(epoch);
+        let asks = if core.scopes.iter().any(is_current) { 1 } else { 2 };
         self.wanted.get(&epoch).is_some_and(|wanted| {
-            !wanted.attempt.has_failed() || (wanted.needed && wanted.asks < 2 && core.is_member())
+            !wanted.attempt.has_failed()
+                || (wanted.needed && wanted.asks <= asks && core.is_member())
         })
     }
 
@@ -260,6 +264,8 @@ impl Epochs {
             return;
         };
         let (mut epochs, mut rubbish) = (Vec::new(), false);
+        // Those asked for together are asked for together again, since each request uses up some of our allowance.
+        let mut waits = BTreeMap::new();
         for (&epoch, wanted) in
             self.wanted.iter_mut().filter(|(_, wanted)| wanted.takes_a_steward())
         {
@@ -278,8 +284,11 @@ impl Epochs {
                 && core.io.due(ask_at)
             {
                 let longest = if is_current { ASK_AGAIN.1 / 10 } else { ASK_AGAIN.1 };
-                wanted.ask_at =
-                    Some(core.io.now + core.io.backoff((ASK_AGAIN.0, longest), wanted.asks / 2));
+                let wait = waits.entry((is_current, wanted.asks / 2));
+                let wait = wait
+                    .or_insert_with(|| core.io.backoff((ASK_AGAIN.0, longest), wanted.asks / 2));
+                wanted.ask_at = Some(core.io.now + *wait);
+                core.io.wake_at(core.io.now + *wait);
                 wanted.asks += 1;
                 rubbish |= wronged && is_current;
                 epochs.push(epoch);

@@ -14,7 +14,7 @@ use crate::io::Recent;
 use crate::limits::*;
 use crate::rules;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Asked {
     epochs: BTreeSet<EventId>,
     /// How often the member has asked for the first of them. Each time, one more steward answers.
@@ -58,10 +58,10 @@ impl Handover {
         let counts = self.times.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
         let times = counts.get(&(member, first)).map_or(1, |times| times + 1);
         counts.insert((member, first), times);
-        self.asked.insert(
-            member,
-            Asked { epochs: epochs.into_iter().collect(), times, until: core.io.now + SILENCE },
-        );
+        // Several requests may be read at once. The allowance bounds what they add up to.
+        let asked = self.asked.entry(member).or_default();
+        asked.epochs.extend(epochs);
+        (asked.times, asked.until) = (asked.times.max(times), core.io.now + SILENCE);
         self.news = true;
     }
 
