@@ -36,8 +36,7 @@ failed to recover, with no build running.
 
 So the client measures how long its questions are taking on each relay, open ones included, and the fourth slowest, less what is
 usual, is the **strain** (`net/strain.rs`). Twice that is added to every wait for a relay: up to 20 s, and 3 s for control events. Under
-strain it keeps its primary and its slow pace. It also waits for a primary whose dates show that it is working through a backlog, once
-more primaries have been replaced than can be liars.
+strain it keeps its primary and its slow pace. It also waits for that primary while its dates show that it is working through a backlog.
 
 A gap's depth is now counted from the events that were waiting when the search began. And a sender whose message takes 2 s to be saved
 goes one at a time, with one more for each that is quicker, so the queue forms in the outbox, where nothing in it is sent twice.
@@ -55,5 +54,9 @@ needlessly meanwhile. The run above came before the rule about keeping the prima
 
 ## Wrong guesses
 
+- **That four primaries failing in turn also proves an overload.** An independent tester had three liars frame the honest ones with junk,
+  become primary, and drip old events, which held a rotation back for 15 s. That evidence is no longer used. The same tester found an older
+  hole: any event that a relay served renewed all its fetches, so a drip of junk kept a rotation for 29 s. Urgent fetches now have a deadline.
+  `tests/hostile/patience.rs` has both, and ten other plots.
 - That the doubled chat was the loop. It was the first, but it was bounded; the packs were not.
 - That the earlier fix had dealt with this. It covered a client that is itself late, and here the clients were idle.

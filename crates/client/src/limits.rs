@@ -86,8 +86,6 @@ pub const SLOWNESS_LASTS: Duration = secs(3);
 pub const STRAIN_WAIT: (Duration, Duration) = (secs(20), secs(3));
 /// A primary that is behind must bring something new this often to be waited for.
 pub const STRAIN_SILENCE: Duration = secs(2);
-/// The strain is over once no primary has been replaced or waited for in this time.
-pub const STRAIN_ENDS: Duration = secs(20);
 /// A relay's standing recovers by half in this time, so that one bad minute is not held against it for ever.
 pub const FORGIVENESS: Duration = secs(600);
 /// Useless announcements that a relay may make before it is believed only when another agrees.
@@ -126,6 +124,9 @@ pub const SEEN_JUST_NOW: usize = 2_048;
 pub const BULK_FETCH: usize = 6;
 /// The least wait for a fetch before asking another relay, for small events and for large.
 pub const FETCH_PATIENCE: (Duration, Duration) = (ms(100), ms(1_000));
+/// For how long a relay that keeps serving is left a fetch of the log, of keys or of anything live. Three liars in turn must
+/// leave time to adopt a rotation in 10 s.
+pub const URGENT_FETCH: Duration = ms(1_200);
 /// A client that is this late in noticing a relay's silence reads on for as long again, before it asks elsewhere.
 pub const LAST_LOOK: Duration = ms(30);
 /// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.

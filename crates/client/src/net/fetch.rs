@@ -7,6 +7,7 @@ use std::time::Duration;
 use folkmoot_protocol::wire::{Filter, ShortId};
 
 use super::link::{Asker, Links, Subscription};
+use super::stream::STREAMS;
 use super::{Lane, Net};
 use crate::io::{Io, Map};
 use crate::limits::*;
@@ -51,6 +52,8 @@ struct Fetch {
     sent: Duration,
     /// When it was sent, or the relay last delivered something wanted.
     progress: Duration,
+    /// Later progress does not count, or a liar could hold up something urgent by serving its own junk drop by drop.
+    latest: Duration,
     /// Its ids have been given to other relays.
     overdue: bool,
     last_look: Duration,
@@ -59,8 +62,8 @@ struct Fetch {
 #[derive(Debug, Default)]
 pub struct Wants {
     all: Map<WantId, Want>,
-    /// Live announcements until the primary has had its chance: of the rest, and of chat.
-    graced: [BinaryHeap<Reverse<Graced>>; 2],
+    /// Each stream's announcements, until the primary has had its chance.
+    graced: [BinaryHeap<Reverse<Graced>>; STREAMS],
     graced_ids: usize,
     primary_unread_until: Duration,
     ready: VecDeque<WantId>,
@@ -109,7 +112,7 @@ impl Net {
         let half_trip = self.links[link].round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
         let due = io.now + self.grace(lane) + half_trip;
         self.wants.graced_ids += ids.len();
-        self.wants.graced[usize::from(lane == Lane::Chat)].push(Reverse(Graced {
+        self.wants.graced[lane as usize].push(Reverse(Graced {
             due,
             link,
             lane,
@@ -202,7 +205,10 @@ impl Net {
 
     pub(super) fn fetch_progressed(&mut self, index: usize, now: Duration) {
         let of_link = (index, Subscription(0))..=(index, Subscription(u64::MAX));
-        self.wants.fetches.range_mut(of_link).for_each(|(_, fetch)| fetch.progress = now);
+        self.wants
+            .fetches
+            .range_mut(of_link)
+            .for_each(|(_, fetch)| fetch.progress = fetch.progress.max(now.min(fetch.latest)));
     }
 
     /// A fetch has ended. `answered` says that the relay claims to have sent all that it has.
@@ -240,7 +246,9 @@ impl Net {
         self.drop_delivered();
         // If we have not read all that the primary sent, it is we who are late, and fetching chat would only slow us
         // more. Control events do not wait for that, or a primary could hide a rotation behind a flood.
-        for (queue, patience) in [Duration::ZERO, UNREAD_GRACE].into_iter().enumerate() {
+        for (queue, patience) in
+            [Duration::ZERO, Duration::ZERO, UNREAD_GRACE].into_iter().enumerate()
+        {
             while let Some(&Reverse(Graced { due, lane, date, .. })) =
                 self.wants.graced[queue].peek()
                 && (self.wants.graced_ids > GRACED_IDS
@@ -336,6 +344,11 @@ impl Net {
             ids.dedup();
             let filter =
                 Filter { short_ids: ids.clone(), limit: Some(ids.len()), ..Filter::default() };
+            let is_live = |&id| {
+                self.wants.all.get(&(lane, id)).is_some_and(|want| want.cause != Cause::Search)
+            };
+            let urgent = matches!(lane, Lane::Control | Lane::Bulk) || ids.iter().any(is_live);
+            let latest = if urgent { io.now + URGENT_FETCH } else { Duration::MAX };
             let subscription = self.links[index].ask(Asker::Fetch, lane, false, &[filter], io);
             self.wants.fetches.insert(
                 (index, subscription),
@@ -344,6 +357,7 @@ impl Net {
                     ids,
                     sent: io.now,
                     progress: io.now,
+                    latest,
                     overdue: false,
                     last_look: Duration::ZERO,
                 },

@@ -13,20 +13,14 @@ use crate::limits::*;
 #[derive(Debug, Default)]
 pub struct Strain {
     /// How much longer than usual the relays take to answer. It is added to every wait for one.
-    pub delay: Duration,
-    /// Primaries replaced since the last calm spell, and when there was last a sign of trouble.
-    replaced: usize,
-    troubled: Duration,
+    delay: Duration,
     /// In each stream, the newest date that the primary has delivered, and when it last delivered anything new.
     reached: [(u64, Duration); STREAMS],
 }
 
 impl Strain {
-    pub fn primary_replaced(&mut self, now: Duration) {
-        if now > self.troubled + STRAIN_ENDS {
-            self.replaced = 0;
-        }
-        (self.replaced, self.troubled, self.reached) = (self.replaced + 1, now, Default::default());
+    pub fn primary_replaced(&mut self) {
+        self.reached = Default::default();
     }
 
     pub fn primary_delivered(&mut self, lane: Lane, date: u64, now: Duration) {
@@ -35,8 +29,8 @@ impl Strain {
         }
     }
 
-    pub fn is_general(&self, now: Duration) -> bool {
-        !self.delay.is_zero() || self.replaced > PROMPT_RELAYS && now <= self.troubled + STRAIN_ENDS
+    pub fn is_general(&self) -> bool {
+        !self.delay.is_zero()
     }
 }
 
@@ -58,7 +52,7 @@ impl Net {
 
     /// Whether to go on waiting for events of `date`, which were to be fetched at `due`.
     pub(super) fn primary_is_coming(
-        &mut self,
+        &self,
         lane: Lane,
         date: u64,
         due: Duration,
@@ -67,13 +61,9 @@ impl Net {
         let (reached, at) = self.strain.reached[lane as usize];
         // Dates are whole seconds, and an announcement has only its oldest.
         let behind = reached.saturating_add(2) <= io.unix_s() && reached <= date.saturating_add(1);
-        let coming = behind
-            && self.strain.is_general(io.now)
-            && !io.due((at + STRAIN_SILENCE).min(due + longest(lane)));
-        if coming {
-            self.strain.troubled = io.now;
-        }
-        coming
+        behind
+            && self.strain.is_general()
+            && !io.due((at + STRAIN_SILENCE).min(due + longest(lane)))
     }
 }
 

@@ -166,8 +166,11 @@ impl Net {
     pub(super) fn drive_streams(&mut self, io: &mut Io) {
         let primary = self.primary();
         let new_primary = std::mem::replace(&mut self.last_primary, primary) != primary;
+        if new_primary {
+            self.strain.primary_replaced();
+        }
         // Prompt announcements cost several times as much, and are for catching liars.
-        let wary = new_primary && !self.strain.is_general(io.now);
+        let wary = new_primary && !self.strain.is_general();
         let blameless = primary.is_some_and(|primary| self.links[primary].misses <= MISS_WEIGHT);
         let is_staff = !self.streams[Lane::Desk as usize].addresses.is_empty();
         for (lane, stream) in Lane::ALL.into_iter().zip(&mut self.streams) {
@@ -322,15 +325,14 @@ impl Net {
         let link = &mut self.links[primary];
         link.withheld += 1;
         // While all are slow, another would be no better, and changing over costs them more.
-        if self.last_primary != Some(primary) || !self.strain.delay.is_zero() {
+        if self.last_primary != Some(primary) || self.strain.is_general() {
             return;
         }
         link.missed(io.now);
         if link.misses >= PRIMARY_MISSES {
             link.failed_on = Some((id, io.now));
-            self.strain.primary_replaced(io.now);
             self.demote(primary);
-        } else if link.misses > MISS_WEIGHT && !self.strain.is_general(io.now) {
+        } else if link.misses > MISS_WEIGHT {
             self.streams[lane as usize].pace.distrust(io);
         }
     }
