@@ -63,3 +63,9 @@ Plots gained crowds and the small quorum at da94bb1, so a seed before that is an
 | ff9bc78 | 0..100100 | 40 | Bugs 15 onwards, and seven false alarms. Eight minutes on 88 cores |
 | 1c792de | 0..100100 | 0 | |
 | 051d0a8 | 0..100100 | 0 | After the last change to the client |
+
+## Let back in on both sides
+
+Seed 4253 at abf1e1b: during a partition, with a send quorum of three, a member left and was readmitted on each side. Both leaves had been
+answered, but neither admission was after both, so by rule 6 every client agreed that it was out. Its own client had seen itself admitted
+and asked no more. We could have had the checker excuse that, but both sides had decided to let it in, so a steward now admits it once more.

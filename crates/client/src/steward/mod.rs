@@ -10,6 +10,7 @@ mod housekeeping;
 mod presence;
 mod rotation;
 mod schedule;
+mod stranded;
 
 use std::collections::BTreeMap;
 
@@ -24,6 +25,7 @@ use self::handover::Handover;
 use self::housekeeping::Housekeeping;
 use self::presence::Presence;
 use self::rotation::Rotor;
+use self::stranded::Stranded;
 use crate::cargo::Cargo;
 use crate::catch_up::CatchUp;
 use crate::core::Core;
@@ -58,6 +60,7 @@ pub struct Steward {
     rotors: BTreeMap<Scope, Rotor>,
     housekeeping: Housekeeping,
     citations: Citations,
+    stranded: Stranded,
 }
 
 impl Steward {
@@ -72,6 +75,7 @@ impl Steward {
             rotors: BTreeMap::new(),
             housekeeping: Housekeeping::default(),
             citations: Citations::default(),
+            stranded: Stranded::default(),
         }
     }
 
@@ -232,6 +236,7 @@ impl Steward {
             // Whoever is admitted during a rotation is left out of it.
             let rotating = self.rotors.get(&Scope::Community).is_some_and(Rotor::is_dealing);
             self.desk.drive(core, &mut tools, &self.presence, &mut self.handover, rotating);
+            self.stranded.drive(core, &mut tools, &self.presence);
             self.housekeeping.drive(core, &mut tools, &self.presence);
         }
     }

@@ -197,3 +197,23 @@ fn an_account_whose_admission_turns_out_void_is_locked_out() {
     moot.wait(60);
     assert_eq!(moot.epoch(), epoch);
 }
+
+#[test]
+fn a_member_who_is_let_back_in_on_both_sides_of_a_fork_is_in() {
+    let mut moot = Moot::new();
+    let (scope, member) = (Scope::Community, moot.key(XAN));
+    let kick = Action::Kick { scope, targets: vec![member], left: true, reason: None };
+    let members = vec![Admission { member, identity: None }];
+    let admit = Action::Admit { scope, invite: None, members, names: None };
+    let sides =
+        [ANN, MEG].map(|by| (by, moot.draft(by, kick.clone()), moot.draft(by, admit.clone())));
+    for (by, kick, admit) in sides {
+        let parents = vec![moot.forge(by, kick)];
+        moot.forge(by, Draft { parents, ..admit });
+    }
+    moot.wait(15);
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("welcome back") });
+    moot.wait(2);
+    assert!(moot.fold(YUL).is_member(scope, member));
+    assert_eq!(moot.shown(XAN), ["welcome back"]);
+}

@@ -1,0 +1,54 @@
+//! Admitting once more whoever was removed and let back in on both sides of a fork.
+//!
+//! Each removal has then been answered, but no one admission is after both, so the fold leaves the account out. Its
+//! client has seen itself admitted and asks no more.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, Admission, Permissions};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::limits::MAX_BATCH;
+
+use super::Tools;
+use super::presence::Presence;
+use crate::core::Core;
+use crate::limits::*;
+
+/// Each with when we noticed.
+#[derive(Debug, Default)]
+pub struct Stranded(BTreeMap<MemberKey, (Admission, Duration)>);
+
+impl Stranded {
+    pub fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, presence: &Presence) {
+        for event in &core.news.placed {
+            if let Action::Admit { scope: Scope::Community, members, .. } = event.action()
+                && core.authority.verdict(event.id()).is_some_and(|verdict| verdict.counts())
+            {
+                let found = members.iter().filter(|each| is_stranded(core, each.member));
+                self.0.extend(found.map(|each| (each.member, (*each, core.io.now))));
+            }
+        }
+        self.0.retain(|&member, _| is_stranded(core, member));
+        let Some(since) = self.0.values().map(|(_, since)| *since).min() else { return };
+        let Some(turn) = presence.turn(core, Scope::Community, Permissions::ADMIT) else { return };
+        core.net.attend(&core.io);
+        if core.io.due(since + TURN * (turn + 1)) && tools.ready {
+            let all: Vec<_> =
+                std::mem::take(&mut self.0).into_values().map(|(each, _)| each).collect();
+            for batch in all.chunks(MAX_BATCH) {
+                let (scope, members) = (Scope::Community, batch.to_vec());
+                _ = tools
+                    .signer
+                    .sign(core, Action::Admit { scope, invite: None, members, names: None });
+            }
+        }
+    }
+}
+
+fn is_stranded(core: &Core, member: MemberKey) -> bool {
+    !core.authority.is_member(Scope::Community, member) && {
+        let removals = core.authority.removals(Scope::Community, member);
+        !removals.is_empty() && removals.iter().all(|removal| !removal.stands)
+    }
+}
