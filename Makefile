@@ -42,7 +42,7 @@ bench: tools $(PLOTTER)
 	scripts/bench $(TARGET)/release '$(or $(ONLY),*)'
 	$(MAKE) plots
 
-# Redraws docs/plots from results/runs.jsonl.
+# Redraws docs/plots from results/.
 plots: $(PLOTTER)
 	$(PLOTTER)/bin/python scripts/plot
 

@@ -84,6 +84,22 @@ the other twelve held. The run has not been repeated, and we do not know whether
 - After a one-way partition heals, the p99 is 2 to 4 s for two or three seconds.
 - In runs 5 and 7 one sender's median was 1.8 to 3 s. We did not find out why.
 
+## Asking for 1,000
+
+With the overload mended on one machine, we asked again. The provider's allowance changes from minute to minute.
+
+| UTC, on the day of the runs | Asked for | Offered |
+| --- | --- | --- |
+| 06:28 | 101 | 41: runs 5 and 6 |
+| 06:48 | 101 | 33: run 7 |
+| 07:13 | 1,000 | 3 |
+| 07:20 | 1,000 | None |
+| 07:30 | 500 | None |
+| 07:40 | 400 | 6 |
+
+Fewer than nine cannot give each relay a VM, and two relays behind one tunnel would fill it with no fault at all. So run 6 is the one in
+[results/many-machines.json](../results/many-machines.json). Whether the mended client survives it is not known.
+
 ## For a larger run
 
 - Ten residents who share nothing warm up in 6 s of one core, and 30 s is enough to allow. Under `ten`'s load they take 0.2 of it, and 570 MB.
