@@ -57,6 +57,7 @@ needlessly meanwhile. The run above came before the rule about keeping the prima
 - **That four primaries failing in turn also proves an overload.** An independent tester had three liars frame the honest ones with junk,
   become primary, and drip old events, which held a rotation back for 15 s. That evidence is no longer used. The same tester found an older
   hole: any event that a relay served renewed all its fetches, so a drip of junk kept a rotation for 29 s. Urgent fetches now have a deadline.
-  `tests/hostile/patience.rs` has both, and ten other plots.
+  A second tester then had two liars stall and refuse in turn, for 38 s, since only an empty answer sent a fetch on to a new relay. Now any
+  holder that has not been asked goes first. `tests/hostile/patience.rs` has all three, among other plots.
 - That the doubled chat was the loop. It was the first, but it was bounded; the packs were not.
 - That the earlier fix had dealt with this. It covered a client that is itself late, and here the clients were idle.

@@ -126,7 +126,7 @@ pub const BULK_FETCH: usize = 6;
 pub const FETCH_PATIENCE: (Duration, Duration) = (ms(100), ms(1_000));
 /// For how long a relay that keeps serving is left a fetch of the log, of keys or of anything live. Three liars in turn must
 /// leave time to adopt a rotation in 10 s.
-pub const URGENT_FETCH: Duration = ms(1_200);
+pub const URGENT_FETCH: Duration = ms(800);
 /// A client that is this late in noticing a relay's silence reads on for as long again, before it asks elsewhere.
 pub const LAST_LOOK: Duration = ms(30);
 /// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.

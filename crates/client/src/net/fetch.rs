@@ -28,6 +28,8 @@ pub struct Want {
     pub cause: Cause,
     holders: Links,
     tried: Links,
+    /// Those too that stalled or refused. They may be asked again, but only after the others.
+    asked: Links,
     /// The link whose allowance this takes up.
     first: usize,
     /// Every holder that has not failed is out of reach.
@@ -183,7 +185,9 @@ impl Net {
         }
         link.wanted += 1;
         let (holders, tried) = (Links::only(index), Links::default());
-        self.wants.all.insert(id, Want { cause, holders, tried, first: index, parked: false });
+        self.wants
+            .all
+            .insert(id, Want { cause, holders, tried, asked: tried, first: index, parked: false });
         // A backlog of chat must not keep a ban or a key waiting.
         match (id.0, cause) {
             (Lane::Control, Cause::Live(_)) | (Lane::Desk, _) => self.wants.ready.push_front(id),
@@ -275,12 +279,14 @@ impl Net {
     fn hedge(&mut self, io: &mut Io) {
         let overload = self.grace(Lane::Chat) * 2;
         let allowances = Lane::ALL.map(|lane| self.allowance(lane));
+        // A relay chooses its own round trip, so it is believed only up to a little over the nearest one's.
+        let believable = (self.round_trip() * 2 + FETCH_PATIENCE.0).min(FETCH_PATIENCE.1);
         for (&(index, _), fetch) in
             self.wants.fetches.iter_mut().filter(|(_, fetch)| !fetch.overdue)
         {
             let least = if fetch.lane == Lane::Bulk { FETCH_PATIENCE.1 } else { FETCH_PATIENCE.0 };
             let patience =
-                least + self.links[index].round_trip.unwrap_or_default().min(FETCH_PATIENCE.1) * 3;
+                least + self.links[index].round_trip.unwrap_or_default().min(believable) * 3;
             let patience = patience.max(overload) + allowances[fetch.lane as usize];
             if io.is_overdue(fetch.progress + patience, &mut fetch.last_look) {
                 fetch.overdue = true;
@@ -312,6 +318,9 @@ impl Net {
         {
             let Some(want) = self.wants.all.get_mut(&id) else { continue };
             let untried = want.holders.without(want.tried);
+            let fresh =
+                untried.without(want.asked).without(stalled).without(Links::ALL.without(open));
+            let candidates = if fresh.is_empty() { untried } else { fresh };
             if untried.is_empty() {
                 self.arrived(&id);
                 self.stirred = true;
@@ -319,7 +328,8 @@ impl Net {
                 want.parked = true;
                 self.wants.parked.insert(id);
                 self.stirred = true;
-            } else if let Some(index) = order.iter().copied().find(|&index| untried.has(index)) {
+            } else if let Some(index) = order.iter().copied().find(|&index| candidates.has(index)) {
+                want.asked.add(index);
                 let batch = batches.entry((index, id.0)).or_default();
                 batch.push(id.1);
                 if batch.len()
