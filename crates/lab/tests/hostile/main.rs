@@ -4,6 +4,7 @@ mod eclipse;
 mod fuzz;
 mod moot;
 mod outsiders;
+mod patience;
 mod relays;
 mod returning;
 mod staff;

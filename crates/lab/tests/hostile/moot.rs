@@ -27,7 +27,7 @@ pub const MEG: usize = 2;
 pub const XAN: usize = 3;
 pub const YUL: usize = 4;
 
-const TICK: Duration = Duration::from_millis(20);
+pub const TICK: Duration = Duration::from_millis(20);
 
 /// The link over which hostile envelopes arrive. Nobody hears its answers.
 const ATTACKER: usize = usize::MAX - 1;
