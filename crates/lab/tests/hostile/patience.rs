@@ -36,6 +36,8 @@ enum Trick {
     Drip,
     /// They leave every search open, and keep their connections alive.
     Mute,
+    /// They answer everything 1.3 s late, to be given longer for a fetch, and refuse each fetch once it is overdue.
+    Refuse,
     /// An honest relay answers nothing, which makes four that are slow.
     Hung,
 }
@@ -83,7 +85,11 @@ impl Wire {
     fn lie(&mut self, plot: Plot, Passing { relay, cause, frame, .. }: Passing<'_>) -> Vec<String> {
         if cause.contains("short_ids") {
             if is(&frame, "EOSE") {
-                self.fetches.push((relay, subscription(cause)));
+                let fetch = subscription(cause);
+                self.fetches.push((relay, fetch));
+                if plot.has(Refuse) {
+                    self.delay(160, relay, format!(r#"["CLOSED","{fetch}","error: busy"]"#));
+                }
             }
             return Vec::new();
         }
@@ -95,6 +101,10 @@ impl Wire {
             }
             (true, false) => Vec::new(),
             _ if is_search && plot.has(Mute) => Vec::new(),
+            (false, _) if plot.has(Refuse) => {
+                self.delay(65, relay, frame);
+                Vec::new()
+            }
             _ => vec![frame],
         }
     }
@@ -128,8 +138,9 @@ impl Siege {
                 return shared.borrow_mut().lie(plot, passing);
             }
             if Some(passing.relay) != hung {
-                // The liars are nearer.
-                shared.borrow_mut().delay(2, passing.relay, passing.frame);
+                // The liars are nearer. To be first though they seem far, they need the honest to linger, as real ones do.
+                let ticks = if plot.has(Refuse) && is(&passing.frame, "HAVE") { 6 } else { 2 };
+                shared.borrow_mut().delay(ticks, passing.relay, passing.frame);
             }
             Vec::new()
         });
@@ -208,6 +219,13 @@ impl Siege {
     }
 
     fn prepare(&mut self) {
+        if self.plot.has(Refuse) {
+            // The round trips on record rise slowly, with each late answer.
+            for _ in 0..30 {
+                self.moot.command(YUL, Command::Typing);
+                self.pass(200);
+            }
+        }
         if self.plot.has(Frame) {
             self.frame_the_honest();
         }
@@ -358,6 +376,11 @@ fn liars_that_frame_the_honest_and_feign_a_backlog_at_the_desk() {
 #[test]
 fn a_liar_that_drips_junk_while_it_stalls() {
     withstand(&[Drip]);
+}
+
+#[test]
+fn slow_liars_that_stall_and_refuse_in_turn() {
+    withstand(&[Stall, Refuse]);
 }
 
 #[test]
