@@ -23,7 +23,7 @@ its record, and is destroyed 20 to 30 s later.
 ## The runs
 
 These are all that were started. All had Tidewater's history of 40,000 members, all but the controls its three liars, and the 8 relays
-had VMs of their own. One more VM gathered the records and merged them. Traffic went through a user-space tunnel, one thread on each VM, with an
+had VMs of their own. One more VM gathered the records and merged them, except in run 8, where a relay's did. Traffic went through a user-space tunnel, one thread on each VM, with an
 MTU of 60,000. The processors were AMD EPYC, shared with other tenants.
 
 **We could not have 100 machines.** Asked for 101, twenty minutes apart, the provider offered 41 and then 33. So `hundred.toml` has
@@ -38,6 +38,7 @@ not been played on the 92 one-core workers that it was written for.
 | 5 | 8 of 4 cores, 32 of 3 | `tidewater-short` | 9ed0da2 | All held | 21, 85 | Passed, and met every limit |
 | 6 | The same | **Tidewater**, a relay without power from 200 to 260 s | 9ed0da2 | **Six broken** | 62, infinite | [Below](#tidewater-tips-over-at-a-rotation) |
 | 7 | 8 of 2 cores, 24 of 3 | `hundred`, every fault | 213d55f | All held | 16, 223 | Passed, with no repair by hand |
+| 8 | 8 and 41, of 8 cores | **Tidewater**, a relay without power from 200 to 260 s | ac1fe33 | **Two broken** | 45, 12,583 | [Below](#tidewater-again-sharing-nothing) |
 
 Nobody shared anything, except in runs 5 and 6. "Every fault" is, in 240 s under load and through a ban wave: three power cuts on
 relays; a slow disk, a full disk, a pause and a clock two hours out, each on a relay and on workers; a two-way partition that leaves
@@ -45,7 +46,7 @@ the majority three liars and two honest relays; a one-way partition in each dire
 a relay destroyed. Run 7 checked 12.9 million deliveries and 961,000 acknowledgements and fetches. Its slowest adoption took 3.1 s.
 
 Runs 2 and 3 are the control. A preloaded library made `fsync` do nothing, which shows that the cuts do lose unsynced writes and that
-the checker sees it. In runs 1, 4, 6 and 7 the unmodified relay lost power ten times in all, and lost nothing that it had acknowledged.
+the checker sees it. In runs 1, 4, 6, 7 and 8 the unmodified relay lost power eleven times in all, and lost nothing that it had acknowledged.
 
     moot-lab worker scenarios/machines/hundred.toml --share-nothing --troubles scenarios/machines/hundred-on-24.troubles.toml ...
 
@@ -73,7 +74,7 @@ For 220 s the median second's p99 was 57 ms. The power cut cost one second at 39
 It never recovered, even in the 50 s after the load stopped. By then the tunnels had room, but the relays used 2 to 2.5 cores instead of
 one and took in three to five times the bytes, and stewards had made 20 rotations in all. So the clients' own requests kept the overload
 going; which requests, we did not see. `adoption`, `convergence`, `sends_complete`, `delivery`, `silence` and `lockout` were broken, and
-the other twelve held. The run has not been repeated, and we do not know whether it would have tipped without the power cut.
+the other twelve held. That commit was not played again, and we do not know whether it would have tipped without the power cut.
 
 ## Slow, though no promise is broken
 
@@ -96,9 +97,39 @@ With the overload mended on one machine, we asked again. The provider's allowanc
 | 07:20 | 1,000 | None |
 | 07:30 | 500 | None |
 | 07:40 | 400 | 6 |
+| 07:50 | 250 | 49: run 8 |
 
-Fewer than nine cannot give each relay a VM, and two relays behind one tunnel would fill it with no fault at all. So run 6 is the one in
-[results/many-machines.json](../results/many-machines.json). Whether the mended client survives it is not known.
+Fewer than nine cannot give each relay a VM, so we waited.
+
+## Tidewater again, sharing nothing
+
+Run 8 is [results/many-machines.json](../results/many-machines.json), and is [plotted](../docs/performance.md#on-many-machines). It came after
+the client was taught [to recover from an overload](recovering-from-overload.md). It failed, by far less than run 6, and missed six of its eight limits.
+
+- **`adoption`, twice.** Members took 13.5 and 20.8 s over the rotations saved at 217 and 331 s.
+- **`delivery`, three times.** One reader never showed three messages, in two channels, sent between 235.53 and 235.98 s. It had 215 s, the
+  last 85 of them calm, so this looks like a hole in what a client fetches again and not like slowness. The cause is not known.
+- 44,855 of the 225 million timed pairs are infinite. The checker counts no others as violations, and we did not look into them.
+
+It tipped between 202 and 205 s, at the cut itself: the returners came at 210 s and the next rotation at 216 s. Readers had favoured the relay
+that died. It was sending 286 MB/s, against 73 from the one whose host withheld 3.5 of its 8 cores. For each running relay:
+
+| Seconds | 100 to 195 | 200 to 255 | 270 to 360 | 365 to 400 | 405 to 445, no load |
+| --- | --- | --- | --- | --- | --- |
+| Honest: thousands of packets in, a second | 20 to 31 | 41 to 51 | 39 to 55 | 22 to 27 | 1 to 4 |
+| … the tunnel's thread | 47 to 78% | 82 to 92% | 88 to 96% | 57 to 69% | 12 to 31% |
+| … retransmissions a second | 30 to 34 | 1,100 to 1,800 | 400 to 3,900 | 800 to 1,000 | 0 to 7 |
+| … MB in, a second | 4.5 to 5.0 | 7.5 to 9.9 | 7.7 to 10.6 | 4.6 to 5.7 | 0.2 to 2.1 |
+| … MB out | 73 to 286 | 154 to 254 | 171 to 231 | 142 to 193 | **3 to 120** |
+| … cores | 0.9 to 1.1 | 1.9 to 2.0 | 1.9 to 4.0 | 1.2 to 4.4 | **0.1 to 4.2** |
+| Liars: MB out | 26 to 36 | 96 to 228 | 89 to 160 | 14 to 29 | under 1 |
+
+So the tunnels gave way, and the relays' cores did not. But the clients doubled what they sent, to every relay, and kept it so for 100 s after the
+eighth was back. From 203 to 365 s the median second had a p50 of 1.0 s and a p99 of 21 s. It ended when the bans did.
+
+**Some clients never stopped asking.** With the load over, three relays went on sending 270 MB/s between them, no less at the end than at first,
+and the one that had lost power spent 4.2 cores on it. About half of the workers took 6 to 23 MB/s, the same ones throughout, and the rest 2 to 5.
+We did not see which request it is. No promise covers it, and it may be part of why recovery took so long.
 
 ## For a larger run
 
@@ -106,3 +137,4 @@ Fewer than nine cannot give each relay a VM, and two relays behind one tunnel wo
 - A worker needs 8 MB of the history, and a relay 370 MB.
 - Run 6 left 381 MB, gathered in 14 s, and took 116 s to merge on 4 cores. The checker folded each of 321 different heads in turn, and now
   does so on every core. That has been checked to give the same report on run 7, which is too small to show a gain.
+- Run 8's members, who shared nothing, used 154 cores and 500 GB in all, and 20 MB of disk each. Its 230 MB of records were merged in 17 s on 8 cores.
