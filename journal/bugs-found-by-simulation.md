@@ -69,3 +69,5 @@ Plots gained crowds and the small quorum at da94bb1, so a seed before that is an
 Seed 4253 at abf1e1b: during a partition, with a send quorum of three, a member left and was readmitted on each side. Both leaves had been
 answered, but neither admission was after both, so by rule 6 every client agreed that it was out. Its own client had seen itself admitted
 and asked no more. We could have had the checker excuse that, but both sides had decided to let it in, so a steward now admits it once more.
+An independent tester then showed that a rogue moderator could stage that for someone kicked, and have an honest steward's admission outlast
+its own demotion. So it is done only for an account that has only ever left, by a steward who admitted it before. Others must ask again.

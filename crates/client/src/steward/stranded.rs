@@ -1,12 +1,16 @@
-//! Admitting once more whoever was removed and let back in on both sides of a fork.
+//! Admitting once more whoever left and was let back in on both sides of a fork.
 //!
-//! Each removal has then been answered, but no one admission is after both, so the fold leaves the account out. Its
+//! Each leave has then been answered, but no one admission is after both, so the fold leaves the account out. Its
 //! client has seen itself admitted and asks no more.
+//!
+//! Our admission will stand even if the others turn out void. So it is only for an account that was never put out, and
+//! that we have admitted before: otherwise a moderator about to be demoted could have us vouch for anyone.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::control::{Action, Admission, Permissions};
+use folkmoot_protocol::control::{Action, Admission, ControlEvent, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
@@ -14,6 +18,7 @@ use super::Tools;
 use super::presence::Presence;
 use crate::core::Core;
 use crate::limits::*;
+use crate::rules;
 
 /// Each with when we noticed.
 #[derive(Debug, Default)]
@@ -49,6 +54,11 @@ impl Stranded {
 fn is_stranded(core: &Core, member: MemberKey) -> bool {
     !core.authority.is_member(Scope::Community, member) && {
         let removals = core.authority.removals(Scope::Community, member);
-        !removals.is_empty() && removals.iter().all(|removal| !removal.stands)
+        let ours = |admission: &&Arc<ControlEvent>| admission.signer() == core.key();
+        !removals.is_empty()
+            && removals
+                .iter()
+                .all(|removal| !removal.stands && rules::is_leave(removal.event.action()))
+            && core.authority.admissions(Scope::Community, member).iter().any(ours)
     }
 }

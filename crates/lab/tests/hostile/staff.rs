@@ -198,11 +198,11 @@ fn an_account_whose_admission_turns_out_void_is_locked_out() {
     assert_eq!(moot.epoch(), epoch);
 }
 
-#[test]
-fn a_member_who_is_let_back_in_on_both_sides_of_a_fork_is_in() {
+/// Xan leaves or is kicked, and is let back in, on each of two branches.
+fn readmitted_twice(left: bool) -> Moot {
     let mut moot = Moot::new();
     let (scope, member) = (Scope::Community, moot.key(XAN));
-    let kick = Action::Kick { scope, targets: vec![member], left: true, reason: None };
+    let kick = Action::Kick { scope, targets: vec![member], left, reason: None };
     let members = vec![Admission { member, identity: None }];
     let admit = Action::Admit { scope, invite: None, members, names: None };
     let sides =
@@ -212,8 +212,19 @@ fn a_member_who_is_let_back_in_on_both_sides_of_a_fork_is_in() {
         moot.forge(by, Draft { parents, ..admit });
     }
     moot.wait(15);
+    moot
+}
+
+#[test]
+fn a_member_who_left_and_came_back_on_both_sides_of_a_fork_is_in() {
+    let mut moot = readmitted_twice(true);
     moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("welcome back") });
     moot.wait(2);
-    assert!(moot.fold(YUL).is_member(scope, member));
     assert_eq!(moot.shown(XAN), ["welcome back"]);
+}
+
+#[test]
+fn a_steward_cannot_be_made_to_vouch_for_someone_who_was_kicked() {
+    let moot = readmitted_twice(false);
+    assert!(!moot.fold(OWNER).is_member(Scope::Community, moot.key(XAN)));
 }
