@@ -59,7 +59,7 @@ pub struct Reader {
     /// Envelopes under keys that we lack, or that came while we were catching up.
     locked: BTreeMap<(EpochRef, Option<EpochRef>), VecDeque<Locked>>,
     locked_bytes: usize,
-    /// The date of the first envelope under each key that there was no room for, to fetch them again once we can.
+    /// The date of the oldest envelope under each key that there was no room for, to fetch them again once we can.
     dropped: BTreeMap<(EpochRef, Option<EpochRef>), u64>,
     /// Whether anything has happened that could open one of them.
     retry: bool,
@@ -156,12 +156,15 @@ impl Reader {
             let history = envelopes.iter().filter(|envelope| envelope.way == Way::History).count();
             self.overflowed += history;
             self.junk += (envelopes.len() - history) as u64;
-            let first = envelopes.iter().find(|envelope| envelope.way != Way::History);
-            if let Some((key, first)) =
-                victim.zip(first).filter(|((epoch, _), _)| named(epoch) || !core.informed)
+            // A backlog comes after what is live, so the first need not be the oldest.
+            let chat = envelopes.iter().filter(|envelope| envelope.way != Way::History);
+            let oldest = chat.map(|envelope| envelope.date).min();
+            if let Some((key, oldest)) =
+                victim.zip(oldest).filter(|((epoch, _), _)| named(epoch) || !core.informed)
                 && self.dropped.len() < HELD.1
             {
-                self.dropped.entry(key).or_insert(first.date);
+                let date = self.dropped.entry(key).or_insert(oldest);
+                *date = oldest.min(*date);
             }
         }
     }
