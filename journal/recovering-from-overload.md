@@ -35,7 +35,7 @@ failed to recover, with no build running.
 - **Believe what more relays do than can be liars.** Chosen. Three of eight can be slow on purpose, but the fourth slowest is honest.
 
 So the client measures how long its questions are taking on each relay, open ones included, and the fourth slowest, less what is
-usual, is the **strain** (`net/strain.rs`). Twice that is added to every wait for a relay: up to 20 s, and 3 s for control events. Under
+usual, is the **strain** (`net/strain.rs`). Twice that is added to every wait for a relay: up to 10 s, and 3 s for control events. Under
 strain it keeps its primary and its slow pace. It also waits for that primary while its dates show that it is working through a backlog.
 
 A gap's depth is now counted from the events that were waiting when the search began. And a sender whose message takes 2 s to be saved

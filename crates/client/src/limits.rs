@@ -82,8 +82,9 @@ pub const UNREAD_GRACE: Duration = secs(4);
 pub const USUAL_SLOWNESS: (Duration, Duration) = (ms(200), ms(1_500));
 /// How long a slow answer is remembered.
 pub const SLOWNESS_LASTS: Duration = secs(3);
-/// The most that strain adds to a wait, and to one for control events, which leaves time to adopt a rotation in 10 s.
-pub const STRAIN_WAIT: (Duration, Duration) = (secs(20), secs(3));
+/// The most that strain adds to a wait, and to one for control events, which leaves time to adopt a rotation in 10 s. The
+/// first is inside `RESUME_SLACK_S`, so that a restart reads again whatever was being waited for.
+pub const STRAIN_WAIT: (Duration, Duration) = (secs(10), secs(3));
 /// A primary that is behind must bring something new this often to be waited for.
 pub const STRAIN_SILENCE: Duration = secs(2);
 /// A relay's standing recovers by half in this time, so that one bad minute is not held against it for ever.
@@ -124,9 +125,11 @@ pub const SEEN_JUST_NOW: usize = 2_048;
 pub const BULK_FETCH: usize = 6;
 /// The least wait for a fetch before asking another relay, for small events and for large.
 pub const FETCH_PATIENCE: (Duration, Duration) = (ms(100), ms(1_000));
-/// For how long a relay that keeps serving is left a fetch of the log, of keys or of anything live. Three liars in turn must
-/// leave time to adopt a rotation in 10 s.
-pub const URGENT_FETCH: Duration = ms(800);
+/// For how long a relay that keeps serving is left a fetch: of the log, of keys or of anything live, and of the rest. Three
+/// liars in turn must leave time to adopt a rotation in 10 s.
+pub const FETCH_DEADLINE: (Duration, Duration) = (ms(800), secs(5));
+/// Messages of a backlog that are fetched at once: a quarter of a second of a phone's line.
+pub const BACKLOG_IN_FLIGHT: usize = 1_000;
 /// A client that is this late in noticing a relay's silence reads on for as long again, before it asks elsewhere.
 pub const LAST_LOOK: Duration = ms(30);
 /// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.

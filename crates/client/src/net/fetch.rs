@@ -54,7 +54,7 @@ struct Fetch {
     sent: Duration,
     /// When it was sent, or the relay last delivered something wanted.
     progress: Duration,
-    /// Later progress does not count, or a liar could hold up something urgent by serving its own junk drop by drop.
+    /// Later progress does not count, or a liar could hold a fetch up by serving its own junk drop by drop.
     latest: Duration,
     /// Its ids have been given to other relays.
     overdue: bool,
@@ -69,6 +69,8 @@ pub struct Wants {
     graced_ids: usize,
     primary_unread_until: Duration,
     ready: VecDeque<WantId>,
+    /// Those of them that can wait, and have to until less is on its way.
+    deferred: VecDeque<WantId>,
     parked: BTreeSet<WantId>,
     fetches: BTreeMap<(usize, Subscription), Fetch>,
 }
@@ -152,12 +154,12 @@ impl Net {
         }
     }
 
-    /// Notes that a relay holds an event. Says whether we are now waiting for it.
+    /// Notes that a relay holds an event, which if live may be `age_s` old by now. Says whether we are now waiting for it.
     pub(super) fn announced(
         &mut self,
         index: usize,
         id: WantId,
-        cause: Cause,
+        (cause, age_s): (Cause, u64),
         io: &mut Io,
     ) -> bool {
         if self.seen[id.0 as usize].contains(&id.1) {
@@ -173,14 +175,17 @@ impl Net {
             return true;
         }
         if cause != Cause::Search && self.is_doubted(index, io.now) {
-            let ignored = &mut self.links[index].listening[id.0 as usize].ignored;
-            io.due(*ignored.get_or_insert(io.now) + IGNORED.0);
+            let listening = &mut self.links[index].listening[id.0 as usize];
+            let since = *listening.ignored.get_or_insert(io.now);
+            let before_s = age_s.saturating_sub((io.now - since).as_secs());
+            listening.ignored_before_s = listening.ignored_before_s.max(before_s);
+            io.due(since + IGNORED.0);
             return false;
         }
         let link = &mut self.links[index];
         if cause != Cause::Search && link.wanted >= WANTS_PER_RELAY {
             // Ask for the lot again once there is room, rather than lose it.
-            self.rewind(id.0, 0, Links::only(index), io);
+            self.rewind(id.0, age_s, Links::only(index), io);
             return false;
         }
         link.wanted += 1;
@@ -262,15 +267,17 @@ impl Net {
                             .clamp(due, due + patience)
                             .max(due + self.allowance(lane)),
                     ) && !self.primary_is_coming(lane, date, due, io))
-                && let Some(Reverse(Graced { link, lane, cause, ids, .. })) =
+                && let Some(Reverse(Graced { link, lane, cause, ids, date, .. })) =
                     self.wants.graced[queue].pop()
             {
                 self.wants.graced_ids -= ids.len();
-                ids.into_iter().for_each(|id| _ = self.announced(link, (lane, id), cause, io));
+                let age_s = self.links[link].unix_s(io).saturating_sub(date).min(STALE_S);
+                ids.into_iter()
+                    .for_each(|id| _ = self.announced(link, (lane, id), (cause, age_s), io));
             }
         }
         self.hedge(io);
-        if !self.wants.ready.is_empty() {
+        if !self.wants.ready.is_empty() || !self.wants.deferred.is_empty() {
             self.assign(io);
         }
     }
@@ -311,6 +318,18 @@ impl Net {
             !stalled.has(index) && under_way[index] < 2 && self.links[index].can_ask(0, io)
         });
 
+        // Every answer queues behind what is on its way, and a backlog of chat could fill a phone's line for seconds.
+        let leisurely = self
+            .wants
+            .fetches
+            .values()
+            .filter(|fetch| !fetch.overdue && matches!(fetch.lane, Lane::Chat | Lane::History));
+        let mut room =
+            BACKLOG_IN_FLIGHT.saturating_sub(leisurely.map(|fetch| fetch.ids.len()).sum());
+        let Wants { ready, deferred, .. } = &mut self.wants;
+        ready.extend(deferred.drain(..room.min(deferred.len())));
+        self.stirred |= room > 0 && !deferred.is_empty() && !order.is_empty();
+
         let mut batches: BTreeMap<(usize, Lane), Vec<ShortId>> = BTreeMap::new();
         let mut later = VecDeque::new();
         while !order.is_empty()
@@ -321,7 +340,11 @@ impl Net {
             let fresh =
                 untried.without(want.asked).without(stalled).without(Links::ALL.without(open));
             let candidates = if fresh.is_empty() { untried } else { fresh };
-            if untried.is_empty() {
+            let can_wait =
+                want.cause == Cause::Search && matches!(id.0, Lane::Chat | Lane::History);
+            if can_wait && room == 0 {
+                self.wants.deferred.push_back(id);
+            } else if untried.is_empty() {
                 self.arrived(&id);
                 self.stirred = true;
             } else if untried == untried.without(open) {
@@ -330,6 +353,7 @@ impl Net {
                 self.stirred = true;
             } else if let Some(index) = order.iter().copied().find(|&index| candidates.has(index)) {
                 want.asked.add(index);
+                room -= usize::from(can_wait);
                 let batch = batches.entry((index, id.0)).or_default();
                 batch.push(id.1);
                 if batch.len()
@@ -358,7 +382,7 @@ impl Net {
                 self.wants.all.get(&(lane, id)).is_some_and(|want| want.cause != Cause::Search)
             };
             let urgent = matches!(lane, Lane::Control | Lane::Bulk) || ids.iter().any(is_live);
-            let latest = if urgent { io.now + URGENT_FETCH } else { Duration::MAX };
+            let latest = io.now + if urgent { FETCH_DEADLINE.0 } else { FETCH_DEADLINE.1 };
             let subscription = self.links[index].ask(Asker::Fetch, lane, false, &[filter], io);
             self.wants.fetches.insert(
                 (index, subscription),

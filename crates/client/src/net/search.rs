@@ -325,7 +325,7 @@ impl Net {
         if method == Method::Frugal {
             // Oldest first, which is the order in which they are of use.
             ids.reverse();
-            ids.retain(|&short| self.announced(link, (lane, short), Cause::Search, io));
+            ids.retain(|&short| self.announced(link, (lane, short), (Cause::Search, 0), io));
             let parts =
                 self.searches.get_mut(&id).into_iter().flat_map(|running| &mut running.parts);
             parts

@@ -32,6 +32,12 @@ impl Strain {
     pub fn is_general(&self) -> bool {
         !self.delay.is_zero()
     }
+
+    /// Whether all are slow, and the primary is still at what happened seconds ago.
+    pub fn is_behind(&self, lane: Lane, io: &Io) -> bool {
+        let is_old = |&(date, _): &(u64, Duration)| date.saturating_add(2) <= io.unix_s();
+        self.is_general() && self.reached.get(lane as usize).is_some_and(is_old)
+    }
 }
 
 impl Net {
@@ -60,9 +66,8 @@ impl Net {
     ) -> bool {
         let (reached, at) = self.strain.reached[lane as usize];
         // Dates are whole seconds, and an announcement has only its oldest.
-        let behind = reached.saturating_add(2) <= io.unix_s() && reached <= date.saturating_add(1);
-        behind
-            && self.strain.is_general()
+        reached <= date.saturating_add(1)
+            && self.strain.is_behind(lane, io)
             && !io.due((at + STRAIN_SILENCE).min(due + longest(lane)))
     }
 }

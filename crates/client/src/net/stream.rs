@@ -43,6 +43,8 @@ pub struct Listening {
     pub resuming: Option<SearchId>,
     /// Since when its announcements have gone unheeded, which becomes a gap after a while.
     pub ignored: Option<Duration>,
+    /// How much older than that the oldest of them was.
+    pub ignored_before_s: u64,
     /// How often that has happened since the relay was last in credit.
     rereads: u32,
 }
@@ -280,7 +282,8 @@ impl Net {
             && let Some(at) = listening.ignored.take_if(|at| io.due(*at + wait))
         {
             listening.rereads += 1;
-            listening.widen(Gap { at, before_s: 0 }, io.now);
+            let before_s = std::mem::take(&mut listening.ignored_before_s);
+            listening.widen(Gap { at, before_s }, io.now);
             link.probe_soon |= lane == Lane::Control;
         }
         let (Some(gap), Some(_)) = (listening.gap, listening.subscription) else { return };
@@ -322,10 +325,11 @@ impl Net {
 
     /// Notes that the primary did not deliver something that another relay did, and replaces it if that is a habit.
     pub(super) fn missed(&mut self, primary: usize, (lane, id): WantId, io: &mut Io) {
+        let behind = self.strain.is_behind(lane, io);
         let link = &mut self.links[primary];
         link.withheld += 1;
-        // While all are slow, another would be no better, and changing over costs them more.
-        if self.last_primary != Some(primary) || self.strain.is_general() {
+        // While all are slow, another would be as far behind. One that is up to date has left the event out.
+        if self.last_primary != Some(primary) || behind {
             return;
         }
         link.missed(io.now);
