@@ -98,6 +98,7 @@ With the overload mended on one machine, we asked again. The provider's allowanc
 | 07:30 | 500 | None |
 | 07:40 | 400 | 6 |
 | 07:50 | 250 | 49: run 8 |
+| 08:14 | 99, to repeat run 8 at aa09da7 | None |
 
 Fewer than nine cannot give each relay a VM, so we waited.
 
@@ -130,6 +131,8 @@ eighth was back. From 203 to 365 s the median second had a p50 of 1.0 s and a p9
 **Some clients never stopped asking.** With the load over, three relays went on sending 270 MB/s between them, no less at the end than at first,
 and the one that had lost power spent 4.2 cores on it. About half of the workers took 6 to 23 MB/s, the same ones throughout, and the rest 2 to 5.
 We did not see which request it is. No promise covers it, and it may be part of why recovery took so long.
+
+296bab0 and aa09da7 are aimed at these failures. They have not been played on many machines, so whether they mend them is not known.
 
 ## For a larger run
 
