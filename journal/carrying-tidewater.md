@@ -50,6 +50,8 @@ share nothing 3.3 and their databases 1.0, relays 7.3, liars 1.2. The kernel is 
 
 ## Wrong guesses
 
+- **That one machine's pass was every machine's.** On 32 EPYC cores the same scenario takes four cores more, and failed three times of three
+  ([performance](../docs/performance.md#every-whole-run)). The client had changed in between too, so a regression is not ruled out.
 - **That it was CPU.** The members use 18% less than when the run failed, and the relays 23%, some of which was the cost of failing.
 - **That idle priority is free.** Linux moves a waiting thread to an idle core at once, but not to one that runs idle-priority work, so
   readers queued behind each other beside cores that they could have had. Pinned as well, the passive members got too little time.

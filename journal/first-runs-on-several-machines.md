@@ -1,5 +1,7 @@
 # First runs on several machines
 
+This is as things stood then. [Later runs](real-faults-on-many-machines.md) had real faults.
+
 **The problem.** Tidewater keeps about 27 of one machine's 32 cores busy, nearly all of them on pretending to be 14,000
 people. More machines should leave room. They are also the rehearsal for a thousand.
 

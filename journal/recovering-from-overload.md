@@ -36,7 +36,7 @@ failed to recover, with no build running.
 
 So the client measures how long its questions are taking on each relay, open ones included, and the fourth slowest, less what is
 usual, is the **strain** (`net/strain.rs`). Twice that is added to every wait for a relay: up to 10 s, and 3 s for control events. Under
-strain it keeps its primary and its slow pace. It also waits for that primary while its dates show that it is working through a backlog.
+strain it keeps its slow pace, and it keeps and waits for a primary whose dates show that it is working through a backlog.
 
 A gap's depth is now counted from the events that were waiting when the search began. And a sender whose message takes 2 s to be saved
 goes one at a time, with one more for each that is quicker, so the queue forms in the outbox, where nothing in it is sent twice.
@@ -44,13 +44,32 @@ goes one at a time, with one more for each that is quicker, so the queue forms i
 In `tests/hostile`, a returner whose relays all lag by 6 s downloads under 1.2 times the usual, where it had downloaded 7 times. A sender
 with no acknowledgements for 30 s seals under 12 envelopes, and had sealed 72.
 
+A backlog of chat is now fetched 1,000 messages at a time. It had been 8,000, which fills a phone's line for seconds, so that a member who
+reconnected put all its own relays under strain. With 32 readers on phones, reconnecting through a wave, the slowest adoption fell from
+1.3 to 0.7 s and the p99 of silence from 1.2 to 0.4 s (one run each, side by side).
+
+## What it has not mended
+
+[On 49 VMs](real-faults-on-many-machines.md) the run that had never recovered now did, but only when the wave ended. On one machine
+`tidewater-relay-killed` fell behind when its relay came back, and did not recover. Neither was traced by purpose as above, which is the next thing to do.
+From reading, a relay's return is a stampede: every member reconnects within 4 s, vets it with lists of authors, and then asks it for the current
+rotation every 50 ms, doubling, until a steward has put that back. A member who has a quorum without it need not hurry over any of this.
+
+Some clients on those VMs were also still drawing large answers from three relays 50 s after the load had stopped, at a rate that did not fall. That
+looks like a search that starts again for ever. It has not been found.
+
+One reader on those VMs never showed three messages. By reading we found two ways in which that could happen, and closed both, but neither is
+shown to be the cause and neither has a test. An announcement that was waited for and then not heeded was read again from that moment and not from
+its own date. And chat that overflowed while the log was being read was fetched again from the first envelope's date, not the oldest's.
+
 ## What it costs
 
 Three liars and one honest relay that hangs can pass for an overload, and hold a reader's chat back until the dead connections are
 dropped, within 10 s. Three alone cannot. Both have a test.
 
 Recovery is still slow: half a minute for a stop of 6 s, with relays that were three quarters busy. A quarter of chat is still fetched
-needlessly meanwhile. The run above came before the rule about keeping the primary, which was aimed at that and is not measured singly.
+needlessly meanwhile. The run above came before the rule about keeping the primary, which was aimed at that and is not measured singly. At first that rule kept
+any primary, a liar too, which may have had a part in the failed runs at 6fdccc0 and 2cc5b5d.
 
 ## Wrong guesses
 
