@@ -62,7 +62,7 @@ Plots gained crowds and the small quorum at da94bb1, so a seed before that is an
 | 6643d84 | 2500..5500, `--insider` | 0 | |
 | ff9bc78 | 0..100100 | 40 | Bugs 15 onwards, and seven false alarms. Eight minutes on 88 cores |
 | 1c792de | 0..100100 | 0 | |
-| 051d0a8 | 0..100100 | 0 | After the last change to the client |
+| 051d0a8 | 0..100100 | 0 | After those fixes |
 
 ## Let back in on both sides
 
