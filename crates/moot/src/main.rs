@@ -48,6 +48,10 @@ const QUEUED: u8 = 3;
 #[tokio::main(worker_threads = 2)]
 async fn main() -> ExitCode {
     let Moot { command, options } = Moot::parse();
+    // Huge pages spare a relay, whose every connection is cold, but a member would only use more memory.
+    if !matches!(command, Command::Relay(_)) {
+        _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     let level = match command {
         Command::Relay(_) => "info,fjall=warn,lsm_tree=warn",
         _ => "warn",
