@@ -1,6 +1,7 @@
 //! Fan-out: each live event goes to its subscribers in full, or into their next HAVE frame.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,16 +18,21 @@ use crate::query::Query;
 /// Deadlines are brought forward onto a grid, so that thousands of them share a wake-up.
 const GRID: Duration = Duration::from_millis(8);
 
+/// Subscriptions that may wait this long each keep a beat of their own. Otherwise one event would start thousands of equal
+/// waits, which would end together for ever after, and hold up everyone else's writes.
+const OWN_BEAT: Duration = Duration::from_millis(250);
+
 /// The subscriptions that have short ids gathered or events lingering, by when those are due.
 #[derive(Debug)]
 pub struct HaveTimers {
     origin: Instant,
     by_step: BTreeMap<u64, Vec<SubscriptionKey>>,
+    phases: foldhash::quality::RandomState,
 }
 
 impl HaveTimers {
     pub fn new(origin: Instant) -> Self {
-        Self { origin, by_step: BTreeMap::new() }
+        Self { origin, by_step: BTreeMap::new(), phases: Default::default() }
     }
 
     /// Gives the step for which it is set.
@@ -38,9 +44,21 @@ impl HaveTimers {
         step
     }
 
+    /// When a subscription that may wait for `period` is next due, unless that is too short to be worth spreading.
+    fn beat(&self, key: SubscriptionKey, period: Duration, now: Instant) -> Option<Instant> {
+        let millis = (period >= OWN_BEAT).then_some(period.as_millis() as u64)?;
+        // A timer goes off a little early, and must not then be set for the same beat.
+        let soonest = now + period / 10;
+        let place = (soonest - self.origin).as_millis() as u64 + self.phases.hash_one(key) % millis;
+        Some((soonest + Duration::from_millis(millis - place % millis)).min(now + period))
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        let (step, _) = self.by_step.first_key_value()?;
-        Some(self.origin + Duration::from_millis(step * GRID.as_millis() as u64))
+        self.by_step.first_key_value().map(|(&step, _)| self.time_of(step))
+    }
+
+    fn time_of(&self, step: u64) -> Instant {
+        self.origin + Duration::from_millis(step * GRID.as_millis() as u64)
     }
 
     fn pop_due(&mut self, now: Instant) -> Option<(u64, Vec<SubscriptionKey>)> {
@@ -74,7 +92,9 @@ impl Fanout<'_> {
             match subscription.haves.count() {
                 1 => {
                     subscription.gathering_since = self.now;
-                    subscription.due = self.timers.set(key, self.now + wait);
+                    let on_beat = !std::mem::take(&mut subscription.went_early);
+                    let beat = self.timers.beat(key, wait, self.now).filter(|_| on_beat);
+                    subscription.due = self.timers.set(key, beat.unwrap_or(self.now + wait));
                 }
                 MAX_IDS_PER_HAVE => self.announce(subscription),
                 _ => {}
@@ -96,7 +116,10 @@ impl Fanout<'_> {
                 .and_then(|linger| linger.checked_sub(output.since_write(self.now)));
             if let Some(wait) = wait.filter(|_| output.unsent() < SLICE_BYTES) {
                 if !std::mem::replace(&mut subscription.lingering, true) {
-                    subscription.due = self.timers.set(key, self.now + wait);
+                    let beat = subscription
+                        .linger
+                        .and_then(|linger| self.timers.beat(key, linger, self.now));
+                    subscription.due = self.timers.set(key, beat.unwrap_or(self.now + wait));
                 }
                 return;
             }
@@ -159,6 +182,7 @@ impl Shard<'_> {
             if subscription.haves.count() > 0 && subscription.have <= Some(waited * 2) {
                 let haves = std::mem::take(&mut subscription.haves);
                 connection.output.frames.have(&subscription.name, haves);
+                subscription.went_early = self.now < self.have_timers.time_of(subscription.due);
             }
         }
     }

@@ -26,6 +26,8 @@ pub struct Subscription {
     pub have: Option<Duration>,
     pub haves: Haves,
     pub gathering_since: Instant,
+    /// The last ids went with another write, so its beat would come too soon for the next.
+    pub went_early: bool,
     /// The step of the timer that was last set for it.
     pub due: u64,
     pub linger: Option<Duration>,
@@ -55,6 +57,7 @@ impl Subscription {
             linger,
             lingering: false,
             gathering_since: now,
+            went_early: false,
             due: 0,
             haves: Haves::default(),
             held: None,
