@@ -42,7 +42,8 @@ impl Default for Shared {
             verified,
             packs: Memo::new(4_096),
             steps: Memo::new(16_384),
-            messages: Memo::new(32_768),
+            // A minute or two at peak. A reader who fell further behind would pay for every signature, and stay behind.
+            messages: Memo::new(262_144),
         }))
     }
 }

@@ -1,10 +1,10 @@
 //! Storage for members that need not outlive their process.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use foldhash::HashSet;
 use folkmoot_client::{Arrival, Write};
-use folkmoot_protocol::ids::MessageId;
 
 use super::Storage;
 
@@ -14,7 +14,9 @@ pub struct Memory {
     records: BTreeMap<Vec<u8>, Vec<u8>>,
     /// By the second in which they were written, which is part of what an id hashes. One set for them all would miss
     /// the cache every time, and stop its thread whenever it doubled.
-    shown: BTreeMap<u64, HashSet<MessageId>>,
+    shown: BTreeMap<u64, HashSet<u64>>,
+    /// Shortens ids in a way that nobody can grind for.
+    hasher: foldhash::quality::RandomState,
 }
 
 impl Memory {
@@ -35,7 +37,8 @@ impl Storage for Memory {
 
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
         let (id, second) = (arrival.message.id, arrival.message.content.written_ms / 1000);
-        let new = arrival.hidden.is_none() && self.shown.entry(second).or_default().insert(id);
+        let key = self.hasher.hash_one(id);
+        let new = arrival.hidden.is_none() && self.shown.entry(second).or_default().insert(key);
         new.then_some(arrival)
     }
 }
