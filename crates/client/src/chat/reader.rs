@@ -59,8 +59,9 @@ pub struct Reader {
     /// Envelopes under keys that we lack, or that came while we were catching up.
     locked: BTreeMap<(EpochRef, Option<EpochRef>), VecDeque<Locked>>,
     locked_bytes: usize,
-    /// The date of the oldest envelope under each key that there was no room for, to fetch them again once we can.
-    dropped: BTreeMap<(EpochRef, Option<EpochRef>), u64>,
+    /// The date of the oldest envelope under each key that there was no room for, to fetch them again once we can, and
+    /// how many bytes they came to.
+    dropped: BTreeMap<(EpochRef, Option<EpochRef>), (u64, usize)>,
     /// Whether anything has happened that could open one of them.
     retry: bool,
     /// Envelopes of history that there was no room to keep.
@@ -151,20 +152,27 @@ impl Reader {
                 .min_by_key(|((epoch, _), _)| named(epoch))
                 .map(|(key, _)| *key);
             let Some(envelopes) = victim.and_then(|key| self.locked.remove(&key)) else { return };
-            self.locked_bytes -=
-                envelopes.iter().map(|envelope| envelope.content.len()).sum::<usize>();
+            let bytes = envelopes.iter().map(|envelope| envelope.content.len()).sum::<usize>();
+            self.locked_bytes -= bytes;
             let history = envelopes.iter().filter(|envelope| envelope.way == Way::History).count();
             self.overflowed += history;
             self.junk += (envelopes.len() - history) as u64;
             // A backlog comes after what is live, so the first need not be the oldest.
             let chat = envelopes.iter().filter(|envelope| envelope.way != Way::History);
             let oldest = chat.map(|envelope| envelope.date).min();
-            if let Some((key, oldest)) =
-                victim.zip(oldest).filter(|((epoch, _), _)| named(epoch) || !core.informed)
-                && self.dropped.len() < HELD.1
-            {
-                let date = self.dropped.entry(key).or_insert(oldest);
-                *date = oldest.min(*date);
+            // A key that names no rotation may only be one that we are late to hear of.
+            if let Some((key, oldest)) = victim.zip(oldest) {
+                let (date, all) = self.dropped.entry(key).or_insert((oldest, 0));
+                (*date, *all) = (oldest.min(*date), *all + bytes);
+            }
+            if self.dropped.len() > HELD.1 {
+                let mut keys: Vec<_> = self
+                    .dropped
+                    .iter()
+                    .map(|(&key, &(_, bytes))| (named(&key.0), bytes, key))
+                    .collect();
+                keys.sort_unstable();
+                keys.iter().take(HELD.1 / 2).for_each(|(.., key)| _ = self.dropped.remove(key));
             }
         }
     }
@@ -359,7 +367,7 @@ impl Reader {
     }
 
     fn unlock(&mut self, core: &mut Core, catch_up: &mut CatchUp, epochs: &mut Epochs) {
-        for ((community, channel), date) in self.dropped.clone() {
+        for ((community, channel), (date, _)) in self.dropped.clone() {
             if self.find_key(core, KeyRef { community, channel }).is_ok() {
                 self.dropped.remove(&(community, channel));
                 core.net.forget(Lane::Chat);
