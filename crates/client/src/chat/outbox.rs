@@ -197,11 +197,14 @@ impl Outbox {
         }
         self.hold = None;
         let mut waiting = Vec::new();
-        let awaited = |flights: &[Flight]| {
-            flights.iter().filter(|flight| flight.intent.acks().is_none()).count()
+        let awaited = |flights: &[Flight], core: &Core| {
+            flights
+                .iter()
+                .filter(|flight| core.net.acks(&flight.envelope) < core.saved_acks())
+                .count()
         };
         while self.flights.len() < OUTBOX_IN_FLIGHT
-            && self.window.is_none_or(|window| awaited(&self.flights) < window)
+            && self.window.is_none_or(|window| awaited(&self.flights, core) < window)
             && let Some(mut intent) = self.queued.pop_front()
         {
             if let Some(refusal) = refusal(core, &intent.content) {
