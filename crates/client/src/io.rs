@@ -129,7 +129,7 @@ impl Io {
 
 /// Remembers at least the last `size` keys, and at most twice as many.
 #[derive(Debug)]
-pub struct Recent<K, V = ()> {
+pub struct Recent<K, V> {
     new: Map<K, V>,
     old: Map<K, V>,
     size: usize,
@@ -144,19 +144,11 @@ impl<K: Eq + std::hash::Hash, V> Recent<K, V> {
         self.new.get(key).or_else(|| self.old.get(key))
     }
 
-    pub fn contains(&self, key: &K) -> bool {
-        self.get(key).is_some()
-    }
-
     pub fn insert(&mut self, key: K, value: V) {
         if self.new.len() >= self.size {
             std::mem::swap(&mut self.new, &mut self.old);
             self.new.clear();
         }
         self.new.insert(key, value);
-    }
-
-    pub fn clear(&mut self) {
-        *self = Self::new(self.size);
     }
 }

@@ -14,6 +14,10 @@ const fn secs(count: u64) -> Duration {
 
 /// The first and the longest wait before connecting again. The longest leaves time to adopt a rotation in 10 s.
 pub const RECONNECT: (Duration, Duration) = (ms(100), secs(4));
+/// The most that is added to it for the only relay out of reach, so that its return is no stampede.
+pub const RECONNECT_AT_LEISURE: Duration = secs(20);
+/// The relays that it takes for one of them to be spared: a majority, less that one and the liars, must leave someone.
+pub const RELAYS_WITH_ONE_TO_SPARE: usize = 8;
 /// A relay that owes an answer and says nothing at all for this long is taken for dead.
 pub const SILENCE: Duration = secs(10);
 /// A relay that talks but leaves a question unanswered for this long is asked again on a new connection.
@@ -46,12 +50,16 @@ pub const REFUSED_PAUSE: (Duration, Duration) = (ms(100), secs(5));
 /// Relays that announce ids promptly beside the primary. With three liars, one of the four is honest.
 pub const PROMPT_RELAYS: usize = 3;
 /// In milliseconds: how long the primary may keep chat back, and how late the prompt and the other relays may announce
-/// it, in a calm stream and in a busy one. The prompt ones bound what a lying primary can cost.
-pub const CHAT_PACE: [(u64, u64, u64); 2] = [(0, 100, 1_000), (20, 400, 1_000)];
+/// it: in a calm stream, in a busy one whose primary is in doubt, and in one whose primary is not. The prompt ones bound
+/// what a lying primary can cost. Overload puts every primary in doubt, so doubt must not cost much more.
+pub const CHAT_PACE: [(u64, u64, u64); 3] = [(0, 100, 1_000), (20, 150, 1_000), (20, 400, 1_000)];
 /// The same for control events, which go to everyone. A ban must silence within a second. The first event after a quiet
 /// spell never waits, so the primary may always linger, and a wave finds it ready.
-pub const CONTROL_PACE: [(u64, u64, u64); 2] =
-    [(300, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+pub const CONTROL_PACE: [(u64, u64, u64); 3] = [
+    (300, 400, SLOWEST_HAVE_MS),
+    (300, 800, SLOWEST_HAVE_MS),
+    (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS),
+];
 /// Staff who heard of each other's events late would fork the log more.
 pub const STAFF_PACE: (u64, u64, u64) = (0, 400, SLOWEST_HAVE_MS);
 /// No announcement is asked to be later than this.
@@ -117,8 +125,11 @@ pub const BENCHES: usize = 8;
 pub const GRACED_IDS: usize = 150_000;
 /// Announced events waiting to be fetched, from one relay.
 pub const WANTS_PER_RELAY: usize = 30_000;
-/// Ids remembered in each of two generations, for chat and for the rest. A forgotten one costs a download.
-pub const SEEN: (usize, usize) = (28_000, 3_500);
+/// Ids remembered in each of so many generations, for chat and for the rest. A forgotten one costs a download, so those of
+/// chat outnumber `RESUME_EVENTS`. A generation of them takes 300 KB.
+pub const SEEN: [(usize, usize); 2] = [(28_000, 5), (3_500, 2)];
+/// Older generations that are kept while a relay has yet to list what came in their time.
+pub const SEEN_AROUND_GAPS: usize = 4;
 /// The newest of those, which are looked for most: a second or two of busy chat.
 pub const SEEN_JUST_NOW: usize = 2_048;
 /// Large events in one fetch, so that a catch-up spreads over the relays.

@@ -108,7 +108,7 @@ impl Net {
         date: u64,
         io: &mut Io,
     ) {
-        ids.retain(|id| !self.seen[lane as usize].contains(id));
+        ids.retain(|id| !self.seen[lane as usize].contains_lately(id));
         if ids.is_empty() {
             return;
         }
@@ -132,7 +132,7 @@ impl Net {
     fn drop_delivered(&mut self) {
         for queue in &mut self.wants.graced {
             let delivered = |Reverse(next): &Reverse<Graced>| {
-                next.ids.iter().all(|id| self.seen[next.lane as usize].contains(id))
+                next.ids.iter().all(|id| self.seen[next.lane as usize].contains_lately(id))
             };
             while queue.peek().is_some_and(delivered) {
                 self.wants.graced_ids -= queue.pop().map_or(0, |Reverse(done)| done.ids.len());

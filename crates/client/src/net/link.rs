@@ -87,9 +87,19 @@ pub struct Question {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum State {
-    Waiting { until: Duration },
-    Connecting { connection: Connection, since: Duration },
-    Open { connection: Connection, since: Duration },
+    /// `leisure` is added while the other relays are enough.
+    Waiting {
+        until: Duration,
+        leisure: Duration,
+    },
+    Connecting {
+        connection: Connection,
+        since: Duration,
+    },
+    Open {
+        connection: Connection,
+        since: Duration,
+    },
 }
 
 #[derive(Debug)]
@@ -158,7 +168,7 @@ impl Link {
     pub fn new(url: String, io: &mut Io) -> Self {
         Self {
             url,
-            state: State::Waiting { until: io.now },
+            state: State::Waiting { until: io.now, leisure: Duration::ZERO },
             info: RelayInfo::default(),
             clock_ms: None,
             origin_s: None,
@@ -216,6 +226,11 @@ impl Link {
     /// Open, or with no reason yet to think that it will not be.
     pub fn is_expected(&self) -> bool {
         self.is_open() || self.failures == 0
+    }
+
+    /// It has failed so often that the waits between attempts have stopped growing.
+    pub fn is_long_gone(&self) -> bool {
+        RECONNECT.0 * (1 << self.failures.min(16)) >= RECONNECT.1
     }
 
     pub fn announces(&self) -> bool {
@@ -298,7 +313,8 @@ impl Link {
                 self.keepalive = self.keepalive.min(idle.mul_f64(0.8)).max(KEEPALIVE.0);
             }
         }
-        self.state = State::Waiting { until: io.now + io.backoff(RECONNECT, self.failures) };
+        let until = io.now + io.backoff(RECONNECT, self.failures);
+        self.state = State::Waiting { until, leisure: io.up_to(RECONNECT_AT_LEISURE) };
         self.failures += 1;
         for listening in &mut self.listening {
             listening.interrupt(self.answered);

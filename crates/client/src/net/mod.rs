@@ -97,6 +97,7 @@ pub struct Net {
     pub refused: Vec<(usize, Envelope)>,
     attentive_until: Duration,
     forgiven: Duration,
+    driven: Duration,
     serial: u64,
     /// Something has happened that `drive`, or those who wait on us, may need to act on.
     pub stirred: bool,
@@ -115,11 +116,9 @@ impl Net {
             benches: Vec::new(),
             streams: Default::default(),
             seen: Lane::ALL.map(|lane| {
-                Seen::new(if matches!(lane, Lane::Chat | Lane::History | Lane::Copy) {
-                    SEEN.0
-                } else {
-                    SEEN.1
-                })
+                Seen::new(
+                    SEEN[usize::from(!matches!(lane, Lane::Chat | Lane::History | Lane::Copy))],
+                )
             }),
             wants: Wants::default(),
             last_fetched: Duration::ZERO,
@@ -129,6 +128,7 @@ impl Net {
             refused: Vec::new(),
             attentive_until: Duration::ZERO,
             forgiven: Duration::ZERO,
+            driven: Duration::ZERO,
             serial: 0,
             stirred: true,
         }
@@ -247,7 +247,7 @@ impl Net {
 
     /// Spares us our own event coming back.
     pub fn ignore(&mut self, lane: Lane, id: NostrId) {
-        self.seen[lane as usize].insert(id.short());
+        self.remember(lane, id.short(), self.driven);
     }
 
     /// To the nearest relay.
@@ -392,10 +392,8 @@ impl Net {
             return None;
         }
         // Copies are common and need not be parsed. A false id only makes the relay's own copy count for nothing.
-        if live
-            && let Some(id) = Received::claimed_id(json).map(|id| id.short())
-            && self.seen[lane as usize].contains(&id)
-        {
+        let claimed = Received::claimed_id(json).filter(|_| live).map(|id| id.short());
+        if let Some(id) = claimed.filter(|id| self.seen[lane as usize].contains_lately(id)) {
             self.shown_late(index, &[id], io);
             return None;
         }
@@ -417,7 +415,7 @@ impl Net {
             }
         };
         let id = event.id.short();
-        if self.seen[lane as usize].contains(&id) {
+        if claimed != Some(id) && self.seen[lane as usize].contains(&id) {
             return None;
         }
         // An id leaves out the signature, without which a copy is no use.
@@ -428,7 +426,7 @@ impl Net {
         if lane == Lane::Copy && asker == Some(Asker::Fetch) && !self.wants.has(&(lane, id)) {
             return None;
         }
-        self.seen[lane as usize].insert(id);
+        self.remember(lane, id, io.now);
         let want = if self.wants.is_empty() { None } else { self.arrived(&(lane, id)) };
         let stale = self.links[index].is_stale(event.created_at, io);
         if live && stale {
@@ -530,6 +528,7 @@ impl Net {
     }
 
     pub fn drive(&mut self, io: &mut Io) {
+        self.driven = io.now;
         (0..self.links.len()).for_each(|index| self.drive_link(index, io));
         if io.now >= self.forgiven + FORGIVENESS {
             self.forgiven = io.now;
@@ -542,11 +541,26 @@ impl Net {
         self.drive_searches(io);
     }
 
+    /// Whether a relay has been away for a while, and all the others have been answering for longer. Whatever a majority
+    /// has saved then reaches us without it, however many lie.
+    fn can_spare(&self, index: usize, now: Duration) -> bool {
+        let is_steady = |link: &Link| {
+            matches!(link.state, State::Open { since, .. } if since + SILENCE <= now)
+                && link.fresh.is_some()
+                && link.shown
+        };
+        self.links.len() >= RELAYS_WITH_ONE_TO_SPARE
+            && self.small_quorum.is_none()
+            && self.links[index].is_long_gone()
+            && self.links_where(is_steady).count() + 1 == self.links.len()
+    }
+
     fn drive_link(&mut self, index: usize, io: &mut Io) {
+        let spare = !self.links[index].is_open() && self.can_spare(index, io.now);
         let link = &mut self.links[index];
         let deadline = match link.state {
-            State::Waiting { until } => {
-                if io.due(until) {
+            State::Waiting { until, leisure } => {
+                if io.due(if spare { until + leisure } else { until }) {
                     self.serial += 1;
                     let connection = Connection(self.serial);
                     link.state = State::Connecting { connection, since: io.now };

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
 use super::Lane;
 use crate::io::Io;
 use crate::limits::*;
@@ -35,20 +37,25 @@ impl Manner {
 #[derive(Debug, Default)]
 pub struct Pace {
     pub busy: bool,
+    /// The primary is new, or has missed more than one event lately.
+    wary: bool,
     pub for_staff: bool,
     /// Events that have come live since `since`, and when to look at that number.
     pub events: u32,
     since: Duration,
     until: Duration,
+    /// The share of a busy window's events after which a calm stream need not wait for the window's end.
+    enough: f64,
 }
 
 impl Pace {
     /// What to ask of the relay that is `place`th among those that can send ids.
     pub fn manner(&self, lane: Lane, place: usize) -> Manner {
+        let row = if self.busy { 2 - usize::from(self.wary) } else { 0 };
         let (linger, prompt, other) = match lane {
-            Lane::Chat => CHAT_PACE[usize::from(self.busy)],
+            Lane::Chat => CHAT_PACE[row],
             _ if self.for_staff => STAFF_PACE,
-            _ => CONTROL_PACE[usize::from(self.busy)],
+            _ => CONTROL_PACE[row],
         };
         match place {
             0 => Manner::Whole(linger),
@@ -59,16 +66,19 @@ impl Pace {
 
     /// The primary has missed something, or is a new one.
     pub fn distrust(&mut self, io: &mut Io) {
-        self.busy = false;
-        self.restart(io);
+        if !std::mem::replace(&mut self.wary, true) {
+            self.restart(io);
+        }
     }
 
-    pub fn update(&mut self, lane: Lane, io: &mut Io) {
+    pub fn update(&mut self, lane: Lane, blameless: bool, io: &mut Io) {
+        let busy_at = if lane == Lane::Chat { BUSY_PER_S.0 } else { BUSY_PER_S.1 };
+        let surge = f64::from(self.events) > busy_at * PACE_WINDOW.as_secs_f64() * self.enough;
         // A calm stream is looked at when something happens anyway.
-        if self.until <= io.now || (self.busy && io.due(self.until)) {
+        if self.until <= io.now || if self.busy { io.due(self.until) } else { surge && blameless } {
             let rate = f64::from(self.events) / (io.now - self.since).as_secs_f64().max(1.0);
-            let busy_at = if lane == Lane::Chat { BUSY_PER_S.0 } else { BUSY_PER_S.1 };
-            self.busy = rate >= if self.busy { busy_at / 3.0 } else { busy_at };
+            self.busy = surge || rate >= if self.busy { busy_at / 3.0 } else { busy_at };
+            self.wary &= !blameless;
             self.restart(io);
         }
     }
@@ -77,5 +87,6 @@ impl Pace {
         // Of different lengths, so that not everyone subscribes anew at the same moment.
         (self.events, self.since, self.until) =
             (0, io.now, io.now + PACE_WINDOW + io.up_to(PACE_WINDOW));
+        self.enough = io.rng.random_range(1.0..2.0);
     }
 }

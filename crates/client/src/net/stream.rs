@@ -121,6 +121,18 @@ impl Net {
         })
     }
 
+    /// Notes that a lane has delivered an event.
+    pub(super) fn remember(&mut self, lane: Lane, id: ShortId, now: Duration) {
+        if self.seen[lane as usize].insert(id, now) {
+            let around = |link: &super::Link| {
+                let gap = link.listening.get(lane as usize)?.gap?;
+                let before = Duration::from_secs(gap.before_s.saturating_add(link.slack_s()));
+                Some(gap.at.saturating_sub(before)..=gap.at + BUSY_KEEPALIVE + SILENCE)
+            };
+            self.seen[lane as usize].prune(&Vec::from_iter(self.links.iter().filter_map(around)));
+        }
+    }
+
     /// Has each of `links` fetch the last `seconds` of a stream, now or when it is next connected.
     pub fn rewind(&mut self, lane: Lane, seconds: u64, links: Links, io: &Io) {
         self.stirred = true;
@@ -179,9 +191,8 @@ impl Net {
             stream.pace.for_staff = is_staff;
             if wary {
                 stream.pace.distrust(io);
-            } else if blameless {
-                stream.pace.update(lane, io);
             }
+            stream.pace.update(lane, blameless, io);
         }
         if self.late_primaries.0 > 0 && io.now >= self.late_primaries.1 + GRACE_SHRINKS {
             self.late_primaries = (self.late_primaries.0 - 1, io.now);
