@@ -14,10 +14,15 @@ pub struct Frames(pub Vec<u8>);
 
 impl Frames {
     fn text<const N: usize>(&mut self, parts: [&[u8]; N]) {
+        self.text_without(parts, 0);
+    }
+
+    fn text_without<const N: usize>(&mut self, parts: [&[u8]; N], left_out: usize) {
         let length: usize = parts.iter().map(|part| part.len()).sum();
         let header = FrameHeader { opcode: OpCode::Data(Data::Text), ..FrameHeader::default() };
-        self.0.reserve(header.len(length as u64) + length);
-        header.format(length as u64, &mut self.0).expect("a Vec takes any write");
+        let whole = (length + left_out) as u64;
+        self.0.reserve(header.len(whole) + length);
+        header.format(whole, &mut self.0).expect("a Vec takes any write");
         for part in parts {
             self.0.extend_from_slice(part);
         }
@@ -25,6 +30,12 @@ impl Frames {
 
     pub fn event(&mut self, name: &Name, json: &[u8]) {
         self.text([br#"["EVENT","#, name.json(), b",", json, b"]"]);
+    }
+
+    /// The frame around an event of `length` bytes. Gives the place where the event belongs.
+    pub fn event_without(&mut self, name: &Name, length: usize) -> usize {
+        self.text_without([br#"["EVENT","#, name.json(), b",]"], length);
+        self.0.len() - 1
     }
 
     pub fn have(&mut self, name: &Name, haves: Haves) {

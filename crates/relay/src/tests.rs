@@ -1,14 +1,22 @@
-//! What the storage engine's pauses may not do. These hold the engine's own locks, as a slow disk would.
+//! Tests that need the relay's insides. Those of the storage engine's pauses hold its own locks, as a slow disk would.
 
 #[path = "../tests/relay/client.rs"]
 #[expect(dead_code, reason = "the tests of the protocol use the rest")]
 mod client;
 
+use std::io::{self, IoSlice, Write};
+use std::sync::Arc;
+
 use fjall::AbstractTree;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use self::client::{Client, envelope, now, wait_until};
 use crate::event::Verified;
+use crate::reply::Frames;
+use crate::request::Request;
+use crate::shard::unsent::Unsent;
 use crate::store::{Store, Txn};
 use crate::{Config, Relay};
 
@@ -55,4 +63,45 @@ fn the_engine_goes_on_flushing_after_a_thousand_commits_found_it_busy() {
     drop(busy);
     last.into_iter().for_each(commit);
     wait_until("the events are in a table", || tables.events.tree.table_count() > 0);
+}
+
+/// Takes only so much of each write.
+struct Narrow(Vec<u8>, usize);
+
+impl Write for Narrow {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        let before = self.0.len();
+        self.0.extend(slices.iter().flat_map(|slice| slice.iter()).take(self.1));
+        Ok(self.0.len() - before)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn large_events_that_are_not_copied_go_out_in_their_place_however_the_writes_are_cut() {
+    let Ok(Request::Unsubscribe { name }) = Request::parse(r#"["CLOSE","s"]"#) else { panic!() };
+    let events = [10, 3_000, 5_000].map(|bytes| envelope("a", now(), bytes).to_string());
+    let events = events.map(|json| Arc::new(Verified::parse(&json, usize::MAX).unwrap()));
+    let (mut unsent, mut copied) = (Unsent::default(), Frames::default());
+    let (mut socket, mut rng) = (Narrow(Vec::new(), 0), StdRng::seed_from_u64(1));
+    for round in 0..3_000 {
+        for _ in 0..if round % 1_000 == 0 { 300 } else { rng.random_range(0..2) } {
+            let event = &events[rng.random_range(0..3)];
+            unsent.event(&name, event);
+            copied.event(&name, &event.json);
+        }
+        socket.1 = rng.random_range(0..=16_000) >> rng.random_range(0..3_usize).pow(3);
+        unsent.write(&mut socket, rng.random_range(0..20_000)).unwrap();
+        assert_eq!(socket.0.len() + unsent.len(), copied.0.len());
+    }
+    socket.1 = usize::MAX;
+    while unsent.write(&mut socket, usize::MAX).unwrap().1 > 0 {}
+    assert!(socket.0 == copied.0);
 }

@@ -88,7 +88,7 @@ impl Connection {
 
 impl Shard<'_> {
     pub(super) fn close(&mut self, key: ConnectionKey, code: CloseCode, reason: &'static str) {
-        close_frame(&mut self.connections[key].output.frames, code, reason);
+        close_frame(&mut self.connections[key].output.queue.frames, code, reason);
         self.begin_closing(key);
     }
 

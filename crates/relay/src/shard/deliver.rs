@@ -110,7 +110,7 @@ impl Fanout<'_> {
             held.push(event.clone());
         } else {
             self.events += 1;
-            output.frames.event(&subscription.name, &event.json);
+            output.queue.event(&subscription.name, event);
             let wait = subscription
                 .linger
                 .and_then(|linger| linger.checked_sub(output.since_write(self.now)));
@@ -130,7 +130,7 @@ impl Fanout<'_> {
     fn announce(&mut self, subscription: &mut Subscription) {
         let output = &mut self.connections[subscription.connection].output;
         if subscription.haves.count() > 0 {
-            output.frames.have(&subscription.name, std::mem::take(&mut subscription.haves));
+            output.queue.frames.have(&subscription.name, std::mem::take(&mut subscription.haves));
         }
         subscription.lingering = false;
         self.schedule.request(subscription.connection, output, Urgency::Reply, self.now);
@@ -181,7 +181,7 @@ impl Shard<'_> {
             let waited = self.now - subscription.gathering_since;
             if subscription.haves.count() > 0 && subscription.have <= Some(waited * 2) {
                 let haves = std::mem::take(&mut subscription.haves);
-                connection.output.frames.have(&subscription.name, haves);
+                connection.output.queue.frames.have(&subscription.name, haves);
                 subscription.went_early = self.now < self.have_timers.time_of(subscription.due);
             }
         }

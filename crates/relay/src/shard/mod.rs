@@ -8,6 +8,7 @@ mod deliver;
 mod output;
 mod serve;
 mod subscriptions;
+pub mod unsent;
 
 use std::collections::VecDeque;
 use std::io::{self, Read};
@@ -202,7 +203,8 @@ impl<'a> Shard<'a> {
             match &mut connection.phase {
                 Phase::Http(_) => return self.greet(key, input),
                 Phase::Open(socket) => {
-                    match socket.receive(&mut input, &mut connection.output.frames, max_bytes) {
+                    match socket.receive(&mut input, &mut connection.output.queue.frames, max_bytes)
+                    {
                         Received::Text(text) => self.serve(key, &text),
                         Received::Nothing => return,
                         Received::Closed => return self.begin_closing(key),
@@ -221,12 +223,12 @@ impl<'a> Shard<'a> {
         match http::answer(received, peer.ip(), self.shared) {
             Answer::Wait => {}
             Answer::Final(response) => {
-                connection.output.frames.0 = response.into();
+                connection.output.queue.frames.0 = response.into();
                 self.begin_closing(key);
             }
             Answer::Upgrade { response, length, seat } => {
                 let early = received.split_off(length);
-                connection.output.frames.0 = response.into();
+                connection.output.queue.frames.0 = response.into();
                 connection.phase = Phase::Open(WebSocket::default());
                 connection.seat = Some(seat);
                 self.receive(key, &early);

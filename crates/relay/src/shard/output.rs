@@ -4,15 +4,14 @@
 //! and a busy one on a tick that all of the shard's busy connections share.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use super::connection::Phase;
+use super::unsent::Unsent;
 use super::{ConnectionKey, Shard};
 use crate::config::Config;
 use crate::limits::{SLICE_BYTES, STALL_TIMEOUT};
-use crate::reply::Frames;
 
 /// Under an egress limit, connections take turns of this many bytes.
 const THROTTLED_WRITE_BYTES: usize = 16 << 10;
@@ -42,27 +41,20 @@ enum Wait {
 
 #[derive(Debug)]
 pub struct Output {
-    pub frames: Frames,
+    pub queue: Unsent,
     /// Bytes of live events that its subscriptions hold back until their EOSE.
     pub held: usize,
-    written: usize,
     wait: Wait,
     last_write: Instant,
 }
 
 impl Output {
     pub fn new(now: Instant) -> Self {
-        Self {
-            frames: Frames::default(),
-            held: 0,
-            written: 0,
-            wait: Wait::Nothing,
-            last_write: now,
-        }
+        Self { queue: Unsent::default(), held: 0, wait: Wait::Nothing, last_write: now }
     }
 
     pub fn unsent(&self) -> usize {
-        self.frames.0.len() - self.written
+        self.queue.len()
     }
 
     pub fn since_write(&self, now: Instant) -> Duration {
@@ -78,17 +70,8 @@ impl Output {
     }
 
     pub fn trim(&mut self, now: Instant) {
-        if self.frames.0.is_empty() && self.since_write(now) > KEEP_BUFFER {
-            self.frames = Frames::default();
-        }
-    }
-
-    fn advance(&mut self, length: usize, now: Instant) {
-        self.written += length;
-        self.last_write = now;
-        // Moving the rest only when it is the lesser part keeps the cost linear.
-        if self.written >= self.unsent() {
-            self.frames.0.drain(..std::mem::take(&mut self.written));
+        if self.unsent() == 0 && self.since_write(now) > KEEP_BUFFER {
+            self.queue = Unsent::default();
         }
     }
 }
@@ -206,22 +189,20 @@ impl Shard<'_> {
         self.announce_early(key);
         let Some(connection) = self.connections.get_mut(key) else { return 0 };
         let output = &mut connection.output;
-        let offered = &output.frames.0[output.written..][..most.min(output.unsent())];
-        let (offered, written) = match connection.stream.write(offered) {
-            Ok(written) => (offered.len(), written),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => (offered.len(), 0),
-            Err(_) => {
-                self.remove(key);
-                return 0;
-            }
+        let Ok((offered, written)) = output.queue.write(&mut connection.stream, most) else {
+            self.remove(key);
+            return 0;
         };
         self.shared.metrics.socket_writes.add(1);
         self.shared.metrics.sent_bytes.add(written);
         if written > 0 {
-            output.advance(written, self.now);
+            output.last_write = self.now;
         }
         output.wait = if written < offered {
             Wait::Socket
+        } else if output.unsent() > 0 && self.shared.egress.is_none() {
+            self.schedule.at_end_of_turn.push(key);
+            Wait::EndOfTurn
         } else if output.unsent() > 0 {
             self.schedule.throttled.push_back(key);
             Wait::Egress

@@ -61,7 +61,7 @@ impl Shard<'_> {
     }
 
     fn frames(&mut self, key: ConnectionKey) -> &mut Frames {
-        &mut self.connections[key].output.frames
+        &mut self.connections[key].output.queue.frames
     }
 
     fn publish(&mut self, key: ConnectionKey, json: &str) -> Result<(), Refusal> {
@@ -140,7 +140,7 @@ impl Shard<'_> {
         if filters.iter().any(|filter| filter.limit != Some(0)) {
             self.shared.metrics.queries.add(1);
             let mut started = Query::new(name.clone(), filters, limits);
-            if started.step(self.shared, Reach::Memory, &mut connection.output.frames)? {
+            if started.step(self.shared, Reach::Memory, &mut connection.output.queue.frames)? {
                 self.shared.metrics.queries_from_memory.add(1);
             } else {
                 subscription.held = Some(vec![]);
@@ -152,7 +152,7 @@ impl Shard<'_> {
         self.shared.metrics.subscriptions.add(1);
         match query {
             Some(query) => connection.tasks.push_back(Task::Query(subscription, query)),
-            None => connection.output.frames.end_of_stored(name),
+            None => connection.output.queue.frames.end_of_stored(name),
         }
         self.dispatch(key);
         Ok(())
@@ -175,7 +175,7 @@ impl Shard<'_> {
             held.iter().flatten().map(|event| event.json.len()).sum::<usize>();
         // A client that moves to a new subscription must miss nothing in between.
         if haves.count() > 0 {
-            connection.output.frames.have(name, haves);
+            connection.output.queue.frames.have(name, haves);
         }
         self.shared.metrics.subscriptions.subtract(1);
     }
@@ -250,14 +250,14 @@ impl Shard<'_> {
         // It was closed or replaced while the reader had it.
         let Some(name) = name.cloned() else { return self.dispatch(key) };
 
-        connection.output.frames.0.append(&mut frames.0);
+        connection.output.queue.frames.0.append(&mut frames.0);
         match (task, finished) {
             (task, Ok(false)) => {
                 let place = connection.tasks.len().min(MAX_RUNNING_QUERIES - 1);
                 connection.tasks.insert(place, task);
             }
             (Task::Query(subscription, query), Ok(true)) => {
-                connection.output.frames.end_of_stored(&name);
+                connection.output.queue.frames.end_of_stored(&name);
                 self.release_held(subscription, &query);
             }
             (Task::Sync(sync, reconciliation), Ok(true)) => {
