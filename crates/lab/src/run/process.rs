@@ -42,7 +42,8 @@ pub fn command(program: impl AsRef<OsStr>) -> Command {
 /// Another `moot-lab`.
 pub fn subcommand(name: &str) -> io::Result<Command> {
     let mut command = command(std::env::current_exe()?);
-    command.arg(name);
+    // Memory that is given back after the allocator's usual second is soon needed again, and a VM is slow to supply it.
+    command.arg(name).env("MIMALLOC_PURGE_DELAY", "30000");
     Ok(command)
 }
 
