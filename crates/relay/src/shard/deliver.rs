@@ -22,6 +22,9 @@ const GRID: Duration = Duration::from_millis(8);
 /// waits, which would end together for ever after, and hold up everyone else's writes.
 const OWN_BEAT: Duration = Duration::from_millis(250);
 
+/// How many of those are written to in each step, when one event ends a quiet spell for them all.
+const ROUSED_PER_STEP: u32 = 64;
+
 /// The subscriptions that have short ids gathered or events lingering, by when those are due.
 #[derive(Debug)]
 pub struct HaveTimers {
@@ -75,6 +78,7 @@ struct Fanout<'a> {
     now: Instant,
     events: usize,
     ids: usize,
+    roused: u32,
 }
 
 impl Fanout<'_> {
@@ -111,17 +115,25 @@ impl Fanout<'_> {
         } else {
             self.events += 1;
             output.queue.event(&subscription.name, event);
-            let wait = subscription
-                .linger
-                .and_then(|linger| linger.checked_sub(output.since_write(self.now)));
-            if let Some(wait) = wait.filter(|_| output.unsent() < SLICE_BYTES) {
-                if !std::mem::replace(&mut subscription.lingering, true) {
-                    let beat = subscription
-                        .linger
-                        .and_then(|linger| self.timers.beat(key, linger, self.now));
-                    subscription.due = self.timers.set(key, beat.unwrap_or(self.now + wait));
+            if let Some(linger) = subscription.linger.filter(|_| output.unsent() < SLICE_BYTES) {
+                if subscription.lingering {
+                    return;
                 }
-                return;
+                let due = match linger.checked_sub(output.since_write(self.now)) {
+                    Some(wait) => {
+                        Some(self.timers.beat(key, linger, self.now).unwrap_or(self.now + wait))
+                    }
+                    None if linger < OWN_BEAT => None,
+                    None => {
+                        self.roused += 1;
+                        let wait = (GRID * (self.roused / ROUSED_PER_STEP)).min(linger);
+                        (!wait.is_zero()).then(|| self.now + wait)
+                    }
+                };
+                if let Some(due) = due {
+                    (subscription.lingering, subscription.due) = (true, self.timers.set(key, due));
+                    return;
+                }
             }
         }
         self.schedule.request(subscription.connection, output, Urgency::Live, self.now);
@@ -146,6 +158,7 @@ impl Shard<'_> {
             now: self.now,
             events: 0,
             ids: 0,
+            roused: 0,
         };
         run(&mut fanout, &mut self.subscriptions);
         self.shared.metrics.delivered_events.add(fanout.events);
