@@ -55,11 +55,14 @@ pub const PROMPT_RELAYS: usize = 3;
 pub const CHAT_PACE: [(u64, u64, u64); 3] = [(0, 100, 1_000), (20, 150, 1_000), (20, 400, 1_000)];
 /// The same for control events, which go to everyone. A ban must silence within a second. The first event after a quiet
 /// spell never waits, so the primary may always linger, and a wave finds it ready.
-pub const CONTROL_PACE: [(u64, u64, u64); 3] = [
-    (300, 400, SLOWEST_HAVE_MS),
-    (300, 800, SLOWEST_HAVE_MS),
-    (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS),
-];
+pub const CONTROL_PACE: [(u64, u64, u64); 2] =
+    [(300, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+/// If even the quickest of a few answers from the primary took this much longer than usual, there is a standing queue
+/// between us. Busy chat then keeps the second pace, for one to two times as long as the third.
+pub const CONGESTION: (Duration, (u64, u64, u64), Duration) = (ms(50), (100, 800, 1_000), secs(10));
+/// The fewest answers that it takes, and the least time.
+pub const CONGESTION_SAMPLES: u32 = 3;
+pub const CONGESTION_LASTS: Duration = secs(1);
 /// Staff who heard of each other's events late would fork the log more.
 pub const STAFF_PACE: (u64, u64, u64) = (0, 400, SLOWEST_HAVE_MS);
 /// No announcement is asked to be later than this.
@@ -80,7 +83,8 @@ pub const PRIMARY_MISSES: u32 = 150;
 pub const MISS_WEIGHT: u32 = 50;
 /// One miss is counted in this time, and one delivery in that, so that a hiccup in a busy stream is not a habit.
 pub const JUDGED_EVERY: (Duration, Duration) = (ms(100), ms(20));
-/// What being replaced costs a relay's standing. One that shows within `LATE` what it had missed gets all but one back.
+/// What being replaced costs a relay's standing. One that shows what it had missed within `LATE`, or before its
+/// next answer, gets all but one back.
 pub const DEMERIT: u32 = 8;
 pub const LATE: Duration = secs(2);
 /// How long announcements wait for a client that is behind in reading its primary.
@@ -126,10 +130,10 @@ pub const GRACED_IDS: usize = 150_000;
 /// Announced events waiting to be fetched, from one relay.
 pub const WANTS_PER_RELAY: usize = 30_000;
 /// Ids remembered in each of so many generations, for chat and for the rest. A forgotten one costs a download, so those of
-/// chat outnumber `RESUME_EVENTS`. A generation of them takes 300 KB.
-pub const SEEN: [(usize, usize); 2] = [(28_000, 5), (3_500, 2)];
+/// chat outnumber `RESUME_EVENTS` and what comes in the minutes that a slow relay takes to list them. That is 3.5 MB.
+pub const SEEN: [(usize, usize); 2] = [(57_000, 6), (3_500, 2)];
 /// Older generations that are kept while a relay has yet to list what came in their time.
-pub const SEEN_AROUND_GAPS: usize = 4;
+pub const SEEN_AROUND_GAPS: usize = 3;
 /// The newest of those, which are looked for most: a second or two of busy chat.
 pub const SEEN_JUST_NOW: usize = 2_048;
 /// Large events in one fetch, so that a catch-up spreads over the relays.

@@ -9,6 +9,7 @@ use rand::Rng;
 
 use super::Lane;
 use super::probe::Vetting;
+use super::strain::Queue;
 use super::stream::{Listening, STREAMS};
 use crate::io::Io;
 use crate::limits::*;
@@ -114,6 +115,7 @@ pub struct Link {
     failures: u32,
     serial: u64,
     pub round_trip: Option<Duration>,
+    pub queue: Queue,
     /// The longest that it has lately taken over a question, and when.
     slowest: (Duration, Duration),
     pub last_heard: Duration,
@@ -175,6 +177,7 @@ impl Link {
             failures: 0,
             serial: 0,
             round_trip: None,
+            queue: Queue::default(),
             slowest: Default::default(),
             last_heard: io.now,
             last_sent: io.now,
@@ -320,7 +323,7 @@ impl Link {
             listening.interrupt(self.answered);
         }
         (self.answered, self.fresh, self.shown, self.probe) = (None, None, false, None);
-        self.revetted = (0, false);
+        (self.revetted, self.queue) = Default::default();
         self.questions.clear();
         self.unsent.clear();
         self.in_flight.clear();
@@ -360,6 +363,7 @@ impl Link {
         self.refusals = 0;
         // Falls at once and rises slowly, because many answers are long or wait for a disk.
         let sample = io.now - sent;
+        self.queue.sample(sample, io.now);
         self.round_trip =
             Some(self.round_trip.map_or(sample, |usual| sample.min((usual * 7 + sample) / 8)));
     }

@@ -40,6 +40,8 @@ pub struct Pace {
     /// The primary is new, or has missed more than one event lately.
     wary: bool,
     pub for_staff: bool,
+    /// Until when the primary is spared writes.
+    congested: Option<Duration>,
     /// Events that have come live since `since`, and when to look at that number.
     pub events: u32,
     since: Duration,
@@ -53,9 +55,10 @@ impl Pace {
     pub fn manner(&self, lane: Lane, place: usize) -> Manner {
         let row = if self.busy { 2 - usize::from(self.wary) } else { 0 };
         let (linger, prompt, other) = match lane {
+            Lane::Chat if self.busy && self.congested.is_some() => CONGESTION.1,
             Lane::Chat => CHAT_PACE[row],
             _ if self.for_staff => STAFF_PACE,
-            _ => CONTROL_PACE[row],
+            _ => CONTROL_PACE[usize::from(self.busy)],
         };
         match place {
             0 => Manner::Whole(linger),
@@ -68,6 +71,14 @@ impl Pace {
     pub fn distrust(&mut self, io: &mut Io) {
         if !std::mem::replace(&mut self.wary, true) {
             self.restart(io);
+        }
+    }
+
+    /// A relay that is short of packets, or of time for them, recovers only if its readers make do with fewer.
+    pub fn note_congestion(&mut self, congested: bool, io: &mut Io) {
+        self.congested.take_if(|until| *until <= io.now);
+        if congested {
+            self.congested = Some(io.now + CONGESTION.2 + io.up_to(CONGESTION.2));
         }
     }
 

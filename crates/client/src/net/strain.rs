@@ -40,6 +40,36 @@ impl Strain {
     }
 }
 
+/// Tells a standing queue on one connection from a burst, as CoDel does: by the quickest answer in a while.
+#[derive(Debug, Default)]
+pub struct Queue {
+    /// The quickest answer on this connection.
+    least: Option<Duration>,
+    /// Since when every answer has been slow, and how many there have been.
+    slow: Option<(Duration, u32)>,
+    standing: bool,
+}
+
+impl Queue {
+    pub fn sample(&mut self, took: Duration, now: Duration) {
+        let least = *self.least.insert(self.least.map_or(took, |least| least.min(took)));
+        // Long paths vary more.
+        if took <= least + least / 2 + CONGESTION.0 {
+            return self.slow = None;
+        }
+        let (since, count) = self.slow.get_or_insert((now, 0));
+        *count += 1;
+        if *count >= CONGESTION_SAMPLES && *since + CONGESTION_LASTS <= now {
+            (self.standing, self.slow) = (true, None);
+        }
+    }
+
+    /// Says so once for each time that it is seen.
+    pub fn take_standing(&mut self) -> bool {
+        std::mem::take(&mut self.standing)
+    }
+}
+
 impl Net {
     pub(super) fn measure_strain(&mut self, io: &Io) {
         let usual = (self.round_trip() * 2 + USUAL_SLOWNESS.0).min(USUAL_SLOWNESS.1);

@@ -38,6 +38,8 @@ pub struct Listening {
     pub confirmed: bool,
     /// What the relay received from this moment on has yet to be asked for.
     gap: Option<Gap>,
+    /// The part of that which has been added since the search for it began. Starting again, it might never end.
+    added: Option<Gap>,
     /// Addresses that are no longer listened to, and that the gap covers too.
     former: BTreeSet<Tag>,
     pub resuming: Option<SearchId>,
@@ -73,11 +75,15 @@ impl Listening {
 
     /// So much time may have passed that the client's own clock did not count.
     pub fn sleep(&mut self, seconds: u64) {
-        self.gap.iter_mut().for_each(|gap| gap.before_s = gap.before_s.saturating_add(seconds));
+        for gap in self.gap.iter_mut().chain(&mut self.added) {
+            gap.before_s = gap.before_s.saturating_add(seconds);
+        }
     }
 
     fn widen(&mut self, gap: Gap, now: Duration) {
-        self.gap = self.gap.into_iter().chain([gap]).max_by_key(|gap| gap.age_s(now));
+        for widest in [&mut self.gap, &mut self.added] {
+            *widest = widest.iter().copied().chain([gap]).max_by_key(|gap| gap.age_s(now));
+        }
     }
 }
 
@@ -137,11 +143,7 @@ impl Net {
     pub fn rewind(&mut self, lane: Lane, seconds: u64, links: Links, io: &Io) {
         self.stirred = true;
         for (_, link) in self.links.iter_mut().enumerate().filter(|(index, _)| links.has(*index)) {
-            let listening = &mut link.listening[lane as usize];
-            listening.widen(Gap { at: io.now, before_s: seconds }, io.now);
-            if let Some(search) = listening.resuming.take() {
-                self.searches.remove(&search);
-            }
+            link.listening[lane as usize].widen(Gap { at: io.now, before_s: seconds }, io.now);
         }
     }
 
@@ -186,6 +188,11 @@ impl Net {
         // Prompt announcements cost several times as much, and are for catching liars.
         let wary = new_primary && !self.strain.is_general();
         let blameless = primary.is_some_and(|primary| self.links[primary].misses <= MISS_WEIGHT);
+        let mut congested = self.strain.is_general();
+        for (index, link) in self.links.iter_mut().enumerate() {
+            congested |= link.queue.take_standing() && primary == Some(index);
+        }
+        self.streams[Lane::Chat as usize].pace.note_congestion(congested, io);
         let is_staff = !self.streams[Lane::Desk as usize].addresses.is_empty();
         for (lane, stream) in Lane::ALL.into_iter().zip(&mut self.streams) {
             stream.pace.for_staff = is_staff;
@@ -298,20 +305,18 @@ impl Net {
             link.probe_soon |= lane == Lane::Control;
         }
         let (Some(gap), Some(_)) = (listening.gap, listening.subscription) else { return };
-        let resuming = match listening.resuming {
+        let added = listening.added;
+        let (resuming, gap) = match listening.resuming {
             // The control log needs no dates: a probe finds its newest events, and those name the rest.
-            _ if lane == Lane::Control => None,
+            _ if lane == Lane::Control => (None, None),
             None => {
                 let link = &self.links[index];
                 let since = link.unix_s(io).saturating_sub(gap.age_s(io.now) + link.slack_s());
                 let count = if lane == Lane::Chat { RESUME_EVENTS } else { DESK_BACKLOG.1 };
                 let mut addresses = self.streams[lane as usize].addresses.clone();
                 addresses.extend(&link.listening[lane as usize].former);
-                let search = Search::new(lane, addresses);
-                Some(self.search(
-                    search.since(since).newest(count).on(Links::only(index)).patiently(),
-                    io,
-                ))
+                let search = Search::new(lane, addresses).since(since).newest(count);
+                (Some(self.search(search.on(Links::only(index)).patiently(), io)), Some(gap))
             }
             Some(search) => {
                 let Some(found) = self.finished(search) else { return };
@@ -325,12 +330,14 @@ impl Net {
                 {
                     io.emit(Event::Gap { until });
                 }
-                self.links[index].listening[lane as usize].former.clear();
-                None
+                (None, added)
             }
         };
         let listening = &mut self.links[index].listening[lane as usize];
-        (listening.resuming, listening.gap) = (resuming, resuming.map(|_| gap));
+        (listening.resuming, listening.gap, listening.added) = (resuming, gap, None);
+        if gap.is_none() {
+            listening.former.clear();
+        }
         self.stirred = true;
     }
 
@@ -356,7 +363,8 @@ impl Net {
     /// every relay lacks something, and a long grace would leave the next liar seconds to waste.
     pub(super) fn shown_late(&mut self, index: usize, ids: &[ShortId], io: &Io) {
         let link = &mut self.links[index];
-        link.failed_on.take_if(|(_, at)| *at + LATE < io.now);
+        // What a congested relay sent before it answered is still to come, however long that takes.
+        link.failed_on.take_if(|(_, at)| *at + LATE < io.now && link.answered >= Some(*at));
         if link.failed_on.take_if(|(id, _)| ids.contains(id)).is_some() {
             // It stays ahead of those that never delivered, or a round of slowness would bring the liars back.
             link.demerits = link.demerits.saturating_sub(DEMERIT - 1);
