@@ -290,6 +290,8 @@ pub const KEY_REQUEST_BURST: Duration = secs(60);
 /// Removals that follow one another share a rotation in this time. It leaves 7 s of the 45 in which they should be locked
 /// out, for sending the keys over a home connection, and five minutes of bans still take nine epochs.
 pub const ROTATION_BATCH: Duration = secs(38);
+/// What a rotation takes beyond the first comes off the next batch, up to the second: five minutes then take ten at most.
+pub const SLOW_ROTATION: (Duration, Duration) = (secs(1), secs(2));
 /// How long the first removal waits for those issued with it.
 pub const ROTATION_GATHER: Duration = ms(150);
 /// How long voluntary leaves wait for a rotation to ride along with.

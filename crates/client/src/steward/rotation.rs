@@ -387,7 +387,7 @@ impl Rotor {
             .into_iter()
             .for_each(|piece| core.net.release(piece, core.io.now + CONTROL_LIFETIME));
         if let Ok(id) = tools.signer.sign_after(core, parents, Action::Rotate { scope, keys }) {
-            self.schedule.rotated_from(began);
+            self.schedule.rotated_from(began, core.io.now);
             self.distrusted.clear();
             if self.demand == Demand::Dealt {
                 self.demand = Demand::Signed(id);

@@ -33,9 +33,11 @@ impl Schedule {
         self.due.map(|due| Duration::from_millis(due.max(0) as u64))
     }
 
-    /// Our own rotation took in everything up to `time`, so the next batch is counted from then.
-    pub fn rotated_from(&mut self, time: Duration) {
-        self.last_rotation = Some(ms(time));
+    /// Our own rotation took in everything up to `time`, so the next batch is counted from then. If its keys were slow to
+    /// go out the next one's will be, and it starts that much sooner.
+    pub fn rotated_from(&mut self, time: Duration, now: Duration) {
+        let slow = (now - time).saturating_sub(SLOW_ROTATION.0).min(SLOW_ROTATION.1);
+        self.last_rotation = Some(ms(time) - ms(slow));
     }
 
     pub fn update(&mut self, core: &Core, scope: Scope) {
