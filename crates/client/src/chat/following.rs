@@ -62,6 +62,8 @@ impl Default for Mentions {
 #[derive(Debug, Default)]
 pub struct Following {
     channels: BTreeMap<ChannelId, Follow>,
+    /// Those that have just been left.
+    left: Vec<ChannelId>,
     scopes: BTreeMap<Scope, Addresses>,
     /// The Unix second from which messages are owed.
     since: Option<u64>,
@@ -84,7 +86,10 @@ impl Following {
     }
 
     pub fn unfollow(&mut self, channel: ChannelId) {
-        self.changed |= self.channels.remove(&channel).is_some();
+        if self.channels.remove(&channel).is_some() {
+            self.left.push(channel);
+            self.changed = true;
+        }
     }
 
     /// Not the present: a connection may have been dead for a while before anything shows it.
@@ -117,6 +122,16 @@ impl Following {
                 .clone()
                 .into_iter()
                 .for_each(|scope| self.learn_addresses(core, epochs, scope));
+        }
+        // Or a relay that is slow to fill a gap would send all that has been said there since.
+        for channel in self.left.drain(..).filter(|left| !self.channels.contains_key(left)) {
+            let secrets = core.keyring.addresses(&core.authority, channel.scope());
+            let tags: Vec<_> =
+                secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
+            core.net.resume_no_more_at(&tags);
+            self.backlogs
+                .iter_mut()
+                .for_each(|backlog| backlog.tags.retain(|tag| !tags.contains(tag)));
         }
         let mut expired = Vec::new();
         for (&scope, addresses) in &mut self.scopes {

@@ -8,7 +8,7 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
-use folkmoot_protocol::wire::{NostrId, Tag};
+use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
 
 use crate::catch_up::CatchUp;
 use crate::core::Core;
@@ -62,6 +62,8 @@ pub struct Reader {
     /// The date of the oldest envelope under each key that there was no room for, to fetch them again once we can, and
     /// how many bytes they came to.
     dropped: BTreeMap<(EpochRef, Option<EpochRef>), (u64, usize)>,
+    /// Which they were, unless they were too many to list. Forgetting all that we have had would fetch that again too.
+    dropped_ids: Vec<ShortId>,
     /// Whether anything has happened that could open one of them.
     retry: bool,
     /// Envelopes of history that there was no room to keep.
@@ -91,6 +93,7 @@ impl Reader {
             locked: BTreeMap::new(),
             locked_bytes: 0,
             dropped: BTreeMap::new(),
+            dropped_ids: Vec::new(),
             retry: false,
             overflowed: 0,
             history_seconds: BTreeSet::new(),
@@ -159,7 +162,9 @@ impl Reader {
             self.junk += (envelopes.len() - history) as u64;
             // A backlog comes after what is live, so the first need not be the oldest.
             let chat = envelopes.iter().filter(|envelope| envelope.way != Way::History);
-            let oldest = chat.map(|envelope| envelope.date).min();
+            let oldest = chat.clone().map(|envelope| envelope.date).min();
+            let room = RESUME_EVENTS - self.dropped_ids.len();
+            self.dropped_ids.extend(chat.take(room).map(|envelope| envelope.id.short()));
             // A key that names no rotation may only be one that we are late to hear of.
             if let Some((key, oldest)) = victim.zip(oldest) {
                 let (date, all) = self.dropped.entry(key).or_insert((oldest, 0));
@@ -370,7 +375,10 @@ impl Reader {
         for ((community, channel), (date, _)) in self.dropped.clone() {
             if self.find_key(core, KeyRef { community, channel }).is_ok() {
                 self.dropped.remove(&(community, channel));
-                core.net.forget(Lane::Chat);
+                match std::mem::take(&mut self.dropped_ids) {
+                    ids if ids.len() < RESUME_EVENTS => core.net.forget_these(Lane::Chat, &ids),
+                    _ => core.net.forget(Lane::Chat),
+                }
                 core.net.rewind(
                     Lane::Chat,
                     core.io.unix_s().saturating_sub(date),

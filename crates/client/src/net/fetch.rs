@@ -56,6 +56,7 @@ struct Fetch {
     progress: Duration,
     /// Later progress does not count, or a liar could hold a fetch up by serving its own junk drop by drop.
     latest: Duration,
+    urgent: bool,
     /// Its ids have been given to other relays.
     overdue: bool,
     last_look: Duration,
@@ -319,11 +320,10 @@ impl Net {
         });
 
         // Every answer queues behind what is on its way, and a backlog of chat could fill a phone's line for seconds.
-        let leisurely = self
-            .wants
-            .fetches
-            .values()
-            .filter(|fetch| !fetch.overdue && matches!(fetch.lane, Lane::Chat | Lane::History));
+        // What is live waits for no room, so it takes up none, or liars could keep it all.
+        let leisurely = self.wants.fetches.values().filter(|fetch| {
+            !fetch.overdue && !fetch.urgent && matches!(fetch.lane, Lane::Chat | Lane::History)
+        });
         let mut room =
             BACKLOG_IN_FLIGHT.saturating_sub(leisurely.map(|fetch| fetch.ids.len()).sum());
         let Wants { ready, deferred, .. } = &mut self.wants;
@@ -392,6 +392,7 @@ impl Net {
                     sent: io.now,
                     progress: io.now,
                     latest,
+                    urgent,
                     overdue: false,
                     last_look: Duration::ZERO,
                 },

@@ -320,7 +320,7 @@ impl Link {
         self.state = State::Waiting { until, leisure: io.up_to(RECONNECT_AT_LEISURE) };
         self.failures += 1;
         for listening in &mut self.listening {
-            listening.interrupt(self.answered);
+            listening.interrupt(self.answered, io.now);
         }
         (self.answered, self.fresh, self.shown, self.probe) = (None, None, false, None);
         (self.revetted, self.queue) = Default::default();

@@ -245,6 +245,11 @@ impl Net {
         self.seen[lane as usize].clear();
     }
 
+    /// The same for some events only.
+    pub fn forget_these(&mut self, lane: Lane, ids: &[ShortId]) {
+        ids.iter().for_each(|id| self.seen[lane as usize].remove(id));
+    }
+
     /// Spares us our own event coming back.
     pub fn ignore(&mut self, lane: Lane, id: NostrId) {
         self.remember(lane, id.short(), self.driven);
@@ -510,7 +515,7 @@ impl Net {
         if let Some(stream) = stream {
             link.listening[stream].confirmed = true;
             if refusal.is_some() {
-                link.listening[stream].interrupt(link.answered);
+                link.listening[stream].interrupt(link.answered, io.now);
                 link.fresh = link.fresh.filter(|_| stream != Lane::Control as usize);
             }
             return;

@@ -95,6 +95,13 @@ impl Seen {
         self.generations.extend(old.into_iter().take(SEEN_AROUND_GAPS));
     }
 
+    pub fn remove(&mut self, id: &ShortId) {
+        let (key, line) = self.key(id);
+        let newest = self.just_now.get_mut(line).into_iter().flat_map(|line| &mut line.0);
+        newest.filter(|each| **each == key).for_each(|each| *each = 0);
+        self.generations.iter_mut().for_each(|each| _ = each.keys.remove(&key));
+    }
+
     pub fn clear(&mut self) {
         (self.just_now, self.generations) = Default::default();
     }

@@ -66,9 +66,10 @@ impl Gap {
 
 impl Listening {
     /// The subscription has ended, and nothing is known of what came after `answered`.
-    pub fn interrupt(&mut self, answered: Option<Duration>) {
-        if self.subscription.take().is_some() && self.gap.is_none() {
-            self.gap = answered.map(|at| Gap { at, before_s: 0 });
+    pub fn interrupt(&mut self, answered: Option<Duration>, now: Duration) {
+        // A gap that is already noted may begin later than that.
+        if let (Some(_), Some(at)) = (self.subscription.take(), answered) {
+            self.widen(Gap { at, before_s: 0 }, now);
         }
         (self.confirmed, self.resuming, self.whole_since) = (false, None, None);
     }
@@ -151,6 +152,13 @@ impl Net {
     pub fn resume_also_at(&mut self, addresses: &[Tag]) {
         let chat = self.links.iter_mut().map(|link| &mut link.listening[Lane::Chat as usize]);
         chat.filter(|chat| chat.gap.is_some()).for_each(|chat| chat.former.extend(addresses));
+    }
+
+    /// Takes that back.
+    pub fn resume_no_more_at(&mut self, addresses: &[Tag]) {
+        for link in &mut self.links {
+            link.listening[Lane::Chat as usize].former.retain(|tag| !addresses.contains(tag));
+        }
     }
 
     /// The links that are sending a stream live, whatever backlog they have yet to fetch.

@@ -1,20 +1,22 @@
 //! More chat than a client can keep in mind, while a relay is away or a key is late. None of it may be lost, or come twice.
 
 use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_client::Command;
+use base64_simd::STANDARD;
+use folkmoot_client::{Command, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::{Envelope, KIND, Tag};
+use moot_lab::simulate::Relay;
 
 use crate::moot::*;
 
-/// Only Xan and Yul are left running, to spare the others the flood.
-fn two_alone(moot: &mut Moot) -> Tag {
-    [OWNER, ANN, MEG].into_iter().for_each(|member| moot.members[member].running = false);
-    moot.command(XAN, Command::Unfollow(moot.general()));
-    moot.wait(1);
+/// Leaves only Yul running, to spare the others the flood, and gives #general's address.
+pub fn alone(moot: &mut Moot) -> Tag {
+    [OWNER, ANN, MEG, XAN].into_iter().for_each(|member| moot.members[member].running = false);
     Tag::channel(&moot.seal(XAN, "", 0).2, moot.general())
 }
 
@@ -26,12 +28,14 @@ fn flood(moot: &mut Moot, address: Tag, count: u32) {
     }
 }
 
-/// Counts the whole events that reach Yul from now on.
-fn downloads(moot: &mut Moot) -> Rc<Cell<usize>> {
+/// Counts the whole events that reach Yul from `relays` from now on.
+fn downloads(moot: &mut Moot, relays: Range<usize>) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let counted = count.clone();
     moot.tamper = Box::new(move |passing| {
-        let is_event = passing.member == YUL && passing.frame.starts_with(r#"["EVENT""#);
+        let is_event = passing.member == YUL
+            && relays.contains(&passing.relay)
+            && passing.frame.starts_with(r#"["EVENT""#);
         counted.set(counted.get() + usize::from(is_event));
         vec![passing.frame]
     });
@@ -41,7 +45,7 @@ fn downloads(moot: &mut Moot) -> Rc<Cell<usize>> {
 #[test]
 fn a_relay_that_returns_makes_a_busy_reader_download_nothing_again() {
     let mut moot = Moot::on(3, true);
-    let address = two_alone(&mut moot);
+    let address = alone(&mut moot);
     flood(&mut moot, address, 2_000);
     moot.wait(1);
     let away = moot.stop_relay(0);
@@ -49,7 +53,7 @@ fn a_relay_that_returns_makes_a_busy_reader_download_nothing_again() {
         flood(&mut moot, address, 1_000);
         moot.wait(1);
     }
-    let downloads = downloads(&mut moot);
+    let downloads = downloads(&mut moot, 0..3);
     moot.relays[0] = away;
     moot.wait(10);
     assert!(moot.members[YUL].client.status().relays[0].caught_up);
@@ -81,8 +85,124 @@ fn chat_that_overflows_before_its_rotation_is_known_is_fetched_again() {
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, YUL, frame));
     moot.wait(5);
-    let shown: std::collections::BTreeSet<_> = moot.shown(YUL).into_iter().collect();
+    let shown: BTreeSet<_> = moot.shown(YUL).into_iter().collect();
     assert_eq!(shown.len(), texts.len());
+}
+
+/// Relay 0 is out of Yul's reach, and gets every message.
+fn flood_all(moot: &mut Moot, away: &mut Option<Relay>, at: Tag, count: u32) {
+    moot.relays[0] = away.take();
+    flood(moot, at, count);
+    *away = moot.relays[0].take();
+}
+
+#[test]
+fn a_returning_relay_is_not_asked_for_a_channel_that_was_left() {
+    let mut moot = Moot::on(3, true);
+    let address = alone(&mut moot);
+    let mut away = moot.stop_relay(0);
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms: None });
+    moot.wait(5);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(30);
+    flood_all(&mut moot, &mut away, address, 3_000);
+    moot.wait(5);
+    let downloads = downloads(&mut moot, 0..1);
+    moot.relays[0] = away;
+    moot.wait(10);
+    assert_eq!(downloads.get(), 0);
+}
+
+#[test]
+fn a_late_rotation_does_not_make_a_returning_relay_send_everything_again() {
+    let mut moot = Moot::on(3, true);
+    let address = Tag::channel(&moot.seal(XAN, "", 0).2, moot.general());
+    let mut away = moot.stop_relay(0);
+    flood_all(&mut moot, &mut away, address, 5_000);
+    moot.wait(60);
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let holding = held.clone();
+    // Control events wait. A subscription's name holds its lane, and chat's is 2.
+    moot.tamper = Box::new(move |passing| {
+        let name = passing.frame.split('"').nth(3).and_then(|name| name.parse::<u64>().ok());
+        if passing.member != YUL || name.is_some_and(|name| name % 16 / 2 == 2) {
+            return vec![passing.frame];
+        }
+        holding.borrow_mut().push((passing.relay, passing.frame));
+        Vec::new()
+    });
+    let ban =
+        StaffCommand::Ban { targets: vec![moot.key(MEG)], purge: false, reason: String::new() };
+    let before = moot.epoch();
+    moot.command(OWNER, Command::Staff(ban));
+    moot.wait(3);
+    assert_ne!(moot.epoch(), before);
+    (0..3_000).for_each(|number| moot.post(XAN, &format!("{number:03500}"), moot.now().unix_ms));
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, YUL, frame));
+    moot.wait(5);
+    alone(&mut moot);
+    let downloads = downloads(&mut moot, 0..1);
+    moot.relays[0] = away;
+    moot.wait(10);
+    assert!(downloads.get() < 100, "{} were downloaded again", downloads.get());
+}
+
+/// Three liars announce junk as live, and take 600 ms over serving each fetch of it, in turns.
+#[test]
+fn liars_who_serve_their_junk_slowly_do_not_starve_a_backlog() {
+    let mut moot = Moot::on(8, true);
+    let address = alone(&mut moot);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(1);
+    let since_ms = Some(moot.now().unix_ms);
+    moot.post(XAN, "hello", moot.now().unix_ms);
+    moot.wait(1);
+
+    let junk = Rc::new(RefCell::new(BTreeMap::<String, String>::new()));
+    let owed = Rc::new(RefCell::new(vec![VecDeque::new(); 3]));
+    let (stock, owing) = (junk.clone(), owed.clone());
+    moot.tamper = Box::new(move |p| {
+        if p.relay >= 3 || !p.cause.contains("short_ids") || !p.frame.starts_with(r#"["EOSE""#) {
+            return vec![p.frame];
+        }
+        let request: serde_json::Value = serde_json::from_str(p.cause).unwrap();
+        let queue = &mut owing.borrow_mut()[p.relay];
+        for id in request[2]["short_ids"].as_str().unwrap().as_bytes().chunks(16) {
+            let event = stock.borrow_mut().remove(std::str::from_utf8(id).unwrap());
+            queue.extend(event.map(|rest| format!(r#"["EVENT",{},{rest}"#, request[1])));
+        }
+        queue.push_back(p.frame);
+        Vec::new()
+    });
+    let (key, mut number) = (moot.secret_key(XAN), 0u32);
+    for tick in 0..1_600 {
+        for liar in 0..3 {
+            let turn = tick % 30 == liar * 10;
+            let due = if turn { usize::MAX } else { 1 }.min(owed.borrow()[liar].len());
+            let frames: Vec<_> = owed.borrow_mut()[liar].drain(..due).collect();
+            frames.into_iter().for_each(|frame| moot.inject(liar, YUL, frame));
+            if turn {
+                let (date, mut ids) = (moot.unix_s() - 10, String::new());
+                for _ in 0..if tick < 30 { 2_000 } else { 1_000 } {
+                    number += 1;
+                    let made = Envelope::new(&key, KIND, date, &[address], &number.to_be_bytes());
+                    let id = STANDARD.encode_to_string(made.id.short().0);
+                    ids += &id;
+                    junk.borrow_mut().insert(id, made.frame[r#"["EVENT","#.len()..].to_owned());
+                }
+                moot.inject(liar, YUL, format!(r#"["HAVE","5","{ids}",{date}]"#));
+            }
+        }
+        if tick == 100 {
+            moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+        }
+        moot.tick();
+    }
+    let during = moot.shown(YUL).contains(&"hello");
+    moot.wait(5);
+    assert!(moot.shown(YUL).contains(&"hello"), "not even once the attack had stopped");
+    assert!(during, "30 s were not enough for one message that five honest relays hold");
 }
 
 /// How long each member takes to connect again once a relay is back, with `others` away too.

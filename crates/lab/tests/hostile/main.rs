@@ -3,6 +3,7 @@
 mod backlog;
 mod eclipse;
 mod fuzz;
+mod gaps;
 mod moot;
 mod outsiders;
 mod patience;
