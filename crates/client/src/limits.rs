@@ -57,12 +57,13 @@ pub const CHAT_PACE: [(u64, u64, u64); 3] = [(0, 100, 1_000), (20, 150, 1_000), 
 /// spell never waits, so the primary may always linger, and a wave finds it ready.
 pub const CONTROL_PACE: [(u64, u64, u64); 2] =
     [(300, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
-/// If even the quickest of a few answers from the primary took this much longer than usual, there is a standing queue
-/// between us. Busy chat then keeps the second pace, for one to two times as long as the third.
-pub const CONGESTION: (Duration, (u64, u64, u64), Duration) = (ms(50), (100, 800, 1_000), secs(10));
-/// The fewest answers that it takes, and the least time.
-pub const CONGESTION_SAMPLES: u32 = 3;
-pub const CONGESTION_LASTS: Duration = secs(1);
+/// The paces of busy chat and of busy control events while there is a standing queue between us and the primary.
+pub const CONGESTED_PACE: [(u64, u64, u64); 2] =
+    [(100, 800, 1_000), (700, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+/// They are kept for one to two times this after the last sign of it.
+pub const CONGESTED_FOR: Duration = secs(10);
+/// That sign is so many answers in a row, over at least this time, that each took this much longer than usual.
+pub const STANDING_QUEUE: (u32, Duration, Duration) = (3, secs(1), ms(50));
 /// Staff who heard of each other's events late would fork the log more.
 pub const STAFF_PACE: (u64, u64, u64) = (0, 400, SLOWEST_HAVE_MS);
 /// No announcement is asked to be later than this.

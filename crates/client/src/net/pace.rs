@@ -53,11 +53,13 @@ pub struct Pace {
 impl Pace {
     /// What to ask of the relay that is `place`th among those that can send ids.
     pub fn manner(&self, lane: Lane, place: usize) -> Manner {
+        let congested = self.busy && self.congested.is_some();
         let row = if self.busy { 2 - usize::from(self.wary) } else { 0 };
         let (linger, prompt, other) = match lane {
-            Lane::Chat if self.busy && self.congested.is_some() => CONGESTION.1,
+            Lane::Chat if congested => CONGESTED_PACE[0],
             Lane::Chat => CHAT_PACE[row],
             _ if self.for_staff => STAFF_PACE,
+            _ if congested => CONGESTED_PACE[1],
             _ => CONTROL_PACE[usize::from(self.busy)],
         };
         match place {
@@ -78,7 +80,7 @@ impl Pace {
     pub fn note_congestion(&mut self, congested: bool, io: &mut Io) {
         self.congested.take_if(|until| *until <= io.now);
         if congested {
-            self.congested = Some(io.now + CONGESTION.2 + io.up_to(CONGESTION.2));
+            self.congested = Some(io.now + CONGESTED_FOR + io.up_to(CONGESTED_FOR));
         }
     }
 

@@ -54,12 +54,12 @@ impl Queue {
     pub fn sample(&mut self, took: Duration, now: Duration) {
         let least = *self.least.insert(self.least.map_or(took, |least| least.min(took)));
         // Long paths vary more.
-        if took <= least + least / 2 + CONGESTION.0 {
+        if took <= least + least / 2 + STANDING_QUEUE.2 {
             return self.slow = None;
         }
         let (since, count) = self.slow.get_or_insert((now, 0));
         *count += 1;
-        if *count >= CONGESTION_SAMPLES && *since + CONGESTION_LASTS <= now {
+        if *count >= STANDING_QUEUE.0 && *since + STANDING_QUEUE.1 <= now {
             (self.standing, self.slow) = (true, None);
         }
     }

@@ -200,10 +200,10 @@ impl Net {
         for (index, link) in self.links.iter_mut().enumerate() {
             congested |= link.queue.take_standing() && primary == Some(index);
         }
-        self.streams[Lane::Chat as usize].pace.note_congestion(congested, io);
         let is_staff = !self.streams[Lane::Desk as usize].addresses.is_empty();
         for (lane, stream) in Lane::ALL.into_iter().zip(&mut self.streams) {
             stream.pace.for_staff = is_staff;
+            stream.pace.note_congestion(congested, io);
             if wary {
                 stream.pace.distrust(io);
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use folkmoot_client::Command;
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::Tag;
 
 use crate::moot::*;
 
@@ -71,4 +72,34 @@ fn three_liars_cannot_pass_for_an_overload() {
 #[test]
 fn four_relays_that_hang_cost_time_but_not_the_promise() {
     assert!(wait_with(4) > Duration::from_secs(1));
+}
+
+/// The lingers that Yul asks for in busy chat, once answers have taken `lag` longer than before for a few seconds.
+fn lingers_after(lag: Duration) -> Vec<u64> {
+    let mut moot = Moot::on(8, true);
+    let asked = Rc::new(RefCell::new(Vec::new()));
+    let noted = asked.clone();
+    let address = Tag::channel(&moot.seal(XAN, "", 0).2, moot.general()).to_string();
+    moot.tamper = Box::new(move |passing| {
+        if passing.member == YUL
+            && passing.cause.starts_with(r#"["REQ""#)
+            && passing.cause.contains(&address)
+        {
+            let request: serde_json::Value = serde_json::from_str(passing.cause).unwrap();
+            noted.borrow_mut().extend(request[2]["linger"].as_u64());
+        }
+        vec![passing.frame]
+    });
+    for tick in 0..2_000 {
+        moot.members[YUL].lag = if (500..700).contains(&tick) { lag } else { Duration::ZERO };
+        press(&mut moot, if tick % 10 == 0 { YUL } else { XAN }, "busy");
+        moot.tick();
+    }
+    asked.take()
+}
+
+#[test]
+fn a_busy_reader_asks_for_fewer_writes_only_while_there_is_a_standing_queue() {
+    assert_eq!(lingers_after(Duration::from_millis(20)), [20]);
+    assert_eq!(lingers_after(Duration::from_millis(100)), [20, 100, 20]);
 }
