@@ -63,7 +63,9 @@ pub const CONGESTED_PACE: [(u64, u64, u64); 2] =
 /// They are kept for one to two times this after the last sign of it.
 pub const CONGESTED_FOR: Duration = secs(10);
 /// That sign is so many answers in a row, over at least this time, that each took this much longer than usual.
-pub const STANDING_QUEUE: (u32, Duration, Duration) = (3, secs(1), ms(50));
+pub const STANDING_QUEUE: (u32, Duration, Duration) = (3, secs(2), ms(50));
+/// So is this much strain, which needs no wait to confirm it. A rotation's burst brings less.
+pub const HEAVY_STRAIN: Duration = ms(800);
 /// Staff who heard of each other's events late would fork the log more.
 pub const STAFF_PACE: (u64, u64, u64) = (0, 400, SLOWEST_HAVE_MS);
 /// No announcement is asked to be later than this.

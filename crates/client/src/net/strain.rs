@@ -33,6 +33,10 @@ impl Strain {
         !self.delay.is_zero()
     }
 
+    pub fn is_heavy(&self) -> bool {
+        self.delay >= HEAVY_STRAIN
+    }
+
     /// Whether all are slow, and the primary is still at what happened seconds ago.
     pub fn is_behind(&self, lane: Lane, io: &Io) -> bool {
         let is_old = |&(date, _): &(u64, Duration)| date.saturating_add(2) <= io.unix_s();

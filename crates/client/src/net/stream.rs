@@ -196,7 +196,7 @@ impl Net {
         // Prompt announcements cost several times as much, and are for catching liars.
         let wary = new_primary && !self.strain.is_general();
         let blameless = primary.is_some_and(|primary| self.links[primary].misses <= MISS_WEIGHT);
-        let mut congested = self.strain.is_general();
+        let mut congested = self.strain.is_heavy();
         for (index, link) in self.links.iter_mut().enumerate() {
             congested |= link.queue.take_standing() && primary == Some(index);
         }
