@@ -43,6 +43,26 @@ Several rows change more than one thing, so the gains are not known singly.
 
 None of this made it recover once it *was* overloaded. That is [another entry](recovering-from-overload.md).
 
+## From 99 ms toward 50
+
+Most seconds already had a p99 near 30 ms, so we looked at the others: the same throwaway build with its threshold at 50 ms, and a profile cut into
+slices of 200 ms. Each row is one run of the 65-s cut, and the same build varies by a third from run to run.
+
+| Step | p99 | What it showed |
+| --- | --- | --- |
+| Huge pages for the lab and the relay | 80, 117 ms | About 6% less CPU. `moot` had turned them off, and Cargo had carried that over to the lab |
+| Each long wait on a beat of its own; a surge ends the calm pace early | 80, 83 ms | The relays' turns that ran over 25 ms fell from 30 s in all to 5 |
+| The lab keeps freed memory for 30 s and not one | 69 ms | |
+| Large events written from where they lie | **54 ms**, the whole scenario | |
+
+- **Timers that began together stayed together.** One ban started the 3-s wait of 6,000 subscriptions on a shard, which then all ended in one turn, every 3 s, with chat
+  waiting behind them. Each now has a random phase. An event that ends a quiet spell reaches a large audience 64 connections at a time.
+- **A rotation made the relays find half a gigabyte.** They copied its pieces into each member's buffer, and spent 0.6 CPU-seconds clearing fresh pages while nothing
+  was delivered. A whole-run profile had that as 0.3 of 25 cores.
+
+What is left above 50 ms is mostly the second of each rotation, the returners checking the log's signatures, and the first second, in which three readers in eight
+find out that their primary lies.
+
 ## Where the machine goes now
 
 In the wave, in cores: sharing readers 6.4, sharing passive members and arrivals 4.7, stewards and active newcomers 2.0, members who
@@ -51,7 +71,8 @@ share nothing 3.3 and their databases 1.0, relays 7.3, liars 1.2. The kernel is 
 ## Wrong guesses
 
 - **That one machine's pass was every machine's.** On 32 EPYC cores the same scenario takes four cores more, and failed three times of three
-  ([performance](../docs/performance.md#every-whole-run)). The client had changed in between too, so a regression is not ruled out.
+  ([performance](../docs/performance.md#every-whole-run)). Much of that was its host: the same commit has since had a p99 of 0.18 s and of 16 s there within minutes,
+  as the host withheld 8 and 164 CPU-seconds.
 - **That it was CPU.** The members use 18% less than when the run failed, and the relays 23%, some of which was the cost of failing.
 - **That idle priority is free.** Linux moves a waiting thread to an idle core at once, but not to one that runs idle-priority work, so
   readers queued behind each other beside cores that they could have had. Pinned as well, the passive members got too little time.

@@ -48,19 +48,28 @@ A backlog of chat is now fetched 1,000 messages at a time. It had been 8,000, wh
 reconnected put all its own relays under strain. With 32 readers on phones, reconnecting through a wave, the slowest adoption fell from
 1.3 to 0.7 s and the p99 of silence from 1.2 to 0.4 s (one run each, side by side).
 
+## Asking for less
+
+That stopped clients from adding much to an overload, but nothing made them ask for *less*. [On 200 VMs](real-faults-on-many-machines.md) the relays ran
+out of packets a second, and stayed out for as long as the wave lasted. The liars' traffic trebled there. An honest primary that was seconds late was ranked
+no better than one that had withheld, so members went back to the liars, and fetched what those dropped one request at a time.
+
+- **A standing queue slows the pace.** If three answers in a row from the primary, over two seconds, are 50 ms slower than its best, the client asks it to keep chat
+  back for 100 ms instead of 20, and control events for 700 instead of 300. This is CoDel's test: a burst lets some answers through quickly, and a queue none.
+- **A late primary is forgiven** if the event comes before its next answer, however long that takes. A liar that delays events answers at once.
+- **Doubt is cheaper.** A primary that had missed twice used to put a busy stream back on the calm pace, at up to four times the writes. Now only chat's prompt
+  announcements quicken.
+
+Leaving it to TCP, by turning Nagle's algorithm back on, would have cost every message a round trip. We did not try it.
+
+At first any strain at all counted as congestion. A rotation's burst then put readers on the slow pace for 15 s, and Tidewater's p99 went from 54 to 93 ms (bb74734).
+
+What a relay's return did, and the messages that were lost, have [an entry of their own](when-a-relay-comes-back.md).
+
 ## What it has not mended
 
-[On 49 VMs](real-faults-on-many-machines.md) the run that had never recovered now did, but only when the wave ended. On one machine
-`tidewater-relay-killed` fell behind when its relay came back, and did not recover. Neither was traced by purpose as above, which is the next thing to do.
-From reading, a relay's return is a stampede: every member reconnects within 4 s, vets it with lists of authors, and then asks it for the current
-rotation every 50 ms, doubling, until a steward has put that back. A member who has a quorum without it need not hurry over any of this.
-
-Some clients on those VMs were also still drawing large answers from three relays 50 s after the load had stopped, at a rate that did not fall. That
-looks like a search that starts again for ever. It has not been found.
-
-One reader on those VMs never showed three messages. By reading we found two ways in which that could happen, and closed both, but neither is
-shown to be the cause and neither has a test. An announcement that was waited for and then not heeded was read again from that moment and not from
-its own date. And chat that overflowed while the log was being read was fetched again from the first envelope's date, not the oldest's.
+No pace helps a machine that is simply too small. The 65-s cut with 13,000 connected needs about 25 cores. Held to 24 it kept every promise, with a p99 of 860 ms. Held to 20
+it broke adoption and silence. One run each, at c324b29 and after it.
 
 ## What it costs
 
