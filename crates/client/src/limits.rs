@@ -54,12 +54,12 @@ pub const PROMPT_RELAYS: usize = 3;
 /// what a lying primary can cost. Overload puts every primary in doubt, so doubt must not cost much more.
 pub const CHAT_PACE: [(u64, u64, u64); 3] = [(0, 100, 1_000), (20, 150, 1_000), (20, 400, 1_000)];
 /// The same for control events, which go to everyone. A ban must silence within a second. The first event after a quiet
-/// spell never waits, so the primary may always linger, and a wave finds it ready.
+/// spell waits only for its turn, so the primary may always linger, and a wave finds it ready.
 pub const CONTROL_PACE: [(u64, u64, u64); 2] =
     [(300, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
 /// The paces of busy chat and of busy control events while there is a standing queue between us and the primary.
 pub const CONGESTED_PACE: [(u64, u64, u64); 2] =
-    [(100, 800, 1_000), (700, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+    [(100, 400, 1_000), (700, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
 /// They are kept for one to two times this after the last sign of it.
 pub const CONGESTED_FOR: Duration = secs(10);
 /// That sign is so many answers in a row, over at least this time, that each took this much longer than usual.

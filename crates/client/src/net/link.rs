@@ -113,6 +113,8 @@ pub struct Link {
     /// The relay's clock at the start of our own that never goes back. It moves on by as long as we sleep.
     origin_s: Option<i64>,
     failures: u32,
+    /// Searches wait for the present attempt to connect, though earlier ones failed.
+    pub summoned: bool,
     serial: u64,
     pub round_trip: Option<Duration>,
     pub queue: Queue,
@@ -175,6 +177,7 @@ impl Link {
             clock_ms: None,
             origin_s: None,
             failures: 0,
+            summoned: false,
             serial: 0,
             round_trip: None,
             queue: Queue::default(),
@@ -228,7 +231,7 @@ impl Link {
 
     /// Open, or with no reason yet to think that it will not be.
     pub fn is_expected(&self) -> bool {
-        self.is_open() || self.failures == 0
+        self.is_open() || self.failures == 0 || self.summoned
     }
 
     /// It has failed so often that the waits between attempts have stopped growing.
@@ -318,7 +321,7 @@ impl Link {
         }
         let until = io.now + io.backoff(RECONNECT, self.failures);
         self.state = State::Waiting { until, leisure: io.up_to(RECONNECT_AT_LEISURE) };
-        self.failures += 1;
+        (self.failures, self.summoned) = (self.failures + 1, false);
         for listening in &mut self.listening {
             listening.interrupt(self.answered, io.now);
         }

@@ -547,17 +547,34 @@ impl Net {
     }
 
     /// Whether a relay has been away for a while, and all the others have been answering for longer. Whatever a majority
-    /// has saved then reaches us without it, however many lie.
+    /// has saved then reaches us without it, however many lie. Staff have to get things saved, for which liars need not help.
     fn can_spare(&self, index: usize, now: Duration) -> bool {
+        let lately = if now < self.attentive_until {
+            now.saturating_sub(REFRESH + RUMOUR)
+        } else {
+            Duration::ZERO
+        };
         let is_steady = |link: &Link| {
             matches!(link.state, State::Open { since, .. } if since + SILENCE <= now)
-                && link.fresh.is_some()
+                && link.fresh >= Some(lately)
                 && link.shown
         };
         self.links.len() >= RELAYS_WITH_ONE_TO_SPARE
             && self.small_quorum.is_none()
+            && !self.is_staff()
             && self.links[index].is_long_gone()
             && self.links_where(is_steady).count() + 1 == self.links.len()
+    }
+
+    /// History may be on the very relay that we were in no hurry to try again, so it is tried now and waited for.
+    pub fn summon_spared(&mut self, io: &Io) {
+        for link in &mut self.links {
+            if let State::Waiting { until, leisure } = &mut link.state
+                && *until <= io.now
+            {
+                (*leisure, link.summoned) = (Duration::ZERO, true);
+            }
+        }
     }
 
     fn drive_link(&mut self, index: usize, io: &mut Io) {

@@ -187,6 +187,10 @@ impl Net {
         ages.into_iter().nth(count.saturating_sub(1))
     }
 
+    pub(super) fn is_staff(&self) -> bool {
+        !self.streams[Lane::Desk as usize].addresses.is_empty()
+    }
+
     pub(super) fn drive_streams(&mut self, io: &mut Io) {
         let primary = self.primary();
         let new_primary = std::mem::replace(&mut self.last_primary, primary) != primary;
@@ -200,7 +204,7 @@ impl Net {
         for (index, link) in self.links.iter_mut().enumerate() {
             congested |= link.queue.take_standing() && primary == Some(index);
         }
-        let is_staff = !self.streams[Lane::Desk as usize].addresses.is_empty();
+        let is_staff = self.is_staff();
         for (lane, stream) in Lane::ALL.into_iter().zip(&mut self.streams) {
             stream.pace.for_staff = is_staff;
             stream.pace.note_congestion(congested, io);

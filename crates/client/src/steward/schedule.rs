@@ -66,7 +66,9 @@ impl Schedule {
         // Anyone can sign a rotation. Only one that becomes the epoch has answered anything.
         if let Some(rotation) = epoch.filter(|_| moved).and_then(|id| core.authority.event(id)) {
             if rotation.signer() != core.key()
-                || self.last_rotation.is_none_or(|last| now - last > ms(ROTATING_CLAIM.1))
+                || self
+                    .last_rotation
+                    .is_none_or(|last| now - last > ms(ROTATING_CLAIM.1 + SLOW_ROTATION.1))
             {
                 self.last_rotation = Some(now);
             }

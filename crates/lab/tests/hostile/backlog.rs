@@ -228,3 +228,28 @@ fn members_return_to_a_relay_at_leisure_only_while_they_have_all_the_others() {
     assert!(reconnections(0).iter().any(|&wait| wait > hurried));
     assert!(reconnections(1).iter().all(|&wait| wait <= hurried));
 }
+
+#[test]
+fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
+    let mut moot = Moot::on(8, true);
+    alone(&mut moot);
+    let mut away = moot.stop_relay(0);
+    let others = std::mem::replace(&mut moot.relays, vec![away.take()]);
+    moot.post(XAN, "hello", moot.now().unix_ms);
+    away = std::mem::replace(&mut moot.relays, others).remove(0);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    // Her wait is random, so the relay goes away again until she has not noticed its return for a while.
+    for attempt in 0.. {
+        assert!(attempt < 10, "she is always in a hurry");
+        moot.wait(60);
+        moot.relays[0] = away;
+        moot.wait(4);
+        if !moot.members[YUL].client.status().relays[0].connected {
+            break;
+        }
+        away = moot.stop_relay(0);
+    }
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(1);
+    assert_eq!(moot.shown(YUL), ["hello"]);
+}
