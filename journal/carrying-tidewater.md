@@ -46,14 +46,15 @@ None of this made it recover once it *was* overloaded. That is [another entry](r
 ## From 99 ms toward 50
 
 Most seconds already had a p99 near 30 ms, so we looked at the others: the same throwaway build with its threshold at 50 ms, and a profile cut into
-slices of 200 ms. Each row is one run of the 65-s cut, and the same build varies by a third from run to run.
+slices of 200 ms. Each figure is one run of the 65-s cut unless it says otherwise, and the same build varies by a third from run to run.
 
 | Step | p99 | What it showed |
 | --- | --- | --- |
 | Huge pages for the lab and the relay | 80, 117 ms | About 6% less CPU. `moot` had turned them off, and Cargo had carried that over to the lab |
 | Each long wait on a beat of its own; a surge ends the calm pace early | 80, 83 ms | The relays' turns that ran over 25 ms fell from 30 s in all to 5 |
 | The lab keeps freed memory for 30 s and not one | 69 ms | |
-| Large events written from where they lie | **54 ms**, the whole scenario | |
+| Large events written from where they lie | 54 ms, the whole scenario | |
+| A quiet audience roused in turns, and the mends for overload | **47 ms**, the whole scenario | One run. The build before had 93 ms, [for a reason](recovering-from-overload.md#asking-for-less) |
 
 - **Timers that began together stayed together.** One ban started the 3-s wait of 6,000 subscriptions on a shard, which then all ended in one turn, every 3 s, with chat
   waiting behind them. Each now has a random phase. An event that ends a quiet spell reaches a large audience 64 connections at a time.

@@ -23,10 +23,10 @@ its record, and is destroyed 20 to 30 s later.
 ## The runs
 
 These are all that were started. All had Tidewater's history of 40,000 members, all but the controls its three liars, and the 8 relays
-had VMs of their own. One more VM gathered the records and merged them, except in run 8, where a relay's did. Traffic went through a user-space tunnel, one thread on each VM, with an
+had VMs of their own. One more VM gathered the records and merged them, except from run 8 on, where a relay's did. Traffic went through a user-space tunnel, one thread on each VM, with an
 MTU of 60,000. The processors were AMD EPYC, shared with other tenants.
 
-**We could not have 100 machines.** Asked for 101, twenty minutes apart, the provider offered 41 and then 33. So `hundred.toml` has
+**We could not have 100 machines to rehearse on.** Asked for 101, twenty minutes apart, the provider offered 41 and then 33. The one larger offer went to Tidewater, so `hundred.toml` has
 not been played on the 92 one-core workers that it was written for.
 
 | | Relays, workers | Scenario | Commit | Promises | p50, p99 in ms | |
@@ -39,6 +39,9 @@ not been played on the 92 one-core workers that it was written for.
 | 6 | The same | **Tidewater**, a relay without power from 200 to 260 s | 9ed0da2 | **Six broken** | 62, infinite | [Below](#tidewater-tips-over-at-a-rotation) |
 | 7 | 8 of 2 cores, 24 of 3 | `hundred`, every fault | 213d55f | All held | 16, 223 | Passed, with no repair by hand |
 | 8 | 8 and 41, of 8 cores | **Tidewater**, a relay without power from 200 to 260 s | ac1fe33 | **Two broken** | 45, 12,583 | [Below](#tidewater-again-sharing-nothing) |
+| 9 | 8 of 8 cores, 192 of 2 | The same | 832e3ba | **Three broken** | 156, 22,282 | [Below](#on-200-machines) |
+| 10 | 8 and 26, of 8 cores | The same | 937afe1 | Not judged | | **Failed**: 540 members filled each worker's 8 GB disk, and none left a record |
+| 11 | 8 and 34, of 8 cores | The same | 937afe1 | All held | 27, 291 | [Below](#every-promise-on-42-machines). Two limits of 250 ms missed |
 
 Nobody shared anything, except in runs 5 and 6. "Every fault" is, in 240 s under load and through a ban wave: three power cuts on
 relays; a slow disk, a full disk, a pause and a clock two hours out, each on a relay and on workers; a two-way partition that leaves
@@ -99,18 +102,23 @@ With the overload mended on one machine, we asked again. The provider's allowanc
 | 07:40 | 400 | 6 |
 | 07:50 | 250 | 49: run 8 |
 | 08:14 | 99, to repeat run 8 at aa09da7 | None |
+| 09:43 | 700, all that our budget would then pay for | 207: run 9 |
+| 10:19 | 400 | None |
+| 10:30 | 200 | None |
+| 10:40 | 200 | 34: run 10, and 8 more for run 11 |
 
 Fewer than nine cannot give each relay a VM, so we waited.
 
 ## Tidewater again, sharing nothing
 
-Run 8 is [results/many-machines.json](../results/many-machines.json), and is [plotted](../docs/performance.md#on-many-machines). It came after
+Run 8's report is `results/many-machines.json` at b15fdbd. It came after
 the client was taught [to recover from an overload](recovering-from-overload.md). It failed, by far less than run 6, and missed six of its eight limits.
 
 - **`adoption`, twice.** Members took 13.5 and 20.8 s over the rotations saved at 217 and 331 s.
 - **`delivery`, three times.** One reader never showed three messages, in two channels, sent between 235.53 and 235.98 s. It had 215 s, the
-  last 85 of them calm, so this looks like a hole in what a client fetches again and not like slowness. The cause is not known.
-- 44,855 of the 225 million timed pairs are infinite. The checker counts no others as violations, and we did not look into them.
+  last 85 of them calm, so this looks like a hole in what a client fetches again and not like slowness. [Such a hole](when-a-relay-comes-back.md) was found later.
+- 44,855 of the 225 million timed pairs are infinite. By the checker's rules, those that are no violation were saved too late for their reader, who had
+  moved on, or had a sender who was removed meanwhile. We did not look at them singly.
 
 It tipped between 202 and 205 s, at the cut itself: the returners came at 210 s and the next rotation at 216 s. Readers had favoured the relay
 that died. It was sending 286 MB/s, against 73 from the one whose host withheld 3.5 of its 8 cores. For each running relay:
@@ -132,7 +140,35 @@ eighth was back. From 203 to 365 s the median second had a p50 of 1.0 s and a p9
 and the one that had lost power spent 4.2 cores on it. About half of the workers took 6 to 23 MB/s, the same ones throughout, and the rest 2 to 5.
 We did not see which request it is. No promise covers it, and it may be part of why recovery took so long.
 
-296bab0 and aa09da7 are aimed at these failures. They have not been played on many machines, so whether they mend them is not known.
+## On 200 machines
+
+Run 9 was the largest, and the worst since run 6. `adoption` was broken in 17 of 114,610 cases (the slowest 32 s), `silence` in 120 and `delivery` in 5,686 of 228 million.
+A few readers recur throughout the samples of each, and some had not shown a message by the end. The other fifteen promises held. From outside, the median VM used 52% of its
+two cores at 50 s and 78% at 330 s, when five or more were at 100%, and 37 to 59% of its memory.
+
+With more peers a relay's tunnel gathers fewer packets into one, and it was full at 30,000 to 45,000 a second. So the run tipped at the start of the wave, with all eight relays up,
+recovered after 85 s, and tipped again for good when the returners came after the power cut. The liars' packets went from 14,000 to 40,000 a second, as members
+went back to them. After the load, one relay was still sending 200 MB/s to what looked like 75 clients.
+
+That led to [a slower pace under congestion](recovering-from-overload.md#asking-for-less), and to the review that found
+[a loss of messages, and why listings were so long](when-a-relay-comes-back.md). **We could not have 200 machines again**, so those mends are unproved at that size.
+
+## Every promise, on 42 machines
+
+Run 11 is [results/many-machines.json](../results/many-machines.json), and is [plotted](../docs/performance.md#on-many-machines). It is run 8 again on nearly the same
+hardware, and differs from run 10 only in eight more workers and in where they kept their files.
+
+| For each honest relay that was running | Run 8 | Run 11 |
+| --- | --- | --- |
+| Thousands of packets in, a second, during the cut | 41 to 51 | 26 to 35 |
+| … the tunnel's thread | 82 to 92% | 58 to 89% |
+| … retransmissions a second | 1,100 to 1,800 | 48 to 217 |
+| The liars' MB/s out, during the cut | 96 to 228 | 35 to 44 |
+| MB/s out once the load had stopped | 3 to 120 | 0.2 to 1.3 |
+
+The p99 was 291 ms, against a limit of 250. The median second's was 78 ms before the wave, 143 ms in it, and over 400 ms from the cut until the wave ended. The busiest relay's
+tunnel was nearly full during the cut, the busiest workers were at about 90%, and the hosts withheld up to 3 of a relay's 8 cores. We did not separate those. The worst reader
+downloaded 2.8 copies, one sender's median was 8 s, and 14 pairs were infinite without breaking a promise.
 
 ## For a larger run
 
@@ -140,4 +176,4 @@ We did not see which request it is. No promise covers it, and it may be part of 
 - A worker needs 8 MB of the history, and a relay 370 MB.
 - Run 6 left 381 MB, gathered in 14 s, and took 116 s to merge on 4 cores. The checker folded each of 321 different heads in turn, and now
   does so on every core. That has been checked to give the same report on run 7, which is too small to show a gain.
-- Run 8's members, who shared nothing, used 154 cores and 500 GB in all, and 20 MB of disk each. Its 230 MB of records were merged in 17 s on 8 cores.
+- Run 8's members, who shared nothing, used 154 cores and 500 GB in all, and 20 MB of disk each, which run 10 forgot. Its 230 MB of records were merged in 17 s on 8 cores.
