@@ -1,5 +1,6 @@
 //! Child processes that never outlive their parent.
 
+use std::convert::Infallible;
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::net::SocketAddr;
@@ -16,6 +17,7 @@ use rustix::process::{
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
+use tokio::time::Instant;
 
 /// A relay reads its whole journal before it listens, perhaps on a busy machine.
 const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
@@ -55,13 +57,26 @@ pub fn give_way() -> io::Result<()> {
 }
 
 /// Keeps the calling thread to a quarter of the cores. Ten thousand members who all open a new key at once would
-/// otherwise hold up those who are talking, as they never could from machines of their own.
-pub fn keep_to_a_corner() -> io::Result<()> {
+/// otherwise hold up those who are talking, as they never could from machines of their own. Nor would they be starved
+/// there, so a thread that falls behind may use any core until it has kept up for a while.
+pub async fn keep_to_a_corner() -> io::Result<Infallible> {
+    const TICK: Duration = Duration::from_millis(250);
+    const BEHIND: Duration = Duration::from_millis(500);
+    const LET_OUT_FOR: Duration = Duration::from_secs(5);
+
     let allowed = sched_getaffinity(None)?;
     let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
     let mut corner = CpuSet::new();
     cores.iter().rev().take(cores.len().div_ceil(4)).for_each(|&core| corner.set(core));
-    Ok(sched_setaffinity(None, &corner)?)
+    let mut out_until = Instant::now();
+    loop {
+        sched_setaffinity(None, if Instant::now() < out_until { &allowed } else { &corner })?;
+        let due = Instant::now() + TICK;
+        tokio::time::sleep_until(due).await;
+        if due.elapsed() > BEHIND {
+            out_until = Instant::now() + LET_OUT_FOR;
+        }
+    }
 }
 
 /// Raises the limit on open files as far as this process may, for its children too, and gives the new limit.
