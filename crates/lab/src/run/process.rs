@@ -1,6 +1,5 @@
 //! Child processes that never outlive their parent.
 
-use std::convert::Infallible;
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::net::SocketAddr;
@@ -17,7 +16,6 @@ use rustix::process::{
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
-use tokio::time::Instant;
 
 /// A relay reads its whole journal before it listens, perhaps on a busy machine.
 const STARTUP_PATIENCE: Duration = Duration::from_secs(120);
@@ -57,26 +55,13 @@ pub fn give_way() -> io::Result<()> {
 }
 
 /// Keeps the calling thread to a quarter of the cores. Ten thousand members who all open a new key at once would
-/// otherwise hold up those who are talking, as they never could from machines of their own. Nor would they be starved
-/// there, so a thread that falls behind may use any core until it has kept up for a while.
-pub async fn keep_to_a_corner() -> io::Result<Infallible> {
-    const TICK: Duration = Duration::from_millis(250);
-    const BEHIND: Duration = Duration::from_millis(500);
-    const LET_OUT_FOR: Duration = Duration::from_secs(5);
-
+/// otherwise hold up those who are talking, as they never could from machines of their own.
+pub fn keep_to_a_corner() -> io::Result<()> {
     let allowed = sched_getaffinity(None)?;
     let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
     let mut corner = CpuSet::new();
     cores.iter().rev().take(cores.len().div_ceil(4)).for_each(|&core| corner.set(core));
-    let mut out_until = Instant::now();
-    loop {
-        sched_setaffinity(None, if Instant::now() < out_until { &allowed } else { &corner })?;
-        let due = Instant::now() + TICK;
-        tokio::time::sleep_until(due).await;
-        if due.elapsed() > BEHIND {
-            out_until = Instant::now() + LET_OUT_FOR;
-        }
-    }
+    Ok(sched_setaffinity(None, &corner)?)
 }
 
 /// Raises the limit on open files as far as this process may, for its children too, and gives the new limit.

@@ -104,14 +104,10 @@ fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<O
         let gathering = if passive { GATHERING.1 } else { GATHERING.0 };
         runtime.on_thread_park(move || std::thread::sleep(gathering));
     }
+    if passive && worker.readers_apart {
+        process::keep_to_a_corner()?;
+    }
     LocalSet::new().block_on(&runtime.enable_all().build()?, async {
-        if passive && worker.readers_apart {
-            let worker = worker.clone();
-            tokio::task::spawn_local(async move {
-                let Err(error) = process::keep_to_a_corner().await;
-                worker.cannot(format!("passive members could not be kept to their cores: {error}"));
-            });
-        }
         let mut members = JoinSet::new();
         for (number, inbox, prompts) in seats {
             members.spawn_local(Member::new(worker.clone(), number, inbox)?.live(prompts));
