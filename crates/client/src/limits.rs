@@ -163,6 +163,8 @@ pub const SAVED_ACKS: usize = 3;
 pub const FRESH: Duration = secs(8);
 /// A client that may send probes a relay that it has not heard from in this long.
 pub const REFRESH: Duration = secs(5);
+/// One that has not answered for this long is about to stop counting, so no other is spared on its account.
+pub const STEADY: Duration = secs(7);
 /// How long after typing or sending a client keeps itself ready to send.
 pub const ATTENTIVE: Duration = secs(60);
 /// An envelope of chat goes out within this time or is sealed afresh, so that its date says when it arrived.
@@ -295,6 +297,8 @@ pub const KEY_REQUEST_BURST: Duration = secs(60);
 pub const ROTATION_BATCH: Duration = secs(38);
 /// What a rotation takes beyond the first comes off the next batch, up to the second: five minutes then take ten at most.
 pub const SLOW_ROTATION: (Duration, Duration) = (secs(1), secs(2));
+/// But however slow it was, the next begins at least this long after it is signed. Bans are promised to share 30 s.
+pub const LEAST_BATCH: Duration = secs(31);
 /// How long the first removal waits for those issued with it.
 pub const ROTATION_GATHER: Duration = ms(150);
 /// How long voluntary leaves wait for a rotation to ride along with.

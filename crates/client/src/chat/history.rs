@@ -102,7 +102,7 @@ fn advance(
         }
         let tags: Vec<_> =
             secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
-        core.net.summon_spared(&core.io);
+        core.net.summon_absent(&core.io);
         *stage = search(core, tags, 0);
     }
     if let Stage::Searching(id, tags, tries) = stage {

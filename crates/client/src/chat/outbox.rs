@@ -390,8 +390,8 @@ impl Outbox {
             key: throwaway,
             date: sealing.sent_ms / 1000,
         };
-        let envelope =
-            core.net.publish(Lane::Chat, publisher.message(&intent.content, &sealed, address));
+        let envelope = publisher.message(&intent.content, &sealed, address);
+        let envelope = core.net.publish(Lane::Chat, envelope, &core.io);
 
         if rules::slow_mode(&core.authority, &intent.content, core.io.unix_s()).is_some() {
             self.last_posts.insert(intent.content.channel, (intent.id, sealing.sent_ms));

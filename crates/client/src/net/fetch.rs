@@ -36,6 +36,12 @@ pub struct Want {
     parked: bool,
 }
 
+impl Want {
+    fn can_wait(&self, lane: Lane) -> bool {
+        self.cause == Cause::Search && matches!(lane, Lane::Chat | Lane::History)
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Graced {
     due: Duration,
@@ -56,7 +62,8 @@ struct Fetch {
     progress: Duration,
     /// Later progress does not count, or a liar could hold a fetch up by serving its own junk drop by drop.
     latest: Duration,
-    urgent: bool,
+    /// How many of its ids are of a backlog.
+    leisurely: usize,
     /// Its ids have been given to other relays.
     overdue: bool,
     last_look: Duration,
@@ -321,11 +328,8 @@ impl Net {
 
         // Every answer queues behind what is on its way, and a backlog of chat could fill a phone's line for seconds.
         // What is live waits for no room, so it takes up none, or liars could keep it all.
-        let leisurely = self.wants.fetches.values().filter(|fetch| {
-            !fetch.overdue && !fetch.urgent && matches!(fetch.lane, Lane::Chat | Lane::History)
-        });
-        let mut room =
-            BACKLOG_IN_FLIGHT.saturating_sub(leisurely.map(|fetch| fetch.ids.len()).sum());
+        let coming = self.wants.fetches.values().filter(|fetch| !fetch.overdue);
+        let mut room = BACKLOG_IN_FLIGHT.saturating_sub(coming.map(|fetch| fetch.leisurely).sum());
         let Wants { ready, deferred, .. } = &mut self.wants;
         ready.extend(deferred.drain(..room.min(deferred.len())));
         self.stirred |= room > 0 && !deferred.is_empty() && !order.is_empty();
@@ -340,8 +344,7 @@ impl Net {
             let fresh =
                 untried.without(want.asked).without(stalled).without(Links::ALL.without(open));
             let candidates = if fresh.is_empty() { untried } else { fresh };
-            let can_wait =
-                want.cause == Cause::Search && matches!(id.0, Lane::Chat | Lane::History);
+            let can_wait = want.can_wait(id.0);
             if can_wait && room == 0 {
                 self.wants.deferred.push_back(id);
             } else if untried.is_empty() {
@@ -378,10 +381,10 @@ impl Net {
             ids.dedup();
             let filter =
                 Filter { short_ids: ids.clone(), limit: Some(ids.len()), ..Filter::default() };
-            let is_live = |&id| {
-                self.wants.all.get(&(lane, id)).is_some_and(|want| want.cause != Cause::Search)
-            };
-            let urgent = matches!(lane, Lane::Control | Lane::Bulk) || ids.iter().any(is_live);
+            let wants = || ids.iter().filter_map(|&id| self.wants.all.get(&(lane, id)));
+            let leisurely = wants().filter(|want| want.can_wait(lane)).count();
+            let urgent = matches!(lane, Lane::Control | Lane::Bulk)
+                || wants().any(|want| want.cause != Cause::Search);
             let latest = io.now + if urgent { FETCH_DEADLINE.0 } else { FETCH_DEADLINE.1 };
             let subscription = self.links[index].ask(Asker::Fetch, lane, false, &[filter], io);
             self.wants.fetches.insert(
@@ -392,7 +395,7 @@ impl Net {
                     sent: io.now,
                     progress: io.now,
                     latest,
-                    urgent,
+                    leisurely,
                     overdue: false,
                     last_look: Duration::ZERO,
                 },

@@ -234,6 +234,11 @@ impl Link {
         self.is_open() || self.failures == 0 || self.summoned
     }
 
+    /// Whether it has shown the newest rotation that we knew, and every control event that it had at `time`.
+    pub fn vouches_since(&self, time: Duration) -> bool {
+        self.shown && matches!(self.vetting, Vetting::Done) && self.fresh >= Some(time)
+    }
+
     /// It has failed so often that the waits between attempts have stopped growing.
     pub fn is_long_gone(&self) -> bool {
         RECONNECT.0 * (1 << self.failures.min(16)) >= RECONNECT.1

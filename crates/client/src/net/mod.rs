@@ -23,7 +23,6 @@ use folkmoot_protocol::wire::{
 use self::fetch::{Cause, Wants};
 pub use self::link::Links;
 use self::link::{Asker, Link, State, Subscription};
-use self::probe::Vetting;
 use self::publish::Publication;
 use self::search::Running;
 pub use self::search::{Found, Search, SearchId};
@@ -97,7 +96,6 @@ pub struct Net {
     pub refused: Vec<(usize, Envelope)>,
     attentive_until: Duration,
     forgiven: Duration,
-    driven: Duration,
     serial: u64,
     /// Something has happened that `drive`, or those who wait on us, may need to act on.
     pub stirred: bool,
@@ -128,7 +126,6 @@ impl Net {
             refused: Vec::new(),
             attentive_until: Duration::ZERO,
             forgiven: Duration::ZERO,
-            driven: Duration::ZERO,
             serial: 0,
             stirred: true,
         }
@@ -186,9 +183,7 @@ impl Net {
 
     /// The relays that have shown the newest rotation we knew, and every control event that they had at `time`.
     pub fn vouching_since(&self, time: Duration) -> Links {
-        self.links_where(|link| {
-            link.shown && matches!(link.vetting, Vetting::Done) && link.fresh >= Some(time)
-        })
+        self.links_where(|link| link.vouches_since(time))
     }
 
     /// The relays that have yet to show the newest rotation on this connection.
@@ -251,8 +246,8 @@ impl Net {
     }
 
     /// Spares us our own event coming back.
-    pub fn ignore(&mut self, lane: Lane, id: NostrId) {
-        self.remember(lane, id.short(), self.driven);
+    pub fn ignore(&mut self, lane: Lane, id: NostrId, io: &Io) {
+        self.remember(lane, id.short(), io.now);
     }
 
     /// To the nearest relay.
@@ -533,7 +528,6 @@ impl Net {
     }
 
     pub fn drive(&mut self, io: &mut Io) {
-        self.driven = io.now;
         (0..self.links.len()).for_each(|index| self.drive_link(index, io));
         if io.now >= self.forgiven + FORGIVENESS {
             self.forgiven = io.now;
@@ -547,17 +541,13 @@ impl Net {
     }
 
     /// Whether a relay has been away for a while, and all the others have been answering for longer. Whatever a majority
-    /// has saved then reaches us without it, however many lie. Staff have to get things saved, for which liars need not help.
+    /// has saved then reaches us without it, though three lie. Staff have to get things saved, for which liars need not help.
     fn can_spare(&self, index: usize, now: Duration) -> bool {
-        let lately = if now < self.attentive_until {
-            now.saturating_sub(REFRESH + RUMOUR)
-        } else {
-            Duration::ZERO
-        };
+        let lately =
+            if now < self.attentive_until { now.saturating_sub(STEADY) } else { Duration::ZERO };
         let is_steady = |link: &Link| {
             matches!(link.state, State::Open { since, .. } if since + SILENCE <= now)
-                && link.fresh >= Some(lately)
-                && link.shown
+                && link.vouches_since(lately)
         };
         self.links.len() >= RELAYS_WITH_ONE_TO_SPARE
             && self.small_quorum.is_none()
@@ -566,14 +556,11 @@ impl Net {
             && self.links_where(is_steady).count() + 1 == self.links.len()
     }
 
-    /// History may be on the very relay that we were in no hurry to try again, so it is tried now and waited for.
-    pub fn summon_spared(&mut self, io: &Io) {
-        for link in &mut self.links {
-            if let State::Waiting { until, leisure } = &mut link.state
-                && *until <= io.now
-            {
-                (*leisure, link.summoned) = (Duration::ZERO, true);
-            }
+    /// History may be on the very relay that we are waiting to try again, so it is tried now and waited for.
+    pub fn summon_absent(&mut self, io: &Io) {
+        for link in self.links.iter_mut().filter(|link| link.connection().is_none()) {
+            link.state = State::Waiting { until: io.now, leisure: Duration::ZERO };
+            link.summoned = true;
         }
     }
 

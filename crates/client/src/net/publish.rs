@@ -23,8 +23,8 @@ pub struct Publication {
 
 impl Net {
     /// Publishes to every relay, until `release`.
-    pub fn publish(&mut self, lane: Lane, envelope: Envelope) -> NostrId {
-        self.ignore(lane, envelope.id);
+    pub fn publish(&mut self, lane: Lane, envelope: Envelope, io: &Io) -> NostrId {
+        self.ignore(lane, envelope.id, io);
         self.offer(envelope, Links::ALL, None)
     }
 

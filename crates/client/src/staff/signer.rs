@@ -119,8 +119,10 @@ impl Signer {
                 let offset = core.authority.offset(event.id()).unwrap_or(0);
                 let (publisher, rng) = core.as_staff();
                 let envelope = publisher.control(event, offset, rng);
-                *sent =
-                    Some((core.net.publish(Lane::Control, envelope), core.io.now + CONTROL_RETRY));
+                *sent = Some((
+                    core.net.publish(Lane::Control, envelope, &core.io),
+                    core.io.now + CONTROL_RETRY,
+                ));
             }
             true
         });

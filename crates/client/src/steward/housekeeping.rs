@@ -156,8 +156,10 @@ impl Housekeeping {
         let authority = core.authority.clone();
         let (publisher, rng) = core.as_staff();
         let envelopes = publisher.packs(&authority.unpacked(), &authority, rng);
-        let envelopes =
-            envelopes.into_iter().map(|envelope| core.net.publish(Lane::Bulk, envelope)).collect();
+        let envelopes = envelopes
+            .into_iter()
+            .map(|envelope| core.net.publish(Lane::Bulk, envelope, &core.io))
+            .collect();
         self.packing =
             Some(Packing { parents, envelopes, expires: core.io.now + CONTROL_LIFETIME });
     }

@@ -178,6 +178,6 @@ const ROLL_CALL: [u8; 8] = [0; 8];
 fn say(core: &mut Core, device: [u8; 8], claim_ms: u32) {
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.parcel(&Parcel::Presence { device, claim_ms }, &[Place::Desk], rng);
-    core.net.ignore(Lane::Desk, envelope.id);
+    core.net.ignore(Lane::Desk, envelope.id, &core.io);
     core.net.post_ephemeral(envelope, core.io.now + PRESENCE / 2);
 }

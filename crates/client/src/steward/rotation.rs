@@ -343,7 +343,7 @@ impl Rotor {
             let (publisher, rng) = core.as_staff();
             let envelope = publisher.piece(&piece, Some((scope, route)), rng);
             tools.pieces.insert(core, core.key(), piece);
-            core.net.publish(Lane::Control, envelope)
+            core.net.publish(Lane::Control, envelope, &core.io)
         };
         let pieces = new.pieces.into_iter().map(publish).collect();
         if self.demand == Demand::Asked {
@@ -387,7 +387,7 @@ impl Rotor {
             .into_iter()
             .for_each(|piece| core.net.release(piece, core.io.now + CONTROL_LIFETIME));
         if let Ok(id) = tools.signer.sign_after(core, parents, Action::Rotate { scope, keys }) {
-            self.schedule.rotated_from(began, core.io.now);
+            self.schedule.rotated(id, began..core.io.now);
             self.distrusted.clear();
             if self.demand == Demand::Dealt {
                 self.demand = Demand::Signed(id);

@@ -1,5 +1,6 @@
 //! When a scope's key should next change.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, ControlEvent};
@@ -13,6 +14,8 @@ use crate::rules;
 #[derive(Debug, Default)]
 pub struct Schedule {
     last_rotation: Option<i64>,
+    /// The rotation that we have just signed, and have timed ourselves.
+    own: Option<EventId>,
     last_removal: Option<i64>,
     /// When the removals that no rotation has answered yet should have one.
     due: Option<i64>,
@@ -33,11 +36,13 @@ impl Schedule {
         self.due.map(|due| Duration::from_millis(due.max(0) as u64))
     }
 
-    /// Our own rotation took in everything up to `time`, so the next batch is counted from then. If its keys were slow to
-    /// go out the next one's will be, and it starts that much sooner.
-    pub fn rotated_from(&mut self, time: Duration, now: Duration) {
-        let slow = (now - time).saturating_sub(SLOW_ROTATION.0).min(SLOW_ROTATION.1);
-        self.last_rotation = Some(ms(time) - ms(slow));
+    /// Our own rotation took in everything up to the start of `making`, so the next batch is counted from then. If its keys
+    /// were slow to go out the next one's will be, and it starts that much sooner.
+    pub fn rotated(&mut self, rotation: EventId, making: Range<Duration>) {
+        let slow = (making.end - making.start).saturating_sub(SLOW_ROTATION.0).min(SLOW_ROTATION.1);
+        let earliest = ms(making.end + LEAST_BATCH) - ms(ROTATION_BATCH);
+        self.last_rotation = Some(earliest.max(ms(making.start) - ms(slow)));
+        self.own = Some(rotation);
     }
 
     pub fn update(&mut self, core: &Core, scope: Scope) {
@@ -65,11 +70,7 @@ impl Schedule {
         }
         // Anyone can sign a rotation. Only one that becomes the epoch has answered anything.
         if let Some(rotation) = epoch.filter(|_| moved).and_then(|id| core.authority.event(id)) {
-            if rotation.signer() != core.key()
-                || self
-                    .last_rotation
-                    .is_none_or(|last| now - last > ms(ROTATING_CLAIM.1 + SLOW_ROTATION.1))
-            {
+            if self.own.take() != Some(rotation.id()) {
                 self.last_rotation = Some(now);
             }
             // A removal that arrives together with its rotation is never pending, and yet the next is not a lone one.

@@ -253,3 +253,47 @@ fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
     moot.wait(1);
     assert_eq!(moot.shown(YUL), ["hello"]);
 }
+
+#[test]
+fn history_is_asked_of_a_relay_that_came_back_a_moment_ago() {
+    let mut moot = Moot::on(8, true);
+    alone(&mut moot);
+    let mut away = moot.stop_relay(0);
+    let others = std::mem::replace(&mut moot.relays, vec![away.take()]);
+    moot.post(XAN, "hello", moot.now().unix_ms);
+    away = std::mem::replace(&mut moot.relays, others).remove(0);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    // Long enough for her waits to be seconds, and too short for her to be at leisure.
+    moot.wait(4);
+    moot.relays[0] = away;
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(1);
+    assert_eq!(moot.shown(YUL), ["hello"]);
+}
+
+#[test]
+fn liars_who_stall_the_questions_about_staff_do_not_make_a_relay_one_to_spare() {
+    let mut moot = Moot::on(8, true);
+    let mut away = moot.stop_relay(7);
+    let answered = Rc::new(Cell::new(0));
+    let count = answered.clone();
+    moot.tamper = Box::new(move |p| {
+        let stalled = p.member == YUL && p.relay < 3 && p.cause.contains(r#""authors""#);
+        count.set(count.get() + usize::from(stalled));
+        Vec::from_iter((!stalled).then_some(p.frame))
+    });
+    // Her wait at leisure would be random, so it is tried several times.
+    for round in 0..5 {
+        moot.restart(YUL);
+        for _ in 0..20 + 5 * round {
+            moot.command(YUL, Command::Typing);
+            moot.wait(1);
+        }
+        assert!(moot.members[YUL].client.status().hold.is_some());
+        moot.relays[7] = away;
+        moot.wait(5);
+        assert_eq!(moot.members[YUL].client.status().hold, None);
+        away = moot.stop_relay(7);
+    }
+    assert!(answered.get() > 0);
+}

@@ -1,0 +1,68 @@
+//! A steward whose keys are slow to go out must neither leave a ban waiting, nor rotate more often than once a batch.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use folkmoot_client::{Command, StaffCommand};
+
+use crate::moot::*;
+
+fn ban(moot: &mut Moot, member: usize) {
+    let (targets, reason) = (vec![moot.key(member)], String::new());
+    moot.command(ANN, Command::Staff(StaffCommand::Ban { targets, purge: false, reason }));
+}
+
+/// Runs until the next rotation, whose keys take `slow_s` to be saved, and gives the time.
+fn next_rotation(moot: &mut Moot, slow_s: u64, mut meanwhile: Option<usize>) -> Duration {
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let holding = held.clone();
+    // The first thing that the steward publishes under three addresses is a piece of key material.
+    moot.tamper = Box::new(move |p| {
+        let is_ack = p.member == OWNER && p.frame.starts_with(r#"["OK""#);
+        if !is_ack || p.cause.matches(r#"["z","#).count() < 3 {
+            return vec![p.frame];
+        }
+        holding.borrow_mut().push((p.relay, p.frame));
+        Vec::new()
+    });
+    let (before, began) = (moot.epoch(), moot.now().elapsed);
+    while held.borrow().is_empty() {
+        assert!(moot.now().elapsed < began + Duration::from_secs(60), "no keys were dealt");
+        moot.tick();
+    }
+    for _ in 0..slow_s {
+        meanwhile.take().into_iter().for_each(|member| ban(moot, member));
+        (0..3).for_each(|relay| moot.inject(relay, OWNER, r#"["NOTICE","busy"]"#.into()));
+        moot.wait(1);
+    }
+    assert_eq!(moot.epoch(), before);
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
+    (0..10).for_each(|_| moot.tick());
+    assert_ne!(moot.epoch(), before);
+    moot.now().elapsed
+}
+
+/// Bans Xan, and Yul just too late for that rotation. Gives how long Yul stays in, and the time between the rotations.
+fn two_rotations(first_s: u64, second_s: u64) -> (Duration, Duration) {
+    let mut moot = Moot::new();
+    moot.wait(60);
+    let banned = moot.now().elapsed;
+    ban(&mut moot, XAN);
+    let first = next_rotation(&mut moot, first_s, Some(YUL));
+    let second = next_rotation(&mut moot, second_s, None);
+    (second - banned, second - first)
+}
+
+#[test]
+fn two_slow_rotations_in_a_row_lock_out_within_the_minute() {
+    let (lockout, _) = two_rotations(13, 13);
+    assert!(lockout < Duration::from_secs(60), "{lockout:?}");
+}
+
+#[test]
+fn a_quick_rotation_does_not_come_on_the_heels_of_a_slow_one() {
+    let (_, gap) = two_rotations(10, 0);
+    assert!(gap >= Duration::from_secs(30), "{gap:?}");
+}
