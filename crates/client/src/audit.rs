@@ -107,7 +107,7 @@ impl Audit {
     }
 
     /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
-    pub fn copy(&mut self, core: &mut Core, event: &Received<'_>) {
+    pub fn copy(&mut self, core: &mut Core, event: &Received) {
         let Some((_, targets, copying)) = &self.copying else { return };
         let ours =
             matches!(copying, Copying::Chat) || core.address.control.open(&event.content).is_ok();

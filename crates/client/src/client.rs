@@ -23,7 +23,7 @@ use crate::log::Consignment;
 use crate::membership::Standing;
 use crate::net::{Incoming, Lane};
 use crate::pieces::PieceStore;
-use crate::shared::once;
+use crate::shared::Parsed;
 use crate::staff::{self, Signer, StaffQueue};
 use crate::steward::{Steward, Tools};
 use crate::view::listed_relays;
@@ -87,18 +87,18 @@ impl Client {
         let core = &mut self.core;
         let Some(incoming) = core.net.receive(connection, frame, &mut core.io) else { return };
         match incoming.lane {
-            Lane::Chat | Lane::History => self.reader.receive(core, &mut self.catch_up, incoming),
-            Lane::Unread => self.unread.receive(core, &incoming.event),
-            Lane::Copy => self.audit.copy(core, &incoming.event),
+            Lane::Chat | Lane::History => self.reader.receive(core, &mut self.catch_up, &incoming),
+            Lane::Unread => self.unread.receive(core, &incoming.parsed.event),
+            Lane::Copy => self.audit.copy(core, &incoming.parsed.event),
             Lane::Control | Lane::Bulk | Lane::Desk => self.receive_parcel(&incoming),
         }
     }
 
-    fn receive_parcel(&mut self, incoming: &Incoming<'_>) {
+    fn receive_parcel(&mut self, incoming: &Incoming) {
         let (core, log) = (&mut self.core, &mut self.signer.log);
-        let (id, publisher) = (incoming.event.id, incoming.event.pubkey);
-        let open = || Cargo::open(&incoming.event.content, &core.address).map(Arc::new);
-        let cargo = once(&core.shared, |memos| &memos.parcels, id, open);
+        let Parsed { event, cargo, .. } = &*incoming.parsed;
+        let (id, publisher) = (event.id, event.pubkey);
+        let cargo = cargo.get_or(|| Cargo::open(&event.content, &core.address).map(Arc::new));
         match (incoming.lane, cargo.as_deref()) {
             (Lane::Desk, Some(cargo)) => {
                 self.steward.receive(core, &mut self.catch_up, incoming, cargo)
@@ -107,13 +107,14 @@ impl Client {
             // Only control events belong there, and anything else could be there to bury them.
             (_, cargo)
                 if !matches!(cargo, Some(Cargo::Event(_)))
-                    && incoming.event.addresses.contains(&core.net.control_address) =>
+                    && event.addresses.contains(&core.net.control_address) =>
             {
                 log.note_junk(core, publisher)
             }
             (_, Some(Cargo::Event(_) | Cargo::Pack { .. })) => {
                 cargo
-                    .into_iter()
+                    .iter()
+                    .cloned()
                     .for_each(|cargo| log.receive(core, Consignment { id, publisher, cargo }));
             }
             (_, Some(Cargo::Piece(piece))) => {

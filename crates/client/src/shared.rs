@@ -1,18 +1,19 @@
 //! Work that many clients of one community would all do alike, done once.
 
 use std::hash::{BuildHasher, Hash};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, OnceLock, RwLock};
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::crypto::Signature;
 use folkmoot_protocol::ids::EventId;
-use folkmoot_protocol::message::Message;
-use folkmoot_protocol::wire::NostrId;
+use folkmoot_protocol::message::{KeyRef, Message};
+use folkmoot_protocol::wire::{EnvelopeError, NostrId, Received};
 
 use crate::cargo::Cargo;
 use crate::io::Recent;
 use crate::log::Step;
+use crate::net::Lane;
 
 const SHARDS: usize = 256;
 
@@ -21,11 +22,15 @@ type Folded = (Arc<Authority>, Arc<Step>);
 /// Remembers the results of pure functions for the clients in one process, as a bridge or a load test has many.
 /// Each client still receives everything itself, and gets from here only what its own keys would open.
 #[derive(Debug, Clone)]
-pub struct Shared(pub(crate) Arc<Memos>);
+pub struct Shared {
+    common: Arc<Memos>,
+    /// The newest envelopes of chat.
+    chat: Arc<Memo<NostrId, Arc<Parsed>>>,
+}
 
 #[derive(Debug)]
 pub(crate) struct Memos {
-    pub parcels: Memo<NostrId, Option<Arc<Cargo>>>,
+    parcels: Memo<NostrId, Arc<Parsed>>,
     pub verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
     /// What an envelope does to a fold that holds certain events.
     pub steps: Memo<([u8; 32], NostrId), Folded>,
@@ -34,17 +39,34 @@ pub(crate) struct Memos {
     pub messages: Memo<NostrId, Option<Arc<Message>>>,
 }
 
+/// An event from a relay, with whatever has been made of it so far.
+#[derive(Debug)]
+pub(crate) struct Parsed {
+    pub event: Received,
+    pub cargo: Once<Option<Arc<Cargo>>>,
+    pub key: Once<Option<KeyRef>>,
+    pub message: Once<Option<Arc<Message>>>,
+}
+
 impl Default for Shared {
     fn default() -> Self {
-        let (parcels, verified) = (Memo::new(16_384), Memo::new(32_768));
-        Self(Arc::new(Memos {
-            parcels,
-            verified,
-            packs: Memo::new(4_096),
-            steps: Memo::new(16_384),
+        let common = Arc::new(Memos {
+            parcels: Memo::new(8_192, SHARDS),
+            verified: Memo::new(32_768, SHARDS),
+            packs: Memo::new(4_096, SHARDS),
+            steps: Memo::new(16_384, SHARDS),
             // A minute or two at peak. A reader who fell further behind would pay for every signature, and stay behind.
-            messages: Memo::new(262_144),
-        }))
+            messages: Memo::new(262_144, SHARDS),
+        });
+        Self { common, chat: Arc::new(Memo::new(8_192, SHARDS)) }
+    }
+}
+
+impl Shared {
+    /// For clients that all run on one thread. They get copies of their own of the newest messages, which is cheaper than
+    /// passing the same memory between processors.
+    pub fn for_one_thread(&self) -> Self {
+        Self { common: self.common.clone(), chat: Arc::new(Memo::new(2_048, 1)) }
     }
 }
 
@@ -57,22 +79,38 @@ pub(crate) struct Memo<K, V> {
 }
 
 impl<K: Eq + Hash, V: Clone> Memo<K, V> {
-    fn new(size: usize) -> Self {
-        let shards = (0..SHARDS).map(|_| RwLock::new(Recent::new(size / SHARDS))).collect();
+    fn new(size: usize, shards: usize) -> Self {
+        let shards = (0..shards).map(|_| RwLock::new(Recent::new(size / shards))).collect();
         Self { shards, hasher: Default::default() }
     }
 
-    fn get_or(&self, key: K, work: impl FnOnce() -> V) -> V {
-        let shard = &self.shards[self.hasher.hash_one(&key) as usize % SHARDS];
-        if let Some(known) = shard.try_read().ok().and_then(|shard| shard.get(&key).cloned()) {
-            return known;
-        }
-        let value = work();
-        let Ok(mut shard) = shard.try_write() else { return value };
-        // The first result is the one that all keep, so that they share its memory too.
+    fn shard(&self, key: &K) -> &RwLock<Recent<K, V>> {
+        &self.shards[self.hasher.hash_one(key) as usize % self.shards.len()]
+    }
+
+    fn get(&self, key: &K) -> Option<V> {
+        self.shard(key).try_read().ok()?.get(key).cloned()
+    }
+
+    /// The first result is the one that all keep, so that they share its memory too.
+    fn offer(&self, key: K, value: V) -> V {
+        let Ok(mut shard) = self.shard(&key).try_write() else { return value };
         shard.get(&key).cloned().unwrap_or_else(|| {
             shard.insert(key, value.clone());
             value
+        })
+    }
+}
+
+/// The same for a single result.
+#[derive(Debug)]
+pub(crate) struct Once<T>(OnceLock<T>);
+
+impl<T> Once<T> {
+    pub fn get_or(&self, work: impl FnOnce() -> T) -> &T {
+        self.0.get().unwrap_or_else(|| {
+            let value = work();
+            self.0.get_or_init(|| value)
         })
     }
 }
@@ -84,8 +122,29 @@ pub(crate) fn once<K: Eq + Hash, V: Clone>(
     key: K,
     work: impl FnOnce() -> V,
 ) -> V {
-    match shared {
-        Some(shared) => memo(&shared.0).get_or(key, work),
-        None => work(),
+    let Some(memo) = shared.as_ref().map(|shared| memo(&shared.common)) else { return work() };
+    memo.get(&key).unwrap_or_else(|| memo.offer(key, work()))
+}
+
+/// Parses an event that claims to be `id`, unless another client has been sent the very same bytes.
+pub(crate) fn parse(
+    shared: &Option<Shared>,
+    lane: Lane,
+    (id, json): (Option<NostrId>, &str),
+) -> Result<Arc<Parsed>, EnvelopeError> {
+    let memo = shared.as_ref().and_then(|shared| match lane {
+        Lane::Chat | Lane::History => Some(&*shared.chat),
+        Lane::Control | Lane::Desk | Lane::Bulk => Some(&shared.common.parcels),
+        Lane::Unread | Lane::Copy => None,
+    });
+    // Copies with one id may still differ in their signatures.
+    let is_same = |known: &Arc<Parsed>| known.event.json() == json;
+    if let Some(known) = memo.zip(id).and_then(|(memo, id)| memo.get(&id)).filter(is_same) {
+        return Ok(known);
     }
+    let (cargo, key, message) =
+        (Once(OnceLock::new()), Once(OnceLock::new()), Once(OnceLock::new()));
+    let parsed = Arc::new(Parsed { event: Received::parse(json)?, cargo, key, message });
+    let first = memo.map(|memo| memo.offer(parsed.event.id, parsed.clone()));
+    Ok(first.filter(is_same).unwrap_or(parsed))
 }

@@ -155,7 +155,7 @@ impl Client {
     }
 
     fn new(mut io: Io, setup: Setup, address: Address, authority: Arc<Authority>) -> Self {
-        let mut net = Net::new(address.control.address(Place::Control));
+        let mut net = Net::new(address.control.address(Place::Control), setup.shared.clone());
         net.set_relays(&address.relays, &mut io);
         let mut core = Core {
             quorum: net.majority(),

@@ -114,7 +114,7 @@ impl Query {
                 let mut haves = Haves::default();
                 rest.iter().take(MAX_IDS_PER_HAVE).for_each(|position| haves.push(position));
                 self.sent += haves.count();
-                frames.have(&self.name, haves);
+                frames.have(&self.name, &mut haves);
                 continue;
             }
             let next = &rest[0];

@@ -1,5 +1,6 @@
 //! What the relay sends, framed straight into a connection's buffer so that one write takes many.
 
+use base64_simd::STANDARD;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 
@@ -38,18 +39,20 @@ impl Frames {
         self.0.len() - 1
     }
 
-    pub fn have(&mut self, name: &Name, haves: Haves) {
-        let ids = base64_simd::STANDARD.encode_to_string(haves.ids.as_flattened());
-        let oldest = haves.oldest.to_string();
-        self.text([
-            br#"["HAVE","#,
-            name.json(),
-            b",\"",
-            ids.as_bytes(),
-            b"\",",
-            oldest.as_bytes(),
-            b"]",
-        ]);
+    /// Leaves `haves` empty.
+    pub fn have(&mut self, name: &Name, haves: &mut Haves) {
+        let (ids, mut digits) = (haves.ids.as_flattened(), itoa::Buffer::new());
+        let end = [b"\",", digits.format(haves.oldest).as_bytes(), b"]"];
+        let rest = STANDARD.encoded_length(ids.len()) + end.map(<[u8]>::len).iter().sum::<usize>();
+        self.text_without([br#"["HAVE","#, name.json(), b",\""], rest);
+        STANDARD.encode_append(ids, &mut self.0);
+        end.into_iter().for_each(|part| self.0.extend_from_slice(part));
+        // The next frame will be much like this one, but one burst must not hold memory for ever.
+        let usual = 2 * haves.ids.len();
+        haves.ids.clear();
+        if haves.ids.capacity() > 2 * usual {
+            haves.ids.shrink_to(usual);
+        }
     }
 
     pub fn end_of_stored(&mut self, name: &Name) {

@@ -5,8 +5,11 @@ use std::time::Duration;
 /// A frame from a relay. The largest honest ones, a full event or 5,000 short ids, are under 100 KB.
 pub const MAX_FRAME_BYTES: usize = 256 << 10;
 
-/// A socket's buffers at rest: a handful of chat messages, so that thousands of sockets stay small.
-pub const SOCKET_BUFFER_BYTES: usize = 4 << 10;
+/// A socket's buffers at rest: a message or two, so that thousands of sockets stay small.
+pub const SOCKET_BUFFER_BYTES: usize = 2 << 10;
+
+/// The most that one system call reads. The memory is held only until it has been parsed.
+pub const READ_BYTES: usize = 32 << 10;
 
 /// Frames gathered before they are written without waiting for the end of the batch.
 pub const WRITE_BATCH_BYTES: usize = 64 << 10;

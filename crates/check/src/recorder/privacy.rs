@@ -39,7 +39,7 @@ impl Telltales {
         &self,
         stage: &Stage,
         json: &str,
-        event: &Received<'_>,
+        event: &Received,
         anonymous: bool,
     ) -> Option<&'static str> {
         let channel = |tag: [u8; 16]| stage.channel_of(ChannelId(tag)).is_some();

@@ -16,7 +16,7 @@ use crate::epochs::Epochs;
 use crate::io::{Map, Recent};
 use crate::limits::*;
 use crate::net::{Incoming, Lane, Links};
-use crate::shared::once;
+use crate::shared::{Parsed, once};
 use crate::{Arrival, Event, Hidden, Refusal, rules};
 
 /// How a message reached us.
@@ -107,26 +107,33 @@ impl Reader {
         }
     }
 
-    pub fn receive(&mut self, core: &mut Core, catch_up: &mut CatchUp, incoming: Incoming<'_>) {
+    pub fn receive(&mut self, core: &mut Core, catch_up: &mut CatchUp, incoming: &Incoming) {
         let way = match incoming {
             Incoming { lane: Lane::History, .. } => Way::History,
             Incoming { live: true, .. } => Way::Live,
             Incoming { live: false, .. } => Way::Backlog,
         };
-        let envelope = Locked {
-            id: incoming.event.id,
-            date: incoming.event.created_at,
-            address: incoming.event.addresses.first().copied(),
-            content: incoming.event.content,
-            way,
-        };
-        let Ok(key) = KeyRef::of(&envelope.content, &core.address.control) else {
+        let Parsed { event, key, message, .. } = &*incoming.parsed;
+        let &Some(key) = key.get_or(|| KeyRef::of(&event.content, &core.address.control).ok())
+        else {
             return self.junk += 1;
         };
         // Until we have read the log, we cannot tell who has been silenced.
         if core.informed && (self.keys.contains_key(&key) || self.find_key(core, key).is_ok()) {
-            return self.open(core, catch_up, key, &envelope);
+            let opened = message.get_or(|| {
+                let opened = self.open(core, key, event.id, &event.content)?;
+                // Other threads use that one too (`Shared::for_one_thread`).
+                Some(Arc::new(Arc::unwrap_or_clone(opened)))
+            });
+            return self.take(core, catch_up, opened.clone(), way);
         }
+        let envelope = Locked {
+            id: event.id,
+            date: event.created_at,
+            address: event.addresses.first().copied(),
+            content: event.content.clone(),
+            way,
+        };
         self.retry |= !self.locked.contains_key(&(key.community, key.channel));
         core.net.stirred |= self.retry && core.informed;
         if way == Way::Live
@@ -198,29 +205,32 @@ impl Reader {
         Ok(())
     }
 
-    fn open(&mut self, core: &mut Core, catch_up: &mut CatchUp, key: KeyRef, envelope: &Locked) {
-        let Some(ChatKey { secret, scope, .. }) = self.keys.get(&key) else { return };
-        let opened = once(
-            &core.shared,
-            |memos| &memos.messages,
-            envelope.id,
-            || {
-                let decrypted = Decrypted::open(&envelope.content, (key, secret)).ok()?;
-                decrypted.verify(core.address.community).ok().map(Arc::new)
-            },
-        );
-        // Under any other key, those outside a private channel could post in it.
-        let Some(message) = opened.filter(|message| message.content.channel.scope() == *scope)
-        else {
-            return self.junk += 1;
+    fn open(&self, core: &Core, key: KeyRef, id: NostrId, content: &[u8]) -> Option<Arc<Message>> {
+        let ChatKey { secret, scope, .. } = self.keys.get(&key)?;
+        let open = || {
+            let decrypted = Decrypted::open(content, (key, secret)).ok()?;
+            let message = decrypted.verify(core.address.community).ok()?;
+            // Under any other key, those outside a private channel could post in it.
+            (message.content.channel.scope() == *scope).then(|| Arc::new(message))
         };
-        if envelope.way == Way::History {
+        once(&core.shared, |memos| &memos.messages, id, open)
+    }
+
+    fn take(
+        &mut self,
+        core: &mut Core,
+        catch_up: &mut CatchUp,
+        opened: Option<Arc<Message>>,
+        way: Way,
+    ) {
+        let Some(message) = opened else { return self.junk += 1 };
+        if way == Way::History {
             self.history_seconds.insert((message.content.channel, message.sent_ms / 1000));
         } else if self.known_head != Some(message.head) {
             catch_up.hear_of(core, message.head);
             self.known_head = Some(message.head);
         }
-        self.judge(core, Held { message, way: envelope.way, since: core.io.now });
+        self.judge(core, Held { message, way, since: core.io.now });
     }
 
     fn judge(&mut self, core: &mut Core, held: Held) {
@@ -393,7 +403,8 @@ impl Reader {
                 Ok(()) => {
                     for envelope in self.locked.remove(&(community, channel)).unwrap_or_default() {
                         self.locked_bytes -= envelope.content.len();
-                        self.open(core, catch_up, key, &envelope);
+                        let opened = self.open(core, key, envelope.id, &envelope.content);
+                        self.take(core, catch_up, opened, envelope.way);
                     }
                 }
                 Err(needed) => needed.into_iter().for_each(|epoch| _ = epochs.want(core, epoch)),

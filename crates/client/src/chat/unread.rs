@@ -41,7 +41,7 @@ impl Unread {
         self.watched = channels.into_iter().collect();
     }
 
-    pub fn receive(&mut self, core: &mut Core, event: &Received<'_>) {
+    pub fn receive(&mut self, core: &mut Core, event: &Received) {
         let Some(channel) =
             event.addresses.first().and_then(|address| self.open.get(address).copied())
         else {

@@ -13,6 +13,7 @@ mod strain;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::MemberKey;
@@ -31,6 +32,7 @@ use self::strain::Strain;
 use self::stream::{STREAMS, Stream};
 use crate::io::{Io, Map};
 use crate::limits::*;
+use crate::shared::{self, Parsed, Shared};
 use crate::{Connection, Output, RelayInfo, RelayStatus};
 
 /// What an event was asked for, which decides who gets it.
@@ -63,11 +65,11 @@ impl Lane {
 
 /// An event that has not been seen in its lane before.
 #[derive(Debug)]
-pub struct Incoming<'a> {
+pub struct Incoming {
     pub lane: Lane,
     /// It came through a stream, and not from a search.
     pub live: bool,
-    pub event: Received<'a>,
+    pub parsed: Arc<Parsed>,
 }
 
 #[derive(Debug)]
@@ -97,12 +99,13 @@ pub struct Net {
     attentive_until: Duration,
     forgiven: Duration,
     serial: u64,
+    shared: Option<Shared>,
     /// Something has happened that `drive`, or those who wait on us, may need to act on.
     pub stirred: bool,
 }
 
 impl Net {
-    pub fn new(control_address: Tag) -> Self {
+    pub fn new(control_address: Tag, shared: Option<Shared>) -> Self {
         Self {
             links: Vec::new(),
             order: Vec::new(),
@@ -127,6 +130,7 @@ impl Net {
             attentive_until: Duration::ZERO,
             forgiven: Duration::ZERO,
             serial: 0,
+            shared,
             stirred: true,
         }
     }
@@ -346,12 +350,12 @@ impl Net {
         self.stirred = true;
     }
 
-    pub fn receive<'a>(
+    pub fn receive(
         &mut self,
         connection: Connection,
-        frame: &'a str,
+        frame: &str,
         io: &mut Io,
-    ) -> Option<Incoming<'a>> {
+    ) -> Option<Incoming> {
         let index = self.index_of(connection).filter(|&index| self.links[index].is_open())?;
         self.links[index].last_heard = io.now;
         match FromRelay::parse(frame)? {
@@ -378,13 +382,13 @@ impl Net {
         self.links[index].questions.get(&subscription).map(|question| question.asker)
     }
 
-    fn event<'a>(
+    fn event(
         &mut self,
         index: usize,
         subscription: Subscription,
-        json: &'a str,
+        json: &str,
         io: &mut Io,
-    ) -> Option<Incoming<'a>> {
+    ) -> Option<Incoming> {
         let (lane, live) = (subscription.lane()?, subscription.is_live());
         // The lane decides how an event is judged, so a relay may not pick one that we did not ask in.
         let asker = if live { None } else { Some(self.asker(index, subscription)?) };
@@ -392,14 +396,15 @@ impl Net {
             return None;
         }
         // Copies are common and need not be parsed. A false id only makes the relay's own copy count for nothing.
-        let claimed = Received::claimed_id(json).filter(|_| live).map(|id| id.short());
+        let named = Received::claimed_id(json);
+        let claimed = named.filter(|_| live).map(|id| id.short());
         if let Some(id) = claimed.filter(|id| self.seen[lane as usize].contains_lately(id)) {
             self.shown_late(index, &[id], io);
             return None;
         }
-        let parsed = Received::parse(json);
+        let parsed = shared::parse(&self.shared, lane, (named, json));
         if let Some(Asker::Search(search)) = asker {
-            let date = parsed.as_ref().map(|event| event.created_at).ok();
+            let date = parsed.as_ref().map(|parsed| parsed.event.created_at).ok();
             let date = date.or_else(|| Received::claimed_date(json)).unwrap_or(u64::MAX);
             // Every copy is kept until its relay takes it, so no more are made than were asked for.
             if !self.listed((search, index, subscription), &[], date, io.now) && lane == Lane::Copy
@@ -407,14 +412,14 @@ impl Net {
                 return None;
             }
         }
-        let event = match parsed {
-            Ok(event) => event,
+        let parsed = match parsed {
+            Ok(parsed) => parsed,
             Err(error) => {
                 self.links[index].damaged += u64::from(error == EnvelopeError::Damaged);
                 return None;
             }
         };
-        let id = event.id.short();
+        let (event, id) = (&parsed.event, parsed.event.id.short());
         if claimed != Some(id) && self.seen[lane as usize].contains(&id) {
             return None;
         }
@@ -464,7 +469,7 @@ impl Net {
                 }
             }
         }
-        Some(Incoming { lane, live: live || announced_live, event })
+        Some(Incoming { lane, live: live || announced_live, parsed })
     }
 
     fn have(

@@ -160,7 +160,7 @@ impl Steward {
         &mut self,
         core: &mut Core,
         catch_up: &mut CatchUp,
-        incoming: &Incoming<'_>,
+        incoming: &Incoming,
         cargo: &Cargo,
     ) {
         core.net.stirred = true;

@@ -105,15 +105,16 @@ impl Presence {
     pub fn receive(
         &mut self,
         core: &mut Core,
-        incoming: &Incoming<'_>,
+        incoming: &Incoming,
         device: [u8; 8],
         claim_ms: u32,
     ) {
-        let other = (incoming.event.pubkey, device);
-        let recent = incoming.event.created_at.saturating_add(RESUME_SLACK_S) >= core.io.unix_s();
+        let other = (incoming.parsed.event.pubkey, device);
+        let recent =
+            incoming.parsed.event.created_at.saturating_add(RESUME_SLACK_S) >= core.io.unix_s();
         let believed = recent
             && rules::is_staff(&core.authority, other.0)
-            && incoming.event.authenticate().is_ok();
+            && incoming.parsed.event.authenticate().is_ok();
         if !believed || other == (core.key(), self.device) {
             return;
         }

@@ -100,7 +100,9 @@ pub async fn run(
 fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<Outcome> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let passive = matches!(lane, Lane::Arrivals(_) | Lane::Idlers(_));
+    let mut shared = worker.shared.clone();
     if seats.len() > 1 {
+        shared = shared.for_one_thread();
         let gathering = if passive { GATHERING.1 } else { GATHERING.0 };
         runtime.on_thread_park(move || std::thread::sleep(gathering));
     }
@@ -110,7 +112,9 @@ fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<O
     LocalSet::new().block_on(&runtime.enable_all().build()?, async {
         let mut members = JoinSet::new();
         for (number, inbox, prompts) in seats {
-            members.spawn_local(Member::new(worker.clone(), number, inbox)?.live(prompts));
+            members.spawn_local(
+                Member::new(worker.clone(), number, inbox, shared.clone())?.live(prompts),
+            );
         }
         let judged = matches!(lane, Lane::Unshared(member) if !worker.run.plan.is_insider(member));
         let account = judged.then(Account::open_for_this_thread);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use folkmoot_check::{Reach, Recorder, Start};
-use folkmoot_client::{Accepted, Client, Command, Setup};
+use folkmoot_client::{Accepted, Client, Command, Setup, Shared};
 use folkmoot_runtime::driver::{Clock, Driver};
 use futures_util::future::OptionFuture;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -45,6 +45,7 @@ struct Troubles {
 pub struct Member {
     worker: Arc<Worker>,
     number: MemberNo,
+    shared: Shared,
     witness: Witness,
     wiretap: Wiretap,
     device: Device,
@@ -65,7 +66,12 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(worker: Arc<Worker>, number: MemberNo, own_inbox: Inbox) -> anyhow::Result<Self> {
+    pub fn new(
+        worker: Arc<Worker>,
+        number: MemberNo,
+        own_inbox: Inbox,
+        shared: Shared,
+    ) -> anyhow::Result<Self> {
         let plan = &worker.run.plan;
         let recorder = Recorder::new(worker.stage.clone(), number, &plan.seed().identity(number));
         let witness = Witness::new(recorder, worker.run.clock);
@@ -75,6 +81,7 @@ impl Member {
             follows: plan.members[number as usize].follows.iter().copied().collect(),
             worker,
             number,
+            shared,
             witness,
             life: None,
             lives: 0,
@@ -307,7 +314,7 @@ impl Member {
             name: member_name(self.number),
             seed: seed.bytes("client", self.lives << 32 | u64::from(self.number)),
             steward: member.stewards && !worker.run.plan.is_insider(self.number),
-            shared: (!member.unshared).then(|| worker.shared.clone()),
+            shared: (!member.unshared).then(|| self.shared.clone()),
         };
         let (clock, (store, saved)) = (self.wiretap.line.clock(), self.device.open(&witness)?);
         let client = Client::open(clock.now(), setup, worker.run.past.address().clone(), saved)?;

@@ -4,6 +4,7 @@
 use base64_simd::STANDARD;
 use sha2::{Digest, Sha256};
 
+use super::envelope::signature;
 use super::{NostrId, Received, Tag};
 
 struct Cursor<'a>(&'a str);
@@ -32,7 +33,7 @@ impl<'a> Cursor<'a> {
 }
 
 /// Nothing if the event is written in any other way, or is damaged. Whatever it gives, the full parser would too.
-pub(super) fn parse(json: &str) -> Option<Received<'_>> {
+pub(super) fn parse(json: &str) -> Option<Received> {
     const END: &str = "\"}";
     const SIG: &str = "\",\"sig\":\"";
     const SIG_DIGITS: usize = 128;
@@ -66,8 +67,8 @@ pub(super) fn parse(json: &str) -> Option<Received<'_>> {
         created_at: created_at.parse().ok()?,
         addresses,
         content: STANDARD.decode_to_vec(content).ok()?,
-        json,
-        sig,
+        json: json.into(),
+        sig: signature(sig),
     })
 }
 

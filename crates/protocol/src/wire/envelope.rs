@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 
 use super::{Tag, compact};
 use crate::codec::DecodeError;
-use crate::crypto::{self, CryptoError, SecretKey};
+use crate::crypto::{self, CryptoError, SecretKey, Signature};
 use crate::ids::{PublicKey, id};
 use crate::limits::MAX_NOSTR_EVENT_BYTES;
 
@@ -109,18 +109,19 @@ struct Fields<'a> {
 
 /// An event from a relay that matches its id. Its Nostr signature is unchecked: what counts is signed inside.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Received<'a> {
+pub struct Received {
     pub id: NostrId,
     pub pubkey: PublicKey,
     pub created_at: u64,
     pub addresses: Vec<Tag>,
     pub content: Vec<u8>,
-    pub(super) json: &'a str,
-    pub(super) sig: &'a str,
+    pub(super) json: Box<str>,
+    /// `None` unless it has the form of one.
+    pub(super) sig: Option<Signature>,
 }
 
-impl<'a> Received<'a> {
-    pub fn parse(json: &'a str) -> Result<Self, EnvelopeError> {
+impl Received {
+    pub fn parse(json: &str) -> Result<Self, EnvelopeError> {
         // Relays may add a little white space to what was sent.
         if json.len() > 2 * MAX_NOSTR_EVENT_BYTES {
             return Err(EnvelopeError::NotOurs);
@@ -128,7 +129,7 @@ impl<'a> Received<'a> {
         compact::parse(json).map_or_else(|| Self::parse_any(json), Ok)
     }
 
-    pub(super) fn parse_any(json: &'a str) -> Result<Self, EnvelopeError> {
+    pub(super) fn parse_any(json: &str) -> Result<Self, EnvelopeError> {
         let Fields { id, pubkey, created_at, kind, tags, content, sig } =
             serde_json::from_str(json).map_err(|_| EnvelopeError::NotOurs)?;
         let mut canonical = Vec::with_capacity(json.len());
@@ -141,7 +142,20 @@ impl<'a> Received<'a> {
         let content = STANDARD.decode_to_vec(content.as_bytes()).unwrap_or_default();
         let addresses =
             tags.iter().filter(|tag| tag.0 == "z").filter_map(|tag| Tag::parse(tag.1)).collect();
-        Ok(Self { id, pubkey, created_at, addresses, content, json, sig })
+        Ok(Self {
+            id,
+            pubkey,
+            created_at,
+            addresses,
+            content,
+            json: json.into(),
+            sig: signature(sig),
+        })
+    }
+
+    /// As the relay wrote it.
+    pub fn json(&self) -> &str {
+        &self.json
     }
 
     /// The id that an event gives for itself, if that comes first. Cheap, and proof of nothing.
@@ -160,15 +174,20 @@ impl<'a> Received<'a> {
 
     /// Checks the Nostr signature, which makes the event fit to pass on and shows that `pubkey` published it.
     pub fn authenticate(&self) -> Result<Envelope, EnvelopeError> {
-        let mut signature = [0; 64];
-        hex::decode_to_slice(self.sig, &mut signature).map_err(|_| EnvelopeError::Damaged)?;
-        self.pubkey.verify(&self.id.0, &signature)?;
+        self.pubkey.verify(&self.id.0, &self.sig.ok_or(EnvelopeError::Damaged)?)?;
         Ok(Envelope {
             id: self.id,
             created_at: self.created_at,
             frame: format!("[\"EVENT\",{}]", self.json).into(),
         })
     }
+}
+
+pub(super) fn signature(text: &str) -> Option<Signature> {
+    let mut bytes = [0; _];
+    (text.len() == 2 * bytes.len()).then_some(())?;
+    hex_simd::decode(text.as_bytes(), hex_simd::Out::from_slice(&mut bytes)).ok()?;
+    Some(bytes)
 }
 
 /// Most chat messages are shorter than this, and so all look alike.

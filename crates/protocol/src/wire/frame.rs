@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::ops::RangeInclusive;
 
-use base64_simd::STANDARD;
+use base64_simd::{Out, STANDARD};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
@@ -92,6 +92,13 @@ pub fn close_frame(subscription: u64) -> String {
     format!("[\"CLOSE\",\"{subscription}\"]")
 }
 
+fn short_ids(text: &str) -> Option<Vec<ShortId>> {
+    let mut ids = vec![[0; _]; text.len() / 16];
+    (text.len() == ids.len() * 16).then_some(())?;
+    let decoded = STANDARD.decode(text.as_bytes(), Out::from_slice(ids.as_flattened_mut())).ok()?;
+    (decoded.len() == text.len() / 4 * 3).then(|| ids.into_iter().map(ShortId).collect())
+}
+
 /// A frame from a relay.
 #[derive(Debug, PartialEq, Eq)]
 pub enum FromRelay<'a> {
@@ -122,7 +129,8 @@ pub enum FromRelay<'a> {
 impl<'a> FromRelay<'a> {
     /// `None` for notices, for what is malformed and for what answers nothing that we could have asked.
     pub fn parse(frame: &'a str) -> Option<Self> {
-        Self::parse_compact_event(frame).or_else(|| Self::parse_any(frame))
+        let compact = Self::parse_compact_event(frame).or_else(|| Self::parse_compact_have(frame));
+        compact.or_else(|| Self::parse_any(frame))
     }
 
     /// Nearly every frame is an event without white space, and most of the cost of parsing it can be left for later.
@@ -130,6 +138,13 @@ impl<'a> FromRelay<'a> {
         let (subscription, rest) = frame.strip_prefix("[\"EVENT\",\"")?.split_once('"')?;
         let json = rest.strip_prefix(',')?.strip_suffix(']')?;
         Some(Self::Event { subscription: subscription.parse().ok()?, json })
+    }
+
+    fn parse_compact_have(frame: &str) -> Option<Self> {
+        let (subscription, rest) = frame.strip_prefix("[\"HAVE\",\"")?.split_once('"')?;
+        let (ids, oldest) = rest.strip_prefix(",\"")?.strip_suffix(']')?.rsplit_once(',')?;
+        let (ids, oldest) = (short_ids(ids.strip_suffix('"')?)?, oldest.parse().ok()?);
+        Some(Self::Have { subscription: subscription.parse().ok()?, ids, oldest })
     }
 
     fn parse_any(frame: &'a str) -> Option<Self> {
@@ -146,8 +161,7 @@ impl<'a> FromRelay<'a> {
         Some(match (text(verb)?, rest) {
             ("EVENT", [event]) => Self::Event { subscription: subscription()?, json: event.get() },
             ("HAVE", [ids, oldest]) => {
-                let bytes = STANDARD.decode_to_vec(text(ids)?).ok()?;
-                let ids = bytes.as_chunks().0.iter().copied().map(ShortId).collect();
+                let ids = short_ids(text(ids)?)?;
                 Self::Have { subscription: subscription()?, ids, oldest: field(oldest)? }
             }
             ("EOSE", _) => Self::EndOfStored { subscription: subscription()? },

@@ -142,7 +142,7 @@ impl Fanout<'_> {
     fn announce(&mut self, subscription: &mut Subscription) {
         let output = &mut self.connections[subscription.connection].output;
         if subscription.haves.count() > 0 {
-            output.queue.frames.have(&subscription.name, std::mem::take(&mut subscription.haves));
+            output.queue.frames.have(&subscription.name, &mut subscription.haves);
         }
         subscription.lingering = false;
         self.schedule.request(subscription.connection, output, Urgency::Reply, self.now);
@@ -193,8 +193,7 @@ impl Shard<'_> {
             subscription.lingering = false;
             let waited = self.now - subscription.gathering_since;
             if subscription.haves.count() > 0 && subscription.have <= Some(waited * 2) {
-                let haves = std::mem::take(&mut subscription.haves);
-                connection.output.queue.frames.have(&subscription.name, haves);
+                connection.output.queue.frames.have(&subscription.name, &mut subscription.haves);
                 subscription.went_early = self.now < self.have_timers.time_of(subscription.due);
             }
         }

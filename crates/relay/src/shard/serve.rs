@@ -168,14 +168,14 @@ impl Shard<'_> {
         };
         let ended = open.swap_remove(index);
         connection.tasks.retain(|task| !matches!(task, Task::Query(owner, _) if *owner == ended));
-        let Some(Subscription { held, haves, .. }) = self.subscriptions.remove(ended) else {
+        let Some(Subscription { held, mut haves, .. }) = self.subscriptions.remove(ended) else {
             return;
         };
         connection.output.held -=
             held.iter().flatten().map(|event| event.json.len()).sum::<usize>();
         // A client that moves to a new subscription must miss nothing in between.
         if haves.count() > 0 {
-            connection.output.queue.frames.have(name, haves);
+            connection.output.queue.frames.have(name, &mut haves);
         }
         self.shared.metrics.subscriptions.subtract(1);
     }

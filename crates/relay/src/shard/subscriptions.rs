@@ -17,26 +17,28 @@ use crate::term::Term;
 /// With no more than this on an event, checking a filter again is cheaper than remembering.
 const FEW_TERMS: usize = 16;
 
+/// What an event looks at comes first and lies together, since most subscriptions are out of the processor's cache.
 #[derive(Debug)]
+#[repr(C)]
 pub struct Subscription {
-    pub connection: ConnectionKey,
-    pub name: Name,
-    pub filters: Arc<[Filter]>,
+    /// The last event that matched, so that one that matches twice is sent once.
+    last_match: u64,
+    pub haves: Haves,
     /// For a subscription to short ids, how long they may be gathered.
     pub have: Option<Duration>,
-    pub haves: Haves,
-    pub gathering_since: Instant,
-    /// The last ids went with another write, so its beat would come too soon for the next.
-    pub went_early: bool,
-    /// The step of the timer that was last set for it.
-    pub due: u64,
+    /// Until its EOSE, live events wait here: mixed into a page, they would mislead a paging client.
+    pub held: Option<Vec<Arc<Verified>>>,
+    pub connection: ConnectionKey,
+    pub name: Name,
     pub linger: Option<Duration>,
     /// Events are waiting in the connection's output, and a timer is set to write them.
     pub lingering: bool,
-    /// Until its EOSE, live events wait here: mixed into a page, they would mislead a paging client.
-    pub held: Option<Vec<Arc<Verified>>>,
-    /// The last event that matched, so that one that matches twice is sent once.
-    last_match: u64,
+    /// The last ids went with another write, so its beat would come too soon for the next.
+    pub went_early: bool,
+    pub gathering_since: Instant,
+    /// The step of the timer that was last set for it.
+    pub due: u64,
+    pub filters: Arc<[Filter]>,
 }
 
 impl Subscription {

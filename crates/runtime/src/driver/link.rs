@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
 use folkmoot_client::{Client, Connection, RelayInfo};
@@ -12,11 +12,20 @@ use futures_util::task::AtomicWaker;
 use super::{Clock, Transport};
 use crate::limits::TURN;
 
-/// Wakes the driver, and remembers which link asked.
-struct Bell {
-    rung: AtomicBool,
-    driver: Arc<AtomicWaker>,
+/// Wakes the driver, and remembers which links asked. It is one word, so that a wake-up touches no idle link's memory.
+#[derive(Default)]
+pub(super) struct Bells {
+    rung: AtomicU64,
+    pub driver: AtomicWaker,
 }
+
+impl Bells {
+    pub fn take_rung(&self) -> u64 {
+        self.rung.swap(0, Ordering::Acquire)
+    }
+}
+
+struct Bell(Arc<Bells>, u64);
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
@@ -24,9 +33,14 @@ impl Wake for Bell {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        self.rung.store(true, Ordering::Release);
-        self.driver.wake();
+        self.0.rung.fetch_or(self.1, Ordering::Release);
+        self.0.driver.wake();
     }
+}
+
+/// Two links that share one are only polled more often.
+pub(super) fn bell_of(connection: Connection) -> u64 {
+    1 << (connection.0 % 64)
 }
 
 enum State<T> {
@@ -36,11 +50,9 @@ enum State<T> {
 }
 
 pub(super) struct Link<T> {
-    pub connection: Connection,
+    connection: Connection,
     url: String,
     state: State<T>,
-    unflushed: bool,
-    bell: Arc<Bell>,
     waker: Waker,
 }
 
@@ -49,19 +61,15 @@ impl<T: Transport> Link<T> {
         connection: Connection,
         url: String,
         dial: BoxFuture<'static, io::Result<(T, RelayInfo)>>,
-        driver: Arc<AtomicWaker>,
+        bells: Arc<Bells>,
     ) -> Self {
-        let bell = Arc::new(Bell { rung: AtomicBool::new(false), driver });
-        let waker = Waker::from(bell.clone());
+        let waker = Waker::from(Arc::new(Bell(bells, bell_of(connection))));
         waker.wake_by_ref();
-        Self { connection, url, state: State::Dialling(dial), unflushed: false, bell, waker }
+        Self { connection, url, state: State::Dialling(dial), waker }
     }
 
     /// Gives the client whatever has arrived. False once the link has ended.
     pub fn feed(&mut self, client: &mut Client, clock: &impl Clock) -> bool {
-        if !self.bell.rung.swap(false, Ordering::Acquire) {
-            return true;
-        }
         let (now, cx) = (clock.now(), &mut Context::from_waker(&self.waker));
         if let State::Dialling(dial) = &mut self.state
             && let Poll::Ready(result) = dial.as_mut().poll(cx)
@@ -95,19 +103,15 @@ impl<T: Transport> Link<T> {
 
     pub fn send(&mut self, frame: Arc<str>) {
         if let State::Open(transport) = &mut self.state {
-            self.unflushed = true;
             transport.send(frame).unwrap_or_else(|error| self.fail(error));
         }
     }
 
-    pub fn flush(&mut self) {
-        if self.unflushed
-            && let State::Open(transport) = &mut self.state
-            && let Poll::Ready(result) = transport.poll_flush(&mut Context::from_waker(&self.waker))
-        {
-            self.unflushed = false;
-            result.unwrap_or_else(|error| self.fail(error));
-        }
+    /// Says whether some is left. The link then rings when it can take more.
+    pub fn flush(&mut self) -> bool {
+        let State::Open(transport) = &mut self.state else { return false };
+        let flushed = transport.poll_flush(&mut Context::from_waker(&self.waker));
+        flushed.map(|result| result.unwrap_or_else(|error| self.fail(error))).is_pending()
     }
 
     /// The client hears of it at the next `feed`, because it must not be fed while it is being drained.

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use folkmoot_client::{Client, Event, Output};
-use futures_util::task::AtomicWaker;
+use folkmoot_client::{Client, Connection, Event, Output};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::handle::Call;
-use super::link::Link;
+use super::link::{Bells, Link, bell_of};
 use super::{Clock, Connector, Handle, Sink, Storage};
 use crate::limits::TURN;
 
@@ -27,8 +26,10 @@ pub struct Driver<C: Connector, T, S, K> {
     storage: S,
     sink: K,
     calls: mpsc::UnboundedReceiver<Call>,
-    links: Vec<Link<C::Transport>>,
-    waker: Arc<AtomicWaker>,
+    links: Vec<(Connection, Box<Link<C::Transport>>)>,
+    bells: Arc<Bells>,
+    /// The bells of the links that have something to write.
+    unflushed: u64,
     /// When the client next wants `handle_timeout`.
     deadline: Duration,
     /// The timer and the time that it is set for, which is never after the deadline.
@@ -46,7 +47,8 @@ impl<C: Connector, T: Clock, S: Storage, K: Sink> Driver<C, T, S, K> {
             sink,
             calls,
             links: Vec::new(),
-            waker: Arc::default(),
+            bells: Arc::default(),
+            unflushed: 0,
             deadline: Duration::ZERO,
             alarm: None,
         };
@@ -75,13 +77,15 @@ impl<C: Connector, T: Clock, S: Storage, K: Sink> Driver<C, T, S, K> {
             match output {
                 Output::Connect { connection, url } => {
                     let dial = self.connector.connect(&url);
-                    self.links.push(Link::new(connection, url, dial, self.waker.clone()));
+                    let link = Link::new(connection, url, dial, self.bells.clone());
+                    self.links.push((connection, Box::new(link)));
                 }
-                Output::Disconnect(gone) => self.links.retain(|link| link.connection != gone),
+                Output::Disconnect(gone) => self.links.retain(|link| link.0 != gone),
                 Output::Send { connection, frame } => {
-                    let link = self.links.iter_mut().find(|link| link.connection == connection);
-                    if let Some(link) = link {
+                    if let Some((_, link)) = self.links.iter_mut().find(|link| link.0 == connection)
+                    {
                         link.send(frame);
+                        self.unflushed |= bell_of(connection);
                     }
                 }
                 Output::Store(write) => self.storage.write(write),
@@ -99,7 +103,12 @@ impl<C: Connector, T: Clock, S: Storage, K: Sink> Driver<C, T, S, K> {
             }
         }
         self.storage.commit();
-        self.links.iter_mut().for_each(Link::flush);
+        let unflushed = std::mem::take(&mut self.unflushed);
+        for (connection, link) in &mut self.links {
+            if unflushed & bell_of(*connection) != 0 && link.flush() {
+                self.unflushed |= bell_of(*connection);
+            }
+        }
     }
 
     /// Most frames push the deadline back. Waking early once costs less than moving the timer each time.
@@ -123,10 +132,13 @@ impl<C: Connector, T: Clock, S: Storage, K: Sink> Future for Driver<C, T, S, K> 
 
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         let this = self.get_mut();
-        this.waker.register(cx.waker());
+        this.bells.driver.register(cx.waker());
         // Calls come first because tokio rations a task's polls, and busy sockets could use them all.
         let stopped = this.run_calls(cx);
-        this.links.retain_mut(|link| link.feed(&mut this.client, &this.clock));
+        let rung = this.bells.take_rung();
+        this.links.retain_mut(|(connection, link)| {
+            rung & bell_of(*connection) == 0 || link.feed(&mut this.client, &this.clock)
+        });
         // For the same reason, no relay is always read last.
         if !this.links.is_empty() && !tokio::task::coop::has_budget_remaining() {
             this.links.rotate_left(1);

@@ -2,18 +2,20 @@
 
 use std::fmt;
 use std::io::{self, ErrorKind, Read, Write};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
-use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use bytes::{Buf, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tungstenite::Message;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 
 use super::{Frame, Transport};
-use crate::limits::{MAX_FRAME_BYTES, MAX_UNSENT_BYTES, SOCKET_BUFFER_BYTES, WRITE_BATCH_BYTES};
+use crate::limits::{
+    MAX_FRAME_BYTES, MAX_UNSENT_BYTES, READ_BYTES, SOCKET_BUFFER_BYTES, WRITE_BATCH_BYTES,
+};
 
 /// TCP, with or without TLS.
 pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -24,7 +26,9 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct WebSocket {
     stream: Box<dyn Stream>,
     protocol: WebSocketContext,
-    /// Bytes read that no whole message accounts for yet. Odd framing only ever makes this too large.
+    /// Read from the stream, and not yet given to the library.
+    ahead: BytesMut,
+    /// Bytes given to it that no whole message accounts for yet. Odd framing only ever makes this too large.
     unparsed: usize,
     /// Bytes queued since the last complete flush.
     unflushed: usize,
@@ -47,7 +51,14 @@ impl WebSocket {
     pub(super) fn new(stream: Box<dyn Stream>, early: &[u8]) -> Self {
         let protocol =
             WebSocketContext::from_partially_read(early.to_vec(), Role::Client, config());
-        Self { stream, protocol, unparsed: early.len(), unflushed: 0, grown: false }
+        Self {
+            stream,
+            protocol,
+            ahead: BytesMut::new(),
+            unparsed: early.len(),
+            unflushed: 0,
+            grown: false,
+        }
     }
 
     fn step<T>(
@@ -55,7 +66,8 @@ impl WebSocket {
         cx: &mut Context<'_>,
         step: impl FnOnce(&mut WebSocketContext, &mut Polled<'_, '_>) -> tungstenite::Result<T>,
     ) -> Poll<io::Result<T>> {
-        let mut stream = Polled { stream: &mut *self.stream, cx, read: &mut self.unparsed };
+        let (stream, ahead, read) = (&mut *self.stream, &mut self.ahead, &mut self.unparsed);
+        let mut stream = Polled { stream, cx, ahead, read };
         match step(&mut self.protocol, &mut stream) {
             Ok(value) => Poll::Ready(Ok(value)),
             Err(tungstenite::Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => {
@@ -128,6 +140,7 @@ impl fmt::Debug for WebSocket {
 struct Polled<'a, 'cx> {
     stream: &'a mut dyn Stream,
     cx: &'a mut Context<'cx>,
+    ahead: &'a mut BytesMut,
     read: &'a mut usize,
 }
 
@@ -140,10 +153,15 @@ fn would_block<T>(poll: Poll<io::Result<T>>) -> io::Result<T> {
 
 impl Read for Polled<'_, '_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut buffer = ReadBuf::new(buffer);
-        would_block(Pin::new(&mut *self.stream).poll_read(self.cx, &mut buffer))?;
-        *self.read += buffer.filled().len();
-        Ok(buffer.filled().len())
+        if self.ahead.is_empty() {
+            self.ahead.reserve(READ_BYTES);
+            let read = pin!(self.stream.read_buf(self.ahead)).poll(self.cx);
+            would_block(read).inspect_err(|_| *self.ahead = BytesMut::new())?;
+        }
+        let length = buffer.len().min(self.ahead.len());
+        self.ahead.copy_to_slice(&mut buffer[..length]);
+        *self.read += length;
+        Ok(length)
     }
 }
 
