@@ -54,9 +54,10 @@ pub const PROMPT_RELAYS: usize = 3;
 /// what a lying primary can cost. Overload puts every primary in doubt, so doubt must not cost much more.
 pub const CHAT_PACE: [(u64, u64, u64); 3] = [(0, 100, 1_000), (20, 150, 1_000), (20, 400, 1_000)];
 /// The same for control events, which go to everyone. A ban must silence within a second. The first event after a quiet
-/// spell waits only for its turn, so the primary may always linger, and a wave finds it ready.
+/// spell waits only for its turn, so the primary may always linger, and a wave finds it ready. A message takes along what
+/// lingers, so no reader sees one by an author whose ban is waiting.
 pub const CONTROL_PACE: [(u64, u64, u64); 2] =
-    [(300, 400, SLOWEST_HAVE_MS), (300, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
+    [(300, 400, SLOWEST_HAVE_MS), (500, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
 /// The paces of busy chat and of busy control events while there is a standing queue between us and the primary.
 pub const CONGESTED_PACE: [(u64, u64, u64); 2] =
     [(100, 400, 1_000), (700, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];

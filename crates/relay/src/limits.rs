@@ -105,6 +105,8 @@ pub const MAX_HAVE_MS: u64 = 10_000;
 
 /// Keeps a HAVE frame under 64 KB.
 pub const MAX_IDS_PER_HAVE: usize = 4_000;
+/// The acknowledgements that may wait for such a frame, about a dozen. More would slow a client that limits what it has in flight.
+pub const WAITING_ACK_BYTES: usize = 1 << 10;
 
 /// A reconciliation holds 40 bytes for each event. A client with more narrows its dates.
 pub const MAX_SYNC_EVENTS: usize = 250_000;

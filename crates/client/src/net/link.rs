@@ -365,10 +365,13 @@ impl Link {
         self.send(close_frame(subscription.0).into(), io);
     }
 
-    /// Notes an answer to what was sent at `sent`.
-    pub fn heard_back(&mut self, sent: Duration, io: &Io) {
+    /// Notes an answer to what was sent at `sent`. One that we let wait says nothing of how quick the relay is.
+    fn heard_back(&mut self, sent: Duration, waited: bool, io: &Io) {
         self.answered = self.answered.max(Some(sent));
         self.refusals = 0;
+        if waited {
+            return;
+        }
         // Falls at once and rises slowly, because many answers are long or wait for a disk.
         let sample = io.now - sent;
         self.queue.sample(sample, io.now);
@@ -378,7 +381,7 @@ impl Link {
 
     /// The same for a question, which unlike an event does not wait for the relay's disk.
     pub fn question_answered(&mut self, sent: Duration, io: &Io) {
-        self.heard_back(sent, io);
+        self.heard_back(sent, false, io);
         if io.now - sent >= self.slowest.0 || io.now > self.slowest.1 + SLOWNESS_LASTS {
             self.slowest = (io.now - sent, io.now);
         }
@@ -421,7 +424,8 @@ impl Link {
         }
     }
 
-    pub fn accepted(&mut self) {
+    pub fn accepted(&mut self, sent: Duration, io: &Io) {
+        self.heard_back(sent, self.listening[Lane::Chat as usize].delays_acks(), io);
         self.throttles = 0;
         self.window = WINDOW.0.min(self.window + 1);
     }

@@ -19,6 +19,8 @@ pub enum Manner {
     Whole(u64),
     /// Ids, at most this many milliseconds late.
     Ids(u64),
+    /// The same, and acknowledgements may wait for them.
+    IdsAndAcks(u64),
 }
 
 impl Default for Manner {
@@ -29,7 +31,7 @@ impl Default for Manner {
 
 impl Manner {
     pub fn lag(self) -> Duration {
-        let (Self::Whole(ms) | Self::Ids(ms)) = self;
+        let (Self::Whole(ms) | Self::Ids(ms) | Self::IdsAndAcks(ms)) = self;
         Duration::from_millis(ms)
     }
 }
@@ -65,6 +67,8 @@ impl Pace {
         match place {
             0 => Manner::Whole(linger),
             1..=PROMPT_RELAYS => Manner::Ids(prompt),
+            // The four above are enough to save a message, but staff need a majority for what they sign.
+            _ if lane == Lane::Chat && self.busy && !self.for_staff => Manner::IdsAndAcks(other),
             _ => Manner::Ids(other),
         }
     }

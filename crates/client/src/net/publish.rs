@@ -144,8 +144,7 @@ impl Net {
         link.in_flight_bytes -= size;
         let accepted = accepted || reason.starts_with("duplicate:");
         if accepted {
-            link.heard_back(sent, io);
-            link.accepted();
+            link.accepted(sent, io);
             // By now the relay has announced, and we have heeded, whatever it held this long before it got this.
             let lag = if link.announces() {
                 Duration::from_millis(SLOWEST_HAVE_MS) + grace

@@ -74,6 +74,10 @@ impl Listening {
         (self.confirmed, self.resuming, self.whole_since) = (false, None, None);
     }
 
+    pub fn delays_acks(&self) -> bool {
+        self.subscription.is_some() && matches!(self.terms.1, Manner::IdsAndAcks(_))
+    }
+
     /// So much time may have passed that the client's own clock did not count.
     pub fn sleep(&mut self, seconds: u64) {
         for gap in self.gap.iter_mut().chain(&mut self.added) {
@@ -265,6 +269,7 @@ impl Net {
             listening.confirmed &= listening.terms.0 == stream.version;
             let (have, linger) = match manner {
                 Manner::Ids(ms) => (Some(ms), None),
+                Manner::IdsAndAcks(ms) => (Some(ms), Some(ms)),
                 Manner::Whole(ms) => (None, Some(ms).filter(|&ms| ms > 0)),
             };
             let unbroken = listening.whole_since.filter(|_| listening.terms.0 == stream.version);

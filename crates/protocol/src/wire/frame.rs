@@ -23,7 +23,7 @@ pub struct Filter {
     pub ephemeral_too: bool,
     /// Asks for short ids instead of events, live ones at most this many milliseconds late.
     pub have: Option<u64>,
-    /// Lets whole events wait this many milliseconds to be written together.
+    /// Lets whole events, or with `have` acknowledgements, wait this many milliseconds to be written together.
     pub linger: Option<u64>,
     pub short_ids: Vec<ShortId>,
 }

@@ -192,8 +192,11 @@ impl<'a> Shard<'a> {
             connection.last_active = self.now;
         }
         self.shared.metrics.received_bytes.add(length);
+        let lingering = connection.output.unsent();
         self.receive(key, &buffer[..length]);
-        self.flush_soon(key);
+        if self.connections[key].output.unsent() > lingering {
+            self.flush_soon(key);
+        }
     }
 
     fn receive(&mut self, key: ConnectionKey, mut input: &[u8]) {

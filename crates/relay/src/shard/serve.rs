@@ -11,7 +11,7 @@ use crate::filter::Filter;
 use crate::intake::{Admission, admit};
 use crate::limits::{
     ENTRIES_PER_EVENT, MAX_FILTERS, MAX_RUNNING_QUERIES, MAX_SYNCS, MAX_VALUES_PER_CONNECTION,
-    SLICE_BYTES,
+    SLICE_BYTES, WAITING_ACK_BYTES,
 };
 use crate::mailbox::ReturnAddress;
 use crate::query::{Query, Reach, Reconciliation};
@@ -95,9 +95,15 @@ impl Shard<'_> {
             return;
         };
         connection.unacknowledged -= receipt.bytes;
+        let mut open = connection.subscriptions.iter().map(|&key| &self.subscriptions.all[key]);
+        let can_wait = receipt.verdict.is_ok()
+            && connection.output.unsent() < WAITING_ACK_BYTES
+            && open.any(|each| each.carries_acks && each.haves.count() > 0);
         self.say_ok(key, &receipt.id, &receipt.verdict);
         self.resume_reading(key);
-        self.flush_soon(key);
+        if !can_wait {
+            self.flush_soon(key);
+        }
     }
 
     fn say_ok(&mut self, key: ConnectionKey, id: &Id, verdict: &Verdict) {

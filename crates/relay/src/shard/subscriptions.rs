@@ -35,6 +35,8 @@ pub struct Subscription {
     pub lingering: bool,
     /// The last ids went with another write, so its beat would come too soon for the next.
     pub went_early: bool,
+    /// The connection's acknowledgements may wait for its ids.
+    pub carries_acks: bool,
     pub gathering_since: Instant,
     /// The step of the timer that was last set for it.
     pub due: u64,
@@ -49,14 +51,14 @@ impl Subscription {
         now: Instant,
     ) -> Self {
         let have = filters.iter().filter_map(|filter| filter.have).min();
-        let linger =
-            filters.iter().filter_map(|filter| filter.linger).min().filter(|_| have.is_none());
+        let linger = filters.iter().filter_map(|filter| filter.linger).min();
         Self {
             connection,
             name,
             filters,
             have,
-            linger,
+            linger: linger.filter(|_| have.is_none()),
+            carries_acks: have.is_some() && linger >= have,
             lingering: false,
             gathering_since: now,
             went_early: false,

@@ -104,6 +104,31 @@ fn lingering_events_go_with_the_next_write_or_when_their_time_is_up() {
 }
 
 #[test]
+fn acknowledgements_wait_for_ids_only_if_they_may_and_are_few() {
+    let fixture = Fixture::new();
+    let mut client = fixture.connect();
+    let verbs = |client: &mut Client, count| -> Vec<_> {
+        (0..count).map(|_| client.receive()[0].take()).collect()
+    };
+    client.subscribe("s", &[json!({ "#z": ["a"], "have": 10_000, "linger": 10_000, "limit": 0 })]);
+    // No ids are being gathered.
+    client.publish(&envelope("b", 1, 1)).unwrap();
+
+    client.send(json!(["EVENT", envelope("a", 1, 1)]));
+    wait_until("it is stored", || fixture.metric("accepted_events_total") == 2);
+    client.0.get_ref().set_nonblocking(true).unwrap();
+    let early = client.0.get_ref().peek(&mut [0]).is_ok();
+    client.0.get_ref().set_nonblocking(false).unwrap();
+    assert!(!early);
+    client.send(json!(["CLOSE", "s"]));
+    assert_eq!(verbs(&mut client, 2), ["OK", "HAVE"]);
+
+    client.subscribe("s", &[json!({ "#z": ["a"], "have": 10_000, "linger": 10_000, "limit": 0 })]);
+    (0..20).for_each(|_| client.send(json!(["EVENT", envelope("a", 1, 1)])));
+    assert_eq!(verbs(&mut client, 14), ["OK"; 14]);
+}
+
+#[test]
 fn fetches_empty_tags_and_repeated_questions_are_answered_from_memory() {
     let fixture = Fixture::new();
     let (author, mut client) = (Keys::generate(), fixture.connect());
