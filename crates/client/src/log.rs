@@ -124,8 +124,10 @@ impl Log {
             }
             _ => Vec::new(),
         };
+        // With more than a few events waiting, nobody else is likely to hold just the same.
+        let is_usual = core.shared.is_some() && core.authority.waiting().nth(2).is_none();
         let step = match &core.shared {
-            None => Arc::new(fold(&mut core.authority, cargo, &None)),
+            shared if !is_usual => Arc::new(fold(&mut core.authority, cargo, shared)),
             shared => {
                 let (next, step) = once(
                     shared,

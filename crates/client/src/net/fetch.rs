@@ -120,6 +120,12 @@ impl Net {
         if ids.is_empty() {
             return;
         }
+        // One that replays for ever would otherwise wake us twice each time.
+        if self.links[link].listening[lane as usize].ignored.is_some()
+            && self.is_doubted(link, io.now)
+        {
+            return self.ignore_announcement(link, lane, self.links[link].age_s(date, io), io);
+        }
         let cause = Cause::Live(self.answerable(link, lane, io.now));
         let half_trip = self.links[link].round_trip.unwrap_or_default().min(FETCH_PATIENCE.0) / 2;
         let due = io.now + self.grace(lane) + half_trip;
@@ -183,11 +189,7 @@ impl Net {
             return true;
         }
         if cause != Cause::Search && self.is_doubted(index, io.now) {
-            let listening = &mut self.links[index].listening[id.0 as usize];
-            let since = *listening.ignored.get_or_insert(io.now);
-            let before_s = age_s.saturating_sub((io.now - since).as_secs());
-            listening.ignored_before_s = listening.ignored_before_s.max(before_s);
-            io.due(since + IGNORED.0);
+            self.ignore_announcement(index, id.0, age_s, io);
             return false;
         }
         let link = &mut self.links[index];
@@ -211,6 +213,15 @@ impl Net {
         }
         self.stirred = true;
         true
+    }
+
+    /// The relay will be asked later what it has had since.
+    fn ignore_announcement(&mut self, index: usize, lane: Lane, age_s: u64, io: &mut Io) {
+        let listening = &mut self.links[index].listening[lane as usize];
+        let since = *listening.ignored.get_or_insert(io.now);
+        let before_s = age_s.saturating_sub((io.now - since).as_secs());
+        listening.ignored_before_s = listening.ignored_before_s.max(before_s);
+        io.due(since + IGNORED.0);
     }
 
     /// Ends the wait for an event, if there was one.
@@ -279,7 +290,7 @@ impl Net {
                     self.wants.graced[queue].pop()
             {
                 self.wants.graced_ids -= ids.len();
-                let age_s = self.links[link].unix_s(io).saturating_sub(date).min(STALE_S);
+                let age_s = self.links[link].age_s(date, io);
                 ids.into_iter()
                     .for_each(|id| _ = self.announced(link, (lane, id), (cause, age_s), io));
             }

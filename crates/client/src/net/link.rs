@@ -276,6 +276,11 @@ impl Link {
         io.local_ms().saturating_add_signed(self.clock_ms.unwrap_or(io.correction_ms)) / 1000
     }
 
+    /// How far back to look for something that it announced live with this date.
+    pub fn age_s(&self, date: u64, io: &Io) -> u64 {
+        self.unix_s(io).saturating_sub(date).min(STALE_S)
+    }
+
     /// How much earlier than its arrival an event on this relay may be dated.
     pub fn slack_s(&self) -> u64 {
         if self.clock_ms.is_some() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S }

@@ -32,7 +32,7 @@ pub struct Driver<C: Connector, T, S, K> {
     unflushed: u64,
     /// When the client next wants `handle_timeout`.
     deadline: Duration,
-    /// The timer and the time that it is set for, which is never after the deadline.
+    /// The timer and the time that it is set for.
     alarm: Option<(Pin<Box<Sleep>>, Duration)>,
 }
 
@@ -111,12 +111,11 @@ impl<C: Connector, T: Clock, S: Storage, K: Sink> Driver<C, T, S, K> {
         }
     }
 
-    /// Most frames push the deadline back. Waking early once costs less than moving the timer each time.
     fn set_alarm(&mut self, cx: &mut Context<'_>) {
         self.deadline = self.client.poll_timeout();
         let (timer, set_for) =
             self.alarm.get_or_insert_with(|| (Box::pin(sleep(LONGEST_SLEEP)), Duration::MAX));
-        if self.deadline < *set_for || timer.is_elapsed() {
+        if self.deadline != *set_for || timer.is_elapsed() {
             let wait = self.deadline.saturating_sub(self.clock.now().elapsed);
             timer.as_mut().reset(Instant::now() + wait.min(LONGEST_SLEEP));
             *set_for = self.deadline;
