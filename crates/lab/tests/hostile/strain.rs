@@ -1,6 +1,7 @@
 //! Relays that are all slow must not be given more to do, and a few must not be able to pass for all.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -74,7 +75,7 @@ fn four_relays_that_hang_cost_time_but_not_the_promise() {
     assert!(wait_with(4) > Duration::from_secs(1));
 }
 
-/// The lingers that Yul asks for in busy chat, once answers have taken `lag` longer than before for a few seconds.
+/// The lingers that Yul asks of her primary in busy chat, once answers have taken `lag` longer than before for a few seconds.
 fn lingers_after(lag: Duration) -> Vec<u64> {
     let mut moot = Moot::on(8, true);
     let asked = Rc::new(RefCell::new(Vec::new()));
@@ -86,7 +87,8 @@ fn lingers_after(lag: Duration) -> Vec<u64> {
             && passing.cause.contains(&address)
         {
             let request: serde_json::Value = serde_json::from_str(passing.cause).unwrap();
-            noted.borrow_mut().extend(request[2]["linger"].as_u64());
+            let linger = request[2]["linger"].as_u64();
+            noted.borrow_mut().extend(linger.filter(|_| request[2]["have"].is_null()));
         }
         vec![passing.frame]
     });
@@ -102,4 +104,28 @@ fn lingers_after(lag: Duration) -> Vec<u64> {
 fn a_busy_reader_asks_for_fewer_writes_only_while_there_is_a_standing_queue() {
     assert_eq!(lingers_after(Duration::from_millis(20)), [20]);
     assert_eq!(lingers_after(Duration::from_millis(100)), [20, 100, 20]);
+}
+
+/// How many relays a member lets keep acknowledgements back, once the chat is busy.
+fn relays_that_may_delay_acks(member: usize) -> usize {
+    let mut moot = Moot::on(8, true);
+    let relays = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = relays.clone();
+    moot.tamper = Box::new(move |p| {
+        if p.member == member && p.cause.contains(r#""have":"#) && p.cause.contains(r#""linger":"#)
+        {
+            noted.borrow_mut().insert(p.relay);
+        }
+        vec![p.frame]
+    });
+    for _ in 0..500 {
+        press(&mut moot, XAN, "busy");
+        moot.tick();
+    }
+    relays.take().len()
+}
+
+#[test]
+fn enough_relays_to_save_a_message_acknowledge_at_once_and_all_do_for_staff() {
+    assert_eq!([YUL, OWNER].map(relays_that_may_delay_acks), [4, 0]);
 }
