@@ -125,6 +125,8 @@ pub struct Link {
     /// Until when its deadline is put off, because we were late for it ourselves.
     pub last_look: Duration,
     pub keepalive: Duration,
+    /// The share of that which passes before the first, or all who connected together would go on probing together.
+    pub first_keepalive: Option<f64>,
     /// The relay has answered something that we sent at this time. Frames alone prove less: they may have sat in a
     /// buffer while we slept.
     pub answered: Option<Duration>,
@@ -186,6 +188,7 @@ impl Link {
             last_sent: io.now,
             last_look: Duration::ZERO,
             keepalive: KEEPALIVE.1.mul_f64(io.rng.random_range(0.8..1.0)),
+            first_keepalive: None,
             answered: None,
             fresh: None,
             shown: false,
@@ -291,7 +294,7 @@ impl Link {
         date.saturating_add(STALE_S.max(self.slack_s() * 4)) < io.unix_s()
     }
 
-    pub fn opened(&mut self, connection: Connection, info: RelayInfo, io: &Io) {
+    pub fn opened(&mut self, connection: Connection, info: RelayInfo, io: &mut Io) {
         self.clock_ms = info
             .unix_ms
             .map(|ms| (ms.min(i64::MAX as u64) as i64).saturating_sub(io.local_ms() as i64));
@@ -300,6 +303,7 @@ impl Link {
             self.slept(u64::try_from(new - old).unwrap_or(0));
         }
         self.info = info;
+        self.first_keepalive = Some(io.rng.random_range(0.2..1.0));
         self.state = State::Open { connection, since: io.now };
         self.last_heard = io.now;
     }

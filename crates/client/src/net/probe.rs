@@ -134,12 +134,14 @@ impl Net {
             let link = &mut self.links[index];
             let (due, count) = match link.fresh {
                 Some(fresh) if !link.probe_soon => {
-                    (fresh + interval.min(link.keepalive), NEWEST_CONTROL.1)
+                    let keepalive = link.keepalive.mul_f64(link.first_keepalive.unwrap_or(1.0));
+                    (fresh + interval.min(keepalive), NEWEST_CONTROL.1)
                 }
                 _ => (io.now, NEWEST_CONTROL.0),
             };
             if io.due(due.max(link.paused_until)) {
                 link.probe_soon = false;
+                link.first_keepalive.take_if(|_| count == NEWEST_CONTROL.1);
                 let authors = self.streams[Lane::Control as usize].authors.clone();
                 self.links[index].probe = Some(self.newest_control(index, authors, count, io));
             }
