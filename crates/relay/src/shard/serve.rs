@@ -174,7 +174,9 @@ impl Shard<'_> {
         };
         let ended = open.swap_remove(index);
         connection.tasks.retain(|task| !matches!(task, Task::Query(owner, _) if *owner == ended));
-        let Some(Subscription { held, mut haves, .. }) = self.subscriptions.remove(ended) else {
+        let Some(Subscription { held, mut haves, lingering, .. }) =
+            self.subscriptions.remove(ended)
+        else {
             return;
         };
         connection.output.held -=
@@ -182,6 +184,10 @@ impl Shard<'_> {
         // A client that moves to a new subscription must miss nothing in between.
         if haves.count() > 0 {
             connection.output.queue.frames.have(name, &mut haves);
+        }
+        // Its timer ends with it.
+        if lingering {
+            self.flush_soon(key);
         }
         self.shared.metrics.subscriptions.subtract(1);
     }

@@ -104,6 +104,18 @@ fn lingering_events_go_with_the_next_write_or_when_their_time_is_up() {
 }
 
 #[test]
+fn lingering_events_are_not_left_behind_when_their_subscription_is_closed() {
+    let fixture = Fixture::new();
+    let (mut reader, mut publisher) = (fixture.connect(), fixture.connect());
+    reader.subscribe("s", &[json!({ "#z": ["a"], "linger": 10_000, "limit": 0 })]);
+    let event = envelope("a", 1, 1);
+    publisher.publish(&event).unwrap();
+    wait_until("it lingers", || fixture.metric("delivered_events_total") == 1);
+    reader.send(json!(["CLOSE", "s"]));
+    assert_eq!(reader.receive(), json!(["EVENT", "s", event]));
+}
+
+#[test]
 fn acknowledgements_wait_for_ids_only_if_they_may_and_are_few() {
     let fixture = Fixture::new();
     let mut client = fixture.connect();
