@@ -136,8 +136,14 @@ fn acknowledgements_wait_for_ids_only_if_they_may_and_are_few() {
     assert_eq!(verbs(&mut client, 2), ["OK", "HAVE"]);
 
     client.subscribe("s", &[json!({ "#z": ["a"], "have": 10_000, "linger": 10_000, "limit": 0 })]);
-    (0..20).for_each(|_| client.send(json!(["EVENT", envelope("a", 1, 1)])));
+    let events: Vec<_> = (0..15).map(|_| envelope("a", 1, 1)).collect();
+    events[..14].iter().for_each(|event| client.send(json!(["EVENT", event])));
     assert_eq!(verbs(&mut client, 14), ["OK"; 14]);
+    // Had they waited for the ids, these would come in two frames.
+    client.send(json!(["EVENT", events[14]]));
+    client.send(json!(["CLOSE", "s"]));
+    let have = std::iter::repeat_with(|| client.receive()).find(|frame| frame[0] == "HAVE");
+    assert_eq!(have, Some(json!(["HAVE", "s", short_ids(&events), 1])));
 }
 
 #[test]
