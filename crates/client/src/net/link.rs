@@ -333,9 +333,11 @@ impl Link {
                 self.keepalive = self.keepalive.min(idle.mul_f64(0.8)).max(KEEPALIVE.0);
             }
         }
+        // Attempts out of turn must not add up, or a few pages of history would make a relay long gone in a moment.
+        let counts = !self.summoned || self.is_open() || self.failures == 0;
         let until = io.now + io.backoff(RECONNECT, self.failures);
         self.state = State::Waiting { until, leisure: io.up_to(RECONNECT_AT_LEISURE) };
-        (self.failures, self.summoned) = (self.failures + 1, false);
+        (self.failures, self.summoned) = (self.failures + u32::from(counts), false);
         for listening in &mut self.listening {
             listening.interrupt(self.answered, io.now);
         }

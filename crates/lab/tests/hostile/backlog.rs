@@ -272,6 +272,22 @@ fn history_is_asked_of_a_relay_that_came_back_a_moment_ago() {
 }
 
 #[test]
+fn paging_through_history_does_not_make_a_short_outage_a_long_one() {
+    let mut moot = Moot::on(8, true);
+    for _ in 0..5 {
+        moot.wait(20);
+        let away = moot.stop_relay(0);
+        for _ in 0..8 {
+            moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+            (0..3).for_each(|_| moot.tick());
+        }
+        moot.relays[0] = away;
+        moot.wait(1);
+        assert!(moot.members[YUL].client.status().relays[0].connected);
+    }
+}
+
+#[test]
 fn liars_who_stall_the_questions_about_staff_do_not_make_a_relay_one_to_spare() {
     let mut moot = Moot::on(8, true);
     let mut away = moot.stop_relay(7);
