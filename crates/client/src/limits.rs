@@ -298,7 +298,7 @@ pub const KEY_REQUEST_BURST: Duration = secs(60);
 pub const ROTATION_BATCH: Duration = secs(38);
 /// What a rotation takes beyond the first comes off the next batch, up to the second: five minutes then take ten at most.
 pub const SLOW_ROTATION: (Duration, Duration) = (secs(1), secs(2));
-/// But however slow it was, the next begins at least this long after it is signed. Bans are promised to share 30 s.
+/// But however slow it was, the next is signed at least this long after it. Bans are promised to share 30 s.
 pub const LEAST_BATCH: Duration = secs(31);
 /// How long the first removal waits for those issued with it.
 pub const ROTATION_GATHER: Duration = ms(150);

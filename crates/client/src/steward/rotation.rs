@@ -378,6 +378,9 @@ impl Rotor {
         {
             return;
         }
+        if !ours && self.urgent.is_none() && !core.io.due(self.schedule.earliest_signing()) {
+            return;
+        }
         let Stage::Dealing(Deal { began, parents, keys, pieces, .. }) =
             std::mem::take(&mut self.stage)
         else {

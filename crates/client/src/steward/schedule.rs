@@ -14,8 +14,10 @@ use crate::rules;
 #[derive(Debug, Default)]
 pub struct Schedule {
     last_rotation: Option<i64>,
-    /// The rotation that we have just signed, and have timed ourselves.
-    own: Option<EventId>,
+    /// That rotation, if it is ours, and when we signed it.
+    own: Option<(EventId, Duration)>,
+    /// Whether what is due is a batch, and not a lone removal.
+    batched: bool,
     last_removal: Option<i64>,
     /// When the removals that no rotation has answered yet should have one.
     due: Option<i64>,
@@ -40,9 +42,14 @@ impl Schedule {
     /// were slow to go out the next one's will be, and it starts that much sooner.
     pub fn rotated(&mut self, rotation: EventId, making: Range<Duration>) {
         let slow = (making.end - making.start).saturating_sub(SLOW_ROTATION.0).min(SLOW_ROTATION.1);
-        let earliest = ms(making.end + LEAST_BATCH) - ms(ROTATION_BATCH);
-        self.last_rotation = Some(earliest.max(ms(making.start) - ms(slow)));
-        self.own = Some(rotation);
+        self.last_rotation = Some(ms(making.start) - ms(slow));
+        self.own = Some((rotation, making.end));
+    }
+
+    /// A batch's keys may be dealt sooner, but its rotation waits until then.
+    pub fn earliest_signing(&self) -> Duration {
+        let own = self.own.filter(|_| self.batched);
+        own.map_or(Duration::ZERO, |(_, signed)| signed + LEAST_BATCH)
     }
 
     pub fn update(&mut self, core: &Core, scope: Scope) {
@@ -70,7 +77,8 @@ impl Schedule {
         }
         // Anyone can sign a rotation. Only one that becomes the epoch has answered anything.
         if let Some(rotation) = epoch.filter(|_| moved).and_then(|id| core.authority.event(id)) {
-            if self.own.take() != Some(rotation.id()) {
+            self.own.take_if(|(own, _)| *own != rotation.id());
+            if self.own.is_none() {
                 self.last_rotation = Some(now);
             }
             // A removal that arrives together with its rotation is never pending, and yet the next is not a lone one.
@@ -108,21 +116,20 @@ impl Schedule {
             .iter()
             .find(|removal| is_forced(removal.event.action()))
             .map(|removal| seen(removal.event));
+        let is_lone = forced
+            .zip(self.last_removal)
+            .is_none_or(|(seen, last)| seen - last >= ms(ROTATION_BATCH - TURN));
         let due = match (forced, pending.first()) {
             // A lone removal rotates at once. Those that follow others share one rotation.
-            (Some(seen), _)
-                if self
-                    .last_removal
-                    .is_none_or(|last| seen - last >= ms(ROTATION_BATCH - TURN)) =>
-            {
-                seen + ms(ROTATION_GATHER)
-            }
+            (Some(seen), _) if is_lone => seen + ms(ROTATION_GATHER),
             (Some(seen), _) => (self.last_rotation.unwrap_or(i64::MIN / 2) + ms(ROTATION_BATCH))
                 .max(seen + ms(ROTATION_GATHER)),
             (None, Some(leave)) => seen(leave.event) + ms(LEAVE_ROTATION),
             (None, None) => return (self.due, self.forced) = (None, false),
         };
-        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
+        if self.due.is_none_or(|earlier| due < earlier) {
+            (self.due, self.batched) = (Some(due), forced.is_some() && !is_lone);
+        }
         self.forced = forced.is_some();
         self.last_removal = self.last_removal.max(forced);
     }

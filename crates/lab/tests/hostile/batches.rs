@@ -39,8 +39,10 @@ fn next_rotation(moot: &mut Moot, slow_s: u64, mut meanwhile: Option<usize>) -> 
     assert_eq!(moot.epoch(), before);
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
-    (0..10).for_each(|_| moot.tick());
-    assert_ne!(moot.epoch(), before);
+    while moot.epoch() == before {
+        assert!(moot.now().elapsed < began + Duration::from_secs(90), "no rotation was signed");
+        moot.tick();
+    }
     moot.now().elapsed
 }
 
@@ -57,8 +59,10 @@ fn two_rotations(first_s: u64, second_s: u64) -> (Duration, Duration) {
 
 #[test]
 fn two_slow_rotations_in_a_row_lock_out_within_the_minute() {
-    let (lockout, _) = two_rotations(13, 13);
-    assert!(lockout < Duration::from_secs(60), "{lockout:?}");
+    for (first_s, second_s) in [(13, 13), (12, 18), (22, 22)] {
+        let (lockout, _) = two_rotations(first_s, second_s);
+        assert!(lockout < Duration::from_secs(60), "{first_s} and {second_s} s: {lockout:?}");
+    }
 }
 
 #[test]
