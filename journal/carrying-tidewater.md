@@ -78,12 +78,9 @@ share nothing 3.3 and their databases 1.0, relays 7.3, liars 1.2. The kernel is 
 - **That idle priority is free.** Linux moves a waiting thread to an idle core at once, but not to one that runs idle-priority work, so
   readers queued behind each other beside cores that they could have had. Pinned as well, the passive members got too little time.
 - **That the passive members' quarter of the cores was what broke adoption on the EPYC**, since a tenth of that machine was idle meanwhile. We let a thread that fell
-  behind use any core (1b9f33b). Of two runs one kept every promise, and the other filled all 32 cores and never recovered, so it was taken back. Why members
-  cost a fifth more once they are behind is the next thing to find. In the lab, folds that take events in another order are no longer shared.
+  behind use any core (1b9f33b). Of two runs one kept every promise, and the other filled all 32 cores and never recovered, so it was taken back. Members
+  [cost more once they are behind](room-to-spare.md#what-is-left-when-the-cores-run-out).
 - **That smaller pages were the cure** for the databases. They halved the bytes, and doubled the CPU.
 - **That a short run predicts a long one.** The cut passed while the whole still failed twice, both times on the disk.
 
-## Not tried
-
-Announcing by digest instead of by id would spare about a core, of 26. So might questions that close themselves at their answer,
-and one parse of each envelope for all the members of a process. The p50 is mostly the 20 ms that busy chat lingers.
+[The next round](room-to-spare.md) took another eighth off the work. The p50 is mostly the 20 ms that busy chat lingers.

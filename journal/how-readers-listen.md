@@ -51,7 +51,7 @@ Later the primary's linger for control events became permanent, except for staff
 never waits for it, and a wave no longer begins with six seconds of 120,000 writes a second. One miss no longer ends the busy
 pace either: a relay's hiccup had sent all its members back to prompt announcements for 15 s, at four times the writes.
 [Carrying Tidewater](carrying-tidewater.md) has the rest of that round, and [recovering from overload](recovering-from-overload.md#asking-for-less)
-the slower pace of a congested relay.
+the slower pace of a congested relay. In a wave the linger is [now 500 ms](room-to-spare.md).
 
 ## Wrong guesses
 
