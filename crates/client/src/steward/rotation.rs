@@ -47,6 +47,8 @@ struct Deal {
     keys: KeyHeader,
     pieces: Vec<NostrId>,
     saved: Option<Duration>,
+    /// It is more than a batch of removals, and is not held back as one may be.
+    hurried: bool,
 }
 
 /// A rotation that a person asked for.
@@ -211,7 +213,7 @@ impl Rotor {
                     self.stage = Stage::Preparing { since, claimed_in_full: true };
                     return core.io.pause();
                 }
-                self.deal(core, tools, scope);
+                self.deal(core, tools, scope, ours);
             }
             Stage::Dealing(_) => self.finish(core, tools, scope, ours),
         }
@@ -319,7 +321,7 @@ impl Rotor {
         }
     }
 
-    fn deal(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope) {
+    fn deal(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope, ours: bool) {
         self.stage = Stage::Idle;
         let Ok(parents) = tools.signer.parents(core) else { return };
         let authority = core.authority.clone();
@@ -356,6 +358,7 @@ impl Rotor {
             keys,
             pieces,
             saved: None,
+            hurried: ours || self.urgent.is_some_and(|since| since <= core.io.now),
         });
     }
 
@@ -378,7 +381,12 @@ impl Rotor {
         {
             return;
         }
-        if !ours && self.urgent.is_none() && !core.io.due(self.schedule.earliest_signing()) {
+        if !deal.hurried && !core.io.due(self.schedule.earliest_signing()) {
+            // These keys would not mend what has gone wrong since.
+            if ours || self.urgent.is_some_and(|since| core.io.due(since)) {
+                core.net.stirred = true;
+                self.abandon(core);
+            }
             return;
         }
         let Stage::Dealing(Deal { began, parents, keys, pieces, .. }) =

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, StaffCommand};
+use folkmoot_protocol::ids::Scope;
 
 use crate::moot::*;
 
@@ -13,8 +14,8 @@ fn ban(moot: &mut Moot, member: usize) {
     moot.command(ANN, Command::Staff(StaffCommand::Ban { targets, purge: false, reason }));
 }
 
-/// Runs until the next rotation, whose keys take `slow_s` to be saved, and gives the time.
-fn next_rotation(moot: &mut Moot, slow_s: u64, mut meanwhile: Option<usize>) -> Duration {
+/// Runs until the next rotation's keys are saved, which takes `slow_s`.
+fn save_keys(moot: &mut Moot, slow_s: u64, mut meanwhile: Option<usize>) {
     let held = Rc::new(RefCell::new(Vec::new()));
     let holding = held.clone();
     // The first thing that the steward publishes under three addresses is a piece of key material.
@@ -39,21 +40,33 @@ fn next_rotation(moot: &mut Moot, slow_s: u64, mut meanwhile: Option<usize>) -> 
     assert_eq!(moot.epoch(), before);
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
+}
+
+/// Requires the rotation at once, unless it may wait `until` later, and gives the time.
+fn sign(moot: &mut Moot, until: Duration) -> Duration {
+    let (before, latest) = (moot.epoch(), moot.now().elapsed.max(until) + 10 * TICK);
     while moot.epoch() == before {
-        assert!(moot.now().elapsed < began + Duration::from_secs(90), "no rotation was signed");
+        assert!(moot.now().elapsed < latest, "the rotation is late");
         moot.tick();
     }
     moot.now().elapsed
 }
 
-/// Bans Xan, and Yul just too late for that rotation. Gives how long Yul stays in, and the time between the rotations.
-fn two_rotations(first_s: u64, second_s: u64) -> (Duration, Duration) {
-    let mut moot = Moot::new();
+/// Bans Xan, and Yul just too late for that rotation. Gives the times of the first ban and of the rotation.
+fn first_rotation(moot: &mut Moot, slow_s: u64) -> (Duration, Duration) {
     moot.wait(60);
     let banned = moot.now().elapsed;
-    ban(&mut moot, XAN);
-    let first = next_rotation(&mut moot, first_s, Some(YUL));
-    let second = next_rotation(&mut moot, second_s, None);
+    ban(moot, XAN);
+    save_keys(moot, slow_s, Some(YUL));
+    (banned, sign(moot, Duration::ZERO))
+}
+
+/// How long Yul stays in, and the time between the rotations.
+fn two_rotations(first_s: u64, second_s: u64) -> (Duration, Duration) {
+    let mut moot = Moot::new();
+    let (banned, first) = first_rotation(&mut moot, first_s);
+    save_keys(&mut moot, second_s, None);
+    let second = sign(&mut moot, first + Duration::from_secs(31));
     (second - banned, second - first)
 }
 
@@ -69,4 +82,20 @@ fn two_slow_rotations_in_a_row_lock_out_within_the_minute() {
 fn a_quick_rotation_does_not_come_on_the_heels_of_a_slow_one() {
     let (_, gap) = two_rotations(10, 0);
     assert!(gap >= Duration::from_secs(30), "{gap:?}");
+}
+
+#[test]
+fn a_demotion_while_a_batch_is_held_back_gets_one_rotation_at_once() {
+    for by in [OWNER, ANN] {
+        let mut moot = Moot::new();
+        first_rotation(&mut moot, 20);
+        save_keys(&mut moot, 0, None);
+        let rotations = |moot: &Moot| moot.fold(OWNER).rotations(Scope::Community).count();
+        let before = rotations(&moot);
+        moot.wait(1);
+        moot.order(by, StaffCommand::Demote(moot.key(MEG)));
+        moot.wait(1);
+        assert_eq!(rotations(&moot), before + 1);
+        assert_eq!(moot.members[ANN].client.status().hold, None);
+    }
 }
