@@ -52,9 +52,6 @@ pub struct Secret(pub [u8; 32]);
 impl Secret {
     const NONCE_BYTES: usize = 24;
 
-    /// What `seal` adds to a plaintext.
-    pub const SEAL_OVERHEAD: usize = Self::NONCE_BYTES + 16;
-
     pub fn random(rng: &mut impl CryptoRng) -> Self {
         Self(random(rng))
     }
