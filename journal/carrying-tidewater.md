@@ -83,4 +83,4 @@ share nothing 3.3 and their databases 1.0, relays 7.3, liars 1.2. The kernel is 
 - **That smaller pages were the cure** for the databases. They halved the bytes, and doubled the CPU.
 - **That a short run predicts a long one.** The cut passed while the whole still failed twice, both times on the disk.
 
-[The next round](room-to-spare.md) took another eighth off the work. The p50 is mostly the 20 ms that busy chat lingers.
+[The next round](room-to-spare.md) took another tenth off the work. The p50 is mostly the 20 ms that busy chat lingers.

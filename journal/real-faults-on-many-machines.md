@@ -26,8 +26,7 @@ These are all that were started. All had Tidewater's history of 40,000 members, 
 had VMs of their own. One more VM gathered the records and merged them, except from run 8 on, where a relay's did. Traffic went through a user-space tunnel, one thread on each VM, with an
 MTU of 60,000. The processors were AMD EPYC, shared with other tenants.
 
-**We could not have 100 machines to rehearse on.** Asked for 101, twenty minutes apart, the provider offered 41 and then 33. The one larger offer went to Tidewater, so `hundred.toml` has
-not been played on the 92 one-core workers that it was written for.
+The rehearsal on 100 machines came last, and not before the large runs as intended: whenever we had asked for them earlier, fewer were offered.
 
 | | Relays, workers | Scenario | Commit | Promises | p50, p99 in ms | |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -42,6 +41,8 @@ not been played on the 92 one-core workers that it was written for.
 | 9 | 8 of 8 cores, 192 of 2 | The same | 832e3ba | **Three broken** | 156, 22,282 | [Below](#on-200-machines) |
 | 10 | 8 and 26, of 8 cores | The same | 937afe1 | Not judged | | **Failed**: 540 members filled each worker's 8 GB disk, and none left a record |
 | 11 | 8 and 34, of 8 cores | The same | 937afe1 | All held | 27, 291 | [Below](#every-promise-on-42-machines). Two limits of 250 ms missed |
+| 12 | 8 of 8 cores, 93 of 3 | The same | e953136 | All held | 36, 623 | [Below](#on-101-machines). Three limits missed |
+| 13 | 8 of 2 cores, 92 of 1 | `hundred`, every fault | e953136 | All held | 21, 340 | Passed, with no repair by hand. Its slowest adoption took 3.6 s, and its worst reader downloaded 10 copies |
 
 Nobody shared anything, except in runs 5 and 6. "Every fault" is, in 240 s under load and through a ban wave: three power cuts on
 relays; a slow disk, a full disk, a pause and a clock two hours out, each on a relay and on workers; a two-way partition that leaves
@@ -106,6 +107,9 @@ With the overload mended on one machine, we asked again. The provider's allowanc
 | 10:19 | 400 | None |
 | 10:30 | 200 | None |
 | 10:40 | 200 | 34: run 10, and 8 more for run 11 |
+| 12:35 | 101 | 20 |
+| 12:44 to 13:43, seven times | 101, and once 44 | None |
+| 13:53, 14:08 | 101, near the most that the rest of our budget would pay for | 101: runs 12 and 13 |
 
 Fewer than nine cannot give each relay a VM, so we waited.
 
@@ -155,7 +159,7 @@ That led to [a slower pace under congestion](recovering-from-overload.md#asking-
 
 ## Every promise, on 42 machines
 
-Run 11 is [results/many-machines.json](../results/many-machines.json), and is [plotted](../docs/performance.md#on-many-machines). It is run 8 again on nearly the same
+Run 11's report is `results/many-machines.json` at 9a64079. It is run 8 again on nearly the same
 hardware, and differs from run 10 only in eight more workers and in where they kept their files.
 
 | For each honest relay that was running | Run 8 | Run 11 |
@@ -169,6 +173,15 @@ hardware, and differs from run 10 only in eight more workers and in where they k
 The p99 was 291 ms, against a limit of 250. The median second's was 78 ms before the wave, 143 ms in it, and over 400 ms from the cut until the wave ended. The busiest relay's
 tunnel was nearly full during the cut, the busiest workers were at about 90%, and the hosts withheld up to 3 of a relay's 8 cores. We did not separate those. The worst reader
 downloaded 2.8 copies, one sender's median was 8 s, and 14 pairs were infinite without breaking a promise.
+
+## On 101 machines
+
+Run 12 is [results/many-machines.json](../results/many-machines.json), and is [plotted](../docs/performance.md#on-many-machines). With half the machines of run 9 it did not tip, at the wave or at the cut. The median
+second's p99 was 119 ms before the wave, 164 ms in it, 295 ms during the cut and 242 ms from then to the wave's end.
+
+It was slower than run 11, though the client had since been made to ask for fewer writes. The workers were smaller, so a burst had 3 cores and not 8, and the tunnels had more peers: during the cut those of
+the honest relays were 72 to 85% busy, and dropped up to 420 packets a second. We did not separate the two. One lone ban took 4.5 s to lock out, presumably the wave's first, whose rotation carries
+a minute's joins and leaves. The worst reader downloaded 2.7 copies, and 30 pairs were infinite without breaking a promise.
 
 ## For a larger run
 

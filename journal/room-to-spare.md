@@ -17,7 +17,8 @@ and the total stand clear of the noise.
 | No wake-up for a timer that has moved, or for a relay that only replays | 164,000 | 24.6 | 51 ms |
 | … with whole-program optimisation, which takes four minutes to build. Not kept | 154,000 | 24.1 | not read |
 
-The whole scenario then took 20.2 cores on average where it had taken 22.8, and its p99 was 38 ms where it had been 47 (f1efbdc, one run).
+The whole scenario then took 20.2 cores on average where it had taken 22.8, and its p99 was 38 ms where it had been 47 (f1efbdc). A second run took 21.3 and had 62 ms (e953136), so the gain
+in cores is about a tenth, and none is shown in the p99.
 
 ## What changed, and what it costs
 
@@ -40,6 +41,7 @@ An independent review of these changes found that closing a subscription could s
 | 23 | A 100-s cut with 12,000 | c693a0b | Every promise kept; p99 1.4 s |
 | 24 | The same, with a third of the cores taken away for 20 s | c693a0b | Adoption broken. It had all but caught up 55 s later |
 | 24 | The whole | c693a0b | Well until the returners at 210 s, and behind for good from then. The wave's end needs 23.5 |
+| 27 | The whole | e953136 | Every promise kept; p99 483 ms |
 
 A simulated member who is seconds behind does cost more, up to twice as much, and we now know why. It no longer wants the same messages as its neighbours on the thread, or
 holds the same set of events, so it shares less. And after 4 s it fetches from other relays what it has yet to read, a fifth of all chat. The first does not happen to a real
