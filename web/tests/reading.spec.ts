@@ -17,7 +17,8 @@ test("a long channel pages back without a gap or a jump, while more arrives", as
   await bede.channel("log").click();
   await expect(bede.post(`Entry ${TOTAL - 1}`)).toBeInViewport();
   // The posts of one second arrive in any order, and one that fills a hole has to move its neighbours.
-  await expect.poll(async () => (await numbers(bede)).every((n, i, all) => n === TOTAL - all.length + i)).toBe(true);
+  const isWhole = (all: number[]) => all.length >= 50 && all.every((n, i) => n === TOTAL - all.length + i);
+  await expect.poll(async () => isWhole(await numbers(bede))).toBe(true);
   const log = bede.page.getByRole("log");
   const seen = new Set<number>();
   for (let extra = TOTAL; !seen.has(0); extra++) {

@@ -82,7 +82,9 @@ impl Account {
 
     async fn sit(&self, home: &Home, community: Community, name: String) -> Result<()> {
         let seat = Seat::take(home.clone(), community, name, self.pushes.clone()).await?;
-        lock(&self.seats).push(seat);
+        lock(&self.seats).push(seat.clone());
+        // A connection that began meanwhile was too late for its first pushes, and too early to find it here.
+        seat.push_again().await;
         Ok(())
     }
 

@@ -95,6 +95,11 @@ impl Seat {
         _ = self.pushes.send(Arc::new(push));
     }
 
+    pub async fn push_again(&self) {
+        let pushed = self.pushed.lock().await;
+        pushed.repeat(self.id()).into_iter().for_each(|push| self.push(push));
+    }
+
     /// All that a connection needs to be told if it has been told nothing.
     pub async fn state(&self) -> Vec<Push> {
         let mut pushes = self.pushed.lock().await.repeat(self.id());
