@@ -114,3 +114,10 @@ back frames in front of real relays (`web/tests/waiting.spec.ts` and `door.spec.
 
 Attachments, threads, typing indicators and presence, none of which the protocol has. Notifications come only while a
 tab is open. Only Chromium is tested.
+
+## Two failures of its tests, each seen once
+
+- **A founder's page said "No channels yet" for a minute.** By reading: a community pushed its channels before it was listed, so a page that connected between
+  the two never heard of them. They are now pushed again once it is listed. The race was not reproduced, and has no test of its own.
+- **Paging seemed to move a row by 27 px.** The screenshot suggests that a post of the first screenful had come late, and rightly gone between two others. The test now waits for that
+  screenful, and an independent review found it as strict as before about paging.
