@@ -229,8 +229,8 @@ fn members_return_to_a_relay_at_leisure_only_while_they_have_all_the_others() {
     assert!(reconnections(1).iter().all(|&wait| wait <= hurried));
 }
 
-#[test]
-fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
+/// Relay 0 is down, and nobody else holds "hello".
+fn only_on_an_absent_relay() -> (Moot, Option<Relay>) {
     let mut moot = Moot::on(8, true);
     alone(&mut moot);
     let mut away = moot.stop_relay(0);
@@ -238,6 +238,12 @@ fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
     moot.post(XAN, "hello", moot.now().unix_ms);
     away = std::mem::replace(&mut moot.relays, others).remove(0);
     moot.command(YUL, Command::Unfollow(moot.general()));
+    (moot, away)
+}
+
+#[test]
+fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
+    let (mut moot, mut away) = only_on_an_absent_relay();
     // Her wait is random, so the relay goes away again until she has not noticed its return for a while.
     for attempt in 0.. {
         assert!(attempt < 10, "she is always in a hurry");
@@ -256,13 +262,7 @@ fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
 
 #[test]
 fn history_is_asked_of_a_relay_that_came_back_a_moment_ago() {
-    let mut moot = Moot::on(8, true);
-    alone(&mut moot);
-    let mut away = moot.stop_relay(0);
-    let others = std::mem::replace(&mut moot.relays, vec![away.take()]);
-    moot.post(XAN, "hello", moot.now().unix_ms);
-    away = std::mem::replace(&mut moot.relays, others).remove(0);
-    moot.command(YUL, Command::Unfollow(moot.general()));
+    let (mut moot, away) = only_on_an_absent_relay();
     // Long enough for her waits to be seconds, and too short for her to be at leisure.
     moot.wait(4);
     moot.relays[0] = away;
