@@ -115,9 +115,12 @@ back frames in front of real relays (`web/tests/waiting.spec.ts` and `door.spec.
 Attachments, threads, typing indicators and presence, none of which the protocol has. Notifications come only while a
 tab is open. Only Chromium is tested.
 
-## Two failures of its tests, each seen once
+## Two failures of its tests
 
 - **A founder's page said "No channels yet" for a minute.** By reading: a community pushed its channels before it was listed, so a page that connected between
   the two never heard of them. They are now pushed again once it is listed. The race was not reproduced, and has no test of its own.
-- **Paging seemed to move a row by 27 px.** The screenshot suggests that a post of the first screenful had come late, and rightly gone between two others. The test now waits for that
-  screenful, and an independent review found it as strict as before about paging.
+- **Paging moved a row by 27 px.** Our first guess, from a screenshot, blamed the test: a late post had rightly gone between two others. That can happen, and the test now waits for a
+  whole screenful, but it was not the cause, and the test failed again. Under heavy load it failed once in 344 runs, which misled us too; on an idle machine, 17 times in 90.
+  A log of every change to the page showed why. A browser announces a scroll with the next frame, and a post came sooner. The feed still took the reader to be at the bottom, and shed
+  its oldest row, the one now in view. It now looks at the scroll position before it sheds anything. Reading on found two more ways to shed rows under the reader: a second
+  reading of the window, and the relays' first answer, each begun at the bottom and ended after the reader had left it. `web/tests/scrolling.spec.ts` forces all three, and each failed every time before the fix.

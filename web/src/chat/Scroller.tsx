@@ -30,12 +30,14 @@ export class Scroller extends Component<Props> {
   }
 
   componentDidMount() {
+    this.props.feed.noticeScroll = () => this.noticeScroll();
     this.resizes = new ResizeObserver(() => this.settle());
     this.resizes.observe(this.element);
     this.resizes.observe(this.element.firstElementChild as Element);
   }
 
   componentWillUnmount() {
+    this.props.feed.noticeScroll = undefined;
     this.resizes?.disconnect();
   }
 

@@ -50,6 +50,8 @@ export class Feed {
   readonly store = createStore<FeedState>(() => FRESH);
   /** Whether the reader is at the bottom, so that new posts should scroll into view. */
   pinned = true;
+  /** Brings `pinned` up to date. A scroll is announced only with the next frame, and posts can come sooner. */
+  noticeScroll?: () => void;
   /** The last posts pushed. They cover the moment between reading the last page and growing again. */
   private tail: Post[] = [];
   /** Answers to requests made before the last jump are dropped. */
@@ -63,6 +65,12 @@ export class Feed {
 
   private get state() {
     return this.store.getState();
+  }
+
+  /** Only then may the oldest rows go. Otherwise the reader may be looking at them. */
+  private isFollowing() {
+    this.noticeScroll?.();
+    return this.pinned && this.state.atEnd;
   }
 
   private read(anchor: Anchor, fetch: boolean, limit = PAGE) {
@@ -90,12 +98,24 @@ export class Feed {
       loading: true,
     }));
     if (generation !== this.generation) return;
-    await this.load(this.read("newest", true), (page) => {
+    await this.load(this.fetchNewest(), (page) => {
       // What the device had may be older than this page, with a gap between.
       const [first] = page.posts;
       const kept = page.more && first ? this.state.posts.filter((post) => compare(post, first) >= 0) : this.state.posts;
       return { ...this.withOlder(page), posts: merge(page.posts, kept) };
     });
+  }
+
+  /** One page, or as many as reach the start of the window if the reader has gone up meanwhile. */
+  private async fetchNewest(): Promise<Page> {
+    let page = await this.read("newest", true);
+    for (let pages = 1; page.more && (pages + 1) * PAGE <= MOST_ROWS && !this.isFollowing(); pages++) {
+      const [reached, wanted] = [page.posts[0], this.state.posts[0]];
+      if (!reached || !wanted || compare(reached, wanted) <= 0) break;
+      const older = await this.read({ before: cursor(reached) }, true);
+      page = { ...older, posts: merge(older.posts, page.posts), locked: older.locked + page.locked };
+    }
+    return page;
   }
 
   async show(target: Cursor) {
@@ -165,13 +185,14 @@ export class Feed {
     }
   }
 
-  private async reread() {
+  private async reread(): Promise<void> {
     const { generation } = this;
     const before = new Set(this.state.posts);
     const [first] = before;
-    const live = !first || (this.pinned && this.state.atEnd);
+    const live = !first || this.isFollowing();
     const page = await this.read(live ? "newest" : { from: cursor(first) }, false, before.size + PAGE);
     if (generation !== this.generation) return;
+    if (live && this.state.posts.length > 0 && !this.isFollowing()) return this.reread();
 
     const { posts, atEnd, hasOlder } = this.state;
     const read = page.posts.filter((post) => !first || !hasOlder || compare(post, first) >= 0);
@@ -201,7 +222,7 @@ export class Feed {
     const newer = (post: Post) => !last || compare(post, last) > 0;
     const fits = (post: Post) => (newer(post) ? atEnd : !hasOlder || !first || compare(post, first) > 0);
     const all = changed(merge(posts, push.new.filter(fits)));
-    if (this.pinned && atEnd) {
+    if (this.isFollowing()) {
       this.store.setState({ posts: all.slice(-LIVE_ROWS), hasOlder: hasOlder || all.length > LIVE_ROWS, missed: 0 });
     } else {
       const kept = all.slice(0, MOST_ROWS);

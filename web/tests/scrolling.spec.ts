@@ -1,0 +1,110 @@
+// The window over a channel sheds its oldest rows while the reader follows the newest. Here the reader goes up to those
+// rows at the worst moments.
+
+import { expect, type Member, test, type World } from "./world.ts";
+
+const ENTRIES = 130;
+
+async function write(author: Member, from: number, to: number) {
+  for (let n = from; n < to; n++) await author.bot.say(`Entry ${n}.`, "log");
+}
+
+const entries = (reader: Member) =>
+  reader.page
+    .locator("article .markdown")
+    .evaluateAll((all) => all.map((text) => Number(/\d+/.exec(text.textContent)?.[0])));
+
+/** Waits until `reader` shows at least `rows` entries, in order and none missing, with `last` at the end. */
+const showsWhole = (reader: Member, rows: number, last: number) =>
+  expect
+    .poll(async () => {
+      const all = await entries(reader);
+      return all.length >= rows && all.every((n, i) => n === last + 1 - all.length + i);
+    })
+    .toBe(true);
+
+/** Holds back those of a page's readings of posts that `holds` picks. */
+async function slowReadings({ page }: Member) {
+  const held: (() => void)[] = [];
+  const slow = {
+    holds: (_: { anchor: unknown; fetch: boolean }) => false,
+    held,
+    release() {
+      slow.holds = () => false;
+      for (const pass of held.splice(0)) pass();
+    },
+  };
+  await page.routeWebSocket(/api$/, (socket) => {
+    const app = socket.connectToServer();
+    socket.onMessage((message) => {
+      const call = JSON.parse(String(message));
+      if (call.method === "posts" && slow.holds(call)) held.push(() => app.send(message));
+      else app.send(message);
+    });
+  });
+  await page.reload();
+  return slow;
+}
+
+/** Ada writes while Bede follows, so that his window is full. */
+async function following(world: World) {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const slow = await slowReadings(bede);
+  await ada.bot.call("createChannel", { private: false, change: { name: "log" } });
+  await bede.channel("log").click();
+  await expect(bede.text("This is where #log begins")).toBeVisible();
+  await write(ada, 0, ENTRIES);
+  await showsWhole(bede, 60, ENTRIES - 1);
+  return { ada, bede, slow };
+}
+
+/** Goes to the top of what is loaded, and returns a check that a row there has not moved since. */
+async function goToTop(reader: Member) {
+  const log = reader.page.getByRole("log");
+  const [row, top] = await log.evaluate((box) => {
+    box.scrollTop = 0;
+    const row = box.querySelectorAll("article")[2] as HTMLElement;
+    return [row.dataset.post, row.getBoundingClientRect().top] as const;
+  });
+  return async () => {
+    const now = await log.locator(`[data-post="${row}"]`).boundingBox();
+    expect(Math.abs((now?.y ?? 0) - top)).toBeLessThan(1.5);
+  };
+}
+
+test("a post that comes between a scroll and its event moves nothing", async ({ world }) => {
+  const { ada, bede } = await following(world);
+  await bede.page.evaluate(() => addEventListener("scroll", (event) => event.stopPropagation(), true));
+  const hasNotMoved = await goToTop(bede);
+  await write(ada, ENTRIES, ENTRIES + 1);
+  await showsWhole(bede, 100, ENTRIES);
+  await hasNotMoved();
+});
+
+test("a second reading that began at the bottom moves nothing once the reader has left it", async ({ world }) => {
+  const { ada, bede, slow } = await following(world);
+  slow.holds = ({ anchor, fetch }) => anchor === "newest" && !fetch;
+  await ada.bot.call("rotate", {});
+  await expect.poll(() => slow.held.length).toBe(1);
+  const hasNotMoved = await goToTop(bede);
+  await showsWhole(bede, 100, ENTRIES - 1);
+  slow.release();
+  await write(ada, ENTRIES, ENTRIES + 1);
+  await showsWhole(bede, 100, ENTRIES);
+  await hasNotMoved();
+});
+
+test("the relays' late answer moves nothing for a reader of what the device had", async ({ world }) => {
+  const { ada, bede, slow } = await following(world);
+  await bede.channel("general").click();
+  slow.holds = ({ anchor, fetch }) => anchor === "newest" && fetch;
+  await bede.channel("log").click();
+  await expect.poll(() => slow.held.length).toBe(1);
+  await showsWhole(bede, 50, ENTRIES - 1);
+  await write(ada, ENTRIES, ENTRIES + 5);
+  await showsWhole(bede, 55, ENTRIES + 4);
+  const hasNotMoved = await goToTop(bede);
+  slow.release();
+  await showsWhole(bede, 100, ENTRIES + 4);
+  await hasNotMoved();
+});
