@@ -218,6 +218,9 @@ pub const RUMOUR: Duration = secs(2);
 
 /// Bytes of key material at hand, and how long it is kept once no more comes.
 pub const PIECES: (usize, Duration) = (6 << 20, secs(30));
+/// The newest bytes of it are kept for good, since cohorts may be dealt long before their rotation: those of some 2,500
+/// comings and goings among 40,000 members. Any that are gone by then cost a round trip.
+pub const PIECES_KEPT: usize = 96 << 10;
 /// A relay that lacks more pieces than this is passed over for the next, so many times, before all are asked to list them.
 pub const PIECE_DETOURS: (usize, usize) = (8, PROMPT_RELAYS);
 /// Earlier epochs opened at once, so that their pieces fit.
@@ -312,6 +315,11 @@ pub const DESK_BACKLOG: (u64, usize) = (7 * 24 * 3600, 2_000);
 pub const DESK_REQUESTS: usize = 20_000;
 /// How long a rotation waits for the last epoch's cohorts before building without them.
 pub const FOREST_PATIENCE: Duration = secs(4);
+/// Members who have come or gone, for whom cohorts are dealt ahead of any rotation. A lone ban may have to wait for about
+/// as many: 2,400 wraps, or 0.8 s of a home connection.
+pub const ARREARS: usize = 100;
+/// The least rest between two such deals. It is as long as the last one took, if that is longer.
+pub const GROUNDWORK_REST: Duration = secs(1);
 /// Epochs after which channels move to new addresses. History reads one address for each such span.
 pub const EPOCHS_PER_ADDRESS: usize = 64;
 /// Envelopes from removed accounts in one epoch that make the next rotation move to new addresses.

@@ -28,7 +28,7 @@ pub struct PieceStore {
     searches: Vec<(SearchId, Vec<PieceName>)>,
     /// The search that asks one relay. A second would wait behind it there, and be taken for unanswered.
     direct: Option<SearchId>,
-    last_used: Duration,
+    last_used: Option<Duration>,
     /// Which relay is asked first. One that lacked a piece probably lacks the next.
     source: usize,
     /// Goes up whenever a piece arrives or a search for one ends.
@@ -43,7 +43,7 @@ impl PieceStore {
             needs: BTreeMap::new(),
             searches: Vec::new(),
             direct: None,
-            last_used: Duration::ZERO,
+            last_used: None,
             source: 0,
             version: 0,
         }
@@ -52,7 +52,7 @@ impl PieceStore {
     pub fn insert(&mut self, core: &mut Core, pusher: MemberKey, piece: Piece) {
         let needed = self.needs.remove(&piece.name()).is_some();
         self.cache.insert(Some(pusher).filter(|_| !needed), piece);
-        self.last_used = core.io.now;
+        self.last_used = Some(core.io.now);
         self.version += 1;
         core.net.stirred |= needed;
     }
@@ -63,7 +63,7 @@ impl PieceStore {
 
     /// Asks for a piece, and says whether every relay has already been asked in vain.
     pub fn need(&mut self, core: &mut Core, name: PieceName) -> bool {
-        self.last_used = core.io.now;
+        self.last_used = Some(core.io.now);
         let need = self.needs.entry(name).or_insert_with(|| {
             core.net.stirred = true;
             Need::default()
@@ -104,14 +104,11 @@ impl PieceStore {
                 core.net.stirred = true;
             }
         }
-        if self.cache.used() + self.needs.len() > 0 && core.io.due(self.last_used + PIECES.1) {
+        if self.last_used.take_if(|used| core.io.due(*used + PIECES.1)).is_some() {
             // Whoever still needs something says so again.
-            *self = Self {
-                version: self.version + 1,
-                searches: std::mem::take(&mut self.searches),
-                direct: self.direct,
-                ..Self::new()
-            };
+            self.needs.clear();
+            self.cache.shrink_to(PIECES_KEPT);
+            (self.source, self.version) = (0, self.version + 1);
             core.net.forget(Lane::Bulk);
             core.net.stirred = true;
         }

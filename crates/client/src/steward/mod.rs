@@ -5,6 +5,7 @@
 
 mod citations;
 mod desk;
+mod groundwork;
 mod handover;
 mod housekeeping;
 mod presence;

@@ -10,13 +10,13 @@ use folkmoot_protocol::keys::{Forest, Refusal, Repairs, ScopeRoster};
 use folkmoot_protocol::wire::NostrId;
 
 use super::Tools;
+use super::groundwork::{self, Layer};
 use super::presence::Presence;
 use super::schedule::Schedule;
 use crate::Hold;
 use crate::core::Core;
 use crate::epochs::Attempt;
 use crate::limits::*;
-use crate::net::Lane;
 
 pub fn permissions(scope: Scope) -> Permissions {
     match scope {
@@ -66,6 +66,7 @@ pub struct Rotor {
     stage: Stage,
     schedule: Schedule,
     forest: Forest,
+    layer: Layer,
     /// The epoch and the version of the pieces for which the forest was last loaded, and whether more may come.
     loaded: Option<(EventId, u64)>,
     loading: bool,
@@ -134,6 +135,7 @@ impl Rotor {
     }
 
     pub fn abandon(&mut self, core: &mut Core) {
+        self.layer.abandon(core);
         if let Stage::Dealing(deal) = std::mem::take(&mut self.stage) {
             deal.pieces.iter().for_each(|piece| core.net.withdraw(piece));
             if self.demand == Demand::Dealt {
@@ -182,6 +184,11 @@ impl Rotor {
                     );
                     core.net.probe_all();
                     self.stage = Stage::Preparing { since: core.io.now, claimed_in_full: false };
+                } else {
+                    let is_ours = unattended && turn == Some(0) && !self.loading;
+                    let at_leisure = !self.schedule.forced && self.urgent.is_none();
+                    let wanted = is_ours && at_leisure && self.complaints.is_empty();
+                    self.layer.drive(core, tools, scope, &mut self.forest, wanted);
                 }
             }
             Stage::Preparing { .. }
@@ -201,7 +208,8 @@ impl Rotor {
                     return;
                 }
                 let wraps = self
-                    .forest
+                    .layer
+                    .forest_or(&self.forest)
                     .estimate(&ScopeRoster(&core.authority, scope), &self.repairs())
                     .wraps as u32;
                 if !claimed_in_full && CLAIM_PER_WRAP * wraps > ROTATING_CLAIM.0 / 4 {
@@ -236,6 +244,7 @@ impl Rotor {
         let epoch = core.authority.epoch(scope);
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             (self.urgent, self.stuck) = (None, false);
+            self.layer.abandon(core);
             // Nobody can check a complaint, so those that rotations do not end are heeded ever more slowly.
             self.repairs_in_vain = match std::mem::take(&mut self.complaints).len() >= COMPLAINTS.0
             {
@@ -335,19 +344,15 @@ impl Rotor {
             || age.is_some_and(|age| age as usize + 1 >= EPOCHS_PER_ADDRESS);
         let inheritance = core.keyring.inheritance(&authority, scope, renew);
         let roster = ScopeRoster(&authority, scope);
+        let forest = self.layer.forest_or(&self.forest);
         let Ok(new) =
-            self.forest.rotate(&roster, &core.me, &self.repairs(), &inheritance, &mut core.io.rng)
+            forest.rotate(&roster, &core.me, &self.repairs(), &inheritance, &mut core.io.rng)
         else {
             return;
         };
         let keys = new.keys();
-        let publish = |(route, piece)| {
-            let (publisher, rng) = core.as_staff();
-            let envelope = publisher.piece(&piece, Some((scope, route)), rng);
-            tools.pieces.insert(core, core.key(), piece);
-            core.net.publish(Lane::Control, envelope, &core.io)
-        };
-        let pieces = new.pieces.into_iter().map(publish).collect();
+        let mut pieces = self.layer.hand_over();
+        pieces.extend(groundwork::publish(core, tools, scope, new.pieces));
         if self.demand == Demand::Asked {
             self.demand = Demand::Dealt;
         }

@@ -11,6 +11,11 @@ use crate::limits::{
 /// What fits a piece beside its maker, salt, ephemeral key, lengths and signature.
 const ROOM: usize = MAX_PAYLOAD_BYTES - 150;
 
+/// The most that the top piece may hold before it is split by route.
+pub(super) fn broadcast_room(members: usize) -> usize {
+    if members <= SMALL_ROSTER { ROOM } else { MAX_BROADCAST_BYTES }
+}
+
 pub(super) struct Deal<'a> {
     maker: &'a SecretKey,
     salt: [u8; 16],
@@ -24,13 +29,12 @@ impl<'a> Deal<'a> {
     /// Returns the name of the top piece, and every piece with its route.
     pub fn run(
         top: &Making<'_>,
-        members: usize,
+        broadcast_room: usize,
         maker: &'a SecretKey,
         salt: [u8; 16],
     ) -> (PieceName, Vec<(Prefix, Piece)>) {
         let dealer = Dealer::new(maker, &salt);
         let ephemeral = dealer.ephemeral();
-        let broadcast_room = if members <= SMALL_ROSTER { ROOM } else { MAX_BROADCAST_BYTES };
         let mut deal = Self { maker, salt, dealer, ephemeral, broadcast_room, pieces: Vec::new() };
         (deal.piece(Prefix::TOP, top), deal.pieces)
     }

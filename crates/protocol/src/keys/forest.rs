@@ -29,7 +29,7 @@ pub(super) struct Slot {
     named: Option<PieceName>,
     pub node: Option<Arc<Node>>,
     /// Whether `node` is the cohort that the epoch names here. If that one is missing or malformed, `node` is what
-    /// an earlier epoch had here, which is as good a thing to build on.
+    /// an earlier epoch had here, which is as good a thing to build on. So is one that was dealt ahead.
     pub current: bool,
 }
 
@@ -82,6 +82,19 @@ impl Slot {
         Some(Node::new(node.piece, node.public, node.maker, Below::Cohorts(pruned.collect())))
     }
 
+    /// The same, but no rotation can keep a cohort that lies in `piece`, which was never published.
+    pub fn without(&self, piece: PieceName) -> Self {
+        let node = self.node.as_ref().and_then(|node| match &node.below {
+            _ if node.piece != piece => Some(node.clone()),
+            Below::Members(_) => None,
+            Below::Cohorts(slots) => {
+                let slots = slots.iter().map(|(digit, slot)| (*digit, slot.without(piece)));
+                Some(Node::new(piece, node.public, node.maker, Below::Cohorts(slots.collect())))
+            }
+        });
+        Self { named: self.named, node, current: false }
+    }
+
     pub fn is_complete(&self) -> bool {
         self.current && self.node.as_ref().is_some_and(|node| node.complete)
     }
@@ -100,14 +113,24 @@ impl Forest {
         roster: &impl Roster,
         pieces: &impl Pieces,
     ) -> Vec<PieceName> {
+        self.signer = Some(rotation.signer());
+        let top = SignedHeader::of(rotation).ok().and_then(|rotation| rotation.header.top);
+        self.load_from(top, roster, pieces)
+    }
+
+    pub(super) fn load_from(
+        &mut self,
+        top: Option<PieceName>,
+        roster: &impl Roster,
+        pieces: &impl Pieces,
+    ) -> Vec<PieceName> {
         let mut loader = Loader {
             pieces,
             decoded: BTreeMap::new(),
             wanted: BTreeSet::new(),
             budget: FOREST_LOAD_BASE + FOREST_LOAD_PER_MEMBER * roster.count(),
         };
-        self.signer = Some(rotation.signer());
-        match SignedHeader::of(rotation).ok().and_then(|rotation| rotation.header.top) {
+        match top {
             Some(top) => self.top = loader.slot(Prefix::TOP, top, self.top.node.as_ref()),
             None => self.top.current = false,
         }

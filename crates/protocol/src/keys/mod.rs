@@ -6,6 +6,7 @@
 //!
 //! A steward loads the current cohorts into a [`Forest`] and rotates from it. A member keeps a [`Keyring`].
 
+mod ahead;
 mod census;
 mod deal;
 mod delivery;
@@ -23,6 +24,7 @@ mod store;
 mod texts;
 mod wrap;
 
+pub use ahead::Groundwork;
 pub use census::Comparison;
 pub use delivery::{DeliveryError, deliver, deliverable, may_deliver, open_delivery};
 pub use epoch::{EpochSecret, TextKey};

@@ -85,6 +85,16 @@ impl Forest {
 
     /// The top is always made anew: its secret is the epoch's, and is delivered to members who are not below it.
     pub(super) fn plan(&self, roster: &impl Roster, repairs: &Repairs) -> Making<'_> {
+        self.plan_some(roster, repairs, |_| None)
+    }
+
+    /// Leaves out the changes from the one that `cut` picks. The top of such a plan is no epoch's.
+    pub(super) fn plan_some(
+        &self,
+        roster: &impl Roster,
+        repairs: &Repairs,
+        cut: impl FnOnce(&[Change]) -> Option<usize>,
+    ) -> Making<'_> {
         let census = self.census.updated(self.top.node.as_ref(), roster);
         let standing = |maker: MemberKey| match repairs.distrusted.contains(&maker) {
             true => (maker, Standing::Outsider),
@@ -99,6 +109,7 @@ impl Forest {
         let touched = touched.map(|member| Change { at: Position::of(member), add: None });
         let mut changes: Vec<_> = added.chain(touched).collect();
         changes.sort_unstable_by_key(|change| change.at);
+        changes.truncate(cut(&changes).unwrap_or(changes.len()));
 
         let mut top = match planner.plan(Prefix::TOP, self.top.node.as_deref(), &changes) {
             Some(Plan::Make(top)) => top,
@@ -111,8 +122,8 @@ impl Forest {
 
 /// A reason to make anew every cohort above `at`.
 #[derive(Clone, Copy)]
-struct Change {
-    at: Position,
+pub(super) struct Change {
+    pub at: Position,
     add: Option<MemberKey>,
 }
 

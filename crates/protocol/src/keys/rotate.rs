@@ -2,7 +2,7 @@
 
 use rand::CryptoRng;
 
-use super::deal::Deal;
+use super::deal::{Deal, broadcast_room};
 use super::{
     Dealer, EpochSecret, Estimate, Forest, Header, Piece, PieceName, Prefix, Repairs, Roster,
     TextKey,
@@ -70,7 +70,7 @@ impl Forest {
         }
         let plan = self.plan(roster, repairs);
         let salt = crypto::random(rng);
-        let (top, pieces) = Deal::run(&plan, roster.count(), maker, salt);
+        let (top, pieces) = Deal::run(&plan, broadcast_room(roster.count()), maker, salt);
         let (header, secret) = header(maker, roster.scope(), salt, Some(top), inheritance, rng);
         Ok(NewEpoch { header, pieces, secret, cost: plan.cost })
     }

@@ -61,7 +61,11 @@ impl PieceCache {
         share.oldest_first.push_back(piece.name());
         self.used += cost(&piece);
         self.pieces.insert(piece.name(), piece);
-        while self.used > self.budget && self.evict().is_some() {}
+        self.shrink_to(self.budget);
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        while self.used > bytes && self.evict().is_some() {}
     }
 
     /// The bytes held, bookkeeping included.
