@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::START_UNIX_MS;
 use super::plot::{Plot, RelayPlot};
-use super::relay::{Relay, Reply};
+use super::relay::{Relay, Reply, Wait};
 use crate::liar::{Liar, Lie, Session, To};
 
 /// What reaches a client.
@@ -44,8 +44,9 @@ struct Link {
     /// What is on its way, in order, and when it is due. Nothing is the handshake.
     up: VecDeque<(Time, Option<Arc<str>>)>,
     down: VecDeque<(Time, Packet)>,
-    /// What the relay is sitting on.
-    lazy: BTreeSet<(Time, String)>,
+    /// What the relay is sitting on, and until when.
+    aside: BTreeSet<(Time, String)>,
+    in_line: Vec<(Time, String)>,
 }
 
 #[derive(Debug)]
@@ -108,8 +109,8 @@ impl Network {
     ) -> usize {
         let session =
             Some(Session::new(&self.liars[relay], unix(now), Some(key), self.rng.random()));
-        let (up, down, lazy) = Default::default();
-        self.links.push(Link { account, relay, connection, session, up, down, lazy });
+        let (up, down, aside, in_line) = Default::default();
+        self.links.push(Link { account, relay, connection, session, up, down, aside, in_line });
         self.send(now, self.links.len() - 1, None);
         self.links.len() - 1
     }
@@ -132,8 +133,8 @@ impl Network {
 
     /// Whatever is on its way is lost.
     pub fn hang_up(&mut self, link: usize) {
-        let Link { relay, session, up, down, lazy, .. } = &mut self.links[link];
-        (*session, *up, *down, *lazy) = Default::default();
+        let Link { relay, session, up, down, aside, in_line, .. } = &mut self.links[link];
+        (*session, *up, *down, *aside, *in_line) = Default::default();
         self.relays[*relay].disconnect(link);
     }
 
@@ -203,11 +204,22 @@ impl Network {
             }
         }
         while let Some((_, frame)) =
-            self.links[number].lazy.extract_if(.., |(due, _)| *due <= now).next()
+            self.links[number].aside.extract_if(.., |(due, _)| *due <= now).next()
         {
-            self.pass(now, number, Some((To::Client, frame.into())))?;
+            self.links[number].in_line.push((now, frame));
         }
+        self.write(now, number)?;
         self.pass(now, number, None)
+    }
+
+    /// Sends all that is in line, if any of it is due.
+    fn write(&mut self, now: Time, number: usize) -> anyhow::Result<()> {
+        if self.links[number].in_line.iter().any(|(due, _)| *due <= now) {
+            for (_, frame) in std::mem::take(&mut self.links[number].in_line) {
+                self.pass(now, number, Some((To::Client, frame.into())))?;
+            }
+        }
+        Ok(())
     }
 
     /// Shows a frame to the liar, and passes on whatever comes out of it.
@@ -245,13 +257,14 @@ impl Network {
         Ok(())
     }
 
-    fn reply(&mut self, now: Time, Reply { link, frame, lazy_ms }: Reply) -> anyhow::Result<()> {
-        if lazy_ms == 0 {
-            return self.pass(now, link, Some((To::Client, frame.into())));
+    fn reply(&mut self, now: Time, Reply { link, frame, wait }: Reply) -> anyhow::Result<()> {
+        let (Wait::Aside(ms) | Wait::InLine(ms)) = wait;
+        let due = now + self.rng.random_range(0..=ms as Time * 1000);
+        match wait {
+            Wait::Aside(_) => _ = self.links[link].aside.insert((due, frame)),
+            Wait::InLine(_) => self.links[link].in_line.push((due, frame)),
         }
-        let due = now + self.rng.random_range(0..lazy_ms as Time * 1000);
-        self.links[link].lazy.insert((due, frame));
-        self.agenda.insert((due, link));
-        Ok(())
+        self.agenda.extend((due > now || matches!(wait, Wait::Aside(_))).then_some((due, link)));
+        self.write(now, link)
     }
 }

@@ -41,6 +41,7 @@ struct Filter {
     until: Option<u64>,
     limit: Option<usize>,
     have: Option<u64>,
+    linger: Option<u64>,
     short_ids: Option<String>,
 }
 
@@ -66,13 +67,24 @@ impl Filter {
     }
 }
 
-/// A frame for a connection, and the milliseconds for which the relay may sit on it.
+/// A frame for a connection.
 #[derive(Debug)]
 pub struct Reply {
     pub link: usize,
     pub frame: String,
-    pub lazy_ms: u64,
+    pub wait: Wait,
 }
+
+/// For how many milliseconds the relay may sit on a frame.
+#[derive(Debug, Clone, Copy)]
+pub enum Wait {
+    /// Others may pass it.
+    Aside(u64),
+    /// Whatever is written next takes it along.
+    InLine(u64),
+}
+
+const AT_ONCE: Wait = Wait::InLine(0);
 
 #[derive(Debug)]
 pub struct Relay {
@@ -138,7 +150,7 @@ impl Relay {
             ["\"REQ\"", name, ref filters @ ..] => {
                 let filters = filters.iter().map(|filter| serde_json::from_str(filter));
                 let frames = self.subscribe(link, name, filters.collect::<Result<_, _>>()?);
-                Ok(frames.into_iter().map(|frame| Reply { link, frame, lazy_ms: 0 }).collect())
+                Ok(frames.into_iter().map(|frame| Reply { link, frame, wait: AT_ONCE }).collect())
             }
             ["\"CLOSE\"", name] => {
                 self.subscriptions.remove(&(link, name.into()));
@@ -150,8 +162,10 @@ impl Relay {
 
     fn publish(&mut self, unix_s: u64, link: usize, event: Event) -> Vec<Reply> {
         let (id, key) = (event.id, (Reverse(event.created_at), event.id));
-        let answer =
-            |verdict| Reply { link, frame: format!(r#"["OK","{id}",{verdict}]"#), lazy_ms: 0 };
+        let own = self.subscriptions.range((link, String::new())..(link + 1, String::new()));
+        let wait = own.filter_map(|(_, filters)| have(filters).min(linger(filters))).max();
+        let wait = Wait::InLine(wait.unwrap_or(0));
+        let answer = |verdict| Reply { link, frame: format!(r#"["OK","{id}",{verdict}]"#), wait };
         if event.created_at > unix_s + FUTURE_S {
             return vec![answer(r#"false,"invalid: created_at is too far in the future""#)];
         } else if self.events.contains_key(&key) {
@@ -162,11 +176,8 @@ impl Relay {
             if filters.iter().any(|filter| filter.matches(&event)) {
                 let have = have(filters).filter(|_| event.kind != EPHEMERAL_KIND);
                 let frames = frames(name, &[&event], have.is_some()).into_iter();
-                replies.extend(frames.map(|frame| Reply {
-                    link: *link,
-                    frame,
-                    lazy_ms: have.unwrap_or(0),
-                }));
+                let wait = have.map_or(Wait::InLine(linger(filters).unwrap_or(0)), Wait::Aside);
+                replies.extend(frames.map(|frame| Reply { link: *link, frame, wait }));
             }
         }
         if event.kind != EPHEMERAL_KIND {
@@ -183,7 +194,9 @@ impl Relay {
             return vec![format!(r#"["CLOSED",{name},"error: too many subscriptions"]"#)];
         }
         if !self.announces {
-            filters.iter_mut().for_each(|filter| (filter.have, filter.short_ids) = (None, None));
+            for filter in &mut filters {
+                (filter.have, filter.linger, filter.short_ids) = (None, None, None);
+            }
         }
         let as_ids = have(&filters).is_some();
         let page = if as_ids { 10 * self.page } else { self.page };
@@ -201,6 +214,10 @@ impl Relay {
 
 fn have(filters: &[Filter]) -> Option<u64> {
     filters.iter().filter_map(|filter| filter.have).min()
+}
+
+fn linger(filters: &[Filter]) -> Option<u64> {
+    filters.iter().filter_map(|filter| filter.linger).min()
 }
 
 /// `events` are newest first.
