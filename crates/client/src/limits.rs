@@ -318,6 +318,8 @@ pub const FOREST_PATIENCE: Duration = secs(4);
 /// Members who have come or gone, for whom cohorts are dealt ahead of any rotation. A lone ban may have to wait for about
 /// as many: 2,400 wraps, or 0.8 s of a home connection.
 pub const ARREARS: usize = 100;
+/// Bytes of them that go out at a time: a twentieth of a second of that connection, to eight relays.
+pub const GROUNDWORK_BYTES: usize = 10_000;
 /// The least rest between two such deals. It is as long as the last one took, if that is longer.
 pub const GROUNDWORK_REST: Duration = secs(1);
 /// Epochs after which channels move to new addresses. History reads one address for each such span.

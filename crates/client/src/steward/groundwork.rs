@@ -23,8 +23,27 @@ pub struct Layer {
 #[derive(Debug)]
 struct Unsaved {
     began: Duration,
-    pieces: Vec<NostrId>,
+    /// Those that wait for the last few to be saved, so that nothing else of ours queues behind them.
+    unsent: Vec<(Prefix, Piece)>,
+    sent: Vec<NostrId>,
     forest: Forest,
+}
+
+impl Unsaved {
+    /// Says whether all are saved.
+    fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope) -> bool {
+        if self.sent.iter().any(|piece| core.net.acks(piece) < core.quorum) {
+            return false;
+        }
+        let mut bytes = 0;
+        while bytes < GROUNDWORK_BYTES
+            && let Some(next) = self.unsent.pop()
+        {
+            bytes += next.1.bytes().len();
+            self.sent.push(publish(core, tools, scope, next));
+        }
+        bytes == 0
+    }
 }
 
 impl Layer {
@@ -38,12 +57,12 @@ impl Layer {
         wanted: bool,
     ) {
         self.counted &= wanted && !core.news.in_fold();
-        if let Some(unsaved) = &self.unsaved {
+        if let Some(unsaved) = &mut self.unsaved {
             let rest = (core.io.now - unsaved.began).max(GROUNDWORK_REST);
-            if unsaved.pieces.iter().all(|piece| core.net.acks(piece) >= core.quorum) {
+            if unsaved.drive(core, tools, scope) {
                 *forest = unsaved.forest.clone();
                 let expires = core.io.now + CONTROL_LIFETIME;
-                self.hand_over().into_iter().for_each(|piece| core.net.release(piece, expires));
+                self.end().into_iter().for_each(|piece| core.net.release(piece, expires));
             } else if core.io.due(unsaved.began + CONTROL_LIFETIME) {
                 self.abandon(core);
             } else {
@@ -61,38 +80,48 @@ impl Layer {
         if !self.counted {
             let Groundwork { pieces, forest } =
                 forest.deal_ahead(&roster, &core.me, ARREARS, &mut core.io.rng);
-            let pieces = publish(core, tools, scope, pieces);
-            self.unsaved = Some(Unsaved { began: core.io.now, pieces, forest });
+            let began = core.io.now;
+            self.unsaved = Some(Unsaved { began, unsent: pieces, sent: Vec::new(), forest });
             core.net.stirred = true;
         }
     }
 
-    /// What to rotate from. The rotation must then see to the pieces of [`Self::hand_over`] as it does to its own.
+    /// What to rotate from. The rotation must then be given to [`Self::publish_with`].
     pub fn forest_or<'a>(&'a self, saved: &'a Forest) -> &'a Forest {
         self.unsaved.as_ref().map_or(saved, |unsaved| &unsaved.forest)
     }
 
-    pub fn hand_over(&mut self) -> Vec<NostrId> {
-        self.counted = false;
-        self.unsaved.take().map(|unsaved| unsaved.pieces).unwrap_or_default()
+    /// Publishes a rotation's pieces and any of ours that are left. Gives all that must be saved before it is signed.
+    pub fn publish_with(
+        &mut self,
+        core: &mut Core,
+        tools: &mut Tools<'_>,
+        scope: Scope,
+        mut pieces: Vec<(Prefix, Piece)>,
+    ) -> Vec<NostrId> {
+        self.unsaved.iter_mut().for_each(|unsaved| pieces.append(&mut unsaved.unsent));
+        let published = pieces.into_iter().map(|piece| publish(core, tools, scope, piece));
+        published.chain(self.end()).collect()
     }
 
     pub fn abandon(&mut self, core: &mut Core) {
-        self.hand_over().iter().for_each(|piece| core.net.withdraw(piece));
+        self.end().iter().for_each(|piece| core.net.withdraw(piece));
+    }
+
+    fn end(&mut self) -> Vec<NostrId> {
+        self.counted = false;
+        self.unsaved.take().map(|unsaved| unsaved.sent).unwrap_or_default()
     }
 }
 
-pub fn publish(
+fn publish(
     core: &mut Core,
     tools: &mut Tools<'_>,
     scope: Scope,
-    pieces: Vec<(Prefix, Piece)>,
-) -> Vec<NostrId> {
-    let publish = |(route, piece)| {
-        let (publisher, rng) = core.as_staff();
-        let envelope = publisher.piece(&piece, Some((scope, route)), rng);
-        tools.pieces.insert(core, core.key(), piece);
-        core.net.publish(Lane::Control, envelope, &core.io)
-    };
-    pieces.into_iter().map(publish).collect()
+    (route, piece): (Prefix, Piece),
+) -> NostrId {
+    let (publisher, rng) = core.as_staff();
+    let envelope = publisher.piece(&piece, Some((scope, route)), rng);
+    tools.pieces.insert(core, core.key(), piece);
+    core.net.publish(Lane::Control, envelope, &core.io)
 }

@@ -10,7 +10,7 @@ use folkmoot_protocol::keys::{Forest, Refusal, Repairs, ScopeRoster};
 use folkmoot_protocol::wire::NostrId;
 
 use super::Tools;
-use super::groundwork::{self, Layer};
+use super::groundwork::Layer;
 use super::presence::Presence;
 use super::schedule::Schedule;
 use crate::Hold;
@@ -351,8 +351,7 @@ impl Rotor {
             return;
         };
         let keys = new.keys();
-        let mut pieces = self.layer.hand_over();
-        pieces.extend(groundwork::publish(core, tools, scope, new.pieces));
+        let pieces = self.layer.publish_with(core, tools, scope, new.pieces);
         if self.demand == Demand::Asked {
             self.demand = Demand::Dealt;
         }

@@ -5,6 +5,7 @@ mod batches;
 mod eclipse;
 mod fuzz;
 mod gaps;
+mod groundwork;
 mod moot;
 mod outsiders;
 mod patience;

@@ -29,6 +29,8 @@ pub struct World {
     pub epochs: BTreeMap<EventId, (SecretKey, NewEpoch)>,
     pub keyrings: BTreeMap<MemberKey, Keyring>,
     pub forests: BTreeMap<Scope, Forest>,
+    /// Cohorts dealt since each scope's last rotation. Anyone may build on them.
+    pub ahead: BTreeMap<Scope, Forest>,
 }
 
 pub fn sorted<'a>(accounts: impl IntoIterator<Item = &'a SecretKey>) -> Vec<MemberKey> {
@@ -48,8 +50,8 @@ impl World {
         let epochs = BTreeMap::from([(genesis.id(), (owner.clone(), first))]);
         let mut authority = Authority::new(genesis.community());
         authority.insert(Arc::new(genesis)).unwrap();
-        let (pieces, deliveries, keyrings, forests) = Default::default();
-        Self { rng, owner, authority, pieces, deliveries, epochs, keyrings, forests }
+        let (pieces, deliveries, keyrings, forests, ahead) = Default::default();
+        Self { rng, owner, authority, pieces, deliveries, epochs, keyrings, forests, ahead }
     }
 
     pub fn sign(&mut self, by: &SecretKey, action: Action) -> EventId {
@@ -152,7 +154,20 @@ impl World {
         self.authority.epoch(scope).map(|current| self.open(by, current));
         let keyring = self.keyrings.entry(by.public()).or_default();
         let inheritance = keyring.inheritance(&self.authority, scope, renew);
-        self.forest(scope).rotate(roster, by, repairs, &inheritance, &mut self.rng).unwrap()
+        let forest = self.ahead.remove(&scope).unwrap_or_else(|| self.forest(scope));
+        forest.rotate(roster, by, repairs, &inheritance, &mut self.rng).unwrap()
+    }
+
+    /// Returns what it publishes.
+    pub fn deal_ahead(&mut self, by: &SecretKey, scope: Scope, most: usize) -> Store {
+        let forest = self.ahead.remove(&scope).unwrap_or_else(|| self.forest(scope));
+        let roster = ScopeRoster(&self.authority, scope);
+        let dealt = forest.deal_ahead(&roster, by, most, &mut self.rng);
+        self.ahead.insert(scope, dealt.forest);
+        let pieces: Store =
+            dealt.pieces.into_iter().map(|(_, piece)| (piece.name(), piece)).collect();
+        self.pieces.extend(pieces.clone());
+        pieces
     }
 
     pub fn prepare_honestly(
