@@ -64,6 +64,9 @@ pub const MAX_BROADCAST_BYTES: usize = 6_000;
 /// Up to this many members, sending all of them everything costs less than splitting it.
 pub const SMALL_ROSTER: usize = 1_000;
 
+/// A deal of this many wraps takes 25 ms of one core, and is worth spreading over the others.
+pub const PARALLEL_WRAPS: usize = 500;
+
 /// Cohorts of former staff that one rotation replaces: about 1,300 wraps, or 70 ms.
 pub const RETIRED_PER_ROTATION: usize = 128;
 

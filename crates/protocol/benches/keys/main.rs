@@ -1,4 +1,5 @@
-//! What rotations cost, on one core: `cargo bench -p folkmoot-protocol --bench keys [-- MEMBERS...]`.
+//! What rotations cost: `cargo bench -p folkmoot-protocol --bench keys [-- MEMBERS...]`. `RAYON_NUM_THREADS=1` keeps
+//! them to one core.
 //!
 //! Bytes are those of the pieces, before envelopes add padding and base64.
 

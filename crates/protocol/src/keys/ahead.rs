@@ -35,7 +35,8 @@ impl Forest {
         most: usize,
         rng: &mut impl CryptoRng,
     ) -> Groundwork {
-        // Whole routes, so that no cohort is published above one that still holds someone who has gone.
+        // Whole routes, or the upper cohorts of the last would be made twice. Whoever has gone and is still in a cohort
+        // stays in the census, so the rotation replaces everything above them.
         let plan = self.plan_some(roster, &Repairs::default(), |changes| {
             let route = |index: usize| changes[index].at.prefix(ROUTE_DEPTHS[1]);
             (most.max(1)..changes.len()).find(|&next| route(next) != route(next - 1))

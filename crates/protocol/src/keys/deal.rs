@@ -1,11 +1,15 @@
 //! Makes the cohorts that a plan asks for, and shares them out among pieces.
 
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+
 use super::plan::{Making, Plan, Planned};
 use super::{Child, Children, Cohort, Contents, Dealer, Piece, PieceName, Prefix, Wrap, WrapKey};
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::PublicKey;
 use crate::limits::{
-    COHORT_BITS, MAX_BROADCAST_BYTES, MAX_PAYLOAD_BYTES, ROUTE_DEPTHS, SMALL_ROSTER,
+    COHORT_BITS, MAX_BROADCAST_BYTES, MAX_PAYLOAD_BYTES, PARALLEL_WRAPS, ROUTE_DEPTHS, SMALL_ROSTER,
 };
 
 /// What fits a piece beside its maker, salt, ephemeral key, lengths and signature.
@@ -22,7 +26,6 @@ pub(super) struct Deal<'a> {
     dealer: Dealer,
     ephemeral: SecretKey,
     broadcast_room: usize,
-    pieces: Vec<(Prefix, Piece)>,
 }
 
 impl<'a> Deal<'a> {
@@ -35,18 +38,25 @@ impl<'a> Deal<'a> {
     ) -> (PieceName, Vec<(Prefix, Piece)>) {
         let dealer = Dealer::new(maker, &salt);
         let ephemeral = dealer.ephemeral();
-        let mut deal = Self { maker, salt, dealer, ephemeral, broadcast_room, pieces: Vec::new() };
-        (deal.piece(Prefix::TOP, top), deal.pieces)
+        Self { maker, salt, dealer, ephemeral, broadcast_room }.piece(Prefix::TOP, top)
     }
 
-    /// Puts all the new cohorts under `prefix` in one piece if they fit, or else those above the next route.
-    fn piece(&mut self, prefix: Prefix, making: &Making<'_>) -> PieceName {
+    /// Puts all the new cohorts under `prefix` in one piece if they fit, or else those above the next route. Returns its
+    /// name, and it after all the pieces below it.
+    fn piece(&self, prefix: Prefix, making: &Making<'_>) -> (PieceName, Vec<(Prefix, Piece)>) {
         let room = if prefix == Prefix::TOP { self.broadcast_room } else { ROOM };
         let next_route = ROUTE_DEPTHS.into_iter().find(|&depth| depth > prefix.depth());
         let cut = match making.cost.bytes <= room {
             true => u8::MAX,
             false => next_route.unwrap_or(prefix.depth() + COHORT_BITS),
         };
+        let below = at_depth(cut, prefix, making);
+        let deal = |&(place, making): &(Prefix, &Making<'_>)| self.piece(place, making);
+        let dealt: Vec<_> = match making.cost.wraps >= PARALLEL_WRAPS {
+            true => below.par_iter().map(deal).collect(),
+            false => below.iter().map(deal).collect(),
+        };
+        let homes = below.iter().zip(&dealt).map(|((place, _), (name, _))| (*place, *name));
         let mut contents = Contents {
             maker: self.maker.public(),
             salt: self.salt,
@@ -54,15 +64,21 @@ impl<'a> Deal<'a> {
             names: Vec::new(),
             cohorts: Vec::new(),
         };
-        self.cohort(prefix, making, cut, &mut contents);
+        self.cohort(prefix, making, &homes.collect(), &mut contents);
         contents.cohorts.sort_unstable_by_key(|cohort| cohort.prefix);
         let piece = contents.sign(self.maker);
-        let name = piece.name();
-        self.pieces.push((prefix.route(), piece));
-        name
+        let below = dealt.into_iter().flat_map(|(_, pieces)| pieces);
+        (piece.name(), below.chain([(prefix.route(), piece)]).collect())
     }
 
-    fn cohort(&mut self, prefix: Prefix, making: &Making<'_>, cut: u8, contents: &mut Contents) {
+    /// `homes` names the pieces of the new cohorts that do not go in `contents`.
+    fn cohort(
+        &self,
+        prefix: Prefix,
+        making: &Making<'_>,
+        homes: &BTreeMap<Prefix, PieceName>,
+        contents: &mut Contents,
+    ) {
         let secret = self.dealer.cohort(prefix);
         let children = match &making.children {
             Planned::Members(members) => Children::Members(
@@ -80,11 +96,12 @@ impl<'a> Deal<'a> {
                             Child { digit, piece: refer(contents, node.piece), fresh: false, wrap }
                         }
                         Plan::Make(making) => {
-                            let piece = if place.depth() < cut {
-                                self.cohort(place, making, cut, contents);
-                                0
-                            } else {
-                                refer(contents, self.piece(place, making))
+                            let piece = match homes.get(&place) {
+                                Some(&home) => refer(contents, home),
+                                None => {
+                                    self.cohort(place, making, homes, contents);
+                                    0
+                                }
                             };
                             let key =
                                 WrapKey::fresh(&self.dealer.cohort(place), &contents.ephemeral);
@@ -102,6 +119,25 @@ impl<'a> Deal<'a> {
     /// Staff can admit a key that is not on the curve. Nobody holds it, so it gets zeros and holds nothing up.
     fn wrap_to(&self, child: &PublicKey, parent: Prefix, secret: &Secret) -> Wrap {
         WrapKey::to(child, &self.ephemeral).map_or([0; 32], |key| key.wrap(parent, secret))
+    }
+}
+
+/// The new cohorts of that depth, from `making` down.
+fn at_depth<'a>(
+    depth: u8,
+    prefix: Prefix,
+    making: &'a Making<'a>,
+) -> Vec<(Prefix, &'a Making<'a>)> {
+    match &making.children {
+        _ if prefix.depth() == depth => vec![(prefix, making)],
+        Planned::Members(_) => Vec::new(),
+        Planned::Cohorts(plans) => {
+            let below = plans.iter().flat_map(|(digit, plan)| match plan {
+                Plan::Keep(_) => Vec::new(),
+                Plan::Make(making) => at_depth(depth, prefix.child(*digit), making),
+            });
+            below.collect()
+        }
     }
 }
 
