@@ -46,13 +46,14 @@ async function slowReadings({ page }: Member) {
   return slow;
 }
 
-/** Ada writes while Bede follows, so that his window is full. */
+/** Ada writes while Bede, the owner, follows, so that his window is full. */
 async function following(world: World) {
-  const [ada, bede] = await world.community("Ada", "Bede");
+  const [bede, ada] = await world.community("Bede", "Ada");
   const slow = await slowReadings(bede);
-  await ada.bot.call("createChannel", { private: false, change: { name: "log" } });
+  await bede.bot.call("createChannel", { private: false, change: { name: "log" } });
   await bede.channel("log").click();
   await expect(bede.text("This is where #log begins")).toBeVisible();
+  await expect(ada.channel("log")).toBeVisible();
   await write(ada, 0, ENTRIES);
   await showsWhole(bede, 60, ENTRIES - 1);
   return { ada, bede, slow };
@@ -84,7 +85,7 @@ test("a post that comes between a scroll and its event moves nothing", async ({ 
 test("a second reading that began at the bottom moves nothing once the reader has left it", async ({ world }) => {
   const { ada, bede, slow } = await following(world);
   slow.holds = ({ anchor, fetch }) => anchor === "newest" && !fetch;
-  await ada.bot.call("rotate", {});
+  await bede.bot.call("rotate", {});
   await expect.poll(() => slow.held.length).toBe(1);
   const hasNotMoved = await goToTop(bede);
   await showsWhole(bede, 100, ENTRIES - 1);
@@ -94,17 +95,38 @@ test("a second reading that began at the bottom moves nothing once the reader ha
   await hasNotMoved();
 });
 
-test("the relays' late answer moves nothing for a reader of what the device had", async ({ world }) => {
+/** Bede opens the channel again, and Ada writes on before the relays have been asked for its newest page. */
+async function readingWhatTheDeviceHad(world: World) {
   const { ada, bede, slow } = await following(world);
   await bede.channel("general").click();
+  await expect(bede.text("This is where #general begins")).toBeVisible();
   slow.holds = ({ anchor, fetch }) => anchor === "newest" && fetch;
   await bede.channel("log").click();
   await expect.poll(() => slow.held.length).toBe(1);
   await showsWhole(bede, 50, ENTRIES - 1);
   await write(ada, ENTRIES, ENTRIES + 5);
   await showsWhole(bede, 55, ENTRIES + 4);
+  return { ada, bede, slow };
+}
+
+test("the relays' late answer moves nothing for a reader of what the device had", async ({ world }) => {
+  const { bede, slow } = await readingWhatTheDeviceHad(world);
   const hasNotMoved = await goToTop(bede);
   slow.release();
   await showsWhole(bede, 100, ENTRIES + 4);
   await hasNotMoved();
+});
+
+test("a post that is removed while those pages are on their way does not come back with them", async ({ world }) => {
+  const { ada, bede, slow } = await readingWhatTheDeviceHad(world);
+  await goToTop(bede);
+  slow.holds = ({ anchor, fetch }) => anchor !== "newest" && fetch;
+  slow.held.pop()?.();
+  await expect.poll(() => slow.held.length).toBe(1);
+  const [post] = await bede.bot.call("search", { text: "Entry 120.", limit: 1 });
+  await bede.bot.call("removePost", { author: ada.key, post: post?.id ?? "" });
+  await expect(bede.post("Entry 120.")).toBeHidden();
+  slow.release();
+  await expect.poll(async () => (await entries(bede)).length).toBeGreaterThan(90);
+  await expect(bede.post("Entry 120.")).toBeHidden();
 });

@@ -305,7 +305,7 @@ pub const SLOW_ROTATION: (Duration, Duration) = (secs(1), secs(2));
 pub const LEAST_BATCH: Duration = secs(31);
 /// How long the first removal waits for those issued with it.
 pub const ROTATION_GATHER: Duration = ms(150);
-/// How long voluntary leaves wait for a rotation to ride along with.
+/// How long voluntary leaves, and cohorts that were dealt ahead, wait for a rotation to ride along with.
 pub const LEAVE_ROTATION: Duration = secs(600);
 /// The time between batches of admissions, and of leaves. Every batch goes to every member.
 pub const DESK_BATCH: (Duration, Duration) = (ms(1_500), secs(8));

@@ -57,6 +57,8 @@ export class Feed {
   /** Answers to requests made before the last jump are dropped. */
   private generation = 0;
   private refreshesDue = 0;
+  /** How often the posts have been said to be stale. */
+  private stalings = 0;
 
   constructor(
     private readonly ask: Ask,
@@ -78,13 +80,16 @@ export class Feed {
   }
 
   private async load<T>(request: Promise<T>, apply: (answer: T) => Partial<FeedState>) {
-    const generation = this.generation;
+    const { generation, stalings } = this;
     this.store.setState({ loading: true, error: undefined });
     const outcome = await request.then(
       (answer) => () => apply(answer),
       (error) => () => ({ error: messageOf(error) }),
     );
-    if (generation === this.generation) this.store.setState({ loading: false, ...outcome() });
+    if (generation !== this.generation) return;
+    this.store.setState({ loading: false, ...outcome() });
+    // Part of the answer may be from before staff hid something.
+    if (stalings !== this.stalings) this.refresh();
   }
 
   /** Shows what this device has at once, and then what the relays add to it. */
@@ -108,12 +113,18 @@ export class Feed {
 
   /** One page, or as many as reach the start of the window if the reader has gone up meanwhile. */
   private async fetchNewest(): Promise<Page> {
+    const { generation } = this;
     let page = await this.read("newest", true);
     for (let pages = 1; page.more && (pages + 1) * PAGE <= MOST_ROWS && !this.isFollowing(); pages++) {
       const [reached, wanted] = [page.posts[0], this.state.posts[0]];
-      if (!reached || !wanted || compare(reached, wanted) <= 0) break;
+      if (generation !== this.generation || !reached || !wanted || compare(reached, wanted) <= 0) break;
       const older = await this.read({ before: cursor(reached) }, true);
-      page = { ...older, posts: merge(older.posts, page.posts), locked: older.locked + page.locked };
+      page = {
+        posts: merge(older.posts, page.posts),
+        more: older.more,
+        locked: older.locked + page.locked,
+        partial: older.partial || page.partial,
+      };
     }
     return page;
   }
@@ -211,7 +222,10 @@ export class Feed {
   }
 
   handle(push: Push) {
-    if (push.event === "stale") this.refresh();
+    if (push.event === "stale") {
+      this.stalings++;
+      this.refresh();
+    }
     if (push.event !== "posts" || push.channel !== this.channel) return;
     const changes = new Map(push.changed.map((post) => [post.id, post]));
     const changed = (posts: Post[]) => posts.map((post) => changes.get(post.id) ?? post);

@@ -18,6 +18,8 @@ pub struct Layer {
     /// Neither the roster nor the forest has changed since the arrears were found to be few.
     counted: bool,
     rest_until: Duration,
+    /// When the first deal of this epoch was made.
+    since: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -47,6 +49,16 @@ impl Unsaved {
 }
 
 impl Layer {
+    /// When a rotation should take up what has been dealt. Until then a restart loses it, and latecomers lack it.
+    pub fn due(&self) -> Option<Duration> {
+        self.since.map(|since| since + LEAVE_ROTATION)
+    }
+
+    pub fn new_epoch(&mut self, core: &mut Core) {
+        self.abandon(core);
+        self.since = None;
+    }
+
     /// Deals more only if that is `wanted`. What is saved becomes part of `forest`.
     pub fn drive(
         &mut self,
@@ -61,7 +73,8 @@ impl Layer {
             let rest = (core.io.now - unsaved.began).max(GROUNDWORK_REST);
             if unsaved.drive(core, tools, scope) {
                 *forest = unsaved.forest.clone();
-                let expires = core.io.now + CONTROL_LIFETIME;
+                // A relay that is away for longer misses the rotation too, and is refilled for that.
+                let expires = core.io.now + LEAVE_ROTATION + CONTROL_LIFETIME;
                 self.end().into_iter().for_each(|piece| core.net.release(piece, expires));
             } else if core.io.due(unsaved.began + CONTROL_LIFETIME) {
                 self.abandon(core);
@@ -77,13 +90,18 @@ impl Layer {
         let roster = ScopeRoster(&authority, scope);
         // A small community's every cohort is quick to make.
         self.counted = roster.count() <= SMALL_ROSTER || forest.arrears(&roster) < ARREARS;
-        if !self.counted {
-            let Groundwork { pieces, forest } =
-                forest.deal_ahead(&roster, &core.me, ARREARS, &mut core.io.rng);
-            let began = core.io.now;
-            self.unsaved = Some(Unsaved { began, unsent: pieces, sent: Vec::new(), forest });
-            core.net.stirred = true;
+        if self.counted {
+            return;
         }
+        let began = core.io.now;
+        match forest.deal_ahead(&roster, &core.me, ARREARS, &mut core.io.rng) {
+            Some(Groundwork { pieces, forest }) => {
+                self.unsaved = Some(Unsaved { began, unsent: pieces, sent: Vec::new(), forest })
+            }
+            None => self.rest_until = began + LEAVE_ROTATION,
+        }
+        self.since.get_or_insert(began);
+        core.net.stirred = true;
     }
 
     /// What to rotate from. The rotation must then be given to [`Self::publish_with`].

@@ -165,7 +165,8 @@ impl Rotor {
             self.load(core, tools, scope);
         }
         let ours = self.own || matches!(self.demand, Demand::Asked | Demand::Dealt);
-        let due = self.urgent.into_iter().chain(self.schedule.due()).min().filter(|_| unattended);
+        let reasons = [self.urgent, self.schedule.due(), self.layer.due()];
+        let due = reasons.into_iter().flatten().min().filter(|_| unattended);
         // However others claim the work, it is done within a bounded time.
         let deferred = |core: &Core, seniors_only| {
             presence
@@ -187,8 +188,7 @@ impl Rotor {
                 } else {
                     let is_ours = unattended && turn == Some(0) && !self.loading;
                     let at_leisure = !self.schedule.forced && self.urgent.is_none();
-                    let wanted = is_ours && at_leisure && self.complaints.is_empty();
-                    self.layer.drive(core, tools, scope, &mut self.forest, wanted);
+                    self.layer.drive(core, tools, scope, &mut self.forest, is_ours && at_leisure);
                 }
             }
             Stage::Preparing { .. }
@@ -244,7 +244,7 @@ impl Rotor {
         let epoch = core.authority.epoch(scope);
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             (self.urgent, self.stuck) = (None, false);
-            self.layer.abandon(core);
+            self.layer.new_epoch(core);
             // Nobody can check a complaint, so those that rotations do not end are heeded ever more slowly.
             self.repairs_in_vain = match std::mem::take(&mut self.complaints).len() >= COMPLAINTS.0
             {

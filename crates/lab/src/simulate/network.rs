@@ -259,7 +259,16 @@ impl Network {
 
     fn reply(&mut self, now: Time, Reply { link, frame, wait }: Reply) -> anyhow::Result<()> {
         let (Wait::Aside(ms) | Wait::InLine(ms)) = wait;
-        let due = now + self.rng.random_range(0..=ms as Time * 1000);
+        let longest = ms as Time * 1000;
+        let waits = match wait {
+            _ if ms == 0 => 0,
+            // After a quiet spell a real relay does not linger at all, and in a lull it does so to the end.
+            Wait::InLine(_) if self.rng.random_bool(2.0 / 3.0) => {
+                longest * self.rng.random_range(0..2)
+            }
+            _ => self.rng.random_range(0..longest),
+        };
+        let due = now + waits;
         match wait {
             Wait::Aside(_) => _ = self.links[link].aside.insert((due, frame)),
             Wait::InLine(_) => self.links[link].in_line.push((due, frame)),

@@ -7,7 +7,11 @@ use std::rc::Rc;
 use folkmoot_protocol::control::{Action, Admission};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
-use folkmoot_protocol::keys::{Comparison, Forest, Piece, PieceName, ScopeRoster};
+use folkmoot_protocol::keys::{
+    Child, Children, Cohort, Comparison, Contents, Forest, Piece, PieceName, Prefix, Repairs,
+    ScopeRoster,
+};
+use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{ControlKey, Parcel, Received};
 
 use crate::moot::*;
@@ -60,23 +64,26 @@ fn assert_relays_hold_the_keys(moot: &Moot) {
     assert!(has_key(YUL) && !has_key(XAN));
 }
 
+fn assert_ban_is_quick(moot: &mut Moot) {
+    let (before, dealt) = (moot.epoch(), pieces(moot).len());
+    moot.ban(ANN, moot.key(XAN));
+    assert_ne!(moot.epoch(), before);
+    let more = pieces(moot).len() - dealt;
+    // Up to a quarter of 400 may still be in arrears, on a quarter of the 64 routes.
+    assert!(more < 20, "{more}");
+    assert_relays_hold_the_keys(moot);
+}
+
 #[test]
 fn a_ban_long_after_a_crowd_came_takes_few_pieces_and_no_fetch() {
     let mut moot = crowded();
-    let (before, dealt) = (moot.epoch(), pieces(&moot).len());
-    assert!(dealt > 50, "{dealt}");
-
     let control = moot.address.control.clone();
     moot.tamper = Box::new(move |p| {
         let is_fetched = p.cause.starts_with(r#"["REQ""#) && piece_in(&control, &p.frame).is_some();
         assert!(!is_fetched || p.member != YUL, "a member who was there had to fetch");
         vec![p.frame]
     });
-    moot.ban(ANN, moot.key(XAN));
-    assert_ne!(moot.epoch(), before);
-    let more = pieces(&moot).len() - dealt;
-    assert!(more < 10, "{more}");
-    assert_relays_hold_the_keys(&moot);
+    assert_ban_is_quick(&mut moot);
 }
 
 #[test]
@@ -112,4 +119,93 @@ fn nothing_is_built_on_a_deal_that_was_never_saved() {
     moot.ban(ANN, moot.key(XAN));
     moot.wait(5);
     assert_relays_hold_the_keys(&moot);
+}
+
+#[test]
+fn one_complaint_does_not_stop_it() {
+    let mut moot = crowded();
+    moot.ask(XAN, Ask::Keys { epochs: vec![moot.epoch()], rubbish: true });
+    moot.wait(2);
+    admit(&mut moot, 400);
+    moot.wait(60);
+    assert_ban_is_quick(&mut moot);
+}
+
+#[test]
+fn a_relay_that_missed_a_deal_gets_its_pieces() {
+    let mut moot = crowded();
+    admit(&mut moot, 200);
+    let relay = moot.stop_relay(0);
+    moot.wait(200);
+    moot.relays[0] = relay;
+    moot.wait(30);
+    moot.ban(ANN, moot.key(XAN));
+    assert_relays_hold_the_keys(&moot);
+}
+
+#[test]
+fn one_rotation_takes_it_up_in_the_end_so_that_a_restart_deals_nothing_again() {
+    let mut moot = crowded();
+    let rotations = |moot: &Moot| moot.fold(OWNER).rotations(Scope::Community).count();
+    let before = rotations(&moot);
+    moot.wait(1_200);
+    assert_eq!(rotations(&moot), before + 1);
+    let dealt = pieces(&moot).len();
+    moot.restart(OWNER);
+    moot.wait(60);
+    assert_eq!(pieces(&moot).len(), dealt);
+}
+
+/// Empty cohorts, with so many children at each level. Those of the lowest three levels share a piece.
+fn junk(maker: &SecretKey, at: Prefix, fans: &[u8], out: &mut Vec<Piece>) -> PieceName {
+    fn fill(maker: &SecretKey, at: Prefix, fans: &[u8], into: &mut Contents, out: &mut Vec<Piece>) {
+        let children = match fans {
+            [] => Children::Members(Vec::new()),
+            [fan, rest @ ..] => Children::Cohorts(
+                (0..*fan)
+                    .map(|digit| {
+                        let piece = if rest.len() == 2 {
+                            into.names.push(junk(maker, at.child(digit), rest, out));
+                            into.names.len() as u32
+                        } else {
+                            fill(maker, at.child(digit), rest, into, out);
+                            0
+                        };
+                        Child { digit, piece, fresh: true, wrap: [0; 32] }
+                    })
+                    .collect(),
+            ),
+        };
+        into.cohorts.push(Cohort { prefix: at, public: into.maker, children });
+    }
+    let key = maker.public();
+    let mut contents =
+        Contents { maker: key, salt: [0; 16], ephemeral: key, names: vec![], cohorts: vec![] };
+    fill(maker, at, fans, &mut contents, out);
+    contents.cohorts.sort_unstable_by_key(|cohort| cohort.prefix);
+    out.push(contents.sign(maker));
+    out.last().unwrap().name()
+}
+
+#[test]
+fn a_forest_that_a_moderator_has_padded_is_dropped() {
+    let mut moot = crowded();
+    let (meg, fold, mut padding) = (moot.secret_key(MEG), moot.fold(OWNER), Vec::new());
+    let top = junk(&meg, Prefix::TOP, &[1, 1, 1, 1, 1, 1, 1, 1, 3, 8, 8, 8, 8], &mut padding);
+    for piece in &padding {
+        moot.publish(MEG, |publisher, rng| publisher.piece(piece, None, rng));
+    }
+    let scope = Scope::Community;
+    let inheritance = moot.members[MEG].client.view().keyring().inheritance(&fold, scope, false);
+    let (roster, repairs) = (ScopeRoster(&fold, scope), Repairs::default());
+    let new = Forest::default().rotate(&roster, &meg, &repairs, &inheritance, &mut moot.rng);
+    let mut new = new.unwrap();
+    new.header.top = Some(top);
+    let hostile = moot.forge(MEG, moot.draft(MEG, Action::Rotate { scope, keys: new.keys() }));
+    moot.wait(60);
+    assert_ne!(moot.epoch(), hostile);
+    let dealt = pieces(&moot).len();
+    moot.wait(120);
+    assert_eq!(pieces(&moot).len(), dealt);
+    assert_ban_is_quick(&mut moot);
 }

@@ -27,14 +27,15 @@ impl Forest {
         census.missing.len() + census.strangers.len()
     }
 
-    /// Makes the cohorts for about `most` of those, short of the piece that everyone would be sent.
+    /// Makes the cohorts for about `most` of those, short of the piece that everyone would be sent. Nothing if that
+    /// would leave no fewer in arrears, as in a very small forest or one that someone has padded to the limit.
     pub fn deal_ahead(
         &self,
         roster: &impl Roster,
         maker: &SecretKey,
         most: usize,
         rng: &mut impl CryptoRng,
-    ) -> Groundwork {
+    ) -> Option<Groundwork> {
         // Whole routes, or the upper cohorts of the last would be made twice. Whoever has gone and is still in a cohort
         // stays in the census, so the rotation replaces everything above them.
         let plan = self.plan_some(roster, &Repairs::default(), |changes| {
@@ -48,6 +49,6 @@ impl Forest {
         forest.load_from(Some(top), roster, &by_name);
         forest.top = forest.top.without(top);
         pieces.retain(|(_, piece)| piece.name() != top);
-        Groundwork { pieces, forest }
+        (forest.arrears(roster) < self.arrears(roster)).then_some(Groundwork { pieces, forest })
     }
 }

@@ -134,6 +134,10 @@ impl Forest {
             Some(top) => self.top = loader.slot(Prefix::TOP, top, self.top.node.as_ref()),
             None => self.top.current = false,
         }
+        // Whatever has filled it would be kept by every rotation, and crowd out the rest for good.
+        if loader.budget == 0 {
+            (self.top, loader.wanted) = Default::default();
+        }
         if loader.wanted.is_empty() {
             self.census = Arc::new(self.census.updated(self.top.node.as_ref(), roster));
         }

@@ -8,7 +8,8 @@ use folkmoot_protocol::control::{Action, Admission, Draft, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{
-    self, Forest, Keyring, NewEpoch, Opening, Piece, PieceName, Repairs, Roster, ScopeRoster,
+    self, Forest, Groundwork, Keyring, NewEpoch, Opening, Piece, PieceName, Repairs, Roster,
+    ScopeRoster,
 };
 use folkmoot_protocol::limits::MAX_BATCH;
 use rand::SeedableRng;
@@ -163,6 +164,7 @@ impl World {
         let forest = self.ahead.remove(&scope).unwrap_or_else(|| self.forest(scope));
         let roster = ScopeRoster(&self.authority, scope);
         let dealt = forest.deal_ahead(&roster, by, most, &mut self.rng);
+        let dealt = dealt.unwrap_or(Groundwork { pieces: Vec::new(), forest });
         self.ahead.insert(scope, dealt.forest);
         let pieces: Store =
             dealt.pieces.into_iter().map(|(_, piece)| (piece.name(), piece)).collect();
