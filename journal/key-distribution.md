@@ -17,7 +17,7 @@ trip between a rotation's arrival and its opening is added to the p99.
 Members sit in a trie by the hash of their key. Each node is an immutable *cohort*, and a rotation makes new ones on the
 paths that changed. [docs/protocol.md](../docs/protocol.md#keys) has the details.
 
-`cargo bench -p folkmoot-protocol --bench keys` gives these figures. They are for one core of a 32-core Xeon that was
+`RAYON_NUM_THREADS=1 cargo bench -p folkmoot-protocol --bench keys` gives these figures. They are for one core of a 32-core Xeon that was
 busy with other builds. Counts and bytes repeat to within the seed; times are medians, and a million members was run once. Bytes are before envelopes, which
 add about 40%.
 
@@ -143,7 +143,8 @@ The vectors in the specification were also reproduced once by a separate script,
 
 - Whoever first builds the forest makes nearly all of it, and removing them is a full build. That fits the 15 s budget
   at 40,000 members. At a million it is 56 s on one core, so demote first and let the cohorts retire, which at 128 a
-  rotation is slow: about 2,300 rotations. Spreading the making among stewards, or wrapping on several cores, is not built.
+  rotation is slow: about 2,300 rotations. [Wrapping now uses every core](dealing-ahead.md#when-every-cohort-must-go), which leaves the upload. Spreading
+  the making among stewards is not built.
 - Retirement goes through the trie in order, so each rotation's share falls on a route or two, whose members get up to a
   full piece.
 - Every steward holds the whole forest, 87 MB to download at a million members. One ban needs only a path of it, if the

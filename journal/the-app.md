@@ -124,3 +124,4 @@ tab is open. Only Chromium is tested.
   A log of every change to the page showed why. A browser announces a scroll with the next frame, and a post came sooner. The feed still took the reader to be at the bottom, and shed
   its oldest row, the one now in view. It now looks at the scroll position before it sheds anything. Reading on found two more ways to shed rows under the reader: a second
   reading of the window, and the relays' first answer, each begun at the bottom and ended after the reader had left it. `web/tests/scrolling.spec.ts` forces all three, and each failed every time before the fix.
+  The unchanged test then passed 100 times of 100. An independent review found that the third fix could bring back a post that staff had removed while its pages were on their way; that is mended, and has a test too.
