@@ -112,7 +112,7 @@ impl Audit {
         let ours =
             matches!(copying, Copying::Chat) || core.address.control.open(&event.content).is_ok();
         if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
-            core.net.post(envelope, *targets, core.io.now + CONTROL_LIFETIME);
+            pass(core, copying, envelope, *targets);
         }
     }
 
@@ -297,9 +297,16 @@ impl Audit {
             }
             _ => {}
         }
-        envelopes
-            .into_iter()
-            .for_each(|envelope| core.net.post(envelope, targets, core.io.now + CONTROL_LIFETIME));
+        envelopes.into_iter().for_each(|envelope| pass(core, &copying, envelope, targets));
+    }
+}
+
+/// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
+fn pass(core: &mut Core, copying: &Copying, envelope: Envelope, targets: Links) {
+    let expires = core.io.now + CONTROL_LIFETIME;
+    match copying {
+        Copying::Rotation(_) => core.net.post(envelope, targets, expires),
+        Copying::Log { .. } | Copying::Chat => core.net.post_copy(envelope, targets, expires),
     }
 }
 
@@ -353,5 +360,5 @@ fn redate(core: &mut Core, link: usize, envelope: &Envelope) {
     } else {
         core.anonymously(|publisher, _| redate(publisher))
     };
-    core.net.post(envelope, Links::only(link), core.io.now + CONTROL_LIFETIME);
+    core.net.post_copy(envelope, Links::only(link), core.io.now + CONTROL_LIFETIME);
 }

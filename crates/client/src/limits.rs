@@ -182,6 +182,9 @@ pub const CONTROL_RETRY: Duration = secs(20);
 pub const RESEALS_AFTER_SAVED: u32 = 3;
 /// Events and bytes awaiting one relay's acknowledgement.
 pub const WINDOW: (usize, usize) = (256, 1 << 20);
+/// With this many bytes awaiting it, a relay is sent no copies. Whatever comes next queues behind them, and with three liars to
+/// refill that is 0.15 s of a home connection. One relay 50 ms away can still have all of that connection.
+pub const LEISURE_BYTES: usize = 128 << 10;
 /// Unsaved messages.
 pub const OUTBOX: usize = 100_000;
 /// Messages on their way at once, at most. More would outlive their envelopes in a queue.

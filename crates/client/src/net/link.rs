@@ -141,7 +141,8 @@ pub struct Link {
     pub revetted: (usize, bool),
     pub questions: BTreeMap<Subscription, Question>,
     pub listening: [Listening; STREAMS],
-    pub unsent: VecDeque<NostrId>,
+    /// What is to be published, and what can wait behind that.
+    pub unsent: [VecDeque<NostrId>; 2],
     /// When each unacknowledged event was sent, and its size.
     pub in_flight: BTreeMap<NostrId, (Duration, usize)>,
     pub in_flight_bytes: usize,
@@ -198,7 +199,7 @@ impl Link {
             revetted: (0, false),
             questions: BTreeMap::new(),
             listening: Default::default(),
-            unsent: VecDeque::new(),
+            unsent: Default::default(),
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
             paused_until: Duration::ZERO,
@@ -344,7 +345,7 @@ impl Link {
         (self.answered, self.fresh, self.shown, self.probe) = (None, None, false, None);
         (self.revetted, self.queue) = Default::default();
         self.questions.clear();
-        self.unsent.clear();
+        self.unsent = Default::default();
         self.in_flight.clear();
         self.in_flight_bytes = 0;
     }

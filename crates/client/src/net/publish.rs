@@ -18,28 +18,60 @@ pub struct Publication {
     refused: Links,
     /// When to stop offering it. `None` while someone is waiting for its acknowledgements.
     expires: Option<Duration>,
-    ephemeral: bool,
+    purpose: Purpose,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    News,
+    /// News that some relays pass on without a word of answer.
+    Ephemeral,
+    /// Part of a refill.
+    Copy,
+    /// Saved already, and only offered to the relays that missed it.
+    Spare,
+}
+
+impl Purpose {
+    /// Which of a link's queues it waits in. The second has the line only when nothing else wants it.
+    fn queue(self) -> usize {
+        usize::from(matches!(self, Self::Copy | Self::Spare))
+    }
 }
 
 impl Net {
     /// Publishes to every relay, until `release`.
     pub fn publish(&mut self, lane: Lane, envelope: Envelope, io: &Io) -> NostrId {
         self.ignore(lane, envelope.id, io);
-        self.offer(envelope, Links::ALL, None)
+        self.offer(envelope, Purpose::News, Links::ALL, None)
     }
 
     /// Publishes to `links` without waiting to hear how it went.
     pub fn post(&mut self, envelope: Envelope, links: Links, expires: Duration) {
-        self.offer(envelope, links, Some(expires));
+        self.offer(envelope, Purpose::News, links, Some(expires));
     }
 
-    /// Posts an ephemeral event, which some relays pass on without a word of answer.
     pub fn post_ephemeral(&mut self, envelope: Envelope, expires: Duration) {
-        let id = self.offer(envelope, Links::ALL, Some(expires));
-        self.publications.entry(id).and_modify(|publication| publication.ephemeral = true);
+        self.offer(envelope, Purpose::Ephemeral, Links::ALL, Some(expires));
     }
 
-    fn offer(&mut self, envelope: Envelope, links: Links, expires: Option<Duration>) -> NostrId {
+    pub fn post_copy(&mut self, envelope: Envelope, links: Links, expires: Duration) {
+        self.offer(envelope, Purpose::Copy, links, Some(expires));
+    }
+
+    /// Whether a refill should wait before it fetches more.
+    pub(super) fn has_copies_enough(&self) -> bool {
+        let mut copies = self.publications.values().filter(|each| each.purpose == Purpose::Copy);
+        self.publications.len() > REFILL_WINDOW && copies.nth(REFILL_WINDOW).is_some()
+    }
+
+    fn offer(
+        &mut self,
+        envelope: Envelope,
+        purpose: Purpose,
+        links: Links,
+        expires: Option<Duration>,
+    ) -> NostrId {
         let (id, none) = (envelope.id, Links::default());
         let publication = self.publications.entry(id).or_insert(Publication {
             envelope,
@@ -47,13 +79,13 @@ impl Net {
             acks: none,
             refused: none,
             expires,
-            ephemeral: false,
+            purpose,
         });
         for (index, link) in self.links.iter_mut().enumerate() {
             if links.has(index) && !publication.targets.has(index) {
                 publication.targets.add(index);
                 if link.is_open() {
-                    link.unsent.push_back(id);
+                    link.unsent[purpose.queue()].push_back(id);
                 }
             }
         }
@@ -89,6 +121,12 @@ impl Net {
         }
     }
 
+    /// The same, but behind everything else.
+    pub fn release_at_leisure(&mut self, id: NostrId, expires: Duration) {
+        self.publications.entry(id).and_modify(|publication| publication.purpose = Purpose::Spare);
+        self.release(id, expires);
+    }
+
     /// Sends no more copies of an envelope, but still counts the acknowledgements of those that have gone.
     pub fn halt(&mut self, id: &NostrId) {
         if let Some(publication) = self.publications.get_mut(id) {
@@ -105,7 +143,9 @@ impl Net {
 
     /// Whether anything is on its way to a relay that is connected.
     pub fn is_publishing(&self) -> bool {
-        self.links.iter().any(|link| !link.in_flight.is_empty() || !link.unsent.is_empty())
+        self.links.iter().any(|link| {
+            !link.in_flight.is_empty() || link.unsent.iter().any(|queue| !queue.is_empty())
+        })
     }
 
     pub(super) fn republish(&mut self, index: usize) {
@@ -113,10 +153,13 @@ impl Net {
             .publications
             .iter()
             .filter(|(_, each)| each.targets.has(index) && !each.refused.has(index));
-        let mut lacking: Vec<_> =
-            lacking.map(|(id, publication)| (publication.envelope.created_at, *id)).collect();
+        let mut lacking: Vec<_> = lacking
+            .map(|(id, each)| (each.envelope.created_at, *id, each.purpose.queue()))
+            .collect();
         lacking.sort_unstable();
-        self.links[index].unsent = lacking.into_iter().map(|(_, id)| id).collect();
+        let unsent = &mut self.links[index].unsent;
+        *unsent = Default::default();
+        lacking.into_iter().for_each(|(_, id, queue)| unsent[queue].push_back(id));
     }
 
     /// Starts every publication afresh, on a new list of relays.
@@ -163,7 +206,7 @@ impl Net {
         } else if reason.starts_with("rate-limited:") || reason.starts_with("error:") {
             link.throttled(reason, io);
             if !publication.refused.has(index) {
-                link.unsent.push_front(id);
+                link.unsent[publication.purpose.queue()].push_front(id);
                 return;
             }
         } else {
@@ -190,26 +233,27 @@ impl Net {
             }
         }
         for (index, link) in self.links.iter_mut().enumerate() {
-            while let Some(&id) = link.unsent.front() {
+            while let Some(queue) = link.unsent.iter().position(|queue| !queue.is_empty()) {
+                let id = link.unsent[queue][0];
                 let wanted = self
                     .publications
                     .get(&id)
                     .filter(|each| each.targets.has(index) && !each.refused.has(index));
                 if let Some(publication) = wanted.filter(|_| !link.in_flight.contains_key(&id)) {
                     if link.in_flight.len() >= link.window
-                        || link.in_flight_bytes >= WINDOW.1
+                        || link.in_flight_bytes >= [WINDOW.1, LEISURE_BYTES][queue]
                         || !io.due(link.throttled_until)
                     {
                         break;
                     }
                     let frame = publication.envelope.frame.clone();
-                    if !publication.ephemeral || link.announces() {
+                    if publication.purpose != Purpose::Ephemeral || link.announces() {
                         link.in_flight.insert(id, (io.now, frame.len()));
                         link.in_flight_bytes += frame.len();
                     }
                     link.send(frame, io);
                 }
-                link.unsent.pop_front();
+                link.unsent[queue].pop_front();
             }
         }
     }

@@ -371,7 +371,7 @@ impl Net {
             if part.awaited.len() < before || (before > 0 && self.last_fetched > *progress) {
                 *progress = io.now.min(self.last_fetched.max(*progress));
             }
-            let backed_up = search.lane == Lane::Copy && self.publications.len() > REFILL_WINDOW;
+            let backed_up = search.lane == Lane::Copy && self.has_copies_enough();
             let doubted = self.is_doubted(part.link, io.now);
             let link = &mut self.links[part.link];
             let as_ids = search.method != Method::Direct && link.announces();

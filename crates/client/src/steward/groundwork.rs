@@ -32,6 +32,13 @@ struct Unsaved {
 }
 
 impl Unsaved {
+    /// A rotation that built on it would never be signed.
+    fn is_refused(&self, core: &Core) -> bool {
+        self.sent
+            .iter()
+            .any(|piece| core.net.is_answered(piece) && core.net.acks(piece) < core.quorum)
+    }
+
     /// Says whether all are saved.
     fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope) -> bool {
         if self.sent.iter().any(|piece| core.net.acks(piece) < core.quorum) {
@@ -70,18 +77,21 @@ impl Layer {
     ) {
         self.counted &= wanted && !core.news.in_fold();
         if let Some(unsaved) = &mut self.unsaved {
-            let rest = (core.io.now - unsaved.began).max(GROUNDWORK_REST);
+            let (now, began) = (core.io.now, unsaved.began);
             if unsaved.drive(core, tools, scope) {
                 *forest = unsaved.forest.clone();
                 // A relay that is away for longer misses the rotation too, and is refilled for that.
-                let expires = core.io.now + LEAVE_ROTATION + CONTROL_LIFETIME;
-                self.end().into_iter().for_each(|piece| core.net.release(piece, expires));
-            } else if core.io.due(unsaved.began + CONTROL_LIFETIME) {
+                let expires = now + LEAVE_ROTATION + CONTROL_LIFETIME;
+                self.end()
+                    .into_iter()
+                    .for_each(|piece| core.net.release_at_leisure(piece, expires));
+                self.rest_until = now + (now - began).max(GROUNDWORK_REST);
+            } else if unsaved.is_refused(core) || core.io.due(began + CONTROL_LIFETIME) {
                 self.abandon(core);
+                self.rest_until = now + CONTROL_LIFETIME;
             } else {
                 return;
             }
-            self.rest_until = core.io.now + rest;
         }
         if !wanted || self.counted || !core.io.due(self.rest_until) {
             return;

@@ -12,7 +12,7 @@ use folkmoot_protocol::keys::{
     ScopeRoster,
 };
 use folkmoot_protocol::request::Ask;
-use folkmoot_protocol::wire::{ControlKey, Parcel, Received};
+use folkmoot_protocol::wire::{ControlKey, Parcel, Place, Received};
 
 use crate::moot::*;
 
@@ -110,15 +110,17 @@ fn a_ban_in_the_middle_of_a_deal_waits_for_all_its_pieces() {
 }
 
 #[test]
-fn nothing_is_built_on_a_deal_that_was_never_saved() {
-    let mut moot = crowded();
-    answer_pieces(&mut moot, |p| vec![p.frame.replace(r#"true,"""#, r#"false,"blocked: no""#)]);
-    admit(&mut moot, 150);
-    moot.wait(100);
-    moot.tamper = Box::new(|passing| vec![passing.frame]);
-    moot.ban(ANN, moot.key(XAN));
-    moot.wait(5);
-    assert_relays_hold_the_keys(&moot);
+fn nothing_is_built_on_a_deal_that_was_refused() {
+    for wait_s in [2, 100] {
+        let mut moot = crowded();
+        answer_pieces(&mut moot, |p| vec![p.frame.replace(r#"true,"""#, r#"false,"blocked: no""#)]);
+        admit(&mut moot, 150);
+        moot.wait(wait_s);
+        moot.tamper = Box::new(|passing| vec![passing.frame]);
+        moot.ban(ANN, moot.key(XAN));
+        moot.wait(5);
+        assert_relays_hold_the_keys(&moot);
+    }
 }
 
 #[test]
@@ -154,6 +156,28 @@ fn one_rotation_takes_it_up_in_the_end_so_that_a_restart_deals_nothing_again() {
     moot.restart(OWNER);
     moot.wait(60);
     assert_eq!(pieces(&moot).len(), dealt);
+}
+
+#[test]
+fn a_refill_leaves_the_line_free_for_a_ban() {
+    let mut moot = crowded();
+    (0..12).for_each(|_| admit(&mut moot, 400));
+    moot.wait(120);
+    let bytes = |moot: &Moot, relay: usize| -> usize {
+        moot.relays[relay].as_ref().unwrap().events().map(str::len).sum()
+    };
+    // What it has not acknowledged may as well be waiting at the steward's end of the line.
+    moot.tamper = Box::new(|p| {
+        if p.relay == 2 && p.frame.starts_with(r#"["OK""#) { Vec::new() } else { vec![p.frame] }
+    });
+    moot.relays[2] = moot.stop_relay(2);
+    moot.relays[2].iter_mut().for_each(|relay| relay.wipe());
+    moot.wait(5);
+    assert!(bytes(&moot, 0) > 800_000 && (100_000..200_000).contains(&bytes(&moot, 2)));
+
+    let ban = moot.ban(OWNER, moot.key(XAN));
+    let address = moot.address.control.address(Place::Event(ban)).to_string();
+    assert!(moot.relays[2].as_ref().unwrap().events().any(|event| event.contains(&address)));
 }
 
 /// Empty cohorts, with so many children at each level. Those of the lowest three levels share a piece.
