@@ -14,7 +14,7 @@ use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Lane, Links, Search, SearchId};
-use crate::{Event, Outcome, Task};
+use crate::{Event, Outcome, Refusal, Task};
 
 #[derive(Debug, Default, Clone)]
 struct Proof {
@@ -30,6 +30,9 @@ struct Record {
     /// Refills that have not made the relay pass an audit. A liar is not worth refilling again and again.
     refills: u32,
     spared_until: Duration,
+    /// Whether its last refill was of everything, and whether that was cut short. It may pass an audit all the same.
+    was_empty: bool,
+    unfinished: bool,
 }
 
 #[derive(Debug)]
@@ -92,18 +95,27 @@ impl Audit {
         let listed = core.address.relays.iter().enumerate();
         let targets: Links =
             listed.filter(|(_, url)| relays.contains(url)).map(|(link, _)| link).collect();
-        if !core.settled || !targets.without(core.net.open()).is_empty() {
-            self.demand_begun = false;
+        let mut records = self.records.iter().enumerate();
+        let result = if self.demand_begun
+            && records.any(|(link, record)| targets.has(link) && record.unfinished)
+        {
+            Err(Refusal::RefillUnfinished)
+        } else if !core.settled || !targets.without(core.net.open()).is_empty() {
+            return self.demand_begun = false;
         } else if !self.demand_begun {
             self.demand_begun = core.net.is_decided(&mut core.io);
             if self.demand_begun {
                 self.start_copying(core, whole_log(core), targets, Copying::Log { chat: true });
             }
-        } else if !core.net.is_publishing() {
-            core.io.emit(Event::Finished { task: *task, result: Ok(Outcome::Saved(Vec::new())) });
-            self.demands.pop_front();
-            (self.demand_begun, core.net.stirred) = (false, true);
-        }
+            return;
+        } else if core.net.is_publishing() {
+            return;
+        } else {
+            Ok(Outcome::Saved(Vec::new()))
+        };
+        core.io.emit(Event::Finished { task: *task, result });
+        self.demands.pop_front();
+        (self.demand_begun, core.net.stirred) = (false, true);
     }
 
     /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
@@ -112,7 +124,7 @@ impl Audit {
         let ours =
             matches!(copying, Copying::Chat) || core.address.control.open(&event.content).is_ok();
         if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
-            pass(core, copying, envelope, *targets);
+            self.pass(core, copying, envelope, *targets);
         }
     }
 
@@ -123,6 +135,8 @@ impl Audit {
             self.records = vec![Record::default(); core.net.count()];
         }
         let Some(epoch) = core.authority.epoch(Scope::Community) else { return };
+        let unfilled = core.net.take_unfilled();
+        self.give_up(core, unfilled);
         self.prove(core, epoch, place_in_line);
         self.check_new_epoch(core, epoch);
         if let Some(turn) = place_in_line.filter(|&turn| turn < 2) {
@@ -131,7 +145,7 @@ impl Audit {
         self.finish_copying(core);
         self.serve_demand(core);
         for (link, envelope) in std::mem::take(&mut core.net.refused) {
-            redate(core, link, &envelope);
+            redate(core, link, &envelope, self.lifetime());
         }
     }
 
@@ -200,9 +214,29 @@ impl Audit {
     }
 
     fn start_copying(&mut self, core: &mut Core, search: Search, targets: Links, copying: Copying) {
+        if let Copying::Log { chat } = copying {
+            for (_, record) in
+                self.records.iter_mut().enumerate().filter(|(link, _)| targets.has(*link))
+            {
+                (record.was_empty, record.unfinished) = (chat, false);
+            }
+        }
         core.net.forget(Lane::Copy);
         let sources = core.net.open().without(targets);
         self.copying = Some((core.net.search(search.on(sources), &core.io), targets, copying));
+    }
+
+    /// Leaves these relays for a later refill, so that they hold up no others.
+    fn give_up(&mut self, core: &mut Core, unfilled: Links) {
+        let records = self.records.iter_mut().enumerate();
+        records.for_each(|(link, record)| record.unfinished |= unfilled.has(link));
+        if let Some((search, targets, Copying::Log { .. } | Copying::Chat)) = &mut self.copying {
+            *targets = targets.without(unfilled);
+            if targets.is_empty() {
+                core.net.cancel(*search);
+                self.copying = None;
+            }
+        }
     }
 
     fn audit(&mut self, core: &mut Core, epoch: EventId, turn: u32) {
@@ -236,7 +270,8 @@ impl Audit {
         let lacks = |found: &Found, link| found.answered.has(link) && !found.holders.has(link);
         let (mut empty, mut behind) = (Links::default(), Links::default());
         for (link, record) in self.records.iter_mut().enumerate() {
-            if !found.iter().any(|found| lacks(found, link)) {
+            let unfinished = record.unfinished && found[0].answered.has(link);
+            if !unfinished && !found.iter().any(|found| lacks(found, link)) {
                 record.refills = record.refills.saturating_sub(1);
             } else if record.spared_until <= core.io.now
                 || (lacks(&found[0], link) && record.refills < 3)
@@ -244,7 +279,8 @@ impl Audit {
                 record.spared_until =
                     core.io.now + core.io.backoff((AUDIT.0 * 2, AUDIT.1), record.refills);
                 record.refills += 1;
-                if lacks(&found[0], link) { empty.add(link) } else { behind.add(link) }
+                let is_empty = lacks(&found[0], link) || (unfinished && record.was_empty);
+                if is_empty { empty.add(link) } else { behind.add(link) }
             }
         }
         let search = whole_log(core);
@@ -267,6 +303,11 @@ impl Audit {
         };
         let Some((_, targets, copying)) = self.copying.take() else { return };
         core.net.stirred = true;
+        let had_sources = !found.holders.with(core.net.open().without(targets)).is_empty();
+        let sources_failed = had_sources && found.answered.is_empty() && !found.flooded;
+        if sources_failed && !matches!(copying, Copying::Rotation(_)) {
+            self.give_up(core, targets);
+        }
         let authority = core.authority.clone();
         let mut envelopes = Vec::new();
         match copying {
@@ -297,16 +338,21 @@ impl Audit {
             }
             _ => {}
         }
-        envelopes.into_iter().for_each(|envelope| pass(core, &copying, envelope, targets));
+        envelopes.into_iter().for_each(|envelope| self.pass(core, &copying, envelope, targets));
     }
-}
 
-/// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
-fn pass(core: &mut Core, copying: &Copying, envelope: Envelope, targets: Links) {
-    let expires = core.io.now + CONTROL_LIFETIME;
-    match copying {
-        Copying::Rotation(_) => core.net.post(envelope, targets, expires),
-        Copying::Log { .. } | Copying::Chat => core.net.post_copy(envelope, targets, expires),
+    /// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
+    fn pass(&self, core: &mut Core, copying: &Copying, envelope: Envelope, targets: Links) {
+        match copying {
+            Copying::Rotation(_) => {
+                core.net.post(envelope, targets, core.io.now + CONTROL_LIFETIME)
+            }
+            _ => core.net.post_copy(envelope, targets, core.io.now + self.lifetime()),
+        }
+    }
+
+    fn lifetime(&self) -> Duration {
+        if self.demand_begun { COPY_LIFETIME.1 } else { COPY_LIFETIME.0 }
     }
 }
 
@@ -328,7 +374,7 @@ fn chat_addresses(core: &Core) -> Vec<Tag> {
 
 /// Puts a copied parcel in an envelope of today, for a relay that takes no old dates. It goes only where it will be
 /// looked for, so that nobody takes it for news.
-fn redate(core: &mut Core, link: usize, envelope: &Envelope) {
+fn redate(core: &mut Core, link: usize, envelope: &Envelope, lifetime: Duration) {
     let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
     let Some(event) = Received::parse(envelope.json()).ok().filter(|_| old) else { return };
     let live = match Cargo::open(&event.content, &core.address) {
@@ -360,5 +406,5 @@ fn redate(core: &mut Core, link: usize, envelope: &Envelope) {
     } else {
         core.anonymously(|publisher, _| redate(publisher))
     };
-    core.net.post_copy(envelope, Links::only(link), core.io.now + CONTROL_LIFETIME);
+    core.net.post_copy(envelope, Links::only(link), core.io.now + lifetime);
 }

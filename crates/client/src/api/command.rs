@@ -37,7 +37,8 @@ pub enum Command {
         count: usize,
     },
     /// Copies the log, the keys and all the chat that this member can find from the other relays to these, as
-    /// stewards do unasked. Gives [`Accepted::Task`], which ends in [`super::Outcome::Saved`] of nothing.
+    /// stewards do unasked. Gives [`Accepted::Task`], which ends in [`super::Outcome::Saved`] of nothing, or in
+    /// [`Refusal::RefillUnfinished`].
     Refill(Vec<String>),
     /// Gives [`Accepted::Task`]. Staff work is done in the order asked, and survives a restart.
     Staff(StaffCommand),
@@ -148,6 +149,10 @@ pub enum Refusal {
     NoSuchApplicant(MemberKey),
     #[error("too many messages are waiting to be sent")]
     OutboxFull,
+    #[error(
+        "not everything could be copied to the new relays: check that they are working, and try again"
+    )]
+    RefillUnfinished,
     #[error("the message was cancelled")]
     Cancelled,
     #[error("{0}")]

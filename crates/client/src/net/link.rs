@@ -34,6 +34,10 @@ impl Links {
         self.0 |= 1 << link;
     }
 
+    pub fn with(self, others: Self) -> Self {
+        Self(self.0 | others.0)
+    }
+
     pub fn without(self, others: Self) -> Self {
         Self(self.0 & !others.0)
     }

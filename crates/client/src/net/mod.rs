@@ -96,6 +96,7 @@ pub struct Net {
     expiries: BTreeSet<(Duration, NostrId)>,
     /// Envelopes that a relay will never take, for whoever can make new ones.
     pub refused: Vec<(usize, Envelope)>,
+    unfilled: Links,
     attentive_until: Duration,
     forgiven: Duration,
     serial: u64,
@@ -127,6 +128,7 @@ impl Net {
             publications: Map::default(),
             expiries: BTreeSet::new(),
             refused: Vec::new(),
+            unfilled: Links::default(),
             attentive_until: Duration::ZERO,
             forgiven: Duration::ZERO,
             serial: 0,

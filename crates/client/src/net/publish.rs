@@ -59,6 +59,20 @@ impl Net {
         self.offer(envelope, Purpose::Copy, links, Some(expires));
     }
 
+    /// The relays for which a copy has expired since this was last asked. They are sent none of the rest.
+    pub fn take_unfilled(&mut self) -> Links {
+        let unfilled = std::mem::take(&mut self.unfilled);
+        if !unfilled.is_empty() {
+            self.publications.retain(|_, each| {
+                if each.purpose == Purpose::Copy {
+                    each.targets = each.targets.without(unfilled);
+                }
+                each.purpose != Purpose::Copy || !each.targets.is_empty()
+            });
+        }
+        unfilled
+    }
+
     /// Whether a refill should wait before it fetches more.
     pub(super) fn has_copies_enough(&self) -> bool {
         let mut copies = self.publications.values().filter(|each| each.purpose == Purpose::Copy);
@@ -81,6 +95,9 @@ impl Net {
             expires,
             purpose,
         });
+        if publication.purpose == Purpose::Copy {
+            publication.expires = publication.expires.max(expires);
+        }
         for (index, link) in self.links.iter_mut().enumerate() {
             if links.has(index) && !publication.targets.has(index) {
                 publication.targets.add(index);
@@ -165,6 +182,8 @@ impl Net {
     /// Starts every publication afresh, on a new list of relays.
     pub(super) fn retarget_publications(&mut self) {
         let all = self.links_where(|_| true);
+        self.publications.retain(|_, publication| publication.purpose != Purpose::Copy);
+        self.unfilled = Links::default();
         for publication in
             self.publications.values_mut().filter(|publication| publication.refused != Links::ALL)
         {
@@ -228,9 +247,18 @@ impl Net {
                 break;
             }
             self.expiries.pop_first();
-            if self.publications.get(&id).is_some_and(|publication| publication.expires.is_some()) {
-                self.publications.remove(&id);
+            let Some(expired) = self.publications.get(&id).filter(|each| each.expires.is_some())
+            else {
+                continue;
+            };
+            if expired.purpose == Purpose::Copy {
+                // It has been offered again since.
+                if expired.expires > Some(expires) {
+                    continue;
+                }
+                (self.unfilled, self.stirred) = (self.unfilled.with(expired.targets), true);
             }
+            self.publications.remove(&id);
         }
         for (index, link) in self.links.iter_mut().enumerate() {
             while let Some(queue) = link.unsent.iter().position(|queue| !queue.is_empty()) {

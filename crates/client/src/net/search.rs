@@ -418,6 +418,11 @@ impl Net {
             // With no relay in reach there is nothing to conclude.
             return busy.is_empty() || busy != asked || asked.count() < self.links.len();
         }
+        // It is not the relays that have stopped, but we who wait for those that are being refilled.
+        if running.search.lane == Lane::Copy && self.has_copies_enough() {
+            (running.progress, running.majority) = (io.now, None);
+            return false;
+        }
         if running.search.patient {
             return false;
         }

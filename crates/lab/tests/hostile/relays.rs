@@ -2,16 +2,17 @@
 //! A relay sees every address, so it can also publish there on the honest relays.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use base64_simd::STANDARD;
-use folkmoot_client::{Command, Event, Outcome, Progress, StaffCommand};
+use folkmoot_client::{Command, Event, Outcome, Progress, Refusal, StaffCommand};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
-use folkmoot_protocol::wire::{Envelope, KIND, Received, Tag};
+use folkmoot_protocol::wire::{Envelope, KIND, Place, Received, Tag};
 use serde_json::Value;
 
 use crate::moot::*;
@@ -280,6 +281,95 @@ fn refill(moot: &mut Moot) -> Vec<String> {
     moot.command(OWNER, Command::Refill(vec!["ws://2".into()]));
     moot.wait(10);
     moot.relays[2].as_ref().unwrap().events().map(String::from).collect()
+}
+
+/// Empties relay 2 after 4,000 posts. Its acknowledgements then go into the result, and not to the owner.
+fn long_history_and_a_slow_relay(moot: &mut Moot) -> Rc<RefCell<VecDeque<String>>> {
+    (ANN..=YUL).for_each(|member| moot.members[member].running = member == ANN);
+    for number in 0..4_000 {
+        moot.post(XAN, "hello", moot.now().unix_ms);
+        if number % 100 == 0 {
+            moot.wait(1);
+        }
+    }
+    moot.relays[2].as_mut().unwrap().wipe();
+    let held = Rc::new(RefCell::new(VecDeque::new()));
+    let holding = held.clone();
+    moot.tamper = Box::new(move |p| {
+        if (p.relay, p.member) != (2, OWNER) || !p.frame.starts_with(r#"["OK""#) {
+            return vec![p.frame];
+        }
+        holding.borrow_mut().push_back(p.frame);
+        Vec::new()
+    });
+    held
+}
+
+fn posts_on_relay_2(moot: &Moot, address: &str) -> usize {
+    moot.relays[2].as_ref().unwrap().events().filter(|event| event.contains(address)).count()
+}
+
+fn refill_result(moot: &Moot, from: usize) -> Option<Result<Outcome, Refusal>> {
+    moot.members[OWNER].events[from..].iter().find_map(|event| match event {
+        Event::Finished { result, .. } => Some(result.clone()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_refill_of_a_relay_that_takes_ten_events_a_second_ends_only_when_it_has_them_all() {
+    let mut moot = Moot::new();
+    let held = long_history_and_a_slow_relay(&mut moot);
+    let address = general_address(&mut moot).to_string();
+    let (from, deadline) = (moot.members[OWNER].events.len(), moot.unix_s() + 1_500);
+    moot.command(OWNER, Command::Refill(vec!["ws://2".into()]));
+    while refill_result(&moot, from).is_none() && moot.unix_s() < deadline {
+        (0..5).for_each(|_| moot.tick());
+        let next = held.borrow_mut().pop_front();
+        next.into_iter().for_each(|frame| moot.inject(2, OWNER, frame));
+    }
+    assert!(matches!(refill_result(&moot, from), Some(Ok(_))));
+    assert_eq!(posts_on_relay_2(&moot, &address), 4_000);
+}
+
+#[test]
+fn a_refill_that_a_relay_never_takes_is_not_reported_as_done() {
+    let mut moot = Moot::new();
+    long_history_and_a_slow_relay(&mut moot);
+    let from = moot.members[OWNER].events.len();
+    moot.command(OWNER, Command::Refill(vec!["ws://2".into()]));
+    moot.wait(4_000);
+    assert!(matches!(refill_result(&moot, from), Some(Err(Refusal::RefillUnfinished))));
+}
+
+#[test]
+fn a_refill_for_which_no_source_answers_is_not_reported_as_done() {
+    let mut moot = Moot::new();
+    let from = moot.members[OWNER].events.len();
+    let archive = moot.address.control.address(Place::Archive).to_string();
+    moot.tamper = Box::new(move |p| {
+        let is_listing = p.cause.starts_with(r#"["REQ""#) && p.cause.contains(&archive);
+        if is_listing { Vec::new() } else { vec![p.frame] }
+    });
+    refill(&mut moot);
+    moot.wait(20);
+    assert!(matches!(refill_result(&moot, from), Some(Err(Refusal::RefillUnfinished))));
+}
+
+#[test]
+fn a_steward_takes_up_again_a_refill_that_was_cut_short() {
+    let mut moot = Moot::new();
+    let held = long_history_and_a_slow_relay(&mut moot);
+    let address = general_address(&mut moot).to_string();
+    // The relay takes the log, so that it passes an audit, and then stalls.
+    while posts_on_relay_2(&moot, &address) < 100 {
+        moot.tick();
+        held.take().into_iter().for_each(|frame| moot.inject(2, OWNER, frame));
+    }
+    moot.wait(100);
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.wait(200);
+    assert_eq!(posts_on_relay_2(&moot, &address), 4_000);
 }
 
 #[test]
