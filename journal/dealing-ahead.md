@@ -60,5 +60,8 @@ An independent review could not get a removed account into a later epoch. It fou
 - **A relay that was away for a deal never got it**, because stewards notice only missing control events. The pieces are now offered until the rotation is due.
 - **Each restart dealt everything again.** Hence the rotation after ten minutes. A steward that restarts more often than that still repeats itself.
 
+The next found that a ban could build on a deal which the relays had refused, and so wait a minute in vain. Such a deal is now dropped at once. Its scenario also showed
+[what refills did to a home line](refilling-a-relay.md).
+
 **Our first three tests could hardly fail.** They asked whether a few members got the key, and those members' paths were seldom the ones that we had broken on purpose. They now load
 the whole forest from a relay, and five deliberate faults each fail one of them.

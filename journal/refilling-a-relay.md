@@ -1,0 +1,35 @@
+# Refilling a relay
+
+A steward copies the log, the keys and the chat to a relay that lacks them. The owner's client does the same when the community moves, and then drops the old relays. Until
+now every test of it ran on a LAN, where a refill is over in moments. Two independent checks in a row each found a fault.
+
+## It held up bans
+
+**How we knew.** A new scenario, `dealt-ahead-to-liars`, gave the staff home lines and had three relays discard most of what they acknowledged. It failed: a ban took 6.9 s to lock out, against a limit of 5.
+The steward kept finding the liars behind, and sent them 80 MB in 50 s. Each had 1 MB in flight, so all else waited 1.35 s at every step, and up to 7.5 s where the copies were ahead of it in the same queue.
+
+| Option | |
+| --- | --- |
+| One allowance for the copies to all relays | Not built. A liar that never acknowledged would keep all of it |
+| A window that follows the delay, as in LEDBAT | Not built. A relay chooses its own delay |
+| **A second queue for each relay, served last, with 128 KB in flight** | Chosen. That still fills a home line to one relay 50 ms away |
+
+| `dealt-ahead-to-liars` | Before (f4f8736) | After (f84e026), twice |
+| --- | --- | --- |
+| Lockout | 6.9 s | 1.3 s, 1.6 s |
+| p99 from send to read | 1,360 ms | 467, 459 ms |
+
+A far relay is now refilled with large events up to eight times more slowly, which we did not time. Liars who know what is coming can acknowledge it early, and draw it out at full speed; no scenario does so.
+
+## It could stop early, and say that it was done
+
+**How we knew.** The next reviewer read the mend above, and saw that it made an old fault likelier. A refill stops fetching while 1,000 copies wait. Its search took that pause for the silence of
+its sources, and ended after 5 s. Copies also expired after a minute, without a word. The audit looks for only three events, so it then passed.
+
+We wrote the test first. **Moving 4,000 messages to a relay that takes ten a second left it with 749 events, and reported success.** The old relays would then have been dropped.
+
+- The pause no longer counts as silence.
+- A copy that expires, or a search that no source finishes, now marks the refill as unfinished. A member who asked for it gets an error, and both sets of relays stay listed. A steward begins it again later.
+- Copies that a member asked for may wait an hour. A steward's wait a minute, since it cannot tell a slow relay from one that is stalling the refills of the others.
+
+So a steward never finishes with a relay that takes fewer than about 25 events a second, where it used to stop in silence. Remembering how far it had come would mend that, and is not built.
