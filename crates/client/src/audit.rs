@@ -33,6 +33,8 @@ struct Record {
     /// Whether its last refill was of everything, and whether that was cut short. It may pass an audit all the same.
     was_empty: bool,
     unfinished: bool,
+    /// It would not take some of that refill. Trying again would not help.
+    refused: bool,
 }
 
 #[derive(Debug)]
@@ -95,27 +97,25 @@ impl Audit {
         let listed = core.address.relays.iter().enumerate();
         let targets: Links =
             listed.filter(|(_, url)| relays.contains(url)).map(|(link, _)| link).collect();
-        let mut records = self.records.iter().enumerate();
-        let result = if self.demand_begun
-            && records.any(|(link, record)| targets.has(link) && record.unfinished)
-        {
-            Err(Refusal::RefillUnfinished)
-        } else if !core.settled || !targets.without(core.net.open()).is_empty() {
-            return self.demand_begun = false;
-        } else if !self.demand_begun {
-            self.demand_begun = core.net.is_decided(&mut core.io);
-            if self.demand_begun {
+        if !self.demand_begun {
+            let in_reach = core.settled && targets.without(core.net.open()).is_empty();
+            if in_reach && core.net.is_decided(&mut core.io) {
+                (self.demand_begun, core.net.copies_needed) = (true, Some(targets.count() / 2 + 1));
                 self.start_copying(core, whole_log(core), targets, Copying::Log { chat: true });
             }
-            return;
-        } else if core.net.is_publishing() {
-            return;
-        } else {
-            Ok(Outcome::Saved(Vec::new()))
-        };
-        core.io.emit(Event::Finished { task: *task, result });
-        self.demands.pop_front();
-        (self.demand_begun, core.net.stirred) = (false, true);
+        } else if !core.net.is_copying() {
+            let is_full = |(link, record): &(usize, &Record)| {
+                targets.has(*link) && !record.unfinished && !record.refused
+            };
+            let full = self.records.iter().enumerate().filter(is_full).count();
+            let result = match core.net.copies_needed.take() <= Some(full) {
+                true => Ok(Outcome::Saved(Vec::new())),
+                false => Err(Refusal::RefillUnfinished),
+            };
+            core.io.emit(Event::Finished { task: *task, result });
+            self.demands.pop_front();
+            (self.demand_begun, core.net.stirred) = (false, true);
+        }
     }
 
     /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
@@ -124,7 +124,7 @@ impl Audit {
         let ours =
             matches!(copying, Copying::Chat) || core.address.control.open(&event.content).is_ok();
         if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
-            self.pass(core, copying, envelope, *targets);
+            pass(core, copying, envelope, *targets);
         }
     }
 
@@ -139,14 +139,14 @@ impl Audit {
         self.give_up(core, unfilled);
         self.prove(core, epoch, place_in_line);
         self.check_new_epoch(core, epoch);
-        if let Some(turn) = place_in_line.filter(|&turn| turn < 2) {
+        if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && !self.demand_begun) {
             self.audit(core, epoch, turn);
         }
         self.finish_copying(core);
-        self.serve_demand(core);
-        for (link, envelope) in std::mem::take(&mut core.net.refused) {
-            redate(core, link, &envelope, self.lifetime());
+        for (link, envelope, is_copy) in std::mem::take(&mut core.net.refused) {
+            self.records[link].refused |= redate(core, link, &envelope).is_none() && is_copy;
         }
+        self.serve_demand(core);
     }
 
     fn prove(&mut self, core: &mut Core, epoch: EventId, place_in_line: Option<u32>) {
@@ -218,7 +218,7 @@ impl Audit {
             for (_, record) in
                 self.records.iter_mut().enumerate().filter(|(link, _)| targets.has(*link))
             {
-                (record.was_empty, record.unfinished) = (chat, false);
+                (record.was_empty, record.unfinished, record.refused) = (chat, false, false);
             }
         }
         core.net.forget(Lane::Copy);
@@ -303,7 +303,7 @@ impl Audit {
         };
         let Some((_, targets, copying)) = self.copying.take() else { return };
         core.net.stirred = true;
-        let had_sources = !found.holders.with(core.net.open().without(targets)).is_empty();
+        let had_sources = targets.count() < core.net.count();
         let sources_failed = had_sources && found.answered.is_empty() && !found.flooded;
         if sources_failed && !matches!(copying, Copying::Rotation(_)) {
             self.give_up(core, targets);
@@ -338,21 +338,15 @@ impl Audit {
             }
             _ => {}
         }
-        envelopes.into_iter().for_each(|envelope| self.pass(core, &copying, envelope, targets));
+        envelopes.into_iter().for_each(|envelope| pass(core, &copying, envelope, targets));
     }
+}
 
-    /// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
-    fn pass(&self, core: &mut Core, copying: &Copying, envelope: Envelope, targets: Links) {
-        match copying {
-            Copying::Rotation(_) => {
-                core.net.post(envelope, targets, core.io.now + CONTROL_LIFETIME)
-            }
-            _ => core.net.post_copy(envelope, targets, core.io.now + self.lifetime()),
-        }
-    }
-
-    fn lifetime(&self) -> Duration {
-        if self.demand_begun { COPY_LIFETIME.1 } else { COPY_LIFETIME.0 }
+/// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
+fn pass(core: &mut Core, copying: &Copying, envelope: Envelope, targets: Links) {
+    match copying {
+        Copying::Rotation(_) => core.net.post(envelope, targets, core.io.now + CONTROL_LIFETIME),
+        Copying::Log { .. } | Copying::Chat => core.net.post_copy(envelope, targets, &core.io),
     }
 }
 
@@ -374,9 +368,9 @@ fn chat_addresses(core: &Core) -> Vec<Tag> {
 
 /// Puts a copied parcel in an envelope of today, for a relay that takes no old dates. It goes only where it will be
 /// looked for, so that nobody takes it for news.
-fn redate(core: &mut Core, link: usize, envelope: &Envelope, lifetime: Duration) {
+fn redate(core: &mut Core, link: usize, envelope: &Envelope) -> Option<()> {
     let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
-    let Some(event) = Received::parse(envelope.json()).ok().filter(|_| old) else { return };
+    let event = Received::parse(envelope.json()).ok().filter(|_| old)?;
     let live = match Cargo::open(&event.content, &core.address) {
         Some(Cargo::Piece(_)) => {
             event.addresses.last().copied().filter(|_| event.addresses.len() > 2)
@@ -385,7 +379,7 @@ fn redate(core: &mut Core, link: usize, envelope: &Envelope, lifetime: Duration)
             Some(core.at(Place::Control))
         }
         Some(_) => None,
-        None => return,
+        None => return None,
     };
     let addresses: Vec<_> =
         event.addresses.iter().copied().filter(|&address| Some(address) != live).collect();
@@ -406,5 +400,6 @@ fn redate(core: &mut Core, link: usize, envelope: &Envelope, lifetime: Duration)
     } else {
         core.anonymously(|publisher, _| redate(publisher))
     };
-    core.net.post_copy(envelope, Links::only(link), core.io.now + lifetime);
+    core.net.post_copy(envelope, Links::only(link), &core.io);
+    Some(())
 }

@@ -337,8 +337,8 @@ pub const PACK_AT: (usize, usize) = (128, 40_000);
 pub const MERGE_AFTER: Duration = secs(5);
 /// The usual and the longest time between checks that a relay holds the log.
 pub const AUDIT: (Duration, Duration) = (secs(15), secs(600));
-/// How long a copy may wait for its relay before the refill is given up: one that holds up a steward's others, and one that
-/// the member asked for, whose relay may take under an event a second.
+/// How long a copy may wait for its relay before the refill is given up: usually, and while a refill that the
+/// member asked for cannot succeed without that relay, which may take under an event a second.
 pub const COPY_LIFETIME: (Duration, Duration) = (secs(60), secs(3_600));
 /// Copied events awaiting the acknowledgement of a relay that is being refilled.
 pub const REFILL_WINDOW: usize = 1_000;

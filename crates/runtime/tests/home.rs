@@ -72,3 +72,24 @@ async fn a_move_given_again_keeps_the_old_relays_while_the_new_are_out_of_reach(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_move_to_a_relay_that_refuses_some_history_drops_the_old_only_if_told_to() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let old = Relay::start(Config::new(folder.path().join("old"))).unwrap();
+    let mut strict = Config::new(folder.path().join("new"));
+    strict.limits.max_event_bytes = 4_000;
+    let new = Relay::start(strict).unwrap();
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![old.url()], Duty::Steward).await?;
+    let general = names::channel(&owner.view().await?, "general")?.id;
+    owner.send_tracked(general, Body::text("long ".repeat(700))).await?.saved().await?;
+    for _ in 0..2 {
+        let refusal = owner.set_relays(vec![new.url()]).await.unwrap_err();
+        assert!(refusal.to_string().contains("no relay was dropped"), "{refusal}");
+        assert!(owner.view().await?.relays().contains(&old.url()));
+    }
+    owner.set_relays_anyway(vec![new.url()]).await?;
+    assert_eq!(owner.view().await?.relays(), [new.url()]);
+    Ok(())
+}

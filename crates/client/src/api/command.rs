@@ -38,7 +38,7 @@ pub enum Command {
     },
     /// Copies the log, the keys and all the chat that this member can find from the other relays to these, as
     /// stewards do unasked. Gives [`Accepted::Task`], which ends in [`super::Outcome::Saved`] of nothing, or in
-    /// [`Refusal::RefillUnfinished`].
+    /// [`Refusal::RefillUnfinished`] unless a majority of them took it all.
     Refill(Vec<String>),
     /// Gives [`Accepted::Task`]. Staff work is done in the order asked, and survives a restart.
     Staff(StaffCommand),
@@ -150,7 +150,7 @@ pub enum Refusal {
     #[error("too many messages are waiting to be sent")]
     OutboxFull,
     #[error(
-        "not everything could be copied to the new relays: check that they are working, and try again"
+        "not all of the history could be copied, so no relay was dropped; `moot relays` with --anyway would drop them"
     )]
     RefillUnfinished,
     #[error("the message was cancelled")]

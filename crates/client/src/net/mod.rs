@@ -94,8 +94,10 @@ pub struct Net {
     searches: BTreeMap<SearchId, Running>,
     publications: Map<NostrId, Publication>,
     expiries: BTreeSet<(Duration, NostrId)>,
-    /// Envelopes that a relay will never take, for whoever can make new ones.
-    pub refused: Vec<(usize, Envelope)>,
+    /// Envelopes that a relay will never take, for whoever can make new ones, and whether each was a copy.
+    pub refused: Vec<(usize, Envelope, bool)>,
+    /// During a refill that the member asked for, how many relays each copy must reach.
+    pub copies_needed: Option<usize>,
     unfilled: Links,
     attentive_until: Duration,
     forgiven: Duration,
@@ -128,6 +130,7 @@ impl Net {
             publications: Map::default(),
             expiries: BTreeSet::new(),
             refused: Vec::new(),
+            copies_needed: None,
             unfilled: Links::default(),
             attentive_until: Duration::ZERO,
             forgiven: Duration::ZERO,

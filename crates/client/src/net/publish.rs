@@ -55,8 +55,14 @@ impl Net {
         self.offer(envelope, Purpose::Ephemeral, Links::ALL, Some(expires));
     }
 
-    pub fn post_copy(&mut self, envelope: Envelope, links: Links, expires: Duration) {
-        self.offer(envelope, Purpose::Copy, links, Some(expires));
+    pub fn post_copy(&mut self, envelope: Envelope, links: Links, io: &Io) {
+        let needed = self.copies_needed.is_some_and(|needed| links.count() >= needed);
+        let lifetime = if needed { COPY_LIFETIME.1 } else { COPY_LIFETIME.0 };
+        self.offer(envelope, Purpose::Copy, links, Some(io.now + lifetime));
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.publications.values().any(|each| each.purpose == Purpose::Copy)
     }
 
     /// The relays for which a copy has expired since this was last asked. They are sent none of the rest.
@@ -183,7 +189,7 @@ impl Net {
     pub(super) fn retarget_publications(&mut self) {
         let all = self.links_where(|_| true);
         self.publications.retain(|_, publication| publication.purpose != Purpose::Copy);
-        self.unfilled = Links::default();
+        (self.unfilled, self.copies_needed) = Default::default();
         for publication in
             self.publications.values_mut().filter(|publication| publication.refused != Links::ALL)
         {
@@ -222,6 +228,15 @@ impl Net {
         let Some(publication) = self.publications.get_mut(&id) else { return };
         if accepted {
             publication.acks.add(index);
+            // The rest may be liars, and are not waited for so long.
+            let soon = io.now + COPY_LIFETIME.0;
+            if publication.purpose == Purpose::Copy
+                && self.copies_needed == Some(publication.acks.count())
+                && publication.expires > Some(soon)
+            {
+                publication.expires = Some(soon);
+                self.expiries.insert((soon, id));
+            }
         } else if reason.starts_with("rate-limited:") || reason.starts_with("error:") {
             link.throttled(reason, io);
             if !publication.refused.has(index) {
@@ -232,7 +247,8 @@ impl Net {
             link.note_refusal(reason);
             publication.refused.add(index);
             if self.refused.len() < REFILL_WINDOW {
-                self.refused.push((index, publication.envelope.clone()));
+                let is_copy = publication.purpose == Purpose::Copy;
+                self.refused.push((index, publication.envelope.clone(), is_copy));
             }
         }
         publication.targets = publication.targets.without(Links::only(index));

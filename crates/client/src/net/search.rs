@@ -420,8 +420,7 @@ impl Net {
         }
         // It is not the relays that have stopped, but we who wait for those that are being refilled.
         if running.search.lane == Lane::Copy && self.has_copies_enough() {
-            (running.progress, running.majority) = (io.now, None);
-            return false;
+            running.progress = io.now;
         }
         if running.search.patient {
             return false;

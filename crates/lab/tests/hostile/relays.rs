@@ -305,8 +305,8 @@ fn long_history_and_a_slow_relay(moot: &mut Moot) -> Rc<RefCell<VecDeque<String>
     held
 }
 
-fn posts_on_relay_2(moot: &Moot, address: &str) -> usize {
-    moot.relays[2].as_ref().unwrap().events().filter(|event| event.contains(address)).count()
+fn posts_on(moot: &Moot, relay: usize, address: &str) -> usize {
+    moot.relays[relay].as_ref().unwrap().events().filter(|event| event.contains(address)).count()
 }
 
 fn refill_result(moot: &Moot, from: usize) -> Option<Result<Outcome, Refusal>> {
@@ -329,7 +329,7 @@ fn a_refill_of_a_relay_that_takes_ten_events_a_second_ends_only_when_it_has_them
         next.into_iter().for_each(|frame| moot.inject(2, OWNER, frame));
     }
     assert!(matches!(refill_result(&moot, from), Some(Ok(_))));
-    assert_eq!(posts_on_relay_2(&moot, &address), 4_000);
+    assert_eq!(posts_on(&moot, 2, &address), 4_000);
 }
 
 #[test]
@@ -339,6 +339,47 @@ fn a_refill_that_a_relay_never_takes_is_not_reported_as_done() {
     let from = moot.members[OWNER].events.len();
     moot.command(OWNER, Command::Refill(vec!["ws://2".into()]));
     moot.wait(4_000);
+    assert!(matches!(refill_result(&moot, from), Some(Err(Refusal::RefillUnfinished))));
+}
+
+#[test]
+fn a_refill_whose_chat_a_relay_refuses_is_not_reported_as_done() {
+    let mut moot = Moot::new();
+    say(&mut moot, XAN, "hello");
+    let (from, address) =
+        (moot.members[OWNER].events.len(), general_address(&mut moot).to_string());
+    moot.tamper = Box::new(move |p| match p.relay == 2 && p.cause.contains(&address) {
+        true => vec![p.frame.replace(r#"true,"""#, r#"false,"invalid: too old""#)],
+        false => vec![p.frame],
+    });
+    refill(&mut moot);
+    assert!(matches!(refill_result(&moot, from), Some(Err(Refusal::RefillUnfinished))));
+}
+
+#[test]
+fn one_of_several_relays_cannot_hold_up_or_fail_their_refill() {
+    let mut moot = Moot::on(5, false);
+    long_history_and_a_slow_relay(&mut moot);
+    moot.relays[3].as_mut().unwrap().wipe();
+    let from = moot.members[OWNER].events.len();
+    moot.command(OWNER, Command::Refill((1..4).map(|relay| format!("ws://{relay}")).collect()));
+    moot.wait(150);
+    assert!(matches!(refill_result(&moot, from), Some(Ok(_))));
+    let address = general_address(&mut moot).to_string();
+    assert_eq!(posts_on(&moot, 3, &address), 4_000);
+}
+
+#[test]
+fn a_short_refill_of_a_relay_that_goes_down_ends_in_an_error() {
+    let mut moot = Moot::new();
+    let from = moot.members[OWNER].events.len();
+    moot.tamper = Box::new(|p| match p.relay == 2 && p.frame.starts_with(r#"["OK""#) {
+        true => Vec::new(),
+        false => vec![p.frame],
+    });
+    refill(&mut moot);
+    moot.stop_relay(2);
+    moot.wait(3_700);
     assert!(matches!(refill_result(&moot, from), Some(Err(Refusal::RefillUnfinished))));
 }
 
@@ -362,14 +403,14 @@ fn a_steward_takes_up_again_a_refill_that_was_cut_short() {
     let held = long_history_and_a_slow_relay(&mut moot);
     let address = general_address(&mut moot).to_string();
     // The relay takes the log, so that it passes an audit, and then stalls.
-    while posts_on_relay_2(&moot, &address) < 100 {
+    while posts_on(&moot, 2, &address) < 100 {
         moot.tick();
         held.take().into_iter().for_each(|frame| moot.inject(2, OWNER, frame));
     }
     moot.wait(100);
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     moot.wait(200);
-    assert_eq!(posts_on_relay_2(&moot, &address), 4_000);
+    assert_eq!(posts_on(&moot, 2, &address), 4_000);
 }
 
 #[test]

@@ -27,6 +27,9 @@ pub enum Command {
     Relays {
         #[command(subcommand)]
         change: Option<Change>,
+        /// Drop the old relays even if not all of the history can be copied from them
+        #[arg(long, global = true)]
+        anyway: bool,
     },
     /// Show the community's settings, or change them
     Settings {
@@ -67,7 +70,7 @@ fn quorum(text: &str) -> Result<u64> {
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         match self {
-            Self::Relays { change } => relays(session, change).await,
+            Self::Relays { change, anyway } => relays(session, change, anyway).await,
             Self::Settings { name, description, quorum, history } => {
                 let majority = session.community.view().await?.relays().len() as u64 / 2 + 1;
                 ensure!(
@@ -92,7 +95,7 @@ impl Command {
     }
 }
 
-async fn relays(session: &Session<'_>, change: Option<Change>) -> Result<()> {
+async fn relays(session: &Session<'_>, change: Option<Change>, anyway: bool) -> Result<()> {
     let mut relays = session.community.view().await?.relays();
     if let Some(change) = change {
         match change {
@@ -106,7 +109,12 @@ async fn relays(session: &Session<'_>, change: Option<Change>) -> Result<()> {
             }
         }
         // A long copy may take any time, as long as the relays are there to take it.
-        let mut moving = pin!(session.community.set_relays(relays.clone()));
+        let mut moving = pin!(async {
+            match anyway {
+                true => session.community.set_relays_anyway(relays.clone()).await,
+                false => session.community.set_relays(relays.clone()).await,
+            }
+        });
         while session.wait(session.patience(), &mut moving).await?.transpose()?.is_none() {
             let status = session.community.status().await?;
             let lost = status

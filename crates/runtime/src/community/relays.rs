@@ -1,6 +1,6 @@
 //! Moving a community to other relays without leaving its history behind.
 
-use folkmoot_client::{Command, RelayStatus, Setting, StaffCommand};
+use folkmoot_client::{Command, Refusal, RelayStatus, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::limits::MAX_RELAYS;
@@ -12,8 +12,17 @@ impl Community {
     /// Changes the list of relays, which only the owner may do.
     ///
     /// Clients read only the relays on the list. So the new ones first join the old, and the old go once the new
-    /// hold everything. If this is interrupted both stay listed, and it can be called again.
+    /// hold everything. If this is interrupted, or not all can be copied, both stay listed, and it can be called again.
     pub async fn set_relays(&self, relays: Vec<String>) -> Result<()> {
+        self.move_to(relays, false).await
+    }
+
+    /// The same, but the old relays go even if the new ones refuse some of the history, or the old will not give it.
+    pub async fn set_relays_anyway(&self, relays: Vec<String>) -> Result<()> {
+        self.move_to(relays, true).await
+    }
+
+    async fn move_to(&self, relays: Vec<String>, anyway: bool) -> Result<()> {
         check_relays(&relays)?;
         // Relays that are going and are out of reach have nothing to give, and would only raise the quorum.
         // While we are offline ourselves they would all seem so, and the history would be left behind.
@@ -37,7 +46,10 @@ impl Community {
             unfilled = status.relays.into_iter().filter(stays).map(|relay| relay.url).collect();
         }
         if !unfilled.is_empty() {
-            self.task(Command::Refill(unfilled)).await?;
+            match self.task(Command::Refill(unfilled)).await {
+                Err(Error::Refused(Refusal::RefillUnfinished)) if anyway => {}
+                copied => _ = copied?,
+            }
         }
         self.list_relays(&relays).await
     }
