@@ -1,7 +1,7 @@
 # Refilling a relay
 
 A steward copies the log, the keys and the chat to a relay that lacks them. The owner's client does the same when the community moves, and then drops the old relays. Until
-now every test of it ran on a LAN, where a refill is over in moments. Two independent checks in a row each found a fault.
+now every test of it ran on a LAN, where a refill is over in moments. Three independent checks in a row each found faults.
 
 ## It held up bans
 
@@ -33,3 +33,11 @@ We wrote the test first. **Moving 4,000 messages to a relay that takes ten a sec
 - Copies that a member asked for may wait an hour. A steward's wait a minute, since it cannot tell a slow relay from one that is stalling the refills of the others.
 
 So a steward never finishes with a relay that takes fewer than about 25 events a second, where it used to stop in silence. Remembering how far it had come would mend that, and is not built.
+
+## Our first mend was too strict, and not strict enough
+
+It passed every scenario, and the third reviewer found seven holes in it by reading. Copies that a relay refused still counted as done, and so did a refill whose only source was down. A stalling
+relay could restart it for ever. And we had lifted the limit on a straggling source, so that a liar could serve junk without end. We also saw that one liar among the relays that stay could now fail any removal.
+
+A requested refill now succeeds if **a majority of its relays took everything**, and waits long only for a copy that has yet to reach a majority. No rule tells an old relay that will not serve from a liar that
+should be dropped, so the owner decides, with `--anyway`. The app has no such choice yet. What is still not checked is in the [threat model](../docs/threat-model.md#relays).
