@@ -1,7 +1,7 @@
 # Refilling a relay
 
 A steward copies the log, the keys and the chat to a relay that lacks them. The owner's client does the same when the community moves, and then drops the old relays. Until
-now every test of it ran on a LAN, where a refill is over in moments. Three independent checks in a row each found faults.
+now every test of it ran on a LAN, where a refill is over in moments. Four independent checks in a row each found faults.
 
 ## It held up bans
 
@@ -40,4 +40,10 @@ It passed every scenario, and the third reviewer found seven holes in it by read
 relay could restart it for ever. And we had lifted the limit on a straggling source, so that a liar could serve junk without end. We also saw that one liar among the relays that stay could now fail any removal.
 
 A requested refill now succeeds if **a majority of its relays took everything**, and waits long only for a copy that has yet to reach a majority. No rule tells an old relay that will not serve from a liar that
-should be dropped, so the owner decides, with `--anyway`. The app has no such choice yet. What is still not checked is in the [threat model](../docs/threat-model.md#relays).
+should be dropped, so the owner decides, with `--anyway`. The app has no such choice yet.
+
+The fourth reviewer ran the real command, and lost history twice more. Putting the limit on stragglers back had cut off an honest source, the only one that held the chat, because two empty ones had finished at once:
+2,559 of 4,500 messages arrived. A requested refill now waits for every source that is still serving. And an old relay that is out of reach was dropped without a word, which we had always done so that a
+dead relay can be removed. It still is, with a warning on the command line.
+
+What is still not checked is in the [threat model](../docs/threat-model.md#relays).

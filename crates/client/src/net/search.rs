@@ -434,7 +434,9 @@ impl Net {
         }
         let round_trip = self.round_trip();
         let progress = running.progress + self.allowance(running.search.lane);
-        if asked.without(busy).count() <= asked.count() / 2 {
+        // Old relays are dropped on the strength of this, and the last to finish may be the only one with the history.
+        let thorough = running.search.lane == Lane::Copy && self.copies_needed.is_some();
+        if thorough || asked.without(busy).count() <= asked.count() / 2 {
             let quick = asked.count() == 1 && running.search.method == Method::Direct;
             let patience = match quick {
                 true => (FETCH_PATIENCE.0 + round_trip * 4).max(self.grace(Lane::Chat) * 2),

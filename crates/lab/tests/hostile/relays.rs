@@ -318,8 +318,13 @@ fn refill_result(moot: &Moot, from: usize) -> Option<Result<Outcome, Refusal>> {
 
 #[test]
 fn a_refill_of_a_relay_that_takes_ten_events_a_second_ends_only_when_it_has_them_all() {
-    let mut moot = Moot::new();
+    let mut moot = Moot::on(4, false);
     let held = long_history_and_a_slow_relay(&mut moot);
+    // Most of the sources have no chat, and so finish at once.
+    let author = moot.key(XAN);
+    for relay in [1, 3] {
+        moot.relays[relay].as_mut().unwrap().delete_by(author);
+    }
     let address = general_address(&mut moot).to_string();
     let (from, deadline) = (moot.members[OWNER].events.len(), moot.unix_s() + 1_500);
     moot.command(OWNER, Command::Refill(vec!["ws://2".into()]));

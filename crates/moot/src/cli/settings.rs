@@ -27,7 +27,7 @@ pub enum Command {
     Relays {
         #[command(subcommand)]
         change: Option<Change>,
-        /// Drop the old relays even if not all of the history can be copied from them
+        /// Drop the old relays even if not all of the history has been copied from them
         #[arg(long, global = true)]
         anyway: bool,
     },
@@ -106,6 +106,14 @@ async fn relays(session: &Session<'_>, change: Option<Change>, anyway: bool) -> 
                     ensure!(relays.contains(&url), "{url} is not one of the relays");
                     relays.retain(|kept| *kept != url);
                 }
+            }
+        }
+        for old in session.community.status().await?.relays {
+            if !old.connected && !relays.contains(&old.url) {
+                note(format_args!(
+                    "{} is out of reach, so nothing is copied from it; if it returns, add it and remove it again",
+                    old.url
+                ));
             }
         }
         // A long copy may take any time, as long as the relays are there to take it.

@@ -18,6 +18,7 @@ impl Community {
     }
 
     /// The same, but the old relays go even if the new ones refuse some of the history, or the old will not give it.
+    /// If every one of `relays` is listed already, nothing more is copied.
     pub async fn set_relays_anyway(&self, relays: Vec<String>) -> Result<()> {
         self.move_to(relays, true).await
     }
@@ -35,10 +36,13 @@ impl Community {
             )));
         }
         let before = self.view().await?.relays();
-        self.list_relays(&both).await?;
-
         let mut unfilled = relays.clone();
         unfilled.retain(|url| !before.contains(url));
+        if anyway && unfilled.is_empty() {
+            return self.list_relays(&relays).await;
+        }
+        self.list_relays(&both).await?;
+
         if unfilled.is_empty() && both != relays {
             // What is only on a relay that goes must move. This is also how an interrupted change looks.
             let stays = |relay: &RelayStatus| relay.connected && relays.contains(&relay.url);
