@@ -304,7 +304,9 @@ impl Audit {
         let Some((_, targets, copying)) = self.copying.take() else { return };
         core.net.stirred = true;
         let had_sources = targets.count() < core.net.count();
-        let sources_failed = had_sources && found.answered.is_empty() && !found.flooded;
+        let none_served = had_sources && found.answered.is_empty() && !found.flooded;
+        let broke_off = !found.holders.without(found.answered).is_empty();
+        let sources_failed = none_served || (broke_off && self.demand_begun);
         if sources_failed && !matches!(copying, Copying::Rotation(_)) {
             self.give_up(core, targets);
         }

@@ -362,6 +362,23 @@ fn a_refill_whose_chat_a_relay_refuses_is_not_reported_as_done() {
 }
 
 #[test]
+fn a_refill_whose_only_full_source_goes_down_is_not_reported_as_done() {
+    let mut moot = Moot::on(5, false);
+    let held = long_history_and_a_slow_relay(&mut moot);
+    let (from, author) = (moot.members[OWNER].events.len(), moot.key(XAN));
+    for relay in [1, 3, 4] {
+        moot.relays[relay].as_mut().unwrap().delete_by(author);
+    }
+    moot.command(OWNER, Command::Refill(vec!["ws://2".into()]));
+    moot.wait(3);
+    moot.stop_relay(0);
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    held.take().into_iter().for_each(|frame| moot.inject(2, OWNER, frame));
+    moot.wait(30);
+    assert!(matches!(refill_result(&moot, from), Some(Err(Refusal::RefillUnfinished))));
+}
+
+#[test]
 fn one_of_several_relays_cannot_hold_up_or_fail_their_refill() {
     let mut moot = Moot::on(5, false);
     long_history_and_a_slow_relay(&mut moot);
