@@ -133,8 +133,8 @@ opens all that was delivered to them, and tries every key on every published wra
 
     SECRECY_SEEDS=500 cargo test --release -p folkmoot-protocol --test keys histories -- --show-output
 
-Over 500 random histories with forks, demotions, voided bans, readmissions and a private channel, it opened **0 of 6,047**
-epochs. With a rotator who ignores makers, on the same seeds, it opened **1,374**. That rotator is a `Roster` written in
+Over 500 random histories with forks, demotions, voided bans, readmissions, cohorts dealt ahead and a private channel, it opened **0 of 6,134**
+epochs. With a rotator who ignores makers, on the same seeds, it opened **1,231**. That rotator is a `Roster` written in
 the test; the product has no such switch. The run takes about 40 CPU minutes, and `make test` plays 12 seeds.
 
 The vectors in the specification were also reproduced once by a separate script, with other libraries.
