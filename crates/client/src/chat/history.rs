@@ -102,6 +102,7 @@ fn advance(
         }
         let tags: Vec<_> =
             secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
+        // It may be on the very relay that was last out of reach.
         core.net.summon_absent(&core.io);
         *stage = search(core, tags, 0);
     }

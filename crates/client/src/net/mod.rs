@@ -282,6 +282,10 @@ impl Net {
         else {
             return;
         };
+        // Losing most relays at once usually means losing our own network, and then this says that it is back.
+        if !self.links[index].is_expected() && self.open().count() < self.majority() {
+            self.summon_absent(io);
+        }
         self.links[index].opened(connection, info, io);
         self.republish(index);
         self.wants.unpark();
@@ -566,7 +570,7 @@ impl Net {
             && self.links_where(is_steady).count() + 1 == self.links.len()
     }
 
-    /// History may be on the very relay that we are waiting to try again, so it is tried now and waited for.
+    /// The relays that we are waiting to try again are tried now, and waited for.
     pub fn summon_absent(&mut self, io: &Io) {
         for link in self.links.iter_mut().filter(|link| link.connection().is_none()) {
             link.state = State::Waiting { until: io.now, leisure: Duration::ZERO };

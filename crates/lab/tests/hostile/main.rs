@@ -7,6 +7,7 @@ mod fuzz;
 mod gaps;
 mod groundwork;
 mod moot;
+mod outages;
 mod outsiders;
 mod patience;
 mod relays;

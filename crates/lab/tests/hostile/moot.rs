@@ -366,6 +366,11 @@ impl Moot {
         Some(server)
     }
 
+    /// How often a member has tried to connect to a relay.
+    pub fn attempts(&self, member: usize, relay: usize) -> usize {
+        self.links.iter().filter(|link| (link.0, link.2) == (member, relay)).count()
+    }
+
     /// Starts a member that was stopped, on new connections.
     pub fn wake(&mut self, member: usize) {
         let now = self.now();
