@@ -7,7 +7,7 @@ use folkmoot_protocol::codec::Codec;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::limits::{CLOCK_JUMP_MS, LAST_LOOK};
+use crate::limits::{ABSENCE, CLOCK_JUMP_MS, LAST_LOOK};
 use crate::record::Key;
 use crate::{Event, Now, Output, Write};
 
@@ -22,6 +22,8 @@ pub struct Io {
     pub outputs: VecDeque<Output>,
     /// What to add to the local clock to agree with the relays.
     pub correction_ms: i64,
+    /// When the client last ran again after being suspended, or starved of processor time.
+    pub resumed: Option<Duration>,
     local_ms: u64,
     wake: Duration,
     paused: bool,
@@ -34,6 +36,7 @@ impl Io {
             rng: ChaCha20Rng::from_seed(seed),
             outputs: VecDeque::new(),
             correction_ms: 0,
+            resumed: None,
             local_ms: now.unix_ms,
             wake: now.elapsed,
             paused: false,
@@ -44,6 +47,9 @@ impl Io {
     pub fn advance(&mut self, now: Now) -> Option<i64> {
         let passed = now.elapsed.saturating_sub(self.now);
         let jump_ms = now.unix_ms as i64 - self.local_ms as i64 - passed.as_millis() as i64;
+        if now.elapsed >= self.wake.max(self.now) + ABSENCE {
+            self.resumed = Some(now.elapsed);
+        }
         (self.now, self.local_ms) = (self.now + passed, now.unix_ms);
         self.paused &= passed.is_zero();
         (jump_ms.abs() >= CLOCK_JUMP_MS).then_some(jump_ms)

@@ -151,6 +151,8 @@ pub const FETCH_DEADLINE: (Duration, Duration) = (ms(800), secs(5));
 pub const BACKLOG_IN_FLIGHT: usize = 1_000;
 /// A client that is this late in noticing a relay's silence reads on for as long again, before it asks elsewhere.
 pub const LAST_LOOK: Duration = ms(30);
+/// One that is this late for its own timer has not been running, and cannot tell which relays were slow meanwhile.
+pub const ABSENCE: Duration = ms(250);
 /// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.
 pub const STRAGGLERS: (Duration, Duration) = (ms(1_000), secs(30));
 /// How long it waits for them after the first has answered, majority or not.
@@ -252,7 +254,7 @@ pub const STRANGERS_WAIT: Duration = secs(120);
 pub const LEAVE_IS_NEWS: Duration = secs(15);
 /// Pages of history fetched at once. The rest wait their turn.
 pub const HISTORIES_AT_ONCE: usize = 8;
-/// Searches for a page of history that no relay answers, before it is reported so. Each waits 5 s.
+/// Searches for a page of history that no relay answers, or that are interrupted at our end, before it is reported as it is.
 pub const HISTORY_TRIES: u32 = 4;
 /// How long history waits for the keys of its epochs.
 pub const HISTORY_KEY_WAIT: Duration = secs(5);

@@ -76,6 +76,8 @@ fn advance(
     epochs: &mut Epochs,
 ) -> Option<Result<Outcome, Refusal>> {
     let search = |core: &mut Core, tags: Vec<Tag>, tries: u32| {
+        // It may be on the very relay that was last out of reach.
+        core.net.summon_absent(&core.io);
         let search = Search::new(Lane::History, tags.clone()).until(until).newest(count);
         Stage::Searching(core.net.search(search, &core.io), tags, tries + 1)
     };
@@ -102,14 +104,14 @@ fn advance(
         }
         let tags: Vec<_> =
             secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
-        // It may be on the very relay that was last out of reach.
-        core.net.summon_absent(&core.io);
         *stage = search(core, tags, 0);
     }
     if let Stage::Searching(id, tags, tries) = stage {
         let (found, tags) = (core.net.finished(*id)?, std::mem::take(tags));
-        // When no relay answers in time, it is likelier that we were paused than that the channel is empty.
-        if found.answered.is_empty() && *tries < HISTORY_TRIES {
+        // Liars are the quickest to answer, so the rest must not be given up for a fault of our own.
+        let cut_short = found.answered.count() < core.net.count()
+            && core.net.interrupted(&core.io) > Some(found.began);
+        if (cut_short || found.answered.is_empty()) && *tries < HISTORY_TRIES {
             *stage = search(core, tags, *tries);
             return None;
         }
@@ -120,7 +122,8 @@ fn advance(
     if now_locked < *locked {
         (*locked, *since) = (now_locked, core.io.now);
     }
-    if coming && !core.io.due(*since + HISTORY_KEY_WAIT) {
+    let since = core.net.interrupted(&core.io).map_or(*since, |time| time.max(*since));
+    if coming && !core.io.due(since + HISTORY_KEY_WAIT) {
         return None;
     }
     // A minority may be all that holds the rest, or may be lying to keep us paging. It must have had something to show.

@@ -101,6 +101,8 @@ pub struct Net {
     unfilled: Links,
     attentive_until: Duration,
     forgiven: Duration,
+    /// When a connection was last lost for what looked like a reason of our own.
+    cut_off: Option<Duration>,
     serial: u64,
     shared: Option<Shared>,
     /// Something has happened that `drive`, or those who wait on us, may need to act on.
@@ -134,6 +136,7 @@ impl Net {
             unfilled: Links::default(),
             attentive_until: Duration::ZERO,
             forgiven: Duration::ZERO,
+            cut_off: None,
             serial: 0,
             shared,
             stirred: true,
@@ -351,12 +354,21 @@ impl Net {
         let was_open = link.is_open();
         link.closed(io);
         if was_open {
+            let was_away = io.resumed.is_some_and(|resumed| resumed + SILENCE > io.now);
+            if was_away || self.open().count() < self.majority() {
+                self.cut_off = Some(io.now);
+            }
             self.searches.values_mut().for_each(|running| running.link_lost(index));
             self.fetches_lost(index, io);
         } else {
             self.correct_clock(io);
         }
         self.stirred = true;
+    }
+
+    /// When we ourselves last stopped or lost the network. A wait that spans that time says little about the relays.
+    pub fn interrupted(&self, io: &Io) -> Option<Duration> {
+        self.cut_off.max(io.resumed)
     }
 
     pub fn receive(

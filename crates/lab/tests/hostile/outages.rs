@@ -1,8 +1,11 @@
-//! A member who loses many relays at once has most likely lost its own network, and they all come back together.
+//! Trouble at the member's own end, which looks like trouble with all the relays at once.
 
 use std::time::Duration;
 
+use folkmoot_client::{Command, Event, Outcome};
+
 use crate::moot::*;
+use crate::relays::is_of_history;
 
 /// For each member, the time from the first of `lost` relays being in reach again until they all are.
 fn lags(lost: usize, outage: Duration) -> Vec<Duration> {
@@ -56,4 +59,79 @@ fn a_relay_that_comes_and_goes_does_not_have_the_absent_hammered() {
     let alone = 6 + 50;
     assert!(attempts_beside_a_flapping_relay(1) <= alone);
     assert!(attempts_beside_a_flapping_relay(7) <= alone * 2);
+}
+
+/// Yul asks for a page of history. Three liars say at once that there is none, and the others' answers are on their way.
+fn page_half_answered() -> Moot {
+    let mut moot = Moot::on(8, true);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.tick();
+    moot.post(XAN, "hello", moot.now().unix_ms);
+    moot.wait(1);
+    moot.tamper = Box::new(|passing| {
+        if passing.member == YUL && passing.relay >= 3 { Vec::new() } else { lie(passing) }
+    });
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    (0..3).for_each(|_| moot.tick());
+    moot
+}
+
+fn lie(Passing { member, relay, frame, .. }: Passing<'_>) -> Vec<String> {
+    let hidden = member == YUL && relay < 3 && is_of_history(&frame);
+    Vec::from_iter((!hidden || frame.starts_with(r#"["EOSE""#)).then_some(frame))
+}
+
+/// What Yul had been shown when her page ended, and how many relays it said had not answered.
+fn page(moot: &mut Moot) -> (Vec<&str>, usize) {
+    let ended = |event: &Event| match event {
+        Event::Finished { result: Ok(Outcome::History { unanswered, .. }), .. } => {
+            Some(*unanswered)
+        }
+        _ => None,
+    };
+    moot.wait(30);
+    let events = &mut moot.members[YUL].events;
+    let (at, unanswered) =
+        events.iter().enumerate().find_map(|(at, event)| Some((at, ended(event)?))).unwrap();
+    events.truncate(at);
+    (moot.shown(YUL), unanswered)
+}
+
+#[test]
+fn a_reader_who_is_paused_in_the_middle_of_a_page_does_not_blame_the_relays() {
+    let mut moot = page_half_answered();
+    moot.members[YUL].running = false;
+    moot.wait(12);
+    // She has time for her timers, and gives up the connections, before she gets to read.
+    moot.members[YUL].running = true;
+    (0..4).for_each(|_| moot.tick());
+    moot.tamper = Box::new(lie);
+    assert_eq!(page(&mut moot), (vec!["hello"], 0));
+}
+
+#[test]
+fn a_page_is_asked_for_again_if_the_network_went_in_the_middle_of_it() {
+    let mut moot = page_half_answered();
+    let away = (0..8).map(|relay| moot.stop_relay(relay)).collect();
+    moot.wait(2);
+    (moot.relays, moot.tamper) = (away, Box::new(lie));
+    assert_eq!(page(&mut moot), (vec!["hello"], 0));
+}
+
+#[test]
+fn a_page_ends_for_a_reader_who_is_paused_again_and_again_beside_silent_relays() {
+    let mut moot = Moot::on(8, true);
+    moot.tamper = Box::new(|passing| {
+        let silent = passing.relay < 3 && is_of_history(&passing.frame);
+        Vec::from_iter((!silent).then_some(passing.frame))
+    });
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    for _ in 0..10 {
+        (0..4).for_each(|_| moot.tick());
+        moot.members[YUL].running = false;
+        moot.wait(3);
+        moot.members[YUL].running = true;
+    }
+    assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Finished { .. })));
+    assert_eq!(page(&mut moot).1, 3);
 }

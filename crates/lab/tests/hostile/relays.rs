@@ -27,6 +27,10 @@ fn is(passing: &Passing<'_>, verb: &str, purpose: u64) -> bool {
         && subscription(&passing.frame).parse::<u64>().unwrap() % 16 == purpose
 }
 
+pub fn is_of_history(frame: &str) -> bool {
+    subscription(frame).parse::<u64>().is_ok_and(|number| number % 16 == OF_HISTORY)
+}
+
 fn subscription(frame: &str) -> &str {
     frame.split('"').nth(3).unwrap()
 }
