@@ -1,9 +1,4 @@
-import { expect, type Member, test } from "./world.ts";
-
-const numbers = (member: Member) =>
-  member.page
-    .locator("article .markdown")
-    .evaluateAll((all) => all.map((text) => Number(/\d+/.exec(text.textContent)?.[0])));
+import { entries, expect, test } from "./world.ts";
 
 test("a long channel pages back without a gap or a jump, while more arrives", async ({ world }) => {
   const [ada, bede] = await world.community("Ada", "Bede");
@@ -18,7 +13,7 @@ test("a long channel pages back without a gap or a jump, while more arrives", as
   await expect(bede.post(`Entry ${TOTAL - 1}`)).toBeInViewport();
   // The posts of one second arrive in any order, and one that fills a hole has to move its neighbours.
   const isWhole = (all: number[]) => all.length >= 50 && all.every((n, i) => n === TOTAL - all.length + i);
-  await expect.poll(async () => isWhole(await numbers(bede))).toBe(true);
+  await expect.poll(async () => isWhole(await entries(bede))).toBe(true);
   const log = bede.page.getByRole("log");
   const seen = new Set<number>();
   for (let extra = TOTAL; !seen.has(0); extra++) {
@@ -28,18 +23,18 @@ test("a long channel pages back without a gap or a jump, while more arrives", as
       const row = box.querySelectorAll("article")[2] as HTMLElement;
       return [row.dataset.post, row.getBoundingClientRect().top] as const;
     });
-    const oldest = Math.min(...(await numbers(bede)));
+    const oldest = Math.min(...(await entries(bede)));
     await ada.bot.say(`Entry ${extra}`, "log");
     await expect
       .poll(
         async () =>
           oldest === 0 ||
-          Math.min(...(await numbers(bede))) < oldest ||
+          Math.min(...(await entries(bede))) < oldest ||
           (await log.evaluate((box) => box.scrollTop > 0)),
       )
       .toBe(true);
     expect(Math.abs(((await log.locator(`[data-post="${id}"]`).boundingBox())?.y ?? 0) - top)).toBeLessThan(1.5);
-    const shown = await numbers(bede);
+    const shown = await entries(bede);
     expect(shown.length).toBeLessThanOrEqual(300);
     for (const n of shown) seen.add(n);
   }

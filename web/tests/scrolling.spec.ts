@@ -1,18 +1,9 @@
 // The window over a channel sheds its oldest rows while the reader follows the newest. Here the reader goes up to those
 // rows at the worst moments.
 
-import { expect, type Member, test, type World } from "./world.ts";
+import { entries, expect, type Member, test, type World, write } from "./world.ts";
 
 const ENTRIES = 130;
-
-async function write(author: Member, from: number, to: number) {
-  for (let n = from; n < to; n++) await author.bot.say(`Entry ${n}.`, "log");
-}
-
-const entries = (reader: Member) =>
-  reader.page
-    .locator("article .markdown")
-    .evaluateAll((all) => all.map((text) => Number(/\d+/.exec(text.textContent)?.[0])));
 
 /** Waits until `reader` shows at least `rows` entries, in order and none missing, with `last` at the end. */
 const showsWhole = (reader: Member, rows: number, last: number) =>

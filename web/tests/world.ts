@@ -180,6 +180,18 @@ export async function promote(owner: Member, member: Member, name = "Moderator")
   await expect.poll(() => member.bot.community?.me.role).toBe(name);
 }
 
+/** Numbered posts in #log. */
+export async function write(author: Member, from: number, to: number) {
+  for (let n = from; n < to; n++) await author.bot.say(`Entry ${n}.`, "log");
+}
+
+/** The numbers of those in a reader's window. */
+export const entries = (reader: Member) =>
+  reader.page
+    .getByRole("log")
+    .locator("article .markdown")
+    .evaluateAll((all) => all.map((text) => Number(/\d+/.exec(text.textContent)?.[0])));
+
 export const test = base.extend<{ world: World }>({
   world: async ({ browser }, use) => {
     const world = new World(browser);

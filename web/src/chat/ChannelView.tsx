@@ -23,6 +23,7 @@ function useFeed(channel: string): Feed {
   const [feed] = useState(() => new Feed(ask, channel));
   const linked = useStore((store) => store.link === "open");
   const member = useSeat((seat) => seat.community.membership === "member");
+  const held = useSeat((seat) => seat.community.hold !== null);
   const sought = useRoute((route) => route.post);
 
   useEffect(
@@ -40,6 +41,9 @@ function useFeed(channel: string): Feed {
   useEffect(() => {
     if (linked) sought ? feed.show(sought) : feed.showNewest();
   }, [feed, linked, sought]);
+  useEffect(() => {
+    if (!held) feed.mend();
+  }, [feed, held]);
   return feed;
 }
 

@@ -85,11 +85,23 @@ export function Timeline({
         })}
         {atEnd && pending.map((delivery, i) => <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} />)}
       </Scroller>
+      {state.partial && <MayHaveHoles feed={feed} />}
       {!pinned && <Jump feed={feed} />}
       <p className="unseen" aria-live="polite">
         {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${spoken.text.slice(0, 300)}`}
       </p>
     </div>
+  );
+}
+
+function MayHaveHoles({ feed }: { feed: Feed }) {
+  // The banner says so then.
+  if (useSeat((seat) => seat.community.hold?.kind === "offline")) return null;
+  return (
+    <p className="note waiting holes" role="status">
+      Too few relays answered, so messages may be missing here.
+      <Button onPress={() => feed.showNewest()}>Try again</Button>
+    </p>
   );
 }
 

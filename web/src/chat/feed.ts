@@ -22,6 +22,7 @@ export interface FeedState {
   /** Posts that came while the reader was looking at older ones. */
   missed: number;
   locked: number;
+  /** Too few relays answered for some page since the last jump. */
   partial: boolean;
   error?: string;
   /** A post to bring into view. */
@@ -59,6 +60,10 @@ export class Feed {
   private refreshesDue = 0;
   /** How often the posts have been said to be stale. */
   private stalings = 0;
+  /** Whether the device has everything after the window. After a jump it may have only scraps. */
+  private hasRest = true;
+  /** What is older than this and new to the device has been fetched, and not missed. */
+  private readonly openedAt = Date.now();
 
   constructor(
     private readonly ask: Ask,
@@ -96,8 +101,9 @@ export class Feed {
   async showNewest() {
     const generation = ++this.generation;
     this.pinned = true;
+    this.hasRest = true;
     if (!this.state.atEnd) this.store.setState({ ...FRESH, posts: this.tail });
-    this.store.setState({ missed: 0, target: undefined, locked: 0 });
+    this.store.setState({ missed: 0, target: undefined, locked: 0, partial: false });
     await this.load(this.read("newest", false), (page) => ({
       posts: merge(page.posts, this.state.posts),
       loading: true,
@@ -107,7 +113,7 @@ export class Feed {
       // What the device had may be older than this page, with a gap between.
       const [first] = page.posts;
       const kept = page.more && first ? this.state.posts.filter((post) => compare(post, first) >= 0) : this.state.posts;
-      return { ...this.withOlder(page), posts: merge(page.posts, kept) };
+      return { ...this.withLacks(page), hasOlder: page.more, posts: merge(page.posts, kept) };
     });
   }
 
@@ -133,21 +139,26 @@ export class Feed {
     this.pinned = false;
     if (this.state.posts.some((post) => post.id === target.id)) return this.store.setState({ target: cursor(target) });
     this.generation++;
+    this.hasRest = false;
     this.store.setState({ ...FRESH, atEnd: false });
-    const pages = Promise.all([
-      this.read({ before: cursor(target) }, true),
-      this.read({ from: cursor(target) }, false),
-    ]);
+    const pages = Promise.all([this.read({ before: cursor(target) }, true), this.read({ from: cursor(target) }, true)]);
     await this.load(pages, ([before, after]) => ({
-      ...this.withOlder(before),
+      ...this.withLacks(before, after),
+      hasOlder: before.more,
       posts: merge(before.posts, after.posts, after.more ? [] : this.tail),
       atEnd: !after.more,
       target: cursor(target),
     }));
   }
 
-  private withOlder({ more, locked, partial }: Page) {
-    return { hasOlder: more, locked: this.state.locked + locked, partial };
+  /** Asks the relays again for what is missing, unless that would move the reader. */
+  mend() {
+    if (this.state.partial && this.isFollowing()) this.showNewest();
+  }
+
+  private withLacks(...pages: Page[]) {
+    const all = [this.state, ...pages];
+    return { locked: all.reduce((sum, { locked }) => sum + locked, 0), partial: all.some(({ partial }) => partial) };
   }
 
   loadOlder() {
@@ -159,7 +170,8 @@ export class Feed {
       if (first && this.state.posts[0]?.id !== first.id) return {};
       const all = merge(page.posts, this.state.posts);
       return {
-        ...this.withOlder(page),
+        ...this.withLacks(page),
+        hasOlder: page.more,
         posts: all.slice(0, MOST_ROWS),
         atEnd: this.state.atEnd && all.length <= MOST_ROWS,
       };
@@ -170,13 +182,14 @@ export class Feed {
     const { posts, atEnd, loading } = this.state;
     const last = posts.at(-1);
     if (loading || atEnd || !last) return;
-    this.load(this.read({ after: cursor(last) }, false), (page) => {
+    this.load(this.read({ after: cursor(last) }, !this.hasRest), (page) => {
       const all = merge(
         this.state.posts,
         page.posts,
         page.more ? [] : this.tail.filter((post) => compare(post, last) > 0),
       );
       return {
+        ...this.withLacks(page),
         posts: all.slice(-MOST_ROWS),
         atEnd: !page.more,
         hasOlder: this.state.hasOlder || all.length > MOST_ROWS,
@@ -206,7 +219,10 @@ export class Feed {
     if (live && this.state.posts.length > 0 && !this.isFollowing()) return this.reread();
 
     const { posts, atEnd, hasOlder } = this.state;
-    const read = page.posts.filter((post) => !first || !hasOlder || compare(post, first) >= 0);
+    const last = atEnd ? undefined : posts.at(-1);
+    const read = page.posts.filter(
+      (post) => (!first || !hasOlder || compare(post, first) >= 0) && (!last || compare(post, last) <= 0),
+    );
     // What has been pushed or paged in meanwhile is newer than this reading.
     const all = merge(
       read,
@@ -224,6 +240,8 @@ export class Feed {
   handle(push: Push) {
     if (push.event === "stale") {
       this.stalings++;
+      // It may be because more was missed than could be fetched.
+      this.hasRest &&= this.isFollowing();
       this.refresh();
     }
     if (push.event !== "posts" || push.channel !== this.channel) return;
@@ -243,7 +261,7 @@ export class Feed {
       this.store.setState({
         posts: kept.every((post, i) => post === posts[i]) ? posts : kept,
         atEnd: atEnd && all.length <= MOST_ROWS,
-        missed: missed + push.new.filter(newer).length,
+        missed: missed + push.new.filter((post) => newer(post) && post.at >= this.openedAt).length,
       });
     }
   }

@@ -1,7 +1,7 @@
 //! Pages of a channel.
 //!
 //! The store has holes: it holds mentions from channels never opened, and nothing from while one was closed. So a
-//! page that reads backwards is cut where the last fetch from the relays ended, and never spans a hole.
+//! page is cut where what was fetched from the relays ends, and never spans a hole.
 
 use anyhow::Result;
 use folkmoot_client::{Hold, Membership, SAVED_ACKS};
@@ -34,9 +34,11 @@ pub async fn page(
         Anchor::Before(from) => Page::Before(cursor(from)),
         Anchor::After(from) | Anchor::From(from) => Page::After(cursor(from)),
     };
+    let fetch = fetch && seat.community.status().await?.membership == Membership::Member;
     let Stretch { mut posts, more, locked, partial } = match page {
-        Page::Newest if fetch => fetched(seat, channel, None, limit).await?,
-        Page::Before(before) if fetch => fetched(seat, channel, Some(before), limit).await?,
+        Page::Newest if fetch => backwards(seat, channel, None, limit).await?,
+        Page::Before(before) if fetch => backwards(seat, channel, Some(before), limit).await?,
+        Page::After(after) if fetch => forwards(seat, channel, after, limit).await?,
         _ => stored(seat, channel, page, limit).await?,
     };
     if let Anchor::From(first) = anchor {
@@ -54,21 +56,18 @@ async fn stored(seat: &Seat, channel: ChannelId, page: Page, limit: usize) -> Re
     Ok(Stretch { more: posts.len() == limit, posts, locked: 0, partial: false })
 }
 
-async fn fetched(
+async fn backwards(
     seat: &Seat,
     channel: ChannelId,
     before: Option<Cursor>,
     limit: usize,
 ) -> Result<Stretch> {
     let page = before.map_or(Page::Newest, Page::Before);
-    if seat.community.status().await?.membership != Membership::Member {
-        return stored(seat, channel, page, limit).await;
-    }
     let mut until = before.map(|cursor| cursor.at_ms / 1000);
     let mut earlier = lock(&seat.fetched).get(&channel).copied().filter(|(top, fetched)| {
         until.is_some_and(|until| until <= *top && fetched.next.is_none_or(|next| next < until))
     });
-    let (deadline, mut locked) = (Instant::now() + HISTORY_PATIENCE, 0);
+    let (deadline, mut locked, mut partial) = (Instant::now() + HISTORY_PATIENCE, 0, false);
     // Goes on through any stretch that holds only reactions, hidden posts or locked ones.
     loop {
         let fetched = match earlier.take() {
@@ -85,15 +84,63 @@ async fn fetched(
             },
         };
         locked += fetched.locked;
+        partial |= is_partial(seat, fetched).await?;
         let Stretch { mut posts, more, .. } = stored(seat, channel, page, limit).await?;
         posts.retain(|post| fetched.next.is_none_or(|next| post.at_ms / 1000 > next));
         if !posts.is_empty() || fetched.next.is_none() {
-            let relays = seat.community.view().await?.relays().len();
-            let partial = fetched.unanswered >= SAVED_ACKS.min(relays / 2 + 1);
             return Ok(Stretch { posts, more: more || fetched.next.is_some(), locked, partial });
         }
         until = fetched.next;
     }
+}
+
+/// Relays list only backwards, so this looks for a second from which one fetch reaches back to `after`.
+async fn forwards(seat: &Seat, channel: ChannelId, after: Cursor, limit: usize) -> Result<Stretch> {
+    let page = Page::After(after);
+    // The first second that is not known to be whole.
+    let mut from = after.at_ms / 1000;
+    let mut earlier = lock(&seat.fetched)
+        .get(&channel)
+        .copied()
+        .filter(|(top, fetched)| *top > from && fetched.next.is_none_or(|next| next < from));
+    // The page ends no later than it would if the store had no holes.
+    let Stretch { posts, more, .. } = stored(seat, channel, page, limit).await?;
+    let last = posts.last().filter(|_| more);
+    let mut span = last.map_or(u64::MAX, |post| (post.at_ms / 1000).saturating_sub(from));
+    let (deadline, mut locked, mut partial) = (Instant::now() + HISTORY_PATIENCE, 0, false);
+    loop {
+        let (until, fetched) = match earlier.take() {
+            Some((top, fetched)) => (Some(top), Some(Fetched { locked: 0, ..fetched })),
+            None => {
+                let until = Some(from.saturating_add(span)).filter(|&at| at < now_ms() / 1000);
+                (until, fetch(seat, channel, until, limit, deadline).await?)
+            }
+        };
+        let Some(fetched) = fetched else {
+            let stored = stored(seat, channel, page, limit).await?;
+            return Ok(Stretch { locked, partial: true, ..stored });
+        };
+        if let Some(next) = fetched.next.filter(|&next| next >= from) {
+            // The channel was probably about as busy then as in what was fetched.
+            span = until.unwrap_or(now_ms() / 1000).saturating_sub(next).min(next - from) / 2;
+            continue;
+        }
+        locked += fetched.locked;
+        partial |= is_partial(seat, fetched).await?;
+        let Stretch { mut posts, more, .. } = stored(seat, channel, page, limit).await?;
+        let Some(until) = until else { return Ok(Stretch { posts, more, locked, partial }) };
+        posts.retain(|post| post.at_ms / 1000 <= until);
+        if !posts.is_empty() {
+            return Ok(Stretch { posts, more: true, locked, partial });
+        }
+        (from, span) = (until + 1, span.saturating_add(1).saturating_mul(4));
+    }
+}
+
+/// Whether all the relays that saved a message could be among those that did not answer.
+async fn is_partial(seat: &Seat, fetched: Fetched) -> Result<bool> {
+    let relays = seat.community.view().await?.relays().len();
+    Ok(fetched.unanswered >= SAVED_ACKS.min(relays / 2 + 1))
 }
 
 /// Nothing if the relays cannot be asked, or not in time.

@@ -1,0 +1,77 @@
+// The device holds only parts of a channel. What is shown has no hole in it, or says that it may.
+
+import { entries, expect, type Member, test, type World, write } from "./world.ts";
+
+const isUnbroken = (all: number[]) => all.every((n, i) => n === (all[0] ?? 0) + i);
+
+/** Scrolls to one end of the window until `last` is in it, and returns every entry that was passed. */
+async function scrollTo(reader: Member, last: number) {
+  const seen = new Set<number>();
+  await expect(async () => {
+    for (const n of await entries(reader)) seen.add(n);
+    await reader.page.getByRole("log").evaluate((box, down) => box.scrollTo(0, down ? box.scrollHeight : 0), last > 0);
+    expect(seen).toContain(last);
+  }).toPass({ intervals: [20] });
+  return [...seen].sort((a, b) => a - b);
+}
+
+async function withLog(world: World) {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await ada.bot.call("createChannel", { private: false, change: { name: "log" } });
+  await expect(bede.channel("log")).toBeVisible();
+  return { ada, bede };
+}
+
+/** A fetch ends only with a second, so each 150 get their own. */
+async function writeSlowly(author: Member, from: number, to: number) {
+  for (let n = from; n < to; n += 150) {
+    await write(author, n, Math.min(n + 150, to));
+    await author.page.waitForTimeout(1_100);
+  }
+  await expect
+    .poll(async () => (await author.bot.call("search", { text: `Entry ${to - 1}`, limit: 1 }))[0]?.progress?.state)
+    .toBe("saved");
+}
+
+test("reading on from a mention in a channel that was never opened skips nothing", async ({ world }) => {
+  const { ada, bede } = await withLog(world);
+  const channel = ada.bot.layout?.channels.find(({ name }) => name === "log")?.id ?? "";
+  const mention = (n: number) =>
+    ada.bot.call("send", { channel, text: `Entry ${n}, ahoy.`, replyTo: null, mentions: [bede.key] });
+  await mention(0);
+  await writeSlowly(ada, 1, 750);
+  await mention(750);
+  await expect(bede.channel("log")).toContainText("2 mentions");
+
+  await bede.button("Search").click();
+  await bede.page.getByRole("searchbox").fill("ahoy");
+  await bede.text("Entry 0, ahoy.").click();
+  await expect(bede.post("Entry 0,")).toBeInViewport();
+  expect(isUnbroken(await entries(bede))).toBe(true);
+  expect(await scrollTo(bede, 750)).toHaveLength(751);
+});
+
+test("a page that too few relays answered is marked, wherever in the channel it is", async ({ world }) => {
+  const fronts = await world.front();
+  const { ada, bede } = await withLog(world);
+  await writeSlowly(ada, 0, 750);
+  await bede.channel("log").click();
+  await expect(bede.post("Entry 749.")).toBeInViewport();
+  const warning = bede.text("Too few relays answered, so messages may be missing here.");
+  await expect(warning).toBeHidden();
+
+  for (const front of fronts.slice(5)) front.holds = () => true;
+  await expect(async () => {
+    await bede.page.getByRole("log").evaluate((box) => box.scrollTo(0, 0));
+    await expect(warning).toBeVisible({ timeout: 100 });
+  }).toPass({ intervals: [20] });
+  for (const front of fronts) front.release();
+  await scrollTo(bede, 0);
+  await expect(warning).toBeVisible();
+  await bede.inspect("partial");
+
+  await bede.button("Try again").click();
+  await expect(bede.post("Entry 749.")).toBeInViewport();
+  expect(await scrollTo(bede, 0)).toHaveLength(750);
+  await expect(warning).toBeHidden();
+});
