@@ -3,7 +3,7 @@
 import type { ReactNode } from "react";
 import { create } from "zustand";
 
-export interface Toast {
+interface Toast {
   id: number;
   text: string;
   tone: "good" | "trouble";
