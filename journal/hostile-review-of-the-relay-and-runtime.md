@@ -30,7 +30,7 @@ for the 60 s that the test waits.
 None of the others was built. Replaceable events and those dated before the relay started are now delivered only once synced,
 and a duplicate is answered by the writer, so up to a commit later.
 
-**This may be the [unexplained stall](../docs/performance.md), but that was not shown.** In its favour: eight relays with the
+**This may be the [unexplained stall](carrying-tidewater.md#what-it-was), but that was not shown.** In its favour: eight relays with the
 same events flush and compact in the same second, there on one disk, and compactions grow with the store. Against it: nobody
 measured how long a sync took in that run. Two things would have prolonged it:
 
