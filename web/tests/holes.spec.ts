@@ -75,3 +75,16 @@ test("a page that too few relays answered is marked, wherever in the channel it 
   expect(await scrollTo(bede, 0)).toHaveLength(750);
   await expect(warning).toBeHidden();
 });
+
+test("a relay stays while its history cannot be copied, until the owner says otherwise", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  const relays = ["ws://127.0.0.1:1", ...world.relays.slice(1).map(({ url }) => url)];
+  ada.bot.call("setRelays", { relays, anyway: false }).catch(() => {});
+  await expect(ada.text("8 of 9 relays")).toBeVisible();
+  await ada.menu("Trust");
+  await ada.button("Change relays").click();
+  await ada.dialog.getByRole("textbox", { name: "Relays" }).fill(relays.join("\n"));
+  await ada.dialog.getByText("Remove relays even if copying fails").click();
+  await ada.submit("Save");
+  await expect(ada.text("7 of 8 relays")).toBeVisible();
+});

@@ -180,6 +180,8 @@ test("three members join, talk, promote, ban, go offline and return", async ({ w
         .map(({ url }) => url)
         .join("\n"),
     );
+    await expect(ada.dialog).toContainText(`Out of reach: ${new URL(world.relays[2]?.url ?? "").host}.`);
+    await ada.inspect("change-relays");
     await ada.submit("Save");
     await expect(bede.text("7 of 7 relays")).toBeVisible();
     await ada.menu("Audit log");

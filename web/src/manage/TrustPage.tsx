@@ -4,7 +4,7 @@ import type { Relay, Trust } from "../api/types";
 import { report, useAsk, useCommunity, useQuery } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { Button, CopyButton } from "../ui/Button";
-import { TextField } from "../ui/Form";
+import { Switch, TextField } from "../ui/Form";
 import { count, host, moment, number, words } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
 import { Name } from "../ui/Person";
@@ -165,7 +165,12 @@ function Relays({ relays }: { relays: Relay[] }) {
 function RelaysDialog() {
   const ask = useAsk();
   const [text, setText] = useState(useCommunity().relays.join("\n"));
-  const save = () => ask("setRelays", { relays: words(text) }).then(report("Relays changed."));
+  const [anyway, setAnyway] = useState(false);
+  const relays = words(text);
+  const going = useQuery("trust", {}, HEALTH_MS).data?.relays.filter(({ url }) => !relays.includes(url)) ?? [];
+  const unread = going.filter(({ connected }) => !connected).map(({ url }) => host(url));
+  const copies = going.length > unread.length;
+  const save = () => ask("setRelays", { relays, anyway: anyway && copies }).then(report("Relays changed."));
   return (
     <FormDialog title="Change relays" submit="Save" onSubmit={save}>
       <TextField
@@ -178,6 +183,20 @@ function RelaysDialog() {
         value={text}
         onChange={setText}
       />
+      {unread.length > 0 && (
+        <p className="note waiting" role="status">
+          Out of reach: {unread.join(", ")}. Nothing can be copied from there, so messages that no other relay has will
+          be left behind.
+        </p>
+      )}
+      {copies && (
+        <Switch
+          label="Remove relays even if copying fails"
+          help="Otherwise they stay in use until the rest have all of the history."
+          value={anyway}
+          onChange={setAnyway}
+        />
+      )}
     </FormDialog>
   );
 }

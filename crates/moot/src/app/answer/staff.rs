@@ -21,7 +21,11 @@ pub async fn staff(seat: &Seat, call: StaffCall) -> Result<Done> {
     // A task of its own, so that it goes on if the wait runs out.
     let work = tokio::spawn(async move {
         match work {
-            Work::Relays(relays) => community.set_relays(relays).await.map(|()| Vec::new()),
+            Work::Relays { relays, anyway } => match anyway {
+                true => community.set_relays_anyway(relays).await,
+                false => community.set_relays(relays).await,
+            }
+            .map(|()| Vec::new()),
             Work::Commands(commands) => {
                 try_join_all(commands.into_iter().map(|command| community.staff(command))).await
             }
@@ -40,7 +44,10 @@ pub async fn staff(seat: &Seat, call: StaffCall) -> Result<Done> {
 enum Work {
     /// Handed over all at once and in order, so that a crash loses none.
     Commands(Vec<StaffCommand>),
-    Relays(Vec<String>),
+    Relays {
+        relays: Vec<String>,
+        anyway: bool,
+    },
 }
 
 fn plan(view: &View, call: StaffCall, done: &mut Done) -> Result<Work> {
@@ -51,7 +58,7 @@ fn plan(view: &View, call: StaffCall, done: &mut Done) -> Result<Work> {
         Ok(StaffCommand::Edit(edits))
     };
     let command = match call {
-        StaffCall::SetRelays { relays } => return Ok(Work::Relays(relays)),
+        StaffCall::SetRelays { relays, anyway } => return Ok(Work::Relays { relays, anyway }),
         StaffCall::Grant { member, role } => {
             let role = staff::roles(view).into_iter().find(|known| known.id == role.0);
             staff::grant(member.0, &role.context("there is no such role")?)

@@ -234,6 +234,9 @@ pub enum StaffCall {
     /// Only the owner may. The old relays stay listed until the new ones hold everything.
     SetRelays {
         relays: Vec<String>,
+        /// They go even if not all of the history can be copied.
+        #[serde(default)]
+        anyway: bool,
     },
     /// Does a void action again under this member's own grant.
     Reissue {
