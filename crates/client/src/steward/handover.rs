@@ -204,7 +204,7 @@ fn deliver(
         let history = gets_history(core, member);
         let mut secrets = Vec::new();
         for (epoch, secret, audience) in &held {
-            if keys::may_deliver(audience, member, history || Some(*epoch) == current) {
+            if keys::may_deliver(&authority, audience, member, history) {
                 secrets.push((*epoch, secret.clone()));
             } else {
                 all_served &= Some(*epoch) != current;

@@ -126,7 +126,8 @@ impl Realms {
 #[derive(Debug)]
 pub struct Audience<'a> {
     graph: &'a Graph,
-    scope: Scope,
+    pub(crate) rotation: EventId,
+    pub(crate) scope: Scope,
     past: &'a EventSet,
     terms: Terms,
     /// How verdicts in that fold differ from the present ones.
@@ -251,7 +252,7 @@ impl Authority {
         let node = self.graph.node(rotation)?;
         let scope = rotated_scope(&node.event)?;
         let (terms, changes) = self.terms.as_of(&self.graph, &node.past);
-        Some(Audience { graph: &self.graph, scope, past: &node.past, terms, changes })
+        Some(Audience { graph: &self.graph, rotation, scope, past: &node.past, terms, changes })
     }
 
     pub fn in_audience(&self, rotation: EventId, key: MemberKey) -> bool {

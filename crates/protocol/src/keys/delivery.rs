@@ -6,7 +6,7 @@ use super::EpochSecret;
 use crate::authority::{Audience, Authority};
 use crate::codec::{Codec, DecodeError};
 use crate::crypto::{CryptoError, SecretKey};
-use crate::ids::{CommunityId, EventId, MemberKey, Scope};
+use crate::ids::{CommunityId, EventId, MemberKey};
 use crate::limits::MAX_DELIVERED;
 
 const LABEL: &str = "folkmoot/1/delivery";
@@ -19,38 +19,21 @@ pub enum DeliveryError {
     Malformed(#[from] DecodeError),
 }
 
-/// The epochs of `scope` whose secrets a steward may hand to `member`: the current one first, then newest first.
+/// Whether a steward may hand `member` the secret of the epoch that `audience` is of.
 ///
 /// None go to an account that is off the roster, and never one that left it out because of a removal. Without
 /// `history`, it gets only the current epoch and those whose audience it was in.
-pub fn deliverable(
+pub fn may_deliver(
     authority: &Authority,
-    scope: Scope,
+    audience: &Audience<'_>,
     member: MemberKey,
     history: bool,
-) -> Vec<EventId> {
-    if !authority.is_member(scope, member) {
-        return Vec::new();
-    }
-    let current = authority.epoch(scope);
-    let allowed = |epoch: &EventId| {
-        authority.audience(*epoch).is_some_and(|audience| {
-            may_deliver(&audience, member, history || Some(*epoch) == current)
-        })
-    };
-    let mut epochs: Vec<_> = authority
-        .rotations(scope)
-        .rev()
-        .map(|rotation| rotation.event.id())
-        .filter(allowed)
-        .collect();
-    epochs.sort_by_key(|epoch| Some(*epoch) != current);
-    epochs
-}
-
-/// Whether one epoch may go to a member of its scope. `as_outsider` allows one from before they joined.
-pub fn may_deliver(audience: &Audience<'_>, member: MemberKey, as_outsider: bool) -> bool {
-    !audience.left_out_by_removal(member) && (as_outsider || audience.contains(member))
+) -> bool {
+    authority.is_member(audience.scope, member)
+        && !audience.left_out_by_removal(member)
+        && (history
+            || authority.epoch(audience.scope) == Some(audience.rotation)
+            || audience.contains(member))
 }
 
 /// Seals `secrets` to one member, in order, in as few payloads as fit. Each payload stands alone.

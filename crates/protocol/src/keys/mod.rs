@@ -26,7 +26,7 @@ mod wrap;
 
 pub use ahead::Groundwork;
 pub use census::Comparison;
-pub use delivery::{DeliveryError, deliver, deliverable, may_deliver, open_delivery};
+pub use delivery::{DeliveryError, deliver, may_deliver, open_delivery};
 pub use epoch::{EpochSecret, TextKey};
 pub use forest::Forest;
 pub use header::{Header, Link, SignedHeader};

@@ -6,7 +6,7 @@ use folkmoot_protocol::authority::Verdict;
 use folkmoot_protocol::control::{Action, Rank};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
-use folkmoot_protocol::keys::{self, Opening, Refusal, Repairs, Roster, ScopeRoster, Standing};
+use folkmoot_protocol::keys::{Opening, Refusal, Repairs, Roster, ScopeRoster, Standing};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -160,7 +160,7 @@ fn a_readmitted_maker_cannot_read_their_absence() {
     let before = world.rotate(&alice, COMMUNITY);
     world.ban(&owner, [&alice]);
     let absent = [world.rotate(&owner, COMMUNITY), world.rotate(&owner, COMMUNITY)];
-    assert_eq!(keys::deliverable(&world.authority, COMMUNITY, alice.public(), true), []);
+    assert_eq!(world.deliverable(COMMUNITY, alice.public(), true), []);
     world.appoint(&alice, Rank::ADMIN);
     world.deliver(&alice, COMMUNITY);
     let back = world.rotate(&alice, COMMUNITY);

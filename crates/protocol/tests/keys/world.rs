@@ -194,9 +194,23 @@ impl World {
         self.publish(by, scope, epoch)
     }
 
+    /// The epochs whose secrets a steward may hand to `member`: the current one first, then newest first.
+    pub fn deliverable(&self, scope: Scope, member: MemberKey, history: bool) -> Vec<EventId> {
+        let authority = &self.authority;
+        let allowed = |epoch: &EventId| {
+            let audience = authority.audience(*epoch);
+            audience
+                .is_some_and(|audience| keys::may_deliver(authority, &audience, member, history))
+        };
+        let all = authority.rotations(scope).rev().map(|rotation| rotation.event.id());
+        let mut epochs: Vec<_> = all.filter(allowed).collect();
+        epochs.sort_by_key(|epoch| Some(*epoch) != authority.epoch(scope));
+        epochs
+    }
+
     /// Publishes every key that the rules let `account` have, as the most generous steward would.
     pub fn deliver(&mut self, account: &SecretKey, scope: Scope) -> Vec<Vec<u8>> {
-        let epochs = keys::deliverable(&self.authority, scope, account.public(), true);
+        let epochs = self.deliverable(scope, account.public(), true);
         let secrets: Vec<_> =
             epochs.iter().map(|id| (*id, self.epochs[id].1.secret.clone())).collect();
         let community = self.authority.community();
