@@ -64,26 +64,26 @@ fn assert_relays_hold_the_keys(moot: &Moot) {
     assert!(has_key(YUL) && !has_key(XAN));
 }
 
-fn assert_ban_is_quick(moot: &mut Moot) {
+fn assert_ban_takes_under(most: usize, moot: &mut Moot) {
     let (before, dealt) = (moot.epoch(), pieces(moot).len());
     moot.ban(ANN, moot.key(XAN));
     assert_ne!(moot.epoch(), before);
     let more = pieces(moot).len() - dealt;
-    // Up to a quarter of 400 may still be in arrears, on a quarter of the 64 routes.
-    assert!(more < 20, "{more}");
+    assert!(more < most, "{more}");
     assert_relays_hold_the_keys(moot);
 }
 
 #[test]
 fn a_ban_long_after_a_crowd_came_takes_few_pieces_and_no_fetch() {
     let mut moot = crowded();
+    assert!(pieces(&moot).len() > 50);
     let control = moot.address.control.clone();
     moot.tamper = Box::new(move |p| {
         let is_fetched = p.cause.starts_with(r#"["REQ""#) && piece_in(&control, &p.frame).is_some();
         assert!(!is_fetched || p.member != YUL, "a member who was there had to fetch");
         vec![p.frame]
     });
-    assert_ban_is_quick(&mut moot);
+    assert_ban_takes_under(10, &mut moot);
 }
 
 #[test]
@@ -130,7 +130,8 @@ fn one_complaint_does_not_stop_it() {
     moot.wait(2);
     admit(&mut moot, 400);
     moot.wait(60);
-    assert_ban_is_quick(&mut moot);
+    // Up to a quarter of 400 may still be in arrears, on a quarter of the 64 routes.
+    assert_ban_takes_under(20, &mut moot);
 }
 
 #[test]
@@ -231,5 +232,5 @@ fn a_forest_that_a_moderator_has_padded_is_dropped() {
     let dealt = pieces(&moot).len();
     moot.wait(120);
     assert_eq!(pieces(&moot).len(), dealt);
-    assert_ban_is_quick(&mut moot);
+    assert_ban_takes_under(10, &mut moot);
 }
