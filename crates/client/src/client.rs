@@ -318,7 +318,7 @@ impl Client {
         }
         self.following.drive(core, &mut self.epochs);
         self.reader.drive(core, &mut self.catch_up, &mut self.epochs);
-        self.history.drive(core, &mut self.reader, &mut self.epochs);
+        self.history.drive(core, &self.catch_up, &mut self.reader, &mut self.epochs);
         self.unread.drive(core, &self.following);
 
         let hold = self.hold();

@@ -256,7 +256,7 @@ pub const LEAVE_IS_NEWS: Duration = secs(15);
 pub const HISTORIES_AT_ONCE: usize = 8;
 /// Searches for a page of history that no relay answers, or that are interrupted at our end, before it is reported as it is.
 pub const HISTORY_TRIES: u32 = 4;
-/// How long history waits for the keys of its epochs.
+/// How long history waits for the keys of its epochs, and for word of any that we have missed.
 pub const HISTORY_KEY_WAIT: Duration = secs(5);
 /// Mentions fetched on starting, and how often we note that we have heard them all.
 pub const MENTIONS: (usize, Duration) = (500, secs(300));

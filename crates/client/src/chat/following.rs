@@ -175,7 +175,10 @@ impl Following {
                 self.mentions = Mentions::Searching(core.net.search(search, &core.io));
             }
             Mentions::Searching(search) => match core.net.finished(search) {
-                Some(found) if found.answered.count() < core.quorum => {
+                Some(found)
+                    if found.answered.count() < core.quorum
+                        || core.net.was_cut_short(&found, &core.io) =>
+                {
                     self.mentions = Mentions::Unread(core.io.now + SILENCE);
                     core.io.wake_at(core.io.now + SILENCE);
                 }

@@ -6,28 +6,34 @@ use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::wire::Tag;
 
 use super::Reader;
+use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
-use crate::net::{Found, Lane, Search, SearchId};
+use crate::net::{Found, Lane, Links, Search, SearchId};
 use crate::{Event, Outcome, Refusal, Task};
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 struct Page {
+    task: Task,
     channel: ChannelId,
     until: Option<u64>,
     count: usize,
+    stage: Stage,
+    /// The addresses last searched, and how many searches there have been.
+    tags: Vec<Tag>,
+    tries: u32,
+    /// Our last interruption before the first of them. What we knew of the log until then may be out of date.
+    woken: Duration,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy)]
 enum Stage {
     Asked,
-    /// With how many searches there have been.
-    Searching(SearchId, Vec<Tag>, u32),
+    Searching(SearchId),
     /// Waiting for the keys of what was found, since this many envelopes were locked.
     Opening {
         found: Found,
-        tags: Vec<Tag>,
         locked: usize,
         since: Duration,
     },
@@ -35,106 +41,164 @@ enum Stage {
 
 #[derive(Debug, Default)]
 pub struct History {
-    tasks: Vec<(Task, Page, Stage)>,
+    pages: Vec<Page>,
 }
 
 impl History {
     pub fn ask(&mut self, task: Task, channel: ChannelId, until: Option<u64>, count: usize) {
-        self.tasks.push((task, Page { channel, until, count }, Stage::Asked));
+        let (stage, tags) = (Stage::Asked, Vec::new());
+        self.pages.push(Page {
+            task,
+            channel,
+            until,
+            count,
+            stage,
+            tags,
+            tries: 0,
+            woken: Duration::ZERO,
+        });
     }
 
-    pub fn drive(&mut self, core: &mut Core, reader: &mut Reader, epochs: &mut Epochs) {
-        if self.tasks.is_empty() {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        catch_up: &CatchUp,
+        reader: &mut Reader,
+        epochs: &mut Epochs,
+    ) {
+        if self.pages.is_empty() {
             return;
         }
-        let mut running =
-            self.tasks.iter().filter(|(.., stage)| !matches!(stage, Stage::Asked)).count();
-        self.tasks.retain_mut(|(task, page, stage)| {
-            if matches!(stage, Stage::Asked) {
+        let mut running = self.pages.iter().filter(|page| page.has_begun()).count();
+        self.pages.retain_mut(|page| {
+            if !page.has_begun() {
                 if running >= HISTORIES_AT_ONCE {
                     return true;
                 }
                 running += 1;
             }
-            let Some(result) = advance(*page, stage, core, reader, epochs) else { return true };
-            core.io.emit(Event::Finished { task: *task, result });
+            let Some(result) = page.advance(core, catch_up, reader, epochs) else { return true };
+            core.io.emit(Event::Finished { task: page.task, result });
             core.net.stirred = true;
             false
         });
-        if self.tasks.iter().all(|(.., stage)| matches!(stage, Stage::Asked)) {
+        if !self.pages.iter().any(Page::has_begun) {
             reader.drop_history();
             core.net.forget(Lane::History);
         }
     }
 }
 
-fn advance(
-    Page { channel, until, count }: Page,
-    stage: &mut Stage,
-    core: &mut Core,
-    reader: &Reader,
-    epochs: &mut Epochs,
-) -> Option<Result<Outcome, Refusal>> {
-    let search = |core: &mut Core, tags: Vec<Tag>, tries: u32| {
+impl Page {
+    fn has_begun(&self) -> bool {
+        !matches!(self.stage, Stage::Asked)
+    }
+
+    fn search(&mut self, core: &mut Core) {
         // It may be on the very relay that was last out of reach.
         core.net.summon_absent(&core.io);
-        let search = Search::new(Lane::History, tags.clone()).until(until).newest(count);
-        Stage::Searching(core.net.search(search, &core.io), tags, tries + 1)
-    };
-    if matches!(stage, Stage::Asked) {
-        let scope = channel.scope();
-        let secrets = core.keyring.addresses(&core.authority, scope);
-        let inside = core.scopes.contains(&scope);
-        // With too few relays for a quorum, whatever the rest hold must still be found.
-        let tried = core.informed;
-        if tried && !inside && secrets.is_empty() && core.authority.genesis().is_some() {
-            return Some(Err(if core.is_member() {
-                Refusal::NotInChannel
-            } else {
-                Refusal::NotMember
-            }));
+        let search =
+            Search::new(Lane::History, self.tags.clone()).until(self.until).newest(self.count);
+        self.stage = Stage::Searching(core.net.search(search, &core.io));
+        self.tries += 1;
+    }
+
+    fn advance(
+        &mut self,
+        core: &mut Core,
+        catch_up: &CatchUp,
+        reader: &Reader,
+        epochs: &mut Epochs,
+    ) -> Option<Result<Outcome, Refusal>> {
+        if !self.has_begun() {
+            self.tags = match addresses(core, epochs, self.channel)? {
+                Ok(tags) => tags,
+                Err(refusal) => return Some(Err(refusal)),
+            };
+            self.woken = last_interruption(core);
+            if core.net.read_since(self.woken).count() < core.net.majority() {
+                core.net.probe_all();
+            }
+            self.search(core);
         }
-        let has_key =
-            core.authority.epoch(scope).is_none_or(|epoch| !epochs.is_coming(core, epoch));
-        if !tried || !has_key || (secrets.is_empty() && core.authority.epoch(scope).is_some()) {
+        if let Stage::Searching(search) = self.stage {
+            let found = core.net.finished(search)?;
+            let in_vain = found.answered.is_empty() || core.net.was_cut_short(&found, &core.io);
+            if in_vain && self.tries < HISTORY_TRIES {
+                self.search(core);
+                return None;
+            }
+            self.stage = Stage::Opening { found, locked: usize::MAX, since: core.io.now };
+        }
+        let Stage::Opening { found, locked, since } = &mut self.stage else { return None };
+        let (now_locked, coming) = reader.locked_history(core, epochs, &self.tags);
+        if now_locked < *locked {
+            (*locked, *since) = (now_locked, core.io.now);
+        }
+        let (found, since) = (*found, (*since).max(last_interruption(core)));
+        // A rotation that we slept through may have moved the channel, and every relay would say that nothing is here.
+        let heard = core.net.read_since(self.woken);
+        let unheard = match heard.count() < core.net.majority() {
+            true => found.answered.without(heard),
+            false => Links::default(),
+        };
+        let behind = !unheard.is_empty() || !catch_up.held_up_by.is_empty();
+        if (coming || behind) && !core.io.due(since + HISTORY_KEY_WAIT) {
             return None;
         }
-        if inside && epochs.try_for_rivals(core, scope) {
+        if let Ok(tags) = addresses(core, epochs, self.channel)?
+            && tags.iter().any(|tag| !self.tags.contains(tag))
+            && self.tries <= HISTORY_TRIES
+        {
+            self.tags = tags;
+            self.search(core);
             return None;
         }
-        let tags: Vec<_> =
-            secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect();
-        *stage = search(core, tags, 0);
+        let found = Found { answered: found.answered.without(unheard), ..found };
+        Some(Ok(self.outcome(core, reader, found, now_locked)))
     }
-    if let Stage::Searching(id, tags, tries) = stage {
-        let (found, tags) = (core.net.finished(*id)?, std::mem::take(tags));
-        // Liars are the quickest to answer, so the rest must not be given up for a fault of our own.
-        let cut_short = found.answered.count() < core.net.count()
-            && core.net.interrupted(&core.io) > Some(found.began);
-        if (cut_short || found.answered.is_empty()) && *tries < HISTORY_TRIES {
-            *stage = search(core, tags, *tries);
-            return None;
-        }
-        *stage = Stage::Opening { found, tags, locked: usize::MAX, since: core.io.now };
+
+    fn outcome(&self, core: &Core, reader: &Reader, found: Found, locked: usize) -> Outcome {
+        // A minority may be all that holds the rest, or may be lying to keep us paging. It must have had something to show.
+        let next = found.next.filter(|&next| {
+            let end = (self.channel, self.until.unwrap_or(u64::MAX));
+            let newest = reader.history_seconds.range(..=end).next_back();
+            found.continuing.count() >= found.answered.without(found.continuing).count()
+                || newest.is_some_and(|&newest| newest > (self.channel, next))
+        });
+        let believed =
+            if next.is_some() { found.answered } else { found.answered.without(found.continuing) };
+        let unanswered = core.net.count().saturating_sub(believed.count());
+        Outcome::History { next, locked: locked + reader.overflowed, unanswered }
     }
-    let Stage::Opening { found, tags, locked, since } = stage else { return None };
-    let (now_locked, coming) = reader.locked_history(core, epochs, tags);
-    if now_locked < *locked {
-        (*locked, *since) = (now_locked, core.io.now);
-    }
-    let since = core.net.interrupted(&core.io).map_or(*since, |time| time.max(*since));
-    if coming && !core.io.due(since + HISTORY_KEY_WAIT) {
+}
+
+fn last_interruption(core: &Core) -> Duration {
+    core.net.interrupted(&core.io).unwrap_or_default()
+}
+
+/// Every address that a channel has had, once we know.
+fn addresses(
+    core: &mut Core,
+    epochs: &mut Epochs,
+    channel: ChannelId,
+) -> Option<Result<Vec<Tag>, Refusal>> {
+    // With too few relays for a quorum, whatever the rest hold must still be found.
+    if !core.informed {
         return None;
     }
-    // A minority may be all that holds the rest, or may be lying to keep us paging. It must have had something to show.
-    let next = found.next.filter(|&next| {
-        let newest =
-            reader.history_seconds.range(..=(channel, until.unwrap_or(u64::MAX))).next_back();
-        found.continuing.count() >= found.answered.without(found.continuing).count()
-            || newest.is_some_and(|&newest| newest > (channel, next))
-    });
-    let believed =
-        if next.is_some() { found.answered } else { found.answered.without(found.continuing) };
-    let unanswered = core.net.count().saturating_sub(believed.count());
-    Some(Ok(Outcome::History { next, locked: now_locked + reader.overflowed, unanswered }))
+    let scope = channel.scope();
+    let secrets = core.keyring.addresses(&core.authority, scope);
+    let inside = core.scopes.contains(&scope);
+    if !inside && secrets.is_empty() && core.authority.genesis().is_some() {
+        let refusal = if core.is_member() { Refusal::NotInChannel } else { Refusal::NotMember };
+        return Some(Err(refusal));
+    }
+    let lacks_key = |epoch| secrets.is_empty() || epochs.is_coming(core, epoch);
+    if core.authority.epoch(scope).is_some_and(lacks_key)
+        || (inside && epochs.try_for_rivals(core, scope))
+    {
+        return None;
+    }
+    Some(Ok(secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect()))
 }

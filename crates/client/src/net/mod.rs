@@ -193,6 +193,11 @@ impl Net {
         self.links_where(|link| link.fresh.is_some())
     }
 
+    /// Those of them that were asked at `time` or later.
+    pub fn read_since(&self, time: Duration) -> Links {
+        self.links_where(|link| link.fresh >= Some(time))
+    }
+
     /// The relays that have shown the newest rotation we knew, and every control event that they had at `time`.
     pub fn vouching_since(&self, time: Duration) -> Links {
         self.links_where(|link| link.vouches_since(time))
@@ -355,7 +360,7 @@ impl Net {
         link.closed(io);
         if was_open {
             let was_away = io.resumed.is_some_and(|resumed| resumed + SILENCE > io.now);
-            if was_away || self.open().count() < self.majority() {
+            if was_away || self.count() - self.open().count() >= self.majority() {
                 self.cut_off = Some(io.now);
             }
             self.searches.values_mut().for_each(|running| running.link_lost(index));
@@ -369,6 +374,11 @@ impl Net {
     /// When we ourselves last stopped or lost the network. A wait that spans that time says little about the relays.
     pub fn interrupted(&self, io: &Io) -> Option<Duration> {
         self.cut_off.max(io.resumed)
+    }
+
+    /// Whether a search may have given up on some relay because of that. Liars are the quickest to answer.
+    pub fn was_cut_short(&self, found: &Found, io: &Io) -> bool {
+        found.answered.count() < self.count() && self.interrupted(io) > Some(found.began)
     }
 
     pub fn receive(

@@ -1,11 +1,14 @@
 //! Trouble at the member's own end, which looks like trouble with all the relays at once.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, Outcome};
+use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::ids::Scope;
 
 use crate::moot::*;
-use crate::relays::is_of_history;
+use crate::relays::{is_of_history, subscription};
 
 /// For each member, the time from the first of `lost` relays being in reach again until they all are.
 fn lags(lost: usize, outage: Duration) -> Vec<Duration> {
@@ -61,6 +64,14 @@ fn a_relay_that_comes_and_goes_does_not_have_the_absent_hammered() {
     assert!(attempts_beside_a_flapping_relay(7) <= alone * 2);
 }
 
+fn ask_for_page(moot: &mut Moot) {
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+}
+
+fn has_page(moot: &Moot) -> bool {
+    moot.members[YUL].events.iter().any(|event| matches!(event, Event::Finished { .. }))
+}
+
 /// Yul asks for a page of history. Three liars say at once that there is none, and the others' answers are on their way.
 fn page_half_answered() -> Moot {
     let mut moot = Moot::on(8, true);
@@ -71,7 +82,7 @@ fn page_half_answered() -> Moot {
     moot.tamper = Box::new(|passing| {
         if passing.member == YUL && passing.relay >= 3 { Vec::new() } else { lie(passing) }
     });
-    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    ask_for_page(&mut moot);
     (0..3).for_each(|_| moot.tick());
     moot
 }
@@ -125,13 +136,86 @@ fn a_page_ends_for_a_reader_who_is_paused_again_and_again_beside_silent_relays()
         let silent = passing.relay < 3 && is_of_history(&passing.frame);
         Vec::from_iter((!silent).then_some(passing.frame))
     });
-    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    ask_for_page(&mut moot);
     for _ in 0..10 {
         (0..4).for_each(|_| moot.tick());
         moot.members[YUL].running = false;
         moot.wait(3);
         moot.members[YUL].running = true;
     }
-    assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Finished { .. })));
+    assert!(has_page(&moot));
     assert_eq!(page(&mut moot).1, 3);
+}
+
+/// While Yul sleeps, a rotation moves #general to a new address, and Ann says hello there.
+fn moved_in_her_sleep(moot: &mut Moot) {
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(1);
+    moot.members[YUL].running = false;
+    let before = moot.seal(ANN, "", 0).2;
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(5);
+    assert!(moot.seal(ANN, "", 0).2 != before);
+    moot.post(ANN, "hello", moot.now().unix_ms);
+    moot.wait(300);
+    moot.members[YUL].lag = Duration::from_millis(40);
+}
+
+#[test]
+fn a_page_asked_for_on_waking_covers_an_address_that_moved_meanwhile() {
+    // She asks before she has noticed that her connections are dead, or on live ones that have told her nothing.
+    for dead in [true, false] {
+        let mut moot = Moot::on(8, true);
+        moved_in_her_sleep(&mut moot);
+        moot.members[YUL].running = true;
+        ask_for_page(&mut moot);
+        if dead {
+            moot.tick();
+            moot.wake(YUL);
+        }
+        assert_eq!(page(&mut moot), (vec!["hello"], 0), "dead: {dead}");
+    }
+}
+
+#[test]
+fn a_page_does_not_end_on_the_old_log_of_three_liars_who_were_first_to_connect() {
+    let mut moot = Moot::on(8, true);
+    let liars: Vec<_> = (0..3).map(|relay| moot.stop_relay(relay)).collect();
+    moved_in_her_sleep(&mut moot);
+    (0..YUL).for_each(|member| moot.members[member].running = false);
+    let honest: Vec<_> = (3..8).map(|relay| moot.stop_relay(relay)).collect();
+    moot.relays.splice(..3, liars);
+    moot.wake(YUL);
+    moot.wait(8);
+    moot.relays.splice(3.., honest);
+    ask_for_page(&mut moot);
+    assert_eq!(page(&mut moot), (vec!["hello"], 0));
+}
+
+#[test]
+fn liars_who_hang_up_together_do_not_have_a_page_begun_again() {
+    let mut moot = Moot::on(8, true);
+    moot.stop_relay(7);
+    moot.wait(20);
+    let dripping = Rc::new(RefCell::new(String::new()));
+    let note = dripping.clone();
+    moot.tamper = Box::new(move |Passing { member, relay, frame, .. }| {
+        if member == YUL && relay == 0 && is_of_history(&frame) {
+            note.replace(format!(r#"["EVENT","{}",{{}}]"#, subscription(&frame)));
+            return Vec::new();
+        }
+        vec![frame]
+    });
+    ask_for_page(&mut moot);
+    for tick in 1..31 * 50 {
+        moot.tick();
+        if tick % 25 == 0 {
+            moot.inject(0, YUL, dripping.borrow().clone());
+        }
+        if tick == 29 * 50 {
+            assert!(!has_page(&moot));
+            (0..3).for_each(|relay| moot.relays[relay] = moot.stop_relay(relay));
+        }
+    }
+    assert!(has_page(&moot));
 }

@@ -31,7 +31,7 @@ pub fn is_of_history(frame: &str) -> bool {
     subscription(frame).parse::<u64>().is_ok_and(|number| number % 16 == OF_HISTORY)
 }
 
-fn subscription(frame: &str) -> &str {
+pub fn subscription(frame: &str) -> &str {
     frame.split('"').nth(3).unwrap()
 }
 
