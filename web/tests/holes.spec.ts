@@ -33,7 +33,8 @@ async function writeSlowly(author: Member, from: number, to: number) {
     .toBe("saved");
 }
 
-test("reading on from a mention in a channel that was never opened skips nothing", async ({ world }) => {
+/** The first and the last of 751 entries mention Bede, whose device has no others. */
+async function withMentions(world: World) {
   const { ada, bede } = await withLog(world);
   const channel = ada.bot.layout?.channels.find(({ name }) => name === "log")?.id ?? "";
   const mention = (n: number) =>
@@ -42,13 +43,30 @@ test("reading on from a mention in a channel that was never opened skips nothing
   await writeSlowly(ada, 1, 750);
   await mention(750);
   await expect(bede.channel("log")).toContainText("2 mentions");
-
   await bede.button("Search").click();
   await bede.page.getByRole("searchbox").fill("ahoy");
-  await bede.text("Entry 0, ahoy.").click();
-  await expect(bede.post("Entry 0,")).toBeInViewport();
-  expect(isUnbroken(await entries(bede))).toBe(true);
+  return bede;
+}
+
+async function jumpTo(reader: Member, mention: number) {
+  await reader.page.getByRole("complementary", { name: "Search" }).getByText(`Entry ${mention}, ahoy.`).click();
+  await expect(reader.post(`Entry ${mention},`)).toBeInViewport();
+  expect(isUnbroken(await entries(reader))).toBe(true);
+}
+
+test("reading on from a mention in a channel that was never opened skips nothing", async ({ world }) => {
+  const bede = await withMentions(world);
+  await jumpTo(bede, 0);
   expect(await scrollTo(bede, 750)).toHaveLength(751);
+});
+
+test("what was fetched for one jump is not spliced into the next", async ({ world }) => {
+  const bede = await withMentions(world);
+  // Now the newest are on his device, and the only posts to be pushed in his next visit are old ones.
+  await jumpTo(bede, 750);
+  await bede.channel("general").click();
+  await jumpTo(bede, 0);
+  await jumpTo(bede, 750);
 });
 
 test("a page that too few relays answered is marked, wherever in the channel it is", async ({ world }) => {
@@ -57,7 +75,7 @@ test("a page that too few relays answered is marked, wherever in the channel it 
   await writeSlowly(ada, 0, 750);
   await bede.channel("log").click();
   await expect(bede.post("Entry 749.")).toBeInViewport();
-  const warning = bede.text("Too few relays answered, so messages may be missing here.");
+  const warning = bede.text("Some relays have not answered, so messages may be missing here.");
   await expect(warning).toBeHidden();
 
   for (const front of fronts.slice(5)) front.holds = () => true;

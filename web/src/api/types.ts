@@ -168,7 +168,7 @@ more: boolean,
  */
 locked: number, 
 /**
- * Whether so many relays did not answer that a saved message could be missing.
+ * Whether a saved message could be missing, because too many relays did not answer or one took too long.
  */
 partial: boolean, };
 

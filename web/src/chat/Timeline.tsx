@@ -99,7 +99,7 @@ function MayHaveHoles({ feed }: { feed: Feed }) {
   if (useSeat((seat) => seat.community.hold?.kind === "offline")) return null;
   return (
     <p className="note waiting holes" role="status">
-      Too few relays answered, so messages may be missing here.
+      Some relays have not answered, so messages may be missing here.
       <Button onPress={() => feed.showNewest()}>Try again</Button>
     </p>
   );
@@ -160,7 +160,7 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
           <h2>{partial ? `That’s all of #${channel.name} for now` : `This is where #${channel.name} begins`}</h2>
           <p>
             {partial
-              ? "Too few relays answered, so there may be earlier messages that this device has not seen."
+              ? "Some relays have not answered, so there may be earlier messages that this device has not seen."
               : channel.topic ||
                 (channel.private
                   ? "Only the people added to it hold its key."

@@ -22,7 +22,7 @@ export interface FeedState {
   /** Posts that came while the reader was looking at older ones. */
   missed: number;
   locked: number;
-  /** Too few relays answered for some page since the last jump. */
+  /** Some page since the last jump was given before enough relays had answered. */
   partial: boolean;
   error?: string;
   /** A post to bring into view. */
@@ -62,7 +62,7 @@ export class Feed {
   private stalings = 0;
   /** Whether the device has everything after the window. After a jump it may have only scraps. */
   private hasRest = true;
-  /** What is older than this and new to the device has been fetched, and not missed. */
+  /** What is older than this and comes after a jump has been fetched, and not missed. */
   private readonly openedAt = Date.now();
 
   constructor(
@@ -72,6 +72,11 @@ export class Feed {
 
   private get state() {
     return this.store.getState();
+  }
+
+  /** The rest of it may be history that was fetched from anywhere in the channel. */
+  private tailAfter(from: Cursor) {
+    return this.tail.filter((post) => compare(post, from) > 0);
   }
 
   /** Only then may the oldest rows go. Otherwise the reader may be looking at them. */
@@ -145,7 +150,7 @@ export class Feed {
     await this.load(pages, ([before, after]) => ({
       ...this.withLacks(before, after),
       hasOlder: before.more,
-      posts: merge(before.posts, after.posts, after.more ? [] : this.tail),
+      posts: merge(before.posts, after.posts, after.more ? [] : this.tailAfter(target)),
       atEnd: !after.more,
       target: cursor(target),
     }));
@@ -183,11 +188,9 @@ export class Feed {
     const last = posts.at(-1);
     if (loading || atEnd || !last) return;
     this.load(this.read({ after: cursor(last) }, !this.hasRest), (page) => {
-      const all = merge(
-        this.state.posts,
-        page.posts,
-        page.more ? [] : this.tail.filter((post) => compare(post, last) > 0),
-      );
+      // A late post may have pushed that one out of a full window meanwhile.
+      if (!this.state.posts.some(({ id }) => id === last.id)) return {};
+      const all = merge(this.state.posts, page.posts, page.more ? [] : this.tailAfter(last));
       return {
         ...this.withLacks(page),
         posts: all.slice(-MOST_ROWS),
@@ -261,7 +264,7 @@ export class Feed {
       this.store.setState({
         posts: kept.every((post, i) => post === posts[i]) ? posts : kept,
         atEnd: atEnd && all.length <= MOST_ROWS,
-        missed: missed + push.new.filter((post) => newer(post) && post.at >= this.openedAt).length,
+        missed: missed + push.new.filter((post) => newer(post) && (this.hasRest || post.at >= this.openedAt)).length,
       });
     }
   }

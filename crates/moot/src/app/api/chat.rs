@@ -72,7 +72,7 @@ pub struct Page {
     pub more: bool,
     /// Messages in this stretch under keys that this member was never given.
     pub locked: usize,
-    /// Whether so many relays did not answer that a saved message could be missing.
+    /// Whether a saved message could be missing, because too many relays did not answer or one took too long.
     pub partial: bool,
 }
 
