@@ -105,7 +105,7 @@ fn given(text: String) -> Result<String> {
 
 pub async fn find(session: &Session<'_>, id: &str) -> Result<Post> {
     let found = session.community.find_post(id).await;
-    found.context("`moot read` fetches messages and shows their ids, and among those")
+    found.context("looked among the messages that `moot read` has fetched")
 }
 
 async fn find_own(session: &Session<'_>, id: &str) -> Result<Post> {

@@ -118,6 +118,11 @@ async fn welcome(session: &Session<'_>, verb: &str, advice: &str) -> Result<()> 
 async fn create(session: &Session<'_>, home: &Home) -> Result<()> {
     home.set_current(session.community.id())?;
     if session.until(session.patience(), |status| status.unsaved == 0).await?.is_none() {
+        // The list of relays can be changed only through those relays.
+        note(format_args!(
+            "If their addresses are wrong, run `moot forget {:.8} --force` and create it again.",
+            session.community.id()
+        ));
         return Err(session.queued().await?.into());
     }
     welcome(
