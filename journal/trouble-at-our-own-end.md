@@ -55,13 +55,15 @@ The first failure left nothing by which to prove that it was the same.
 
 An independent review then found a worse one, which **claimed to be complete**. A member who slept through a rotation that moved the channel, and asked for a page on waking, asked at the old address.
 All eight relays truthfully said that nothing was there. A page now ends only once a majority has shown its newest control events since the reader was last interrupted, and is searched again if there is a new address.
+A second review found two more ways to the same false claim: a log that took over 5 s to come, which is now waited for, and a member without the current key, whose page now says so.
 
-The app had four more, each now with a test that fails without its mend (`web/tests/holes.spec.ts` and `feed.spec.ts`):
+The app had six more, now with tests (`web/tests/holes.spec.ts` and `feed.spec.ts`):
 
 - It spoke of an incomplete page only if that was the channel's first.
 - Reading on from a search result showed only what the device had, which for a mention in an unopened channel is next to nothing. Relays list only backwards, so it now looks for a second from
   which one fetch reaches back to the reader, guessing from how busy the last try was.
-- History that had been fetched for one jump was spliced into the window of the next.
+- History that had been fetched for one jump was spliced into the window of the next, and for a while into that of the newest.
+- Someone who had scrolled up was not told when more had been missed than could be fetched.
 - A late post in a full window could push out the row from which the next page was being read.
 
 ## Wrong guesses
@@ -69,3 +71,4 @@ The app had four more, each now with a test that fails without its mend (`web/te
 - **That the newcomer waited for a lost part of the log, behind some 3-s timer.** We had traced its state and read "catching up", without asking why it had been offline just before.
 - **That the history was the lab's mistake**, since the client did report the relays as unanswered. It reported them for its own absence, and the app did not pass that on.
 - That being short of a majority means that we are cut off. Three liars beside one dead relay could fake that, and make a page take 116 s instead of 30.
+- That any interruption may restart a wait. With half the relays down, one liar that kept hanging up could then keep a page open for ever. Only our own pauses restart it.

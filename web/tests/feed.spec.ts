@@ -1,27 +1,65 @@
 // The window over a channel by itself, with the app's answers played by hand.
 
 import { expect, test } from "@playwright/test";
-import type { Anchor, Page, Post } from "../src/api/types";
+import type { Anchor, Page, Post, Push } from "../src/api/types";
 import type { Ask } from "../src/state/community";
 
 const post = (at: number) => ({ id: `p${at}`, at }) as Post;
 const settle = () => new Promise((resolve) => setTimeout(resolve));
 
-function page(anchor: Exclude<Anchor, "newest">): Page {
-  const first = "before" in anchor ? anchor.before.at - 50 : "from" in anchor ? anchor.from.at : anchor.after.at + 1;
-  return { posts: Array.from({ length: 50 }, (_, i) => post(first + i)), more: true, locked: 0, partial: false };
+const range = (from: number, to: number) => Array.from({ length: to - from }, (_, i) => from + i);
+const push = (ats: number[]): Push => ({
+  event: "posts",
+  community: "",
+  channel: "log",
+  new: ats.map(post),
+  changed: [],
+});
+
+/** Over a channel of 1,000 posts. Relays that are `silent` leave every fetch unanswered. */
+async function open(relays = { silent: false }) {
+  Object.assign(globalThis, { matchMedia: () => ({ matches: true, addEventListener() {} }) });
+  const { Feed } = await import("../src/chat/feed.ts");
+  const ask = async (_: string, { anchor, fetch }: { anchor: Anchor; fetch: boolean }): Promise<Page> => {
+    if (fetch && relays.silent) await new Promise(() => {});
+    const first = firstOf(anchor);
+    return { posts: range(first, first + 50).map(post), more: true, locked: 0, partial: false };
+  };
+  const feed = new Feed(ask as Ask, "log");
+  return { feed, shown: () => feed.store.getState().posts.map(({ at }) => at) };
+}
+
+function firstOf(anchor: Anchor) {
+  if (anchor === "newest") return 950;
+  return "before" in anchor ? anchor.before.at - 50 : "from" in anchor ? anchor.from.at : anchor.after.at + 1;
 }
 
 test("a late post inside a full window, while the next page is on its way, drops nothing", async () => {
-  Object.assign(globalThis, { matchMedia: () => ({ matches: true, addEventListener() {} }) });
-  const { Feed } = await import("../src/chat/feed.ts");
-  const feed = new Feed((async (_: string, { anchor }: { anchor: never }) => page(anchor)) as Ask, "log");
+  const { feed, shown } = await open();
   await feed.show(post(100));
   for (let pages = 0; pages < 5; pages++) {
     feed.loadNewer();
-    if (pages === 3) feed.handle({ event: "posts", community: "", channel: "log", new: [post(200.5)], changed: [] });
+    if (pages === 3) feed.handle(push([200.5]));
     await settle();
   }
-  const shown = feed.store.getState().posts.map(({ at }) => at);
-  expect(shown.filter(Number.isInteger)).toEqual(Array.from({ length: 249 }, (_, i) => 100 + i));
+  expect(shown().filter(Number.isInteger)).toEqual(range(100, 349));
+});
+
+test("going back to the newest takes along nothing that was fetched for a jump", async () => {
+  const relays = { silent: false };
+  const { feed, shown } = await open(relays);
+  await feed.show(post(100));
+  feed.handle(push(range(50, 150)));
+  relays.silent = true;
+  feed.showNewest();
+  await settle();
+  expect(shown()).toEqual(range(950, 1000));
+});
+
+test("a reader who has gone up is told when more was missed than could be fetched", async () => {
+  const { feed } = await open();
+  await feed.showNewest();
+  feed.pinned = false;
+  feed.handle({ event: "gap", community: "" });
+  expect(feed.store.getState().partial).toBe(true);
 });

@@ -75,7 +75,7 @@ test("a page that too few relays answered is marked, wherever in the channel it 
   await writeSlowly(ada, 0, 750);
   await bede.channel("log").click();
   await expect(bede.post("Entry 749.")).toBeInViewport();
-  const warning = bede.text("Some relays have not answered, so messages may be missing here.");
+  const warning = bede.text("Not everything has come from the relays, so messages may be missing here.");
   await expect(warning).toBeHidden();
 
   for (const front of fronts.slice(5)) front.holds = () => true;

@@ -14,7 +14,7 @@ anyway: boolean, } | { "method": "reissue", action: string, } | { "method": "und
 
 export type Failure = { message: string, };
 
-export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "stale", community: string, };
+export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "stale", community: string, } | { "event": "gap", community: string, };
 
 export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, };
 
@@ -164,7 +164,7 @@ posts: Array<Post>,
  */
 more: boolean, 
 /**
- * Messages in this stretch under keys that this member was never given.
+ * Messages in this stretch under keys that this member has not been given. At least 1 without the current key.
  */
 locked: number, 
 /**

@@ -99,7 +99,7 @@ function MayHaveHoles({ feed }: { feed: Feed }) {
   if (useSeat((seat) => seat.community.hold?.kind === "offline")) return null;
   return (
     <p className="note waiting holes" role="status">
-      Some relays have not answered, so messages may be missing here.
+      Not everything has come from the relays, so messages may be missing here.
       <Button onPress={() => feed.showNewest()}>Try again</Button>
     </p>
   );
@@ -148,8 +148,7 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
   const { posts, hasOlder, locked, partial, error } = state;
   const community = useCommunity();
   const Icon = channelIcon(channel);
-  const retry = () => (posts.length > 0 ? feed.loadOlder() : feed.showNewest());
-  if (error) return <Failed error={error} retry={retry} />;
+  if (error) return <Failed error={error} retry={() => feed.retry()} />;
   return (
     <>
       {hasOlder ? (

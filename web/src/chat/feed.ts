@@ -22,7 +22,7 @@ export interface FeedState {
   /** Posts that came while the reader was looking at older ones. */
   missed: number;
   locked: number;
-  /** Some page since the last jump was given before enough relays had answered. */
+  /** The window may have a hole, usually because a page was given before enough relays had answered. */
   partial: boolean;
   error?: string;
   /** A post to bring into view. */
@@ -107,7 +107,7 @@ export class Feed {
     const generation = ++this.generation;
     this.pinned = true;
     this.hasRest = true;
-    if (!this.state.atEnd) this.store.setState({ ...FRESH, posts: this.tail });
+    if (!this.state.atEnd) this.store.setState(FRESH);
     this.store.setState({ missed: 0, target: undefined, locked: 0, partial: false });
     await this.load(this.read("newest", false), (page) => ({
       posts: merge(page.posts, this.state.posts),
@@ -159,6 +159,13 @@ export class Feed {
   /** Asks the relays again for what is missing, unless that would move the reader. */
   mend() {
     if (this.state.partial && this.isFollowing()) this.showNewest();
+  }
+
+  retry() {
+    const { posts, hasOlder, atEnd } = this.state;
+    if (posts.length > 0 && hasOlder) this.loadOlder();
+    else if (posts.length > 0 && !atEnd) this.loadNewer();
+    else this.showNewest();
   }
 
   private withLacks(...pages: Page[]) {
@@ -243,9 +250,12 @@ export class Feed {
   handle(push: Push) {
     if (push.event === "stale") {
       this.stalings++;
-      // It may be because more was missed than could be fetched.
-      this.hasRest &&= this.isFollowing();
       this.refresh();
+    }
+    if (push.event === "gap") {
+      this.hasRest = false;
+      this.store.setState({ partial: true });
+      this.mend();
     }
     if (push.event !== "posts" || push.channel !== this.channel) return;
     const changes = new Map(push.changed.map((post) => [post.id, post]));

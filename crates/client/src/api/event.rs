@@ -116,7 +116,7 @@ pub enum Outcome {
     History {
         /// The `until` for the next page, or `None` at the start of the channel.
         next: Option<u64>,
-        /// Envelopes under keys that this member does not have.
+        /// Envelopes under keys that this member does not have. At least 1 without the current key, which says where to look.
         locked: usize,
         /// Relays that did not answer in full. Messages that only they hold are missing.
         unanswered: usize,

@@ -115,7 +115,7 @@ impl Page {
                 Ok(tags) => tags,
                 Err(refusal) => return Some(Err(refusal)),
             };
-            self.woken = last_interruption(core);
+            self.woken = core.net.interrupted(&core.io).unwrap_or_default();
             if core.net.read_since(self.woken).count() < core.net.majority() {
                 core.net.probe_all();
             }
@@ -135,27 +135,30 @@ impl Page {
         if now_locked < *locked {
             (*locked, *since) = (now_locked, core.io.now);
         }
-        let (found, since) = (*found, (*since).max(last_interruption(core)));
+        let (found, since) = (*found, (*since).max(core.io.resumed.unwrap_or_default()));
         // A rotation that we slept through may have moved the channel, and every relay would say that nothing is here.
         let heard = core.net.read_since(self.woken);
         let unheard = match heard.count() < core.net.majority() {
             true => found.answered.without(heard),
             false => Links::default(),
         };
-        let behind = !unheard.is_empty() || !catch_up.held_up_by.is_empty();
-        if (coming || behind) && !core.io.due(since + HISTORY_KEY_WAIT) {
+        if !catch_up.held_up_by.is_empty()
+            || ((coming || !unheard.is_empty()) && !core.io.due(since + HISTORY_KEY_WAIT))
+        {
             return None;
         }
+        let mut answered = found.answered.without(unheard);
         if let Ok(tags) = addresses(core, epochs, self.channel)?
             && tags.iter().any(|tag| !self.tags.contains(tag))
-            && self.tries <= HISTORY_TRIES
         {
-            self.tags = tags;
-            self.search(core);
-            return None;
+            if self.tries <= HISTORY_TRIES {
+                self.tags = tags;
+                self.search(core);
+                return None;
+            }
+            answered = Links::default();
         }
-        let found = Found { answered: found.answered.without(unheard), ..found };
-        Some(Ok(self.outcome(core, reader, found, now_locked)))
+        Some(Ok(self.outcome(core, reader, Found { answered, ..found }, now_locked)))
     }
 
     fn outcome(&self, core: &Core, reader: &Reader, found: Found, locked: usize) -> Outcome {
@@ -169,12 +172,13 @@ impl Page {
         let believed =
             if next.is_some() { found.answered } else { found.answered.without(found.continuing) };
         let unanswered = core.net.count().saturating_sub(believed.count());
-        Outcome::History { next, locked: locked + reader.overflowed, unanswered }
+        // Without the current key, we cannot even tell where its messages are.
+        let scope = self.channel.scope();
+        let keyless = core.scopes.contains(&scope)
+            && core.authority.epoch(scope).is_some_and(|now| core.keyring.text_key(now).is_none());
+        let locked = (locked + reader.overflowed).max(keyless.into());
+        Outcome::History { next, locked, unanswered }
     }
-}
-
-fn last_interruption(core: &Core) -> Duration {
-    core.net.interrupted(&core.io).unwrap_or_default()
 }
 
 /// Every address that a channel has had, once we know.

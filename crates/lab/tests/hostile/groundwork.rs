@@ -32,7 +32,7 @@ fn crowded() -> Moot {
 }
 
 /// The piece in an event, or in a frame that has one.
-fn piece_in(control: &ControlKey, text: &str) -> Option<Piece> {
+pub fn piece_in(control: &ControlKey, text: &str) -> Option<Piece> {
     let event = Received::parse(&text[text.find('{')?..=text.rfind('}')?]).ok()?;
     let Parcel::Piece(bytes) = control.open(&event.content).ok()? else { return None };
     Some(Piece::new(&bytes))

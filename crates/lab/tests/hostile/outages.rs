@@ -7,6 +7,7 @@ use std::time::Duration;
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 
+use crate::groundwork::piece_in;
 use crate::moot::*;
 use crate::relays::{is_of_history, subscription};
 
@@ -216,6 +217,55 @@ fn liars_who_hang_up_together_do_not_have_a_page_begun_again() {
             assert!(!has_page(&moot));
             (0..3).for_each(|relay| moot.relays[relay] = moot.stop_relay(relay));
         }
+    }
+    assert!(has_page(&moot));
+}
+
+#[test]
+fn a_page_waits_for_a_log_that_is_slow_to_come() {
+    let mut moot = Moot::on(8, true);
+    moved_in_her_sleep(&mut moot);
+    for stranger in 100..140 {
+        moot.ban(ANN, moot.key(stranger));
+    }
+    (moot.members[YUL].lag, moot.members[YUL].running) = (Duration::from_secs(1), true);
+    ask_for_page(&mut moot);
+    assert_eq!(page(&mut moot), (vec!["hello"], 0));
+}
+
+#[test]
+fn a_page_is_not_called_whole_by_a_member_who_lacks_the_key_to_its_address() {
+    let mut moot = Moot::on(8, true);
+    moved_in_her_sleep(&mut moot);
+    moot.members[OWNER].running = false;
+    let control = moot.address.control.clone();
+    moot.tamper = Box::new(move |passing| {
+        let withheld = passing.member == YUL && piece_in(&control, &passing.frame).is_some();
+        Vec::from_iter((!withheld).then_some(passing.frame))
+    });
+    moot.wake(YUL);
+    ask_for_page(&mut moot);
+    moot.wait(30);
+    assert!(moot.members[YUL].events.iter().any(|event| {
+        matches!(event, Event::Finished { result: Ok(Outcome::History { locked: 1.., .. }), .. })
+    }));
+}
+
+#[test]
+fn a_liar_who_hides_the_log_and_keeps_hanging_up_cannot_keep_a_page_from_ending() {
+    let mut moot = Moot::on(8, true);
+    (4..8).for_each(|relay| _ = moot.stop_relay(relay));
+    moot.wait(20);
+    moot.tamper = Box::new(|Passing { member, relay, frame, .. }| {
+        let of_control = subscription(&frame).parse::<u64>().is_ok_and(|number| number % 16 == 0);
+        Vec::from_iter((member != YUL || relay != 0 || !of_control).then_some(frame))
+    });
+    moot.relays[0] = moot.stop_relay(0);
+    moot.wait(2);
+    ask_for_page(&mut moot);
+    for _ in 0..15 {
+        moot.wait(2);
+        moot.relays[0] = moot.stop_relay(0);
     }
     assert!(has_page(&moot));
 }

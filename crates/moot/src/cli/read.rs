@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use folkmoot_client::{Channel, Membership};
+use folkmoot_client::{Channel, Hold, Membership};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_runtime::{Page, Post, Update, names};
 use serde_json::json;
@@ -127,7 +127,9 @@ async fn fetch(
         }
         until = Some(next);
     };
-    if locked > 0 {
+    if locked > 0 && community.status().await?.hold == Some(Hold::NoKey) {
+        note("warning: you do not have the newest key yet, so messages may be missing");
+    } else if locked > 0 {
         note(format_args!(
             "Not shown: {} under keys that you were not given.",
             count(locked, "message")

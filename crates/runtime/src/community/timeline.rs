@@ -13,7 +13,7 @@ use crate::{Mark, Page, Post, Result, blocking, lock, names};
 pub struct Fetched {
     /// The `until` for the next fetch, or nothing at the start of the channel.
     pub next: Option<u64>,
-    /// Messages under keys that this member does not have.
+    /// Messages under keys that this member does not have. At least 1 without the current key, which says where to look.
     pub locked: usize,
     /// Relays that did not answer in full. Messages that only they hold are missing.
     pub unanswered: usize,

@@ -70,7 +70,7 @@ pub struct Page {
     pub posts: Vec<Post>,
     /// Whether there may be more in the direction read.
     pub more: bool,
-    /// Messages in this stretch under keys that this member was never given.
+    /// Messages in this stretch under keys that this member has not been given. At least 1 without the current key.
     pub locked: usize,
     /// Whether a saved message could be missing, because too many relays did not answer or one took too long.
     pub partial: bool,

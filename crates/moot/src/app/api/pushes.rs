@@ -47,6 +47,10 @@ pub enum Push {
     Stale {
         community: Id<CommunityId>,
     },
+    /// More was missed in the followed channels than could be fetched, so this device has a hole: read with `fetch`.
+    Gap {
+        community: Id<CommunityId>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]

@@ -102,6 +102,7 @@ impl Watcher<'_> {
             Update::Disk(trouble) => *lock(&seat.disk_trouble) = trouble,
             Update::Gap { .. } => {
                 lock(&seat.fetched).clear();
+                seat.push(Push::Gap { community: seat.id() });
                 self.stale = true;
             }
             Update::Lagged => {
