@@ -72,3 +72,4 @@ The app had six more, now with tests (`web/tests/holes.spec.ts` and `feed.spec.t
 - **That the history was the lab's mistake**, since the client did report the relays as unanswered. It reported them for its own absence, and the app did not pass that on.
 - That being short of a majority means that we are cut off. Three liars beside one dead relay could fake that, and make a page take 116 s instead of 30.
 - That any interruption may restart a wait. With half the relays down, one liar that kept hanging up could then keep a page open for ever. Only our own pauses restart it.
+- That a page may wait for a gap in the log for as long as sends do. Without a quorum nobody gives up on a gap, so that was for ever. A third review caught it, after every scenario and seed had passed.

@@ -49,7 +49,7 @@ pub struct CatchUp {
     effort: u32,
     sought_for: Vec<EventId>,
     /// The last pass found nothing, though it may not have reached a quorum.
-    stalled: bool,
+    pub stalled: bool,
     next_pass: Duration,
     gap_since: Option<Duration>,
     /// When we last had a quorum's fresh word, and no gap.

@@ -258,6 +258,8 @@ pub const HISTORIES_AT_ONCE: usize = 8;
 pub const HISTORY_TRIES: u32 = 4;
 /// How long history waits for the keys of its epochs, and for word of any that we have missed.
 pub const HISTORY_KEY_WAIT: Duration = secs(5);
+/// How long it waits for a gap in the log that is still being closed.
+pub const HISTORY_LOG_WAIT: Duration = secs(30);
 /// Mentions fetched on starting, and how often we note that we have heard them all.
 pub const MENTIONS: (usize, Duration) = (500, secs(300));
 /// How long the last addresses are still followed after a rotation moves to new ones.

@@ -138,16 +138,17 @@ impl Page {
         let (found, since) = (*found, (*since).max(core.io.resumed.unwrap_or_default()));
         // A rotation that we slept through may have moved the channel, and every relay would say that nothing is here.
         let heard = core.net.read_since(self.woken);
-        let unheard = match heard.count() < core.net.majority() {
+        let has_gap = !catch_up.held_up_by.is_empty();
+        let mut unheard = match heard.count() < core.net.majority() {
+            _ if has_gap => Links::ALL,
             true => found.answered.without(heard),
             false => Links::default(),
         };
-        if !catch_up.held_up_by.is_empty()
-            || ((coming || !unheard.is_empty()) && !core.io.due(since + HISTORY_KEY_WAIT))
-        {
+        let patience =
+            if has_gap && !catch_up.stalled { HISTORY_LOG_WAIT } else { HISTORY_KEY_WAIT };
+        if (coming || !unheard.is_empty()) && !core.io.due(since + patience) {
             return None;
         }
-        let mut answered = found.answered.without(unheard);
         if let Ok(tags) = addresses(core, epochs, self.channel)?
             && tags.iter().any(|tag| !self.tags.contains(tag))
         {
@@ -156,12 +157,18 @@ impl Page {
                 self.search(core);
                 return None;
             }
-            answered = Links::default();
+            unheard = Links::ALL;
         }
-        Some(Ok(self.outcome(core, reader, Found { answered, ..found }, now_locked)))
+        Some(Ok(self.outcome(core, reader, (found, unheard), now_locked)))
     }
 
-    fn outcome(&self, core: &Core, reader: &Reader, found: Found, locked: usize) -> Outcome {
+    fn outcome(
+        &self,
+        core: &Core,
+        reader: &Reader,
+        (found, unheard): (Found, Links),
+        locked: usize,
+    ) -> Outcome {
         // A minority may be all that holds the rest, or may be lying to keep us paging. It must have had something to show.
         let next = found.next.filter(|&next| {
             let end = (self.channel, self.until.unwrap_or(u64::MAX));
@@ -171,7 +178,7 @@ impl Page {
         });
         let believed =
             if next.is_some() { found.answered } else { found.answered.without(found.continuing) };
-        let unanswered = core.net.count().saturating_sub(believed.count());
+        let unanswered = core.net.count().saturating_sub(believed.without(unheard).count());
         // Without the current key, we cannot even tell where its messages are.
         let scope = self.channel.scope();
         let keyless = core.scopes.contains(&scope)

@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::control::{Action, Draft};
+use folkmoot_protocol::ids::{EventId, Scope};
 
 use crate::groundwork::piece_in;
 use crate::moot::*;
@@ -268,4 +269,22 @@ fn a_liar_who_hides_the_log_and_keeps_hanging_up_cannot_keep_a_page_from_ending(
         moot.relays[0] = moot.stop_relay(0);
     }
     assert!(has_page(&moot));
+}
+
+#[test]
+fn a_gap_that_nobody_can_fill_does_not_keep_a_page_from_ending() {
+    for down in [0, 3, 4, 7] {
+        let mut moot = Moot::on(8, true);
+        let targets = vec![moot.key(9)];
+        let kick = Action::Kick { scope: Scope::Community, targets, left: false, reason: None };
+        moot.forge(MEG, Draft { parents: vec![EventId([7; 32])], ..moot.draft(MEG, kick) });
+        moot.wait(60);
+        (0..down).for_each(|relay| _ = moot.stop_relay(relay));
+        moot.wait(20);
+        ask_for_page(&mut moot);
+        moot.wait(6);
+        assert!(has_page(&moot), "{down} down");
+        // Without a quorum she cannot rule out that a rotation is hiding in it.
+        assert_eq!(page(&mut moot).1, if down < 4 { down } else { 8 });
+    }
 }
