@@ -41,7 +41,7 @@ pub enum Membership {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Joining {
-    #[error("waiting to be let in by a moderator's app, which has to be online")]
+    #[error("waiting for a moderator's app, which has to be online to let you in")]
     AwaitingSteward,
     #[error("waiting for a moderator to approve")]
     AwaitingApproval,
