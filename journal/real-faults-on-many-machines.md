@@ -23,10 +23,10 @@ its record, and is destroyed 20 to 30 s later.
 ## The runs
 
 These are all that were started. All had Tidewater's history of 40,000 members, all but the controls its three liars, and the 8 relays
-had VMs of their own. One more VM gathered the records and merged them, except from run 8 on, where a relay's did. Traffic went through a user-space tunnel, one thread on each VM, with an
+had VMs of their own. One more VM gathered the records and merged them, except from run 8 on, where a relay's did, and in run 14, which was merged elsewhere. Traffic went through a user-space tunnel, one thread on each VM, with an
 MTU of 60,000. The processors were AMD EPYC, shared with other tenants.
 
-The rehearsal on 100 machines came last, and not before the large runs as intended: whenever we had asked for them earlier, fewer were offered.
+The rehearsal on 100 machines came after, and not before, the large runs as intended: whenever we had asked for them earlier, fewer were offered.
 
 | | Relays, workers | Scenario | Commit | Promises | p50, p99 in ms | |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -43,6 +43,7 @@ The rehearsal on 100 machines came last, and not before the large runs as intend
 | 11 | 8 and 34, of 8 cores | The same | 937afe1 | All held | 27, 291 | [Below](#every-promise-on-42-machines). Two limits of 250 ms missed |
 | 12 | 8 of 8 cores, 93 of 3 | The same | e953136 | All held | 36, 623 | [Below](#on-101-machines). Three limits missed |
 | 13 | 8 of 2 cores, 92 of 1 | `hundred`, every fault | e953136 | All held | 21, 340 | Passed, with no repair by hand. Its slowest adoption took 3.6 s, and its worst reader downloaded 10 copies |
+| 14 | 8 and 6, of 1 core | `ten`, every fault | 9adb5d8 | All held | 15, 248 | Passed, with no repair by hand. Its slowest adoption took 0.5 s. This one was run by the authors, and its later faults began up to 6 s late |
 
 Nobody shared anything, except in runs 5 and 6. "Every fault" is, in 240 s under load and through a ban wave: three power cuts on
 relays; a slow disk, a full disk, a pause and a clock two hours out, each on a relay and on workers; a two-way partition that leaves

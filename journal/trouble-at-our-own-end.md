@@ -26,7 +26,7 @@ On the virtual clock, with no round trip, for 100 outages of 1 to 20 s and five 
 | Before | 1.68 s | 2.54 s | 3.02 s | 3.15 s |
 | After | 0.30 s | 1.15 s | 1.95 s | 2.16 s |
 
-In the scenario, twelve runs of each in alternating fours, the slowest join went from 3.81–3.94 s to 3.39–3.81 s, of which 2.82 s are over before the network is back. That is a small gain, since
+In the scenario, twelve runs of each in alternating fours, the slowest join went from 3.81–3.94 s to 3.39–3.81 s, of which 2.82 s are over before the network is back, and the two independent rounds since both had 3.82 s. That is a small gain, since
 this outage ends just before most links' fifth attempt. But the miss took four of the eight links being unlucky, and now takes all eight.
 
 **What it costs.** A liar that comes and goes can have an absent relay tried more often while most are away: at most 66 times in two minutes in an independent review's seven patterns, against 37.
