@@ -43,7 +43,7 @@ The rehearsal on 100 machines came after, and not before, the large runs as inte
 | 11 | 8 and 34, of 8 cores | The same | 937afe1 | All held | 27, 291 | [Below](#every-promise-on-42-machines). Two limits of 250 ms missed |
 | 12 | 8 of 8 cores, 93 of 3 | The same | e953136 | All held | 36, 623 | [Below](#on-101-machines). Three limits missed |
 | 13 | 8 of 2 cores, 92 of 1 | `hundred`, every fault | e953136 | All held | 21, 340 | Passed, with no repair by hand. Its slowest adoption took 3.6 s, and its worst reader downloaded 10 copies |
-| 14 | 8 and 6, of 1 core | `ten`, every fault | 9adb5d8 | All held | 15, 248 | Passed, with no repair by hand. Its slowest adoption took 0.5 s. This one was run by the authors, and its later faults began up to 6 s late |
+| 14 | 8 and 6, of 1 core | `ten`, every fault | 9adb5d8 | All held | 15, 248 | Passed, with no repair by hand. Its slowest adoption took 0.5 s. This one was run by the authors, its later faults began up to 6 s late, and the worker to be destroyed was only cut off |
 
 Nobody shared anything, except in runs 5 and 6. "Every fault" is, in 240 s under load and through a ban wave: three power cuts on
 relays; a slow disk, a full disk, a pause and a clock two hours out, each on a relay and on workers; a two-way partition that leaves

@@ -51,7 +51,7 @@ The first failure left nothing by which to prove that it was the same.
 | Have the lab ask again when a page says that it is incomplete | No. Every app and bot would have to do the same |
 | Stop the deadlines while we are not running | It does not cover connections that were lost meanwhile. Not built |
 | Ask again whenever a relay has not answered | One that hangs would make every page four times as slow |
-| **Ask again if we were interrupted**: 250 ms late for our own timer, or cut off from a majority | Chosen. It costs a list of ids, and liars cannot bring it about |
+| **Ask again if we were interrupted**: 250 ms late for our own timer, or cut off from a majority | Chosen. It costs a list of ids, and three liars cannot bring it about unless two other relays are down |
 
 An independent review then found a worse one, which **claimed to be complete**. A member who slept through a rotation that moved the channel, and asked for a page on waking, asked at the old address.
 All eight relays truthfully said that nothing was there. A page now ends only once a majority has shown its newest control events since the reader was last interrupted, and is searched again if there is a new address.
