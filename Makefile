@@ -3,7 +3,7 @@ NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 PLOTTER := .tools/plotter
 
 .PHONY: bench plots bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: web test-web bench-web browser screenshots
+.PHONY: blackbox test-blackbox web test-web bench-web browser screenshots
 
 # Builds bin/moot, with the web app inside it.
 build: tools web
@@ -14,7 +14,7 @@ build: tools web
 demo: build
 	@exec bin/moot demo
 
-test: lint test-rust test-nostr-tools test-web
+test: lint test-rust test-nostr-tools test-web test-blackbox
 
 lint: tools
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
@@ -28,6 +28,19 @@ test-rust: tools
 test-nostr-tools: tools
 	cargo build --locked -p moot
 	cd crates/relay/tests/nostr-tools && npm ci --no-audit --no-fund && MOOT=$(TARGET)/debug/moot npm test
+
+# Tests from outside, on real processes: each plot in blackbox/plots.py whose fault is fixed.
+test-blackbox: tools
+	@scripts/need python3 python3
+	cargo build --locked -p moot
+	python3 blackbox/suite.py --moot $(TARGET)/debug/moot --reports $(TARGET)/blackbox
+
+# Random faults from outside, for SEEDS=0..30 or SEEDS=4,9. Each takes about 90 s; AT_ONCE sets how many run together.
+blackbox: tools
+	@scripts/need python3 python3
+	cargo build --release --locked -p moot
+	python3 blackbox/suite.py --moot $(TARGET)/release/moot --reports $(TARGET)/blackbox \
+		--seeds '$(or $(SEEDS),0..30)' --at-once $(or $(AT_ONCE),$$(( ($$(nproc) + 3) / 4 )))
 
 # Our client against relays that others wrote. The first of these is part of `make test`.
 test-nostr-relay-builder: tools

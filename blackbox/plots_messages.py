@@ -1,0 +1,265 @@
+"""Plots in which a saved message was lost or hidden. Each returns whether the promise held."""
+
+import asyncio
+import itertools
+import signal
+import time
+from asyncio import sleep
+
+import front
+from steps import page, publish, read_afresh, send, stop_all
+
+
+async def liars_first(w):
+    """The sender loses the five honest relays for a moment, as it sends. It stays running, and they come back."""
+    ann, honest = w.devices["m1"], [i for i in range(8) if i not in w.liars]
+    await send(ann, "before")
+    await sleep(1)
+    for i in w.liars:
+        w.fronts[i].lie(["discard"])
+    links = [("m1", i) for i in honest]
+    w.cuts.update(dict.fromkeys(links, "stall"))  # What is sent now never arrives...
+    told = await send(ann, "lost?")
+    await sleep(0.2)
+    w.cuts.clear()
+    await w.cut(links, "reset", 7)  # ...because the connections break.
+    await sleep(25)
+    await send(ann, "after")
+    await sleep(2)
+    texts, warnings = await read_afresh(w, "m2")
+    print(
+        "the sender was told:",
+        told(),
+        "\nits outbox:",
+        (await ann.cli("outbox"))[1],
+        "\nanother member reads:",
+        texts,
+        repr(warnings),
+    )
+    return "lost?" in texts
+
+
+async def old_announcements(w):
+    """An admin posts in an announcement-only channel, and is later demoted. No relay lies."""
+    await w.owner.cli("channel", "create", "news", "--announcement-only")
+    await sleep(3)
+    print("send:", (await w.devices["abe"].cli("send", "news", "the rules"))[:2])
+    await sleep(3)
+    print("before the demotion a new device reads:", await read_afresh(w, "m1", "news"))
+    await w.owner.cli("demote", "abe")
+    await sleep(2)
+    print("after it:", after := await read_afresh(w, "m1", "news"))
+    return "the rules" in after[0]
+
+
+async def timeout_eats_the_past(w):
+    """A member is timed out just after a message of theirs is saved. No relay lies."""
+    await sleep(1.05 - time.time() % 1)
+    told = await send(w.devices["m1"], "said before")
+    await sleep(0.4)
+    print("the sender was told:", told()[-1])
+    await w.owner.act("timeout", member=w.keys["m1"], seconds=2)
+    await sleep(4)
+    print("a new device reads:", found := await read_afresh(w, "m2"))
+    return "said before" in found[0]
+
+
+async def rival_tried_once(w):
+    """Both sides of a partition rotate. A reader hears of the losing rotation before it can reach its keys."""
+    left, right, honest = (
+        ["mia", "m1"],
+        [d for d in w.devices if d not in ("mia", "m1")],
+        [i for i in range(8) if i not in w.liars],
+    )
+    for i in w.liars:
+        w.fronts[i].lie(["discard"])
+    split = w.task(
+        w.cut([(d, i) for d in left for i in honest[2:]] + [(d, i) for d in right for i in honest[:2]], "reset", 12)
+    )
+    await sleep(1)
+    for device in ("mia", "mia", "olive"):
+        await w.devices[device].act("rotate")
+    loser = next(l["event"] for l in reversed(w.record) if l["kind"] == "published" and l["dev"] == "olive")
+    await sleep(1)
+    told = await send(w.devices["m2"], "under the loser")
+    for link in [
+        link for i in w.liars for link in w.fronts[i].links
+    ]:  # The liars pass on the rotation, and not its keys.
+        for sub, filters in link.subs.items():
+            if front.matches(filters, loser):
+                link.tell("EVENT", sub, loser)
+    await split
+    for i in w.liars:
+        w.fronts[i].lie([])
+    await sleep(45)
+    reader = w.devices["m1"]
+    print(
+        "the sender was told:", told()[-1], "\nfingerprints:", {d.last["fingerprint"][:8] for d in w.devices.values()}
+    )
+    print("45 s after the last fault the reader gets:", found := await page(reader))
+    await reader.stop()
+    await reader.start()
+    await sleep(3)
+    print("after a restart:", await page(reader))
+    return "under the loser" in found["posts"]
+
+
+async def nine_rotations(w, count=9):
+    """A reader is cut off from a message's five relays, while staff rotate by hand nine times. No relay lies."""
+    split = w.task(w.cut([("m1", i) for i in range(5)] + [("m2", i) for i in range(5, 8)], "reset", 10))
+    await sleep(0.5)
+    await send(w.devices["m2"], "missed")
+    await sleep(1)
+    for _ in range(count):
+        await w.owner.act("rotate")
+        await sleep(0.4)
+    await split
+    await sleep(40)
+    shown = [post["text"] for l in w.record if l["kind"] == "shown" and l["dev"] == "m1" for post in l["posts"]]
+    print(
+        "shown live:",
+        shown,
+        "gaps reported:",
+        sum(l["kind"] == "gap" for l in w.record),
+        "history:",
+        await page(w.devices["m1"]),
+    )
+    return "missed" in shown
+
+
+async def eight_rotations(w):
+    """The control for `nine_rotations`: the same with one rotation fewer."""
+    return await nine_rotations(w, 8)
+
+
+async def slow_connect(w):
+    """Every relay is honest and up, but connecting takes 2.5 s, as it may over Tor."""
+    await w.devices["m1"].stop(signal.SIGTERM)
+    await send(w.owner, "hello")
+    await sleep(1)
+    w.task(w.cut([("m1", i) for i in range(8)], "stall", 2.5))
+    print("read --timeout 60s:", found := await w.devices["m1"].read("general", "--timeout", "60s"))
+    return found[0] == 0 and [post["text"] for post in found[1]] == ["hello"]
+
+
+async def removed_while_down(w, lie, relays):
+    """A sender is killed, banned and restarted. It must not be told that a message that others saw was refused."""
+    ann = w.devices["m1"]
+    for i in relays:
+        w.fronts[i].lie([lie])
+    told = await send(ann, "last words")
+
+    def shown():
+        return any(
+            l["kind"] == "shown" and l["dev"] == "m3" and l["posts"][0]["text"] == "last words" for l in w.record
+        )
+
+    assert await w.until(shown, 30), "another member must be shown the message"
+    await sleep(0.5)
+    await ann.stop()
+    for i in relays:
+        w.fronts[i].lie([])
+    print("before it is killed, the sender was told:", told(), "\nban:", await w.owner.act("ban", "m1"))
+    await sleep(2)
+    await ann.start()
+    assert await w.until(lambda: ann.state.get("membership") == "banned", 30), "the sender must learn of the ban"
+    await sleep(10)
+    print("in all, the sender was told:", told())
+    return not any(line["state"] == "refused" for line in told())
+
+
+async def saved_then_refused(w):
+    """A message is saved on three relays alone. Its sender is killed, banned and restarted."""
+    return await removed_while_down(w, "ignore", range(3, 8))
+
+
+async def refused_but_shown(w):
+    """A message reaches every relay, and no acknowledgement comes back. Its sender is killed, banned and restarted."""
+    return await removed_while_down(w, "no_acks", range(8))
+
+
+async def void_ban(w):
+    """A moderator's ban and rotation race their demotion. A command sends under that rotation, and then exits."""
+    left, right, honest = (
+        ["mia", "m1"],
+        [d for d in w.devices if d not in ("mia", "m1")],
+        [i for i in range(8) if i not in w.liars],
+    )
+    for i in w.liars:
+        w.fronts[i].lie(["frozen", "discard"])
+    await w.devices["m1"].stop()
+    split = w.task(
+        w.cut([(d, i) for d in left for i in honest[2:]] + [(d, i) for d in right for i in honest[:2]], "reset", 25)
+    )
+    await sleep(1)
+    print(
+        "demote:",
+        await w.owner.act("demote", "mia"),
+        "ban:",
+        await w.devices["mia"].act("ban", "m2"),
+        await w.devices["mia"].act("rotate"),
+    )
+    print("send:", await w.devices["m1"].cli("send", "general", "meanwhile"))
+    await split
+    await sleep(15)
+    for who in ("m3", "m2"):
+        print(who, (await w.devices[who].cli("status"))[1]["membership"], "reads:", found := await read_afresh(w, who))
+    return "meanwhile" in found[0]
+
+
+async def bury(w, event, count=5000):
+    """Publishes on all eight relays a page of junk with an event's tags and date, and lower ids. It takes no key."""
+    tries = (front.signed(event, content=f"{n:08}") for n in range(10_000_000))
+    junk = list(itertools.islice((e for e in tries if e["id"] < event["id"]), count))
+    taken = await asyncio.gather(*(publish(f.backend, junk) for f in w.fronts))
+    print(f"junk: {sum(taken) // 8} events on each relay, {len(front.dump(junk)) / 1e6:.1f} MB")
+
+
+async def buried_message(w):
+    """Somebody who has seen one envelope, such as any relay's operator, floods its second. No relay lies."""
+    await stop_all(device for device in w.devices.values() if device is not w.owner)
+    for text in ("one", "two", "three"):
+        told = await send(w.owner, text)
+        await sleep(1.5)
+        if text == "two":
+            target = next(l["event"] for l in reversed(w.record) if l["kind"] == "published")
+            print("two:", told()[-1])
+    await bury(w, target)
+    for _ in range(2):
+        code, posts, warnings = await w.devices["m1"].read("general")
+        print("a member who was away reads:", code, texts := [post["text"] for post in posts], repr(warnings))
+    await w.devices["m3"].start()
+    await sleep(3)
+    print("and in the app:", await page(w.devices["m3"]))
+    return "two" in texts
+
+
+async def buried_key(w):
+    """The same flood as in `buried_message`, against the keys of a rotation.
+
+    A member who was away returns, first with no steward online and then with one.
+    """
+    await stop_all(w.devices.values())
+    before = len(w.hoard)
+    await w.owner.cli("ban", "m2")
+    ban, *pieces, rotation = w.hoard[before:]
+    for piece in pieces:
+        await bury(w, piece)
+
+    async def returns(who):
+        device, began = w.devices[who], w.now()
+        await device.start()
+        ready = await w.until(lambda: device.state.get("caughtUp") and not device.state["hold"], 45)
+        print(
+            who,
+            f"could send after {w.now() - began:.1f} s"
+            if ready
+            else f"is still held after 45 s: {device.state['hold']}",
+        )
+        await device.stop()
+        return ready and w.now() - began < 10
+
+    alone = await returns("m1")
+    await w.owner.start()
+    await sleep(3)
+    return await returns("m3") and alone

@@ -1,0 +1,66 @@
+"""Plots in which a banned account got round its ban. Each returns whether the promise held."""
+
+import asyncio
+import shutil
+import signal
+from asyncio import sleep
+
+from steps import stop_all
+
+
+async def stale_on_start(w):
+    """Two honest relays are down for a ban. Later all eight are up, but the three that hold it are 100 ms slower."""
+    honest = [i for i in range(8) if i not in w.liars]
+    await stop_all(w.devices.values())
+    for i in w.liars:
+        w.fronts[i].lie(["discard"])
+    for i in honest[:2]:
+        w.relays[i].kill()
+    print("ban:", (await w.owner.cli("ban", "m2"))[:2])
+    await asyncio.gather(*map(w.start_relay, honest[:2]))
+    for i in honest[2:]:
+        w.fronts[i].latency = 0.1
+    await sleep(20)
+    print("20 s later, send:", sent := await w.devices["m1"].cli("send", "general", "behind their back"))
+    code, posts, warnings = await w.devices["m2"].read("general")
+    print("the banned member reads:", texts := [post["text"] for post in posts], repr(warnings))
+    return sent[0] == 0 and not texts
+
+
+async def restored_unban(w):
+    """A backup of the owner's home is made while an unban is queued, and is restored after the member is re-banned."""
+    owner, bans = w.owner, lambda: w.devices["m1"].call("banned", offset=0, limit=9)
+    await owner.stop(signal.SIGTERM)
+    await owner.cli("ban", "m2")
+    offline = w.task(w.cut([("olive", i) for i in range(8)], "reset", 6))
+    print("unban:", (await owner.cli("unban", "m2", "--timeout", "1s"))[:2])
+    shutil.copytree(owner.home, owner.home + ".old")
+    await offline
+    await owner.cli("status")
+    print("ban again:", (await owner.cli("ban", w.keys["m2"]))[:2])
+    await sleep(1)
+    print("banned:", len((await bans())["result"]["people"]))
+    shutil.rmtree(owner.home)
+    shutil.move(owner.home + ".old", owner.home)
+    print("`moot status` on the restored home warns:", repr((await owner.cli("status"))[2]))
+    await sleep(2)
+    print("banned:", left := len((await bans())["result"]["people"]))
+    return left == 1
+
+
+async def rejoin_by_own_invite(w):
+    """A banned moderator and a kicked one each come back as a new identity, through an invite that they made."""
+    links = {}
+    for who in ("mia", "moe"):
+        links[who] = (await w.devices[who].cli("invite", "--never-expires"))[1]["link"]
+    await sleep(1)
+    print("ban:", (await w.owner.cli("ban", "mia", "--now"))[:2])
+    print("kick:", await w.owner.act("kick", "moe"))
+    print("send:", (await w.devices["m1"].cli("send", "general", "glad they are gone"))[:2])
+    disguised = [await w.device(who + "-again", who + "-again", link) for who, link in links.items()]
+    honest = await w.device("newcomer", "newcomer", w.link)
+    assert await w.until(lambda: honest.state.get("membership") == "member", 30), "the owner's invite must still work"
+    await sleep(5)
+    print("they are:", states := [device.state["membership"] for device in disguised])
+    print("and read:", read := [(await device.read("general"))[:2] for device in disguised])
+    return "member" not in states and "glad they are gone" not in str(read)

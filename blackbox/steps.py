@@ -1,0 +1,77 @@
+"""Steps that several plots share. Here and in the plots, `w` is the `world.World`."""
+
+import asyncio
+import json
+import signal
+
+import front
+import ws
+from device import Device
+
+BATCH = 500  # Events sent on one connection, which keeps within the relay's default rate limit.
+
+
+async def new_device(w, who):
+    """A new home that holds only the identity key."""
+    device = Device(w, f"{who}-{len(w.owners)}", who)
+    await device.init()
+    return device
+
+
+async def read_afresh(w, who, channel="general"):
+    """What a new home with only the identity key reads, and its warnings."""
+    device = await new_device(w, who)
+    await device.cli("recover", w.address)
+    _, posts, warnings = await device.read(channel)
+    return [post["text"] for post in posts], warnings
+
+
+async def send(device, text, channel="general"):
+    """Sends through the app. Returns a function that lists what the app has reported about the message so far."""
+    name = (await device.call("send", channel=device.world.channels[channel], text=text))["result"]
+    return lambda: [
+        {k: l[k] for k in ("t", "state", "acks", "reason") if k in l}
+        for l in device.world.record
+        if l["kind"] == "delivery" and l["id"] == name
+    ]
+
+
+async def page(device):
+    """The app's newest page of #general, fetched from the relays."""
+    found = (
+        await device.call("posts", channel=device.world.channels["general"], anchor="newest", limit=100, fetch=True)
+    )["result"]
+    return {**found, "posts": [post["text"] for post in found["posts"]]}
+
+
+def outcome(answer):
+    """A command's exit code and warnings, without its result."""
+    return answer[0], answer[2]
+
+
+async def stop_all(devices):
+    await asyncio.gather(*(device.stop(signal.SIGTERM) for device in devices))
+
+
+async def publish(url, events):
+    """Publishes straight to a relay, as anyone may. Returns how many events it accepted."""
+
+    async def batch(events):
+        relay = await ws.connect(url)
+        for event in events:
+            relay.send(front.dump(["EVENT", event]))
+        accepted = sum([json.loads(await relay.receive())[2] for _ in events])
+        relay.close()
+        return accepted
+
+    return sum(await asyncio.gather(*(batch(events[at : at + BATCH]) for at in range(0, len(events), BATCH))))
+
+
+async def query(url, wanted):
+    """The events that a relay holds for one filter."""
+    relay, events = await ws.connect(url), []
+    relay.send(front.dump(["REQ", "q", wanted]))
+    while (frame := json.loads(await relay.receive()))[0] == "EVENT":
+        events.append(frame[2])
+    relay.close()
+    return events
