@@ -14,11 +14,13 @@ use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Lane, Links, Search, SearchId};
+use crate::rotation_reach::RotationReach;
 use crate::{Event, Outcome, Refusal, Task};
 
 #[derive(Debug, Default, Clone)]
 struct Proof {
-    search: Option<SearchId>,
+    /// With the rotation that it asks for.
+    search: Option<(SearchId, EventId)>,
     failures: u32,
     due: Duration,
     /// When to pass the rotation on, if nobody else has by then.
@@ -51,10 +53,7 @@ enum Copying {
 #[derive(Debug, Default)]
 pub struct Audit {
     proofs: Vec<Proof>,
-    /// The epoch that we last thought of checking for on every relay, and when to do so.
-    checked: Option<EventId>,
-    check_at: Option<Duration>,
-    check: Option<(SearchId, EventId)>,
+    pub reach: RotationReach,
     records: Vec<Record>,
     /// A search for the genesis, and one for each of some recent events.
     audit: Vec<SearchId>,
@@ -137,8 +136,10 @@ impl Audit {
         let Some(epoch) = core.authority.epoch(Scope::Community) else { return };
         let unfilled = core.net.take_unfilled();
         self.give_up(core, unfilled);
+        for (rotation, lacking) in self.reach.drive(core) {
+            self.pass_on(core, rotation, lacking);
+        }
         self.prove(core, epoch, place_in_line);
-        self.check_new_epoch(core, epoch);
         if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && !self.demand_begun) {
             self.audit(core, epoch, turn);
         }
@@ -152,7 +153,10 @@ impl Audit {
     fn prove(&mut self, core: &mut Core, epoch: EventId, place_in_line: Option<u32>) {
         let (unproven, mut lacking) = (core.net.unproven(), Links::default());
         for (link, proof) in self.proofs.iter_mut().enumerate() {
-            if let Some(found) = proof.search.and_then(|search| core.net.finished(search)) {
+            if let Some((search, rotation)) = proof.search
+                && let Some(found) = core.net.finished(search)
+            {
+                self.reach.note_shown(rotation, found.holders);
                 core.net.proved(found.holders);
                 core.net.stirred = true;
                 let due = core.io.now + core.io.backoff(PROVE_AGAIN, proof.failures);
@@ -182,28 +186,10 @@ impl Audit {
                     *proof = Proof::default();
                 }
             } else if proof.search.is_none() && core.io.due(proof.due) {
-                proof.search = Some(look_for(core, epoch, Links::only(link)));
+                proof.search = Some((look_for(core, epoch, Links::only(link)), epoch));
             }
         }
         self.pass_on(core, epoch, lacking);
-    }
-
-    /// A few members see to it that every relay has a new rotation, in case its signer could not.
-    fn check_new_epoch(&mut self, core: &mut Core, epoch: EventId) {
-        if self.checked.replace(epoch).is_some_and(|earlier| earlier != epoch) && core.settled {
-            let wait = core.crowd_delay(Duration::MAX);
-            self.check_at = (wait < ROTATION_CHECKERS).then_some(core.io.now + RUMOUR + wait * 10);
-        }
-        if self.check_at.is_some_and(|time| core.io.due(time)) && self.check.is_none() {
-            self.check_at = None;
-            self.check = Some((look_for(core, epoch, core.net.open()), epoch));
-        }
-        if let Some((search, epoch)) = self.check
-            && let Some(found) = core.net.finished(search)
-        {
-            self.check = None;
-            self.pass_on(core, epoch, found.answered.without(found.holders));
-        }
     }
 
     fn pass_on(&mut self, core: &mut Core, epoch: EventId, lacking: Links) {

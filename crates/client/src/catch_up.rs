@@ -14,6 +14,7 @@ use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Place, Tag};
 
 use crate::core::Core;
+use crate::first_answers::FirstAnswers;
 use crate::limits::*;
 use crate::log::Log;
 use crate::net::{Lane, Links, Search, SearchId};
@@ -39,6 +40,7 @@ struct Pass {
 
 #[derive(Debug, Default)]
 pub struct CatchUp {
+    pub first_answers: FirstAnswers,
     pass: Option<Pass>,
     /// Passes in a row that found nothing.
     fruitless: u32,
@@ -119,7 +121,10 @@ impl CatchUp {
             core.settled = true;
             core.net.stirred = true;
         }
-        if self.held_up_by.is_empty() && (!gap || self.fruitless > 0) && core.is_fresh() {
+        self.first_answers.drive(core);
+        if !self.first_answers.is_complete() {
+            self.whole_at = None;
+        } else if self.held_up_by.is_empty() && (!gap || self.fruitless > 0) && core.is_fresh() {
             self.whole_at = Some(core.io.now);
         }
         let searched = !gap || self.stalled;

@@ -212,8 +212,12 @@ impl Client {
     }
 
     pub(crate) fn advance(&mut self, now: Now) {
+        let was_suspended = now.elapsed >= self.core.io.timeout().max(self.core.io.now) + FRESH;
         if let Some(jump_ms) = self.core.io.advance(now) {
             self.core.net.clock_jumped(jump_ms, &mut self.core.io);
+        }
+        if was_suspended {
+            self.catch_up.first_answers.restart(&mut self.core);
         }
     }
 
@@ -336,7 +340,8 @@ impl Client {
         self.standing.drive(core, hold == Some(Hold::AwaitingRotation));
 
         // What is signed from here on is news for the next round.
-        let ready = fresh && !self.catch_up.is_behind(core);
+        let ready =
+            fresh && !self.catch_up.is_behind(core) && self.catch_up.first_answers.is_complete();
         let (signer, epochs, pieces, junk) =
             (&mut self.signer, &mut self.epochs, &mut self.pieces, &mut self.reader.junk);
         self.steward.drive(core, Tools { signer, epochs, pieces, junk, ready });
@@ -363,7 +368,7 @@ impl Client {
         let reached = core.net.open().count();
         if reached < core.quorum {
             Some(Hold::Offline { reached, needed: core.quorum })
-        } else if self.catch_up.is_behind(core) || !core.has_read_since(Duration::ZERO) {
+        } else if self.catch_up.is_behind(core) || !self.catch_up.first_answers.is_complete() {
             Some(Hold::CatchingUp)
         } else if !core.is_member() {
             Some(Hold::NotAdmitted)
@@ -408,6 +413,7 @@ impl Client {
             hold: self.hold(),
             epoch: authority.epoch(Scope::Community),
             awaiting_lockout: authority.awaiting_lockout(),
+            rotation_reach: self.audit.reach.status(&self.core),
             held_up_by: self.catch_up.held_up_by.clone(),
             unsaved: self.unsaved(),
             busy: self.is_busy(),

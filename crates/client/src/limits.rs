@@ -164,6 +164,8 @@ pub const LONGEST_SEARCH: Duration = secs(60);
 pub const SAVED_ACKS: usize = 3;
 /// A relay counts toward the quorum if it has shown everything up to this long ago. The promise is 10 s.
 pub const FRESH: Duration = secs(8);
+/// After starting or reconnecting, how long the other relays in reach have to answer once a quorum has.
+pub const SLOWER_RELAYS_WAIT: Duration = secs(2);
 /// A client that may send probes a relay that it has not heard from in this long.
 pub const REFRESH: Duration = secs(5);
 /// One that has not answered for this long is about to stop counting, so no other is spared on its account.
@@ -180,7 +182,8 @@ pub const RECALL: Duration = secs(60);
 pub const CONTROL_LIFETIME: Duration = secs(60);
 /// How long a control event may go unsaved before it gets a new envelope.
 pub const CONTROL_RETRY: Duration = secs(20);
-/// Times that a saved message is sealed again to reach a majority, in case its first three relays lied.
+/// Times that a saved message is sealed again for relays that are talking to us but do not take it. Attempts that fail
+/// because relays went out of reach are not counted.
 pub const RESEALS_AFTER_SAVED: u32 = 3;
 /// Events and bytes awaiting one relay's acknowledgement.
 pub const WINDOW: (usize, usize) = (256, 1 << 20);
@@ -360,7 +363,13 @@ pub const STAFF_IN_LINKS: usize = 3;
 
 /// The first and the longest wait before asking a relay again to show the current rotation.
 pub const PROVE_AGAIN: (Duration, Duration) = (ms(50), secs(8));
-/// Members whose random delay falls within this check that every relay has a new rotation: about eight of them.
-pub const ROTATION_CHECKERS: Duration = ms(40);
+/// How long a new rotation has to reach a relay from its signer, before anyone else passes it on.
+pub const ROTATION_ARRIVES: Duration = secs(2);
+/// How soon staff ask which relays hold a new rotation. The wait doubles while some do not.
+pub const STAFF_ROTATION_CHECK: Duration = ms(100);
+/// The longest wait before a relay that has not shown the current rotation is asked and offered it again.
+pub const LONGEST_ROTATION_CHECK: Duration = secs(600);
+/// Stretches the members' random delays before that check, so that about twenty ask each second in any community.
+pub const ROTATION_CHECK_SPREAD: u32 = 10;
 /// The newest events copied to a relay that has the start of the log and not its end.
 pub const REFILL_BEHIND: usize = 2_000;

@@ -42,7 +42,11 @@ hold: Hold | null, caughtUp: boolean, relays: Array<string>, relaysReached: numb
 /**
  * Accounts that have left or been removed, but can still read until the key changes.
  */
-awaitingLockout: number, heldUpBy: Array<Person>, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
+awaitingLockout: number, 
+/**
+ * Set while too few relays have confirmed the current key for a lockout to be certain.
+ */
+keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
 /**
  * How many relays a sender must be caught up with, or 0 for a majority.
  */
@@ -236,4 +240,10 @@ export type Lockout = {
 /**
  * Banned accounts that still hold the current key.
  */
-silenced: number, lockedOut: number, };
+silenced: number, 
+/**
+ * Those that do not, while too few relays have confirmed that key for every sender to be sure to learn of it.
+ */
+unconfirmed: number, lockedOut: number, };
+
+export type KeyReach = { holders: number, needed: number, relays: number, };

@@ -152,7 +152,8 @@ function Selection({ onBanned }: { onBanned(): void }) {
 function Lockout({ bans }: { bans: number }) {
   const community = useCommunity();
   const ask = useAsk();
-  const { silenced = 0, lockedOut = 0 } = useQuery("lockout", {}).data ?? {};
+  const { silenced = 0, unconfirmed = 0, lockedOut = 0 } = useQuery("lockout", {}).data ?? {};
+  const reach = community.keyUnconfirmed;
   const stages = useRef<HTMLDivElement>(null);
   useEffect(() => {
     if (bans > 0) stages.current?.scrollIntoView();
@@ -176,9 +177,16 @@ function Lockout({ bans }: { bans: number }) {
         <p className="card padded" data-state={silenced > 0 ? "waiting" : undefined}>
           <strong>{number(silenced)}</strong> silenced, but can still read
         </p>
-        <p className="card padded" data-state={silenced === 0 && lockedOut > 0 ? "good" : undefined}>
-          <strong>{number(lockedOut)}</strong> banned and locked out
-        </p>
+        {unconfirmed > 0 && reach ? (
+          <p className="card padded" data-state="waiting">
+            <strong>{number(unconfirmed)}</strong> banned, but only {reach.holders} of {reach.relays} relays have
+            confirmed the new key. A lockout is certain with {reach.needed}.
+          </p>
+        ) : (
+          <p className="card padded" data-state={silenced === 0 && lockedOut > 0 ? "good" : undefined}>
+            <strong>{number(lockedOut)}</strong> banned and locked out
+          </p>
+        )}
       </div>
     </Section>
   );

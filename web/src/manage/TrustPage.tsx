@@ -74,7 +74,7 @@ function Fingerprint({ trust: { fingerprint, actions } }: { trust: Trust }) {
 }
 
 function CurrentKey({ trust: { epoch, epochAt, epochBy, address } }: { trust: Trust }) {
-  const { awaitingLockout, hold, membership } = useCommunity();
+  const { awaitingLockout, keyUnconfirmed, hold, membership } = useCommunity();
   return (
     <Section
       title="The current key"
@@ -100,6 +100,15 @@ function CurrentKey({ trust: { epoch, epochAt, epochBy, address } }: { trust: Tr
             : "Members only"}
           {(membership !== "member" || hold?.kind === "noKey") && ". You do not hold it"}
         </dd>
+        {keyUnconfirmed && (
+          <>
+            <dt>Confirmed by</dt>
+            <dd>
+              Only {keyUnconfirmed.holders} of {keyUnconfirmed.relays} relays so far. Until {keyUnconfirmed.needed} have
+              it, a member who cannot reach them may still use the key before it.
+            </dd>
+          </>
+        )}
         <dt>Address</dt>
         <dd>
           <CopyButton text={address}>Copy address</CopyButton>

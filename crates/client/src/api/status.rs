@@ -1,6 +1,8 @@
 //! How the client stands.
 
-use folkmoot_protocol::ids::{EventId, InviteId, MemberKey};
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::ids::{EventId, InviteId, MemberKey, Scope};
 
 use super::Hold;
 
@@ -14,6 +16,8 @@ pub struct Status {
     pub epoch: Option<EventId>,
     /// Removed accounts that are silenced but can still read, until the next rotation.
     pub awaiting_lockout: usize,
+    /// How many relays hold the current rotation of each scope that the member is in.
+    pub rotation_reach: BTreeMap<Scope, Reach>,
     /// Staff whose events are holding sends up.
     pub held_up_by: Vec<MemberKey>,
     /// Messages and staff work not yet saved.
@@ -23,6 +27,28 @@ pub struct Status {
     /// A steward that may rotate, other than this device, has lately said that it is online. Only staff know.
     pub steward_online: bool,
     pub relays: Vec<RelayStatus>,
+}
+
+/// How many relays have said that they hold a rotation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Reach {
+    pub holders: usize,
+    /// So many that any sender's quorum includes an honest one, even if just under half of the relays lie. Where no
+    /// number is enough for that, it is all of them.
+    pub needed: usize,
+    pub relays: usize,
+}
+
+impl Reach {
+    pub(crate) fn new(holders: usize, relays: usize, quorum: usize) -> Self {
+        let liars = relays.saturating_sub(1) / 2;
+        Self { holders, needed: (relays.saturating_sub(quorum) + liars + 1).min(relays), relays }
+    }
+
+    /// Whether it is right to say that those whom the rotation leaves out can read nothing new.
+    pub fn locks_out(self) -> bool {
+        self.holders >= self.needed
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -303,8 +303,9 @@ impl Outbox {
                 self.flights.push(flight);
                 continue;
             }
-            // The first three to acknowledge may all be liars, so a message is let go only at a majority, if one is in reach.
-            let reach = core.net.majority().min(core.net.open().count());
+            // The first three to acknowledge may all be liars, so a message is let go only at a majority. Fewer will do
+            // only where the community has chosen to talk with fewer in reach, and no more are.
+            let reach = core.net.open().count().max(core.quorum).min(core.net.majority());
             if saved
                 && (flight.prompt_acks >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED)
             {
@@ -321,7 +322,8 @@ impl Outbox {
                 }
             } else {
                 core.net.withdraw(&flight.envelope);
-                flight.intent.reseals += u32::from(saved);
+                let had_its_chance = core.net.heard_after(flight.sealed).count() >= reach;
+                flight.intent.reseals += u32::from(saved && had_its_chance);
                 flight.intent.timeouts += u32::from(expired && !saved);
                 again.push(flight.intent);
             }

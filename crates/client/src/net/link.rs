@@ -244,7 +244,12 @@ impl Link {
 
     /// Whether it has shown the newest rotation that we knew, and every control event that it had at `time`.
     pub fn vouches_since(&self, time: Duration) -> bool {
-        self.shown && matches!(self.vetting, Vetting::Done) && self.fresh >= Some(time)
+        self.shown && self.has_answered_since(time)
+    }
+
+    /// Whether it has shown every control event that it had at `time`.
+    pub fn has_answered_since(&self, time: Duration) -> bool {
+        matches!(self.vetting, Vetting::Done) && self.fresh >= Some(time)
     }
 
     /// It has failed so often that the waits between attempts have stopped growing.

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::wire::{
     Envelope, EnvelopeError, FromRelay, NostrId, Received, ShortId, Tag,
 };
@@ -96,6 +96,8 @@ pub struct Net {
     expiries: BTreeSet<(Duration, NostrId)>,
     /// Envelopes that a relay will never take, for whoever can make new ones, and whether each was a copy.
     pub refused: Vec<(usize, Envelope, bool)>,
+    /// Rotations that we have published, each with a relay that has just acknowledged it.
+    pub rotation_acks: Vec<(EventId, usize)>,
     /// During a refill that the member asked for, how many relays each copy must reach.
     pub copies_needed: Option<usize>,
     unfilled: Links,
@@ -132,6 +134,7 @@ impl Net {
             publications: Map::default(),
             expiries: BTreeSet::new(),
             refused: Vec::new(),
+            rotation_acks: Vec::new(),
             copies_needed: None,
             unfilled: Links::default(),
             attentive_until: Duration::ZERO,
@@ -154,6 +157,7 @@ impl Net {
         (self.wants, self.last_primary) = (Wants::default(), None);
         self.searches.clear();
         self.refused.clear();
+        self.rotation_acks.clear();
         self.retarget_publications();
         self.reorder();
     }
@@ -186,6 +190,16 @@ impl Net {
             State::Connecting { since, .. } => !link.is_expected() || io.due(since + STRAGGLERS.0),
             State::Open { since, .. } => link.fresh.is_some() || io.due(since + STRAGGLERS.0),
         })
+    }
+
+    /// Whether every relay that is connected, or is being connected to, has shown the control events that it had at `time`.
+    pub fn all_in_reach_answered(&self, time: Duration) -> bool {
+        self.links.iter().all(|link| link.connection().is_none() || link.has_answered_since(time))
+    }
+
+    /// The relays that have sent us anything after `time`, and are still connected.
+    pub fn heard_after(&self, time: Duration) -> Links {
+        self.links_where(|link| link.is_open() && link.last_heard > time)
     }
 
     /// The relays that have shown their newest control events on this connection.

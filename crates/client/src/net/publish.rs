@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{Envelope, NostrId};
 
 use super::link::Links;
@@ -19,6 +20,8 @@ pub struct Publication {
     /// When to stop offering it. `None` while someone is waiting for its acknowledgements.
     expires: Option<Duration>,
     purpose: Purpose,
+    /// The rotation in the envelope, if its acknowledgements are to be reported.
+    rotation: Option<EventId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,6 +64,11 @@ impl Net {
         self.offer(envelope, Purpose::Copy, links, Some(io.now + lifetime));
     }
 
+    /// Has the acknowledgements of an envelope that is being published appear in `rotation_acks`.
+    pub fn report_rotation_acks(&mut self, envelope: NostrId, rotation: EventId) {
+        self.publications.entry(envelope).and_modify(|each| each.rotation = Some(rotation));
+    }
+
     pub fn is_copying(&self) -> bool {
         self.publications.values().any(|each| each.purpose == Purpose::Copy)
     }
@@ -100,6 +108,7 @@ impl Net {
             refused: none,
             expires,
             purpose,
+            rotation: None,
         });
         if publication.purpose == Purpose::Copy {
             publication.expires = publication.expires.max(expires);
@@ -228,6 +237,7 @@ impl Net {
         let Some(publication) = self.publications.get_mut(&id) else { return };
         if accepted {
             publication.acks.add(index);
+            self.rotation_acks.extend(publication.rotation.map(|rotation| (rotation, index)));
             // The rest may be liars, and are not waited for so long.
             let soon = io.now + COPY_LIFETIME.0;
             if publication.purpose == Purpose::Copy

@@ -119,10 +119,11 @@ impl Signer {
                 let offset = core.authority.offset(event.id()).unwrap_or(0);
                 let (publisher, rng) = core.as_staff();
                 let envelope = publisher.control(event, offset, rng);
-                *sent = Some((
-                    core.net.publish(Lane::Control, envelope, &core.io),
-                    core.io.now + CONTROL_RETRY,
-                ));
+                let envelope = core.net.publish(Lane::Control, envelope, &core.io);
+                if let Action::Rotate { .. } = event.action() {
+                    core.net.report_rotation_acks(envelope, event.id());
+                }
+                *sent = Some((envelope, core.io.now + CONTROL_RETRY));
             }
             true
         });

@@ -12,6 +12,7 @@ mod outsiders;
 mod patience;
 mod relays;
 mod returning;
+mod sending;
 mod staff;
 mod strain;
 mod talkers;

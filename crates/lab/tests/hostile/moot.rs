@@ -37,6 +37,8 @@ pub struct Member {
     pub events: Vec<Event>,
     /// What it wrote to its control log on disk.
     pub log: Vec<Arc<ControlEvent>>,
+    /// Its other records on disk.
+    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub running: bool,
     pub received_bytes: usize,
     /// How long frames take to reach it.
@@ -66,6 +68,14 @@ pub struct Moot {
     pub rng: ChaCha20Rng,
     pub tamper: Tamper,
     pub boast: Boast,
+    /// The relays that acknowledge every event and store none.
+    pub discarding: Vec<usize>,
+    /// How many events those have been sent.
+    pub discarded: usize,
+    /// The relays to which every event is lost on the way.
+    pub swallowing: Vec<usize>,
+    /// How much longer the frames of some relays take to reach a member.
+    pub relay_lag: BTreeMap<usize, Duration>,
     /// The member, connection and relay of each link.
     links: Vec<(usize, Connection, usize)>,
     numbers: BTreeMap<(usize, Connection), usize>,
@@ -103,6 +113,10 @@ impl Moot {
             rng: ChaCha20Rng::seed_from_u64(0),
             tamper: Box::new(|passing| vec![passing.frame]),
             boast: Box::new(|_, _| {}),
+            discarding: Vec::new(),
+            discarded: 0,
+            swallowing: Vec::new(),
+            relay_lag: BTreeMap::new(),
             links: Vec::new(),
             numbers: BTreeMap::new(),
             elapsed: Duration::ZERO,
@@ -132,6 +146,7 @@ impl Moot {
             client,
             events: Vec::new(),
             log: Vec::new(),
+            records: BTreeMap::new(),
             running: true,
             received_bytes: 0,
             lag: Duration::ZERO,
@@ -156,6 +171,12 @@ impl Moot {
 
     /// Starts a member's client again from its log, with none of its other records.
     pub fn restart(&mut self, member: usize) {
+        self.members[member].records.clear();
+        self.restart_with_records(member);
+    }
+
+    /// Starts a member's client again from everything on its disk.
+    pub fn restart_with_records(&mut self, member: usize) {
         let mut log = Authority::new(self.address.community);
         self.members[member].log.iter().for_each(|event| _ = log.insert(event.clone()));
         for (link, &(_, _, relay)) in
@@ -164,7 +185,8 @@ impl Moot {
             self.relays[relay].iter_mut().for_each(|relay| relay.disconnect(link));
         }
         self.members[member].on_the_way.clear();
-        let saved = Saved { log: Arc::new(log), records: Vec::new() };
+        let records = self.members[member].records.clone().into_iter().collect();
+        let saved = Saved { log: Arc::new(log), records };
         let client = Client::open(self.now(), setup(member), self.address.clone(), saved).unwrap();
         (self.members[member].client, self.members[member].running) = (client, true);
     }
@@ -328,30 +350,46 @@ impl Moot {
     fn send(&mut self, relay: usize, link: usize, cause: &str) {
         let date = self.unix_s();
         let Some(server) = &mut self.relays[relay] else { return };
+        let event = cause.strip_prefix(r#"["EVENT",{"id":""#);
+        if event.is_some() && self.swallowing.contains(&relay) {
+            return;
+        }
+        if let Some(event) = event.filter(|_| self.discarding.contains(&relay)) {
+            self.discarded += 1;
+            if let Some(&(member, connection, _)) = self.links.get(link) {
+                let ok = format!(r#"["OK","{}",true,""]"#, &event[..64]);
+                self.deliver(relay, member, connection, ok);
+            }
+            return;
+        }
         for reply in server.handle(date, link, cause).unwrap() {
             if let Some(&(member, connection, _)) = self.links.get(reply.link)
                 && self.members[member].running
             {
                 for frame in (self.tamper)(Passing { relay, member, cause, frame: reply.frame }) {
-                    self.deliver(member, connection, frame);
+                    self.deliver(relay, member, connection, frame);
                 }
             }
         }
     }
 
-    fn deliver(&mut self, member: usize, connection: Connection, frame: String) {
+    fn deliver(&mut self, relay: usize, member: usize, connection: Connection, frame: String) {
         let (now, member) = (self.now(), &mut self.members[member]);
         member.received_bytes += frame.len();
-        match member.lag {
+        match member.lag + self.relay_lag.get(&relay).copied().unwrap_or_default() {
             Duration::ZERO => member.client.handle_frame(now, connection, &frame),
-            lag => member.on_the_way.push_back((now.elapsed + lag, connection, frame)),
+            lag => {
+                let due = now.elapsed + lag;
+                let place = member.on_the_way.partition_point(|(other, ..)| *other <= due);
+                member.on_the_way.insert(place, (due, connection, frame));
+            }
         }
     }
 
     /// Has a relay say something unasked.
     pub fn inject(&mut self, relay: usize, member: usize, frame: String) {
         let link = self.links.iter().rfind(|link| (link.0, link.2) == (member, relay)).unwrap();
-        self.deliver(member, link.1, frame);
+        self.deliver(relay, member, link.1, frame);
     }
 
     /// Takes a relay down. Put it back in `relays` to bring it up again.
@@ -437,7 +475,13 @@ impl Moot {
                 }
                 Output::Store(Write::Control(event)) => self.members[member].log.push(event),
                 Output::Event(event) => self.members[member].events.push(event),
-                Output::Disconnect(_) | Output::Store(_) => {}
+                Output::Store(Write::Put { key, value }) => {
+                    self.members[member].records.insert(key, value);
+                }
+                Output::Store(Write::Delete { key }) => {
+                    self.members[member].records.remove(&key);
+                }
+                Output::Disconnect(_) => {}
             }
         }
     }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use folkmoot_client::{Setting, StaffCommand, View};
+use folkmoot_client::{Reach, Setting, StaffCommand, Status, View};
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_runtime::names;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::roster::Raid;
 use super::settings::{Switch, since_now};
@@ -16,6 +16,8 @@ use super::{Session, channels, chat, time};
 
 /// A steward rotates this soon after a lone removal. If it does not, it is gathering a wave into one rotation.
 const STEWARD_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the slower relays have to confirm a rotation, before the command reports how many did.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -160,17 +162,43 @@ pub async fn remove(
 ) -> Result<()> {
     let community = &session.community;
     let events = session.save([removal]).await?;
-    let locked_out =
-        lock_out(session, scope, if now { Urgency::Now } else { Urgency::Ours }).await?;
-    let text = match locked_out {
-        true => "The key has been changed, so they can read nothing new.",
-        false => "They are silenced, and will be locked out by a steward's next change of key.",
+    let rotated = rotate(session, scope, if now { Urgency::Now } else { Urgency::Ours }).await?;
+    let reach = if rotated { confirmations(session, scope).await? } else { None };
+    let locked_out = reach.is_some_and(Reach::locks_out);
+    let text = match reach {
+        _ if locked_out => "The key has been changed, so they can read nothing new.".into(),
+        Some(Reach { holders, needed, relays }) => format!(
+            "The key has been changed, but only {holders} of {relays} relays have confirmed it, and a lockout is \
+             certain only with {needed}. Until then, a member who cannot reach those relays may still use the old key. \
+             Members who are online keep offering the new one to the others."
+        ),
+        None if rotated => {
+            "The key has been changed. You are not in that channel, so this device cannot \
+             check how many relays have it."
+                .into()
+        }
+        None => {
+            "They are silenced, and will be locked out by a steward's next change of key.".into()
+        }
     };
     let epoch = community.view().await?.authority().epoch(scope);
-    let json =
-        json!({ "state": "saved", "events": events, "locked_out": locked_out, "epoch": epoch });
+    let json = json!({
+        "state": "saved", "events": events, "rotated": rotated, "locked_out": locked_out, "epoch": epoch,
+        "confirmed_by": reach.map(|reach| reach.holders),
+    });
     session.options.show(json, format_args!("{done} {text}"));
     Ok(())
+}
+
+/// How many relays hold the current rotation, once the slower ones have had a moment.
+async fn confirmations(session: &Session<'_>, scope: Scope) -> Result<Option<Reach>> {
+    let reach = |status: &Status| status.rotation_reach.get(&scope).copied();
+    let confirmed = session.community.until(|status| reach(status).is_none_or(Reach::locks_out));
+    let status = match timeout(CONFIRMATION_PATIENCE, confirmed).await {
+        Ok(status) => status?,
+        Err(_elapsed) => session.community.status().await?,
+    };
+    Ok(reach(&status))
 }
 
 /// When to rotate rather than leave it to a steward.
@@ -184,8 +212,8 @@ enum Urgency {
     LeftOver,
 }
 
-/// Says whether the kicked and the banned are locked out.
-async fn lock_out(session: &Session<'_>, scope: Scope, urgency: Urgency) -> Result<bool> {
+/// Says whether the key has been changed since the last kick or ban.
+async fn rotate(session: &Session<'_>, scope: Scope, urgency: Urgency) -> Result<bool> {
     let (community, began) = (&session.community, Instant::now());
     loop {
         let (status, view) = (community.status().await?, community.view().await?);
@@ -215,7 +243,7 @@ pub async fn finish_removals(session: &Session<'_>) -> Result<()> {
         && status.caught_up
         && view.may(Permissions::ROTATE)
     {
-        lock_out(session, Scope::Community, Urgency::LeftOver).await?;
+        rotate(session, Scope::Community, Urgency::LeftOver).await?;
     }
     Ok(())
 }

@@ -62,7 +62,10 @@ pub async fn read(seat: &Arc<Seat>, call: ReadCall) -> Result<Value> {
                 .for_each(|at| counts[((at - since) / step) as usize] += 1);
             Ok(json!(counts))
         }
-        ReadCall::Lockout => blocking(move || json!(lockout(&now))).await,
+        ReadCall::Lockout => {
+            let status = community.status().await?;
+            blocking(move || json!(lockout(&now, &status))).await
+        }
         ReadCall::Invites => Ok(json!(invites(&now))),
         ReadCall::Applicants => {
             let applicants =
@@ -135,12 +138,16 @@ fn select(now: &Describer, selection: Selection) -> Vec<api::Member> {
     chosen.into_iter().map(|member| now.member(member)).filter(|member| member.present).collect()
 }
 
-fn lockout(now: &Describer) -> api::Lockout {
+fn lockout(now: &Describer, status: &Status) -> api::Lockout {
     let log = now.view.authority();
     let audience = log.epoch(Scope::Community).and_then(|epoch| log.audience(epoch));
     let silenced =
         audience.map_or(0, |audience| log.banned().filter(|key| audience.contains(*key)).count());
-    api::Lockout { silenced, locked_out: log.banned_count() - silenced }
+    let confirmed = status.epoch == log.epoch(Scope::Community)
+        && status.rotation_reach.get(&Scope::Community).is_some_and(|reach| reach.locks_out());
+    let left_out = log.banned_count() - silenced;
+    let locked_out = if confirmed { left_out } else { 0 };
+    api::Lockout { silenced, unconfirmed: left_out - locked_out, locked_out }
 }
 
 fn invites(now: &Describer) -> Vec<api::Invite> {

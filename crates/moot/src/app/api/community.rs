@@ -27,6 +27,8 @@ pub struct Community {
     pub applicants: usize,
     /// Accounts that have left or been removed, but can still read until the key changes.
     pub awaiting_lockout: usize,
+    /// Set while too few relays have confirmed the current key for a lockout to be certain.
+    pub key_unconfirmed: Option<KeyReach>,
     pub held_up_by: Vec<Person>,
     pub locked_down: bool,
     pub timed_out_until: Option<u64>,
@@ -37,6 +39,14 @@ pub struct Community {
     pub disk_trouble: Option<String>,
     /// Changes whenever the roster or the audit log may have.
     pub revision: u64,
+}
+
+/// How many relays have confirmed the current key, and how many it takes.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]
+pub struct KeyReach {
+    pub holders: usize,
+    pub needed: usize,
+    pub relays: usize,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, TS)]

@@ -110,5 +110,7 @@ pub struct UndoPlan {
 pub struct Lockout {
     /// Banned accounts that still hold the current key.
     pub silenced: usize,
+    /// Those that do not, while too few relays have confirmed that key for every sender to be sure to learn of it.
+    pub unconfirmed: usize,
     pub locked_out: usize,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use foldhash::HashMap;
-use folkmoot_client::{Command, Joining, Membership, Setting, Status};
+use folkmoot_client::{Command, Joining, Membership, Reach, Setting, Status};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, CommunityId, Scope};
 use folkmoot_runtime::{names, staff};
@@ -95,6 +95,7 @@ fn summary(
         _ => log.terms(me).iter().map(|term| term.permissions).collect(),
     };
     let (membership, joining) = membership(status.membership);
+    let reach = status.rotation_reach.get(&Scope::Community).filter(|reach| !reach.locks_out());
     api::Community {
         id: seat.id(),
         name: Some(view.name())
@@ -116,6 +117,11 @@ fn summary(
         members: log.member_count(Scope::Community),
         applicants,
         awaiting_lockout: status.awaiting_lockout,
+        key_unconfirmed: reach.map(|&Reach { holders, needed, relays }| api::KeyReach {
+            holders,
+            needed,
+            relays,
+        }),
         held_up_by: status.held_up_by.into_iter().map(|key| describer.person(key)).collect(),
         locked_down: number(Field::Lockdown) > 0,
         timed_out_until: names::account(view, me).timed_out_until.map(to_ms),

@@ -1,0 +1,58 @@
+//! The wait for every relay in reach, after starting or reconnecting.
+//!
+//! A quorum's answers do not prove that the client is up to date. Liars are the quickest to answer, and the rest of
+//! the first quorum may be honest relays that were down for the last ban. So the others get a moment to answer too.
+//!
+//! The wait follows the loss of a quorum, and not the loss of one relay. Otherwise a single relay could delay every
+//! message by reconnecting and saying nothing.
+
+use std::time::Duration;
+
+use crate::core::Core;
+use crate::limits::SLOWER_RELAYS_WAIT;
+
+/// An answer counts if the client asked for it at `since` or later.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FirstAnswers {
+    AwaitingQuorum { since: Duration },
+    AwaitingOthers { since: Duration, deadline: Duration },
+    Complete,
+}
+
+impl Default for FirstAnswers {
+    fn default() -> Self {
+        Self::AwaitingQuorum { since: Duration::ZERO }
+    }
+}
+
+impl FirstAnswers {
+    pub fn is_complete(self) -> bool {
+        self == Self::Complete
+    }
+
+    /// The client was suspended for so long that it must treat the connections that it still has as new.
+    pub fn restart(&mut self, core: &mut Core) {
+        *self = Self::AwaitingQuorum { since: core.io.now };
+        core.net.probe_all();
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        let since = match *self {
+            Self::AwaitingQuorum { since } | Self::AwaitingOthers { since, .. } => since,
+            Self::Complete => Duration::ZERO,
+        };
+        if !core.has_read_since(since) {
+            *self = Self::AwaitingQuorum { since };
+            return;
+        }
+        if let Self::AwaitingQuorum { .. } = self {
+            *self = Self::AwaitingOthers { since, deadline: core.io.now + SLOWER_RELAYS_WAIT };
+        }
+        if let Self::AwaitingOthers { deadline, .. } = *self
+            && (core.net.all_in_reach_answered(since) || core.io.due(deadline))
+        {
+            *self = Self::Complete;
+            core.net.stirred = true;
+        }
+    }
+}

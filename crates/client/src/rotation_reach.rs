@@ -1,0 +1,144 @@
+//! Which relays hold the current rotations, and which must be offered them again.
+//!
+//! A rotation locks somebody out only once every sender is sure to learn of it. So a client keeps asking the relays that
+//! have not shown it, for as long as the rotation is current.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_protocol::ids::{EventId, Scope};
+
+use crate::audit::look_for;
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Links, SearchId};
+use crate::{Reach, rules};
+
+#[derive(Debug, Clone, Copy)]
+enum Check {
+    Due(Duration),
+    Asking(SearchId),
+    Finished,
+}
+
+#[derive(Debug)]
+struct Tracked {
+    rotation: EventId,
+    learned_at: Duration,
+    /// The relays that have listed it when asked.
+    shown: Links,
+    /// The relays that have acknowledged our copy. Each either holds it or is a liar.
+    acknowledged: Links,
+    check: Check,
+    checks: u32,
+}
+
+#[derive(Debug, Default)]
+pub struct RotationReach(BTreeMap<Scope, Tracked>);
+
+impl RotationReach {
+    pub fn note_shown(&mut self, rotation: EventId, relays: Links) {
+        for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
+            tracked.shown = tracked.shown.with(relays);
+        }
+    }
+
+    /// For each scope that this member is in.
+    pub fn status(&self, core: &Core) -> BTreeMap<Scope, Reach> {
+        let reach = |(&scope, tracked): (&Scope, &Tracked)| {
+            let is_current = core.authority.epoch(scope) == Some(tracked.rotation);
+            let holders = tracked.shown.with(tracked.acknowledged).count();
+            (scope, Reach::new(if is_current { holders } else { 0 }, core.net.count(), core.quorum))
+        };
+        self.0.iter().map(reach).collect()
+    }
+
+    /// Gives the rotations to pass on, each with the relays that lack it.
+    pub fn drive(&mut self, core: &mut Core) -> Vec<(EventId, Links)> {
+        self.follow_epochs(core);
+        for (rotation, relay) in std::mem::take(&mut core.net.rotation_acks) {
+            for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
+                tracked.acknowledged.add(relay);
+            }
+        }
+        self.0.iter_mut().filter_map(|(&scope, tracked)| tracked.drive(core, scope)).collect()
+    }
+
+    fn follow_epochs(&mut self, core: &mut Core) {
+        let outdated = |scope: &Scope, tracked: &mut Tracked| {
+            !core.scopes.contains(scope) || core.authority.epoch(*scope) != Some(tracked.rotation)
+        };
+        let ended: BTreeMap<_, _> = self.0.extract_if(.., outdated).collect();
+        for tracked in ended.values() {
+            if let Check::Asking(search) = tracked.check {
+                core.net.cancel(search);
+            }
+        }
+        for index in 0..core.scopes.len() {
+            let scope = core.scopes[index];
+            if self.0.contains_key(&scope) {
+                continue;
+            }
+            let Some(rotation) = core.authority.epoch(scope) else { continue };
+            // A member of many private channels does not check them all at every start.
+            let check = match scope == Scope::Community || ended.contains_key(&scope) {
+                true => Check::Due(core.io.now + first_wait(core)),
+                false => Check::Finished,
+            };
+            let (learned_at, none) = (core.io.now, Links::default());
+            let tracked =
+                Tracked { rotation, learned_at, shown: none, acknowledged: none, check, checks: 0 };
+            self.0.insert(scope, tracked);
+        }
+    }
+}
+
+impl Tracked {
+    fn drive(&mut self, core: &mut Core, scope: Scope) -> Option<(EventId, Links)> {
+        match self.check {
+            Check::Due(time) if core.io.due(time) => {
+                // A new connection is already being asked for the community's rotation.
+                let asked =
+                    if scope == Scope::Community { core.net.unproven() } else { Links::default() };
+                let doubtful = core.net.open().without(self.shown).without(asked);
+                self.check = match doubtful.is_empty() {
+                    true => self.next_check(core),
+                    false => Check::Asking(look_for(core, self.rotation, doubtful)),
+                };
+                None
+            }
+            Check::Asking(search) => {
+                let found = core.net.finished(search)?;
+                self.shown = self.shown.with(found.holders);
+                self.check = self.next_check(core);
+                let lacking = found.answered.without(found.holders);
+                let is_overdue = found.began >= self.learned_at + ROTATION_ARRIVES;
+                is_overdue.then_some((self.rotation, lacking))
+            }
+            Check::Due(_) | Check::Finished => None,
+        }
+    }
+
+    fn next_check(&mut self, core: &mut Core) -> Check {
+        if self.shown.count() == core.net.count() {
+            return Check::Finished;
+        }
+        self.checks += 1;
+        let first = if is_staff(core) { STAFF_ROTATION_CHECK } else { ROTATION_ARRIVES };
+        let time = core.io.now + core.io.backoff((first, LONGEST_ROTATION_CHECK), self.checks);
+        core.io.wake_at(time);
+        Check::Due(time)
+    }
+}
+
+fn is_staff(core: &Core) -> bool {
+    rules::is_staff(&core.authority, core.key())
+}
+
+/// Staff are waiting to hear whether a ban has taken effect. The members take turns.
+fn first_wait(core: &mut Core) -> Duration {
+    match is_staff(core) {
+        true => STAFF_ROTATION_CHECK,
+        false => ROTATION_ARRIVES + core.crowd_delay(Duration::MAX) * ROTATION_CHECK_SPREAD,
+    }
+}
