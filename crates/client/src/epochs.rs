@@ -29,6 +29,9 @@ pub enum Attempt {
     Refused(keys::Refusal),
 }
 
+/// No steward has the key either, unless the rotation comes to count.
+const UNAUTHORISED: Attempt = Attempt::Refused(keys::Refusal::Unauthorised);
+
 impl Attempt {
     pub fn has_failed(self) -> bool {
         matches!(self, Self::Lacks(_) | Self::Refused(_))
@@ -47,7 +50,7 @@ struct Wanted {
 
 impl Wanted {
     fn takes_a_steward(&self) -> bool {
-        self.needed && self.attempt.has_failed()
+        self.needed && self.attempt.has_failed() && self.attempt != UNAUTHORISED
     }
 }
 
@@ -114,7 +117,7 @@ impl Epochs {
         let asks = if core.scopes.iter().any(is_current) { 1 } else { 2 };
         self.wanted.get(&epoch).is_some_and(|wanted| {
             !wanted.attempt.has_failed()
-                || (wanted.needed && wanted.asks <= asks && core.is_member())
+                || (wanted.takes_a_steward() && wanted.asks <= asks && core.is_member())
         })
     }
 
@@ -158,6 +161,11 @@ impl Epochs {
                 early.partition(|(epoch, _)| core.authority.is_placed(*epoch));
             placed.into_iter().for_each(|(epoch, secret)| accept(core, epoch, &secret));
             self.early = early;
+        }
+        if core.news.revised {
+            for wanted in self.wanted.values_mut().filter(|wanted| wanted.attempt == UNAUTHORISED) {
+                (wanted.attempt, self.tried) = (Attempt::New, None);
+            }
         }
         // While we catch up, one epoch after another is current for a moment.
         let current: Vec<_> = core

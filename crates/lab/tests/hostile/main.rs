@@ -14,6 +14,7 @@ mod relays;
 mod returning;
 mod sending;
 mod staff;
+mod stolen_keys;
 mod strain;
 mod talkers;
 mod unread;

@@ -255,6 +255,15 @@ impl Authority {
         Some(Audience { graph: &self.graph, rotation, scope, past: &node.past, terms, changes })
     }
 
+    /// Whether a placed rotation is authorised, or was in the fold of its own past and has been voided since.
+    pub fn was_authorised(&self, rotation: EventId) -> bool {
+        let Some(slot) = self.graph.slot(rotation) else { return false };
+        let node = &self.graph[slot];
+        self.view().is_authorised(slot)
+            || node.traced.is_ok()
+                && self.terms.as_of(&self.graph, &node.past).0.would_authorise(node)
+    }
+
     pub fn in_audience(&self, rotation: EventId, key: MemberKey) -> bool {
         self.audience(rotation).is_some_and(|audience| audience.contains(key))
     }

@@ -25,6 +25,12 @@ impl EpochSecret {
     pub fn text_key(&self) -> TextKey {
         TextKey(self.0.derive("folkmoot/1/text", &[]))
     }
+
+    /// Shows that this secret was made for a rotation of `scope` by `signer`. The commitment cannot show that, because
+    /// anyone with the text key can compute one, and links give text keys to members who must not have the secret.
+    pub fn proof(&self, signer: &MemberKey, scope: Scope) -> [u8; 16] {
+        self.0.tag("folkmoot/1/proof", &[&signer.0, &scope.to_bytes()])
+    }
 }
 
 impl Codec for EpochSecret {
@@ -43,8 +49,8 @@ impl Codec for EpochSecret {
 pub struct TextKey(pub Secret);
 
 impl TextKey {
-    /// Commits to this key, and so to the epoch secret that it is a hash of. It names the signer and the scope, or
-    /// staff could copy the header of an epoch that they cannot open and have its key delivered as a repair.
+    /// Commits to this key, and so to the epoch secret that it is a hash of. It names the signer and the scope, so
+    /// that a copy of a header under another signature leads to no text key.
     pub fn commitment(&self, signer: &MemberKey, scope: Scope) -> [u8; 32] {
         self.0.tag("folkmoot/1/commitment", &[&signer.0, &scope.to_bytes()])
     }

@@ -1,19 +1,21 @@
 //! What a rotation's control event says about its keys.
 
-use super::{PieceName, TextKey, Wrap};
+use super::{EpochSecret, PieceName, TextKey, Wrap};
 use crate::codec::{Codec, DecodeError};
 use crate::codec_struct;
 use crate::control::{Action, ControlEvent};
 use crate::ids::{EventId, MemberKey, Scope};
 use crate::limits::MAX_LINKS;
 
-/// The decoded form of a `KeyHeader`. Every client downloads every one ever made, so it is small: 162 bytes with
+/// The decoded form of a `KeyHeader`. Every client downloads every one ever made, so it is small: 178 bytes with
 /// the usual one link.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Header {
     /// With the signer's secret key, gives the rotation's `Dealer`.
     pub salt: [u8; 16],
     pub commitment: [u8; 32],
+    /// Ties the epoch's secret to the signer and the scope. See [`EpochSecret::proof`].
+    pub proof: [u8; 16],
     /// The piece with the top cohort. The genesis has none: its audience is its signer.
     pub top: Option<PieceName>,
     /// The address secret, old or new, under the text key.
@@ -21,7 +23,7 @@ pub struct Header {
     pub links: Vec<Link>,
 }
 
-codec_struct!(Header { salt, commitment, top, address, links });
+codec_struct!(Header { salt, commitment, proof, top, address, links });
 
 /// An earlier epoch's text key, under this epoch's.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -57,5 +59,11 @@ impl SignedHeader {
 
     pub fn commits_to(&self, key: &TextKey) -> bool {
         key.commitment(&self.signer, self.scope) == self.header.commitment
+    }
+
+    /// Whether `secret` is this rotation's own, and not that of another whose header was copied.
+    pub fn is_opened_by(&self, secret: &EpochSecret) -> bool {
+        self.commits_to(&secret.text_key())
+            && secret.proof(&self.signer, self.scope) == self.header.proof
     }
 }

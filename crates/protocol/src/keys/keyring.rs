@@ -25,6 +25,8 @@ pub enum Opening {
 pub enum Refusal {
     #[error("that rotation, or part of its past, has not arrived")]
     UnknownEpoch,
+    #[error("the rotation's signer had no right to rotate")]
+    Unauthorised,
     #[error("the rotation does not give its key to this account")]
     NotIncluded,
     #[error("{maker} gave this account a wrong key")]
@@ -58,7 +60,7 @@ impl Keyring {
         if let Some(secret) = self.secret(epoch) {
             return Opening::Opened(secret.clone());
         }
-        let rotation = match rotation(authority, epoch) {
+        let rotation = match authorised_rotation(authority, epoch) {
             Ok(rotation) => rotation,
             Err(refusal) => return Opening::Refused(refusal),
         };
@@ -91,7 +93,7 @@ impl Keyring {
         epoch: EventId,
         secret: &EpochSecret,
     ) -> Result<(), Refusal> {
-        self.learn(authority, rotation(authority, epoch)?, secret)
+        self.learn(authority, authorised_rotation(authority, epoch)?, secret)
     }
 
     pub fn secret(&self, epoch: EventId) -> Option<&EpochSecret> {
@@ -117,11 +119,11 @@ impl Keyring {
         rotation: SignedHeader,
         secret: &EpochSecret,
     ) -> Result<(), Refusal> {
-        let text_key = secret.text_key();
-        if !rotation.commits_to(&text_key) {
+        if !rotation.is_opened_by(secret) {
             return Err(Refusal::Rubbish { maker: rotation.signer });
         }
         if self.secret(rotation.id).is_none() {
+            let text_key = secret.text_key();
             self.unsaved.insert(Name::Epoch(rotation.id));
             self.insert(rotation.id, text_key.clone(), Some(secret.clone()));
             self.follow_links(authority, rotation, text_key);
@@ -178,6 +180,15 @@ pub(super) fn rotation(authority: &Authority, epoch: EventId) -> Result<SignedHe
         .filter(|_| authority.is_placed(epoch))
         .ok_or(Refusal::UnknownEpoch)?;
     SignedHeader::of(event).map_err(|_| Refusal::Rubbish { maker: event.signer() })
+}
+
+/// Anyone with an invite can sign a rotation. We keep no secret of one that was void from the start, so a steward has
+/// none to hand over.
+fn authorised_rotation(authority: &Authority, epoch: EventId) -> Result<SignedHeader, Refusal> {
+    if authority.is_placed(epoch) && !authority.was_authorised(epoch) {
+        return Err(Refusal::Unauthorised);
+    }
+    rotation(authority, epoch)
 }
 
 /// The next piece on our way to a rotation's secret. It opens nothing, so the rotation need not be placed.

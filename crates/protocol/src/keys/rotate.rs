@@ -91,6 +91,7 @@ fn header(
     let header = Header {
         salt,
         commitment: text_key.commitment(&maker.public(), scope),
+        proof: secret.proof(&maker.public(), scope),
         top,
         address: text_key.wrap_address(&address),
         links: earlier.map(|(epoch, key)| text_key.link_to(*epoch, key)).collect(),

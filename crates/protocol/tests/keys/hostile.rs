@@ -1,6 +1,8 @@
 //! Well-signed rotations by hostile staff: each is noticed, blamed on its maker, and can be rotated past.
 
-use folkmoot_protocol::control::{Action, Rank};
+use std::sync::Arc;
+
+use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::keys::{
@@ -258,4 +260,49 @@ fn an_endless_forest_is_loaded_only_so_far() {
     );
     scene.world.forests.insert(COMMUNITY, forest);
     scene.recover(&[]);
+}
+
+/// Links give everyone the earlier text keys, and those are all that a commitment takes.
+#[test]
+fn a_copied_header_with_a_new_commitment_opens_nothing() {
+    let Scene { mut world, owner, mallory, members } = Scene::new();
+    let id = world.rotate(&owner, COMMUNITY);
+    let mut copy = world.epochs[&id].1.clone();
+    copy.header.commitment = copy.secret.text_key().commitment(&mallory.public(), COMMUNITY);
+    let copy_id = world.sign(&mallory, Action::Rotate { scope: COMMUNITY, keys: copy.keys() });
+    let rubbish = Refusal::Rubbish { maker: mallory.public() };
+    assert_eq!(world.open(&members[0], copy_id), Opening::Refused(rubbish));
+    assert_eq!(Keyring::default().accept(&world.authority, copy_id, &copy.secret), Err(rubbish));
+}
+
+#[test]
+fn no_key_is_kept_for_a_rotation_whose_signer_had_no_right_to_it() {
+    let Scene { mut world, owner, mallory, members } = Scene::new();
+    let appointed = world.authority.terms(mallory.public())[0].grant;
+    world.decree(Action::Demote { target: mallory.public() });
+    let sign = |world: &mut World, by: &SecretKey, under, parents, action| {
+        let community = Some(world.authority.community());
+        let draft = Draft { community, under: Some(under), parents, at: 0, action };
+        let event = Arc::new(draft.sign(by).unwrap());
+        world.authority.insert(event.clone()).unwrap();
+        event.id()
+    };
+    let (member, heads) = (&members[1], world.authority.heads().collect::<Vec<_>>());
+    let (to, rank, permissions) = (member.public(), Rank::MODERATOR, Permissions::MODERATOR);
+    let grant = Action::Grant { to, rank, permissions, role: None, door: Box::default() };
+    let void_grant = sign(&mut world, &mallory, appointed, heads.clone(), grant);
+
+    for (by, under, parents) in [
+        (member, EventId([1; 32]), heads.clone()),
+        (member, void_grant, vec![void_grant]),
+        (&mallory, appointed, heads),
+    ] {
+        let epoch = world.prepare_honestly(by, COMMUNITY, &Repairs::default());
+        world.pieces.extend(epoch.pieces.iter().map(|(_, piece)| (piece.name(), piece.clone())));
+        let rotate = Action::Rotate { scope: COMMUNITY, keys: epoch.keys() };
+        let id = sign(&mut world, by, under, parents, rotate);
+        assert_eq!(world.open(&owner, id), Opening::Refused(Refusal::Unauthorised));
+        let delivered = Keyring::default().accept(&world.authority, id, &epoch.secret);
+        assert_eq!(delivered, Err(Refusal::Unauthorised));
+    }
 }

@@ -156,7 +156,7 @@ fn estimates_bound_what_is_published_at_every_size() {
             assert_eq!(epoch.cost, estimate);
             assert!(sizes().all(|size| size <= MAX_PAYLOAD_BYTES));
             assert!(sizes().sum::<usize>() <= estimate.bytes + 170 * epoch.pieces.len());
-            assert_eq!(epoch.keys().len(), 162);
+            assert_eq!(epoch.keys().len(), 178);
         }
     }
 }
