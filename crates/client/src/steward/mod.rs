@@ -187,9 +187,14 @@ impl Steward {
             }
             Ask::Stuck { events } => {
                 events.iter().for_each(|&id| catch_up.hear_of(core, id));
+                // A rotation does nothing for a member who waits for events that we lack too.
+                let rotation_may_help =
+                    events.is_empty() || events.iter().any(|&id| core.authority.is_placed(id));
                 self.housekeeping.asked_for(core, events);
                 // A new steward reads the desk's backlog. Whoever is still stuck says so again.
-                if request.at.saturating_add(STUCK.as_secs()) >= core.io.unix_s() {
+                if rotation_may_help
+                    && request.at.saturating_add(STUCK.as_secs()) >= core.io.unix_s()
+                {
                     self.rotors.values_mut().for_each(|rotor| rotor.someone_is_stuck());
                 }
             }

@@ -75,6 +75,18 @@ fn one_member_who_claims_to_be_stuck_cannot_unbatch_a_ban_wave() {
 }
 
 #[test]
+fn a_member_who_lacks_a_withheld_event_does_not_bring_a_batch_of_bans_forward() {
+    let mut moot = Moot::new();
+    moot.ban(MEG, PublicKey([1; 32]));
+    moot.wait(5);
+    let epoch = moot.epoch();
+    moot.ban(MEG, PublicKey([2; 32]));
+    moot.ask(YUL, Ask::Stuck { events: vec![folkmoot_protocol::ids::EventId([9; 32])] });
+    moot.wait(10);
+    assert_eq!(moot.epoch(), epoch);
+}
+
+#[test]
 fn members_who_claim_rubbish_cannot_keep_the_keys_turning() {
     let mut moot = Moot::new();
     let invite = moot.invite();
