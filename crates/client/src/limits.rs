@@ -251,8 +251,6 @@ pub const HELD: (usize, usize) = (8 << 20, 4_096);
 pub const HELD_TEXT: (usize, usize) = (1_000, 4 << 20);
 /// The first and the longest wait before asking the relays for a rotation that only an envelope has named.
 pub const UNKNOWN_KEY: (Duration, Duration) = (ms(80), secs(60));
-/// How long a message waits for the admission of its author.
-pub const STRANGERS_WAIT: Duration = secs(120);
 /// For this long after learning of a leave, a reader believes the dates of the leaver's messages.
 pub const LEAVE_IS_NEWS: Duration = secs(15);
 /// Pages of history fetched at once. The rest wait their turn.

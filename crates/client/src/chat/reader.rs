@@ -350,33 +350,23 @@ impl Reader {
             self.welcome_back(core);
         }
         if !self.strangers.is_empty() && core.news.has(admits) {
-            let expired = core.io.now.saturating_sub(STRANGERS_WAIT);
-            let mut strangers = std::mem::take(&mut self.strangers);
-            strangers.retain(|held| held.since >= expired || !core.settled);
-            strangers.into_iter().for_each(|held| self.judge(core, held));
+            std::mem::take(&mut self.strangers).into_iter().for_each(|held| self.judge(core, held));
         }
     }
 
-    /// A readmitted member's first words can overtake their admission.
+    /// A readmitted member's messages can reach us long before the admission does. One that claims to be from before
+    /// the admission, or that we had before then, stays silenced.
     fn welcome_back(&mut self, core: &mut Core) {
-        let recent = self
-            .silenced
-            .iter()
-            .rev()
-            .take_while(|(held, _)| held.since + SILENCE > core.io.now)
-            .count();
-        for (held, removal) in self.silenced.split_off(self.silenced.len() - recent) {
-            let (content, sent) = (
-                &held.message.content,
-                held.message.sent_ms.saturating_add(CLOCK_TOLERANCE_MS) / 1000,
-            );
-            let scope = content.channel.scope();
-            let back = core.authority.is_member(scope, content.author)
-                && core
-                    .authority
-                    .admissions(scope, content.author)
-                    .last()
-                    .is_some_and(|admission| admission.at() <= sent);
+        for (held, removal) in std::mem::take(&mut self.silenced) {
+            let (authority, content) = (&core.authority, &held.message.content);
+            let (scope, author) = (content.channel.scope(), content.author);
+            let waited_ms = (core.io.now - held.since).as_millis() as u64;
+            let sent_ms = held.message.sent_ms.min(core.io.unix_ms().saturating_sub(waited_ms));
+            let back = authority.is_member(scope, author)
+                && authority.admissions(scope, author).iter().any(|admission| {
+                    authority.in_past(removal, admission.id())
+                        && admission.at() <= (sent_ms + CLOCK_TOLERANCE_MS) / 1000
+                });
             if back { self.judge(core, held) } else { self.silenced.push_back((held, removal)) }
         }
     }

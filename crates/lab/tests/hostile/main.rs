@@ -9,6 +9,7 @@ mod groundwork;
 mod moot;
 mod outages;
 mod outsiders;
+mod overtaking;
 mod patience;
 mod relays;
 mod returning;

@@ -1,0 +1,85 @@
+//! A message can reach a reader long before the admission of its author does.
+
+use folkmoot_client::StaffCommand;
+use folkmoot_protocol::control::{Permissions, Rank};
+use folkmoot_protocol::wire::{FromRelay, Received};
+
+use crate::moot::*;
+
+/// Xan is banned while no steward is online, so Xan still holds the current key.
+fn with_xan_banned() -> Moot {
+    let mut moot = Moot::new();
+    moot.members[OWNER].running = false;
+    moot.ban(ANN, moot.key(XAN));
+    moot.wait(5);
+    assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+    moot
+}
+
+/// A grant lifts the ban and admits the account in one event.
+fn readmit_xan(moot: &mut Moot) {
+    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::INVITES);
+    moot.order(ANN, StaffCommand::Grant { to, rank, permissions, role: None });
+}
+
+/// The relays go on passing chat to the reader, but no control events.
+fn hide_the_log_from(moot: &mut Moot, reader: usize) {
+    let control = moot.address.control.clone();
+    moot.tamper = Box::new(move |passing| {
+        let is_control = match FromRelay::parse(&passing.frame) {
+            Some(FromRelay::Event { json, .. }) => {
+                Received::parse(json).is_ok_and(|event| control.open(&event.content).is_ok())
+            }
+            _ => false,
+        };
+        if is_control && passing.member == reader { Vec::new() } else { vec![passing.frame] }
+    });
+}
+
+#[test]
+fn a_message_is_shown_however_long_its_authors_readmission_takes_to_follow_it() {
+    for late_s in [1, 30, 300] {
+        let mut moot = with_xan_banned();
+        hide_the_log_from(&mut moot, YUL);
+        readmit_xan(&mut moot);
+        moot.post(XAN, "I am back", moot.now().unix_ms);
+        moot.wait(late_s);
+        assert!(moot.shown(YUL).is_empty());
+
+        moot.tamper = Box::new(|passing| vec![passing.frame]);
+        moot.wake(YUL);
+        moot.wait(10);
+        assert_eq!(moot.shown(YUL), ["I am back"], "the readmission came {late_s} s late");
+    }
+}
+
+#[test]
+fn what_an_account_sent_while_banned_stays_hidden_after_its_readmission_whatever_its_date() {
+    for banned_s in [5, 30] {
+        let mut moot = with_xan_banned();
+        moot.post(XAN, "dated truly", moot.now().unix_ms);
+        moot.post(XAN, "dated ahead", moot.now().unix_ms + 60_000);
+        moot.wait(banned_s);
+        readmit_xan(&mut moot);
+        moot.post(XAN, "I am back", moot.now().unix_ms);
+        moot.wait(5);
+        assert_eq!(moot.shown(YUL), ["I am back"], "readmitted after {banned_s} s");
+    }
+}
+
+#[test]
+fn a_newcomers_message_is_shown_however_long_their_admission_takes_to_follow_it() {
+    let mut moot = Moot::new();
+    let invite = moot.invite();
+    hide_the_log_from(&mut moot, YUL);
+    let newcomer = moot.arrive(&invite);
+    moot.wait(10);
+    moot.post(newcomer, "hello", moot.now().unix_ms);
+    moot.wait(300);
+    assert!(moot.shown(YUL).is_empty());
+
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.order(ANN, StaffCommand::Invite(Default::default()));
+    moot.wait(60);
+    assert_eq!(moot.shown(YUL), ["hello"]);
+}
