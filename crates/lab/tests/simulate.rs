@@ -30,12 +30,6 @@ fn what_is_said_under_a_rotation_that_turns_out_void_is_delivered() {
 }
 
 #[test]
-fn a_steward_that_gets_a_ban_together_with_its_rotation_batches_the_next() {
-    let summary = simulate(646..647, Plot::random, None);
-    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-}
-
-#[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 0..4 {
         let trace = || play(seed, Plot::random(seed)).unwrap().0.trace(true).collect::<Vec<_>>();

@@ -99,3 +99,30 @@ fn a_demotion_while_a_batch_is_held_back_gets_one_rotation_at_once() {
         assert_eq!(moot.members[ANN].client.status().hold, None);
     }
 }
+
+/// The steward never sees the first ban pending, and must still know that the second is not a lone one.
+#[test]
+fn a_steward_that_gets_a_ban_together_with_its_rotation_batches_the_next() {
+    let mut moot = Moot::new();
+    moot.wait(60);
+    let held = Rc::new(RefCell::new(Vec::new()));
+    let holding = held.clone();
+    moot.tamper = Box::new(move |p| {
+        if p.member != OWNER {
+            return vec![p.frame];
+        }
+        holding.borrow_mut().push((p.relay, p.frame));
+        Vec::new()
+    });
+    moot.ban(ANN, moot.key(XAN));
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    let first = moot.now().elapsed;
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
+    moot.tick();
+    assert_eq!(Some(moot.epoch()), moot.fold(ANN).epoch(Scope::Community));
+
+    ban(&mut moot, YUL);
+    let second = sign(&mut moot, first + Duration::from_secs(50));
+    assert!(second - first >= Duration::from_secs(30), "{:?}", second - first);
+}
