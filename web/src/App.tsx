@@ -1,8 +1,8 @@
-import { Component, type ReactNode, useLayoutEffect } from "react";
+import { useLayoutEffect } from "react";
 import { Shell } from "./shell/Shell";
-import { messageOf } from "./state/overlays";
 import { usePreferences } from "./state/preferences";
 import { useStore } from "./state/store";
+import { Boundary } from "./ui/Boundary";
 import { Button } from "./ui/Button";
 import { Toasts } from "./ui/Overlay";
 import { Loading } from "./ui/States";
@@ -16,10 +16,10 @@ export function App() {
     document.documentElement.dataset.theme = theme;
   }, [theme]);
   return (
-    <SafetyNet>
+    <Boundary fallback={crashed}>
       <Screen />
       <Toasts />
-    </SafetyNet>
+    </Boundary>
   );
 }
 
@@ -49,23 +49,14 @@ function Screen() {
   );
 }
 
-class SafetyNet extends Component<{ children: ReactNode }, { error?: string }> {
-  state: { error?: string } = {};
-
-  static getDerivedStateFromError(error: unknown) {
-    return { error: messageOf(error) };
-  }
-
-  render() {
-    if (!this.state.error) return this.props.children;
-    return (
-      <Welcome title="This page hit a bug">
-        <p>Your key and your messages are safe: they are not kept in the page.</p>
-        <p className="note trouble">{this.state.error}</p>
-        <Button tone="primary" onPress={() => location.reload()}>
-          Reload
-        </Button>
-      </Welcome>
-    );
-  }
+function crashed(error: string) {
+  return (
+    <Welcome title="This page hit a bug">
+      <p>Your key and your messages are safe: they are not kept in the page.</p>
+      <p className="note trouble">{error}</p>
+      <Button tone="primary" onPress={() => location.reload()}>
+        Reload
+      </Button>
+    </Welcome>
+  );
 }

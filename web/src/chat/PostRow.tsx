@@ -6,11 +6,13 @@ import { CommunityId, useAsk, useSeat } from "../state/community";
 import { complain } from "../state/overlays";
 import { go } from "../state/route";
 import { dismissDelivery } from "../state/store";
+import { Boundary } from "../ui/Boundary";
 import { moment, number, time } from "../ui/format";
 import { Arms, Name, RoleBadge } from "../ui/Person";
 import { Ring, Spinner } from "../ui/Ring";
 import type { Intent } from "./Composer";
-import { Markdown, plain } from "./Markdown";
+import { Markdown } from "./Markdown";
+import { plain } from "./markup";
 import { PostActions } from "./PostActions";
 
 /** Anyone can add any number, and must not be able to fill the screen that way. */
@@ -27,8 +29,28 @@ interface Props {
   onIntent(intent: Intent): void;
 }
 
+export const unshowable = () => <p className="deleted">This message cannot be shown.</p>;
+
+/** Whatever goes wrong in drawing one post costs only that post. Its author stays in view, for staff to act on. */
+export const PostRow = memo(function PostRow(props: Props) {
+  const { post } = props;
+  const fallback = () => (
+    <article className="post" data-post={post.id} tabIndex={-1}>
+      <Boundary subject={post} fallback={() => null}>
+        <Heading author={post.author} />
+      </Boundary>
+      <div className="post-body">{unshowable()}</div>
+    </article>
+  );
+  return (
+    <Boundary subject={post} fallback={fallback}>
+      <Row {...props} />
+    </Boundary>
+  );
+});
+
 /** Hundreds are made each second in a busy channel, so a row is plain elements until it is pointed at or focused. */
-export const PostRow = memo(function PostRow({ post, me, continued, progress, latestOwn, sought, onIntent }: Props) {
+function Row({ post, me, continued, progress, latestOwn, sought, onIntent }: Props) {
   const [hovered, setHovered] = useState(false);
   const [focused, setFocused] = useState(false);
   const tabIndex = focused ? 0 : -1;
@@ -84,7 +106,7 @@ export const PostRow = memo(function PostRow({ post, me, continued, progress, la
       {(hovered || focused) && !post.deleted && <PostActions post={post} onIntent={onIntent} />}
     </article>
   );
-});
+}
 
 export function Heading({
   author,
@@ -156,7 +178,9 @@ export function PendingRow({ delivery, continued }: { delivery: Delivery; contin
     <article className="post pending" data-continued={continued || undefined} tabIndex={-1}>
       {!continued && <Heading author={me} tabIndex={-1} />}
       <div className="post-body">
-        <Markdown text={delivery.text ?? ""} />
+        <Boundary fallback={unshowable}>
+          <Markdown text={delivery.text ?? ""} />
+        </Boundary>
         <Waiting id={delivery.id} progress={delivery.progress} />
       </div>
     </article>

@@ -6,12 +6,14 @@ import { CommunityId, useChannels, useQuery } from "../state/community";
 import { roomForPanel, setPanel } from "../state/overlays";
 import { go } from "../state/route";
 import { useSettled } from "../state/time";
+import { Boundary } from "../ui/Boundary";
 import { Button } from "../ui/Button";
 import { SearchField, Segments } from "../ui/Form";
 import { moment } from "../ui/format";
 import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
-import { plain } from "./Markdown";
+import { plain } from "./markup";
+import { unshowable } from "./PostRow";
 
 const PAGE = 30;
 const EXCERPT = { before: 80, length: 280 };
@@ -76,7 +78,9 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
                   #{channels.find(({ id }) => id === post.channel)?.name} · {moment(post.at)}
                 </span>
                 <PersonLine person={post.author} />
-                <Excerpt text={plain(post.text)} query={text} />
+                <Boundary subject={post} fallback={unshowable}>
+                  <Excerpt markdown={post.text} query={text} />
+                </Boundary>
               </button>
             ))}
             {posts.length >= limit && <Button onPress={() => setLimit(limit + PAGE)}>Show older results</Button>}
@@ -87,7 +91,8 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
   );
 }
 
-function Excerpt({ text, query }: { text: string; query: string }) {
+function Excerpt({ markdown, query }: { markdown: string; query: string }) {
+  const text = plain(markdown);
   const pattern = new RegExp(`(${query.match(/[\p{L}\p{N}]+/gu)?.join("|") ?? "$^"})`, "i");
   const start = Math.max(0, text.search(pattern) - EXCERPT.before);
   const end = start + EXCERPT.length;

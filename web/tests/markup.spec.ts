@@ -1,0 +1,73 @@
+// No post can take down more than itself.
+
+import fc from "fast-check";
+import { MAX_DEPTH, MAX_MARKS, type Markup, parse, plain } from "../src/chat/markup.ts";
+import { expect, test } from "./world.ts";
+
+const MAX_MESSAGE_BYTES = 32_000;
+const SYNTAX = [
+  ..."[]()<>*_`~\\#!:@&|\"' \t\n\r\0x\u202e\u0301天",
+  ...["](", "]()", "[x]", "[x](", "**", "~~", "```", "\n\n", "> ", "- ", "1. ", "999999999) ", "# ", "&#0;", "%"],
+  ...["http://", "https://", "//", "mailto:", "javascript:", "a.example", "xn--", "[::1]", ":99999", "\ud800"],
+];
+
+const phrase = fc
+  .array(fc.oneof({ arbitrary: fc.constantFrom(...SYNTAX), weight: 9 }, fc.string({ unit: "binary", maxLength: 3 })))
+  .map((pieces) => pieces.join(""));
+/** Repeating an opening and a closing around some text makes both deep nesting and long runs. */
+const nested = fc
+  .tuple(phrase, phrase, phrase, fc.integer({ min: 1, max: 3000 }))
+  .map(([open, inside, close, times]) => open.repeat(times) + inside + close.repeat(times));
+const posts = fc
+  .oneof({ arbitrary: fc.array(phrase).map((phrases) => phrases.join("")), weight: 4 }, nested)
+  .map((text) => text.slice(0, MAX_MESSAGE_BYTES));
+
+const children = (node: Markup) => ("children" in node ? node.children : []);
+const everyNode = (nodes: Markup[]): Markup[] => nodes.flatMap((node) => [node, ...everyNode(children(node))]);
+const depth = (nodes: Markup[]): number => nodes.reduce((most, node) => Math.max(most, 1 + depth(children(node))), 0);
+
+test("any text parses to a tree of bounded size and depth, whose links are all web addresses", () => {
+  const isSound = (text: string) => {
+    const tree = parse(text);
+    const nodes = everyNode(tree);
+    const links = nodes.filter((node) => node.kind === "link");
+    return (
+      depth(tree) <= MAX_DEPTH &&
+      nodes.length <= 4 * MAX_MARKS &&
+      links.every(({ href, host }) => /^https?:$/.test(new URL(href).protocol) && new URL(href).host === host) &&
+      typeof plain(text) === "string"
+    );
+  };
+  fc.assert(fc.property(posts, isSound), { numRuns: 10_000 });
+});
+
+test("formatting that is too deep or too dense is dropped, and the words are kept", () => {
+  expect(plain(`${"*".repeat(500)}deep${"*".repeat(500)}`)).toBe("deep");
+  const dense = "*a* ".repeat(MAX_MARKS);
+  expect(parse(dense)).toEqual([{ kind: "pre", text: dense }]);
+  expect(plain("# One\n\n- t**w**o\n- `three`\nfour")).toBe("One two three four");
+});
+
+test("a link with no address, and generated posts, are all drawn", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  const generated = fc.sample(posts, 40).map((text) => `${text.slice(0, MAX_MESSAGE_BYTES / 4).toWellFormed()}.`);
+  for (const text of ["[x]()", ...generated, "That is all"]) await ada.bot.say(text);
+  await expect(ada.post("That is all")).toBeVisible();
+  await expect(ada.page.getByRole("log").locator("article .markdown")).toHaveCount(generated.length + 2);
+});
+
+test("a post that fails to draw leaves the rest of the channel working", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  // No text is known to fail, so one post is damaged on its way to the page.
+  const damage = (_: string, value: { text?: string } | null) =>
+    value?.text === "Damaged" ? { ...value, reactions: null } : value;
+  await ada.page.routeWebSocket(/\/api$/, (page) => {
+    page.connectToServer().onMessage((frame) => page.send(JSON.stringify(JSON.parse(String(frame), damage))));
+  });
+  await ada.page.reload();
+  for (const text of ["Before", "Damaged"]) await ada.bot.say(text);
+  await expect(ada.post("This message cannot be shown.")).toContainText("Ada");
+  await ada.say("After");
+  await expect(ada.post(/Before|After/)).toHaveCount(2);
+  await ada.inspect("unshowable-post");
+});
