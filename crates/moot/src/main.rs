@@ -11,7 +11,7 @@ use clap::Parser;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::cli::{Options, Queued};
+use crate::cli::{Incomplete, Options, Queued};
 
 /// A relay frees on one thread what another allocated, at which the system's allocator is slow.
 #[global_allocator]
@@ -44,6 +44,8 @@ enum Command {
 
 /// The work is safely queued, but no relay quorum has it yet. 1 is any other failure, and 2 is wrong usage.
 const QUEUED: u8 = 3;
+/// An answer was printed, but it may be out of date or lack something.
+const INCOMPLETE: u8 = 4;
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> ExitCode {
@@ -74,7 +76,13 @@ async fn main() -> ExitCode {
     };
     let Err(error) = result else { return ExitCode::SUCCESS };
     options.report(&error);
-    if error.is::<Queued>() { ExitCode::from(QUEUED) } else { ExitCode::FAILURE }
+    if error.is::<Queued>() {
+        ExitCode::from(QUEUED)
+    } else if error.is::<Incomplete>() {
+        ExitCode::from(INCOMPLETE)
+    } else {
+        ExitCode::FAILURE
+    }
 }
 
 const SIGXFSZ: i32 = 25;

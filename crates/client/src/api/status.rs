@@ -94,6 +94,8 @@ impl Joining {
 pub struct RelayStatus {
     pub url: String,
     pub connected: bool,
+    /// Not connected, but no attempt to connect has failed yet.
+    pub connecting: bool,
     /// It has shown the current epoch and its newest control events, so it counts toward the quorum.
     pub caught_up: bool,
     /// It sends whole events, where the others send only ids.

@@ -481,6 +481,7 @@ impl Link {
         RelayStatus {
             url: self.url.clone(),
             connected: self.is_open(),
+            connecting: !self.is_open() && self.failures == 0,
             caught_up: self.fresh.is_some() && self.shown,
             primary: self.is_open() && (primary || !self.announces()),
             round_trip_ms: self.round_trip.map(|time| time.as_millis() as u64),

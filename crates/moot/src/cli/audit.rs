@@ -78,7 +78,7 @@ impl Command {
                 let filter = Filter { by, since, void_only: void, routine: all };
                 let mut entries = audit::entries(&view, &filter, 0, limit.unwrap_or(usize::MAX));
                 entries.reverse();
-                session.options.show(&entries, Vec::from_iter(entries.iter().map(line)).join("\n"));
+                session.answer(&entries, Vec::from_iter(entries.iter().map(line)).join("\n"))?;
             }
             Self::Reissue { entries } => {
                 let commands =
@@ -99,9 +99,7 @@ impl Command {
                     (false, true) => format!("The steps would be:\n{}", steps.join("\n")),
                     (false, false) => format!("Done:\n{}", steps.join("\n")),
                 };
-                session
-                    .options
-                    .show(json!({ "steps": steps, "events": events, "left": left }), text);
+                session.answer(json!({ "steps": steps, "events": events, "left": left }), text)?;
             }
         }
         Ok(())

@@ -93,10 +93,10 @@ impl Command {
         let view = session.community.view().await?;
         let Self::Channel(change) = self else {
             let channels = view.channels();
-            session
-                .options
-                .show(Vec::from_iter(channels.iter().map(json)), table(channels.iter().map(row)));
-            return Ok(());
+            return session.answer(
+                Vec::from_iter(channels.iter().map(json)),
+                table(channels.iter().map(row)),
+            );
         };
         match change {
             Change::Create { name, private, fields } => {

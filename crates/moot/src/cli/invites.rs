@@ -73,7 +73,9 @@ impl Whom {
 }
 
 async fn applicants(session: &Session<'_>) -> Result<Vec<Applicant>> {
-    session.until(session.patience(), |status| !status.busy).await?;
+    if session.until(session.patience(), |status| !status.busy).await?.is_none() {
+        session.doubt("the requests to join are still being read, so some may be missing");
+    }
     Ok(session.community.applicants().await?)
 }
 
@@ -111,9 +113,10 @@ impl Command {
                 let row = |invite: &InviteInfo| {
                     [format!("{:.8}", invite.id), names::describe(&view, invite.by), terms(invite)]
                 };
-                session
-                    .options
-                    .show(Vec::from_iter(invites.iter().map(json)), table(invites.iter().map(row)));
+                session.answer(
+                    Vec::from_iter(invites.iter().map(json)),
+                    table(invites.iter().map(row)),
+                )?;
             }
             Self::Revoke { invites } => {
                 let revoke = |text: &String| {
@@ -145,7 +148,7 @@ impl Command {
                 if waiting.is_empty() {
                     note("Nobody is waiting.");
                 }
-                session.options.show(Vec::from_iter(json), table(rows));
+                session.answer(Vec::from_iter(json), table(rows))?;
             }
             Self::Approve(whom) => {
                 session.act([StaffCommand::Approve(whom.keys(session).await?)], "Admitted.").await?

@@ -18,8 +18,8 @@ mod steward;
 mod time;
 
 pub use self::options::Options;
-pub use self::session::Queued;
 use self::session::Session;
+pub use self::session::{Incomplete, Queued};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

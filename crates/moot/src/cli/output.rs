@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use serde::Serialize;
 use serde_json::json;
 
-use super::{Options, Queued};
+use super::{Incomplete, Options, Queued};
 
 impl Options {
     /// Prints one result. Nobody is listening once the pipe has closed, so that ends the program.
@@ -18,12 +18,14 @@ impl Options {
     }
 
     pub fn report(&self, error: &anyhow::Error) {
-        let queued = error.downcast_ref::<Queued>();
-        note(format_args!("{}{error:#}", if queued.is_some() { "" } else { "error: " }));
-        let json = match queued {
-            Some(Queued { id, reason }) => json!({ "state": "queued", "id": id, "reason": reason }),
-            None => json!({ "error": format!("{error:#}") }),
+        let (prefix, json) = if let Some(Queued { id, reason }) = error.downcast_ref() {
+            ("", json!({ "state": "queued", "id": id, "reason": reason }))
+        } else if let Some(Incomplete { reasons, partial }) = error.downcast_ref() {
+            ("", json!({ "incomplete": reasons, "partial": partial }))
+        } else {
+            ("error: ", json!({ "error": format!("{error:#}") }))
         };
+        note(format_args!("{prefix}{error:#}"));
         self.show(json, "");
     }
 }

@@ -15,6 +15,9 @@ use super::{Session, chat, time};
 
 /// Messages asked of the relays at a time, so that a long fetch shows progress.
 const FETCH: usize = 1_000;
+/// How many messages `read` and `search` show without `--limit`.
+const USUAL_READ_LIMIT: usize = 10_000;
+const USUAL_SEARCH_LIMIT: usize = 100;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -25,9 +28,9 @@ pub enum Command {
         /// Go on showing messages as they come. With --json, prints one object a line instead of one list
         #[arg(long, short)]
         follow: bool,
-        /// Show only the newest N
-        #[arg(long, short = 'n', value_name = "N", default_value_t = 10_000)]
-        limit: usize,
+        /// Show only the newest N [default: 10000]
+        #[arg(long, short = 'n', value_name = "N")]
+        limit: Option<usize>,
         /// Show those before this message
         #[arg(long, value_name = "MESSAGE", conflicts_with = "follow")]
         before: Option<String>,
@@ -40,8 +43,9 @@ pub enum Command {
         /// Fetch this channel's messages, and search only those
         #[arg(long)]
         channel: Option<String>,
-        #[arg(long, short = 'n', value_name = "N", default_value_t = 100)]
-        limit: usize,
+        /// Show only the newest N [default: 100]
+        #[arg(long, short = 'n', value_name = "N")]
+        limit: Option<usize>,
     },
 }
 
@@ -63,8 +67,7 @@ impl Command {
                 let posts =
                     backlog(session, session.channel(&channel).await?.id, page, limit).await?;
                 let lines: Vec<_> = posts.iter().map(line).collect();
-                session.options.show(&posts, lines.join("\n"));
-                Ok(())
+                session.answer(&posts, lines.join("\n"))
             }
             Self::Search { words, channel, limit } => {
                 search(session, &words.join(" "), channel, limit).await
@@ -104,6 +107,7 @@ async fn fetch(
         note(format_args!("warning: {}, so nothing new can be read", standing(&status)));
     }
     if status.relays.iter().all(|relay| !relay.connected) {
+        session.doubt("no relay is in reach, so these are only the messages on this device");
         return Ok(false);
     }
     let mut until = if let Page::Before(cursor) = page { Some(cursor.at_ms / 1000) } else { None };
@@ -111,7 +115,7 @@ async fn fetch(
     let more = loop {
         let fetching = community.fetch_history(channel, until, limit.min(FETCH));
         let Some(fetched) = session.wait(session.patience(), fetching).await?.transpose()? else {
-            note("warning: the relays did not finish answering, so messages may be missing");
+            session.doubt("the relays did not finish answering, so messages may be missing");
             break false;
         };
         (locked, unanswered) = (locked + fetched.locked, unanswered.max(fetched.unanswered));
@@ -128,33 +132,53 @@ async fn fetch(
         until = Some(next);
     };
     if locked > 0 && community.status().await?.hold == Some(Hold::NoKey) {
-        note("warning: you do not have the newest key yet, so messages may be missing");
+        session.doubt("you do not have the newest key yet, so messages may be missing");
     } else if locked > 0 {
         note(format_args!(
             "Not shown: {} under keys that you were not given.",
             count(locked, "message")
         ));
     }
-    if unanswered > 0 {
+    let silent = count(unanswered, "relay");
+    if community.could_hide_a_message(unanswered).await? {
+        session.doubt(format!("{silent} did not answer; anything held only there is missing"));
+    } else if unanswered > 0 {
         note(format_args!(
-            "warning: {} did not answer; anything held only there is missing",
-            count(unanswered, "relay")
+            "{silent} did not answer, but every saved message is on more than that."
         ));
     }
     Ok(more)
+}
+
+/// Someone who gave `--limit` has had what they asked for. Anyone else has been given less than everything.
+fn cut_short(session: &Session<'_>, limit: Option<usize>, advice: String) {
+    match limit {
+        Some(_) => note(format_args!("There are more: {advice}.")),
+        None => session.doubt(format!("there are more: {advice}")),
+    }
+}
+
+/// A follower never ends, so in JSON it is told of anything missing on a line of its own.
+fn show_doubts(session: &Session<'_>) {
+    let reasons = session.take_doubts();
+    if !reasons.is_empty() {
+        session.options.show(json!({ "incomplete": reasons }), "");
+    }
 }
 
 async fn backlog(
     session: &Session<'_>,
     channel: ChannelId,
     page: Page,
-    limit: usize,
+    asked: Option<usize>,
 ) -> Result<Vec<Post>> {
+    let limit = asked.unwrap_or(USUAL_READ_LIMIT);
     let more = limit > 0 && fetch(session, channel, page, limit).await?;
     let mut posts = session.community.page(channel, page, limit.saturating_add(1)).await?;
     let cut = posts.drain(..posts.len().saturating_sub(limit)).count() > 0;
     if let (Some(oldest), true) = (posts.first(), more || cut) {
-        note(format_args!("For older messages, add --before {:.8} or raise --limit.", oldest.id));
+        let advice = format!("for older messages, add --before {:.8} or raise --limit", oldest.id);
+        cut_short(session, asked, advice);
     }
     if let Some(newest) = posts.last() {
         session.community.mark_read(channel, newest.at_ms).await?;
@@ -163,13 +187,15 @@ async fn backlog(
     Ok(posts)
 }
 
-async fn follow(session: &Session<'_>, channel: &Channel, limit: usize) -> Result<()> {
+async fn follow(session: &Session<'_>, channel: &Channel, limit: Option<usize>) -> Result<()> {
     let (community, began_ms) = (&session.community, time::now() * 1000);
     let mut updates = community.updates();
     let mut serial = community.last_serial().await?;
     community.follow(channel.id).await?;
     let first = backlog(session, channel.id, Page::Newest, limit).await?;
     first.iter().for_each(|post| session.options.show(post, line(post)));
+    show_doubts(session);
+    let limit = limit.unwrap_or(USUAL_READ_LIMIT);
     // What was stored meanwhile is either among those, or too old to have been, or still to be shown.
     let oldest_ms =
         if first.len() < limit { 0 } else { first.first().map_or(began_ms, |post| post.at_ms) };
@@ -214,11 +240,15 @@ async fn follow(session: &Session<'_>, channel: &Channel, limit: usize) -> Resul
             Update::Following(_) => {
                 note(format_args!("Following #{}. Ctrl-C stops.", channel.name))
             }
-            Update::Gap { until } => note(format_args!(
-                "warning: messages from before {} were skipped",
-                time::written(until)
-            )),
-            Update::Disk(Some(error)) => note(format_args!("warning: {error}")),
+            Update::Gap { until } => {
+                session
+                    .doubt(format!("messages from before {} were skipped", time::written(until)));
+                show_doubts(session);
+            }
+            Update::Disk(Some(error)) => {
+                session.doubt(error.to_string());
+                show_doubts(session);
+            }
             _ => {}
         }
     }
@@ -229,23 +259,27 @@ async fn search(
     session: &Session<'_>,
     text: &str,
     channel: Option<String>,
-    limit: usize,
+    asked: Option<usize>,
 ) -> Result<()> {
+    let limit = asked.unwrap_or(USUAL_SEARCH_LIMIT);
     let mut only = None;
     if let Some(name) = channel {
         fetch(session, *only.insert(session.channel(&name).await?.id), Page::Newest, usize::MAX)
             .await?;
+    } else {
+        note(
+            "Searching only what this device has fetched. --channel fetches a whole channel first.",
+        );
     }
     let mut posts = session.community.search(text, only, limit.saturating_add(1)).await?;
     if posts.len() > limit {
         posts.truncate(limit);
-        note("There are more: raise --limit.");
+        cut_short(session, asked, "raise --limit".into());
     }
     let view = session.community.view().await?;
     let place =
         |post: &Post| view.channel(post.channel).map_or(String::new(), |channel| channel.name);
     let lines: Vec<_> =
         posts.iter().map(|post| format!("#{} {}", place(post), line(post))).collect();
-    session.options.show(&posts, lines.join("\n"));
-    Ok(())
+    session.answer(&posts, lines.join("\n"))
 }

@@ -120,8 +120,7 @@ impl Command {
                 if let Some(selection) = raid.selection(&view)? {
                     members.retain(|member| selection.contains(member));
                 }
-                list(session, &view, members);
-                Ok(())
+                list(session, &view, members)
             }
             Self::Grant { who, role } => {
                 let (keys, role) = (session.members(&[who]).await?, names::role(&view, &role)?);
@@ -157,8 +156,7 @@ impl Command {
                         words(role.permissions).join(", "),
                     ]
                 };
-                session.options.show(Vec::from_iter(json), table(roles.iter().map(row)));
-                Ok(())
+                session.answer(Vec::from_iter(json), table(roles.iter().map(row)))
             }
             Self::Role(Change::Create { name, rank, permissions, colour }) => {
                 let (_, command) = staff::create_role(
@@ -181,7 +179,7 @@ impl Command {
     }
 }
 
-fn list(session: &Session<'_>, view: &View, mut members: Vec<Member>) {
+fn list(session: &Session<'_>, view: &View, mut members: Vec<Member>) -> Result<()> {
     members.sort_by(|a, b| (b.rank, &a.name, a.key).cmp(&(a.rank, &b.name, b.key)));
     let roles = staff::roles(view);
     let title = |member: &Member| match view.authority().is_banned(member.key) {
@@ -200,5 +198,5 @@ fn list(session: &Session<'_>, view: &View, mut members: Vec<Member>) {
             .map_or(String::new(), |until| format!("timed out until {}", time::written(until)));
         [member.name.clone(), title(member), member.key.to_string(), remark]
     });
-    session.options.show(Vec::from_iter(json), table(rows));
+    session.answer(Vec::from_iter(json), table(rows))
 }

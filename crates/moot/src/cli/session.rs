@@ -1,13 +1,15 @@
 //! A community that is open for the length of one command, and the waiting that such a command does.
 
 use std::cell::RefCell;
+use std::fmt::Display;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
-use folkmoot_client::{Channel, Hold, Membership, Outcome, StaffCommand, Status};
+use anyhow::{Result, ensure};
+use folkmoot_client::{Channel, Hold, Membership, Outcome, RelayStatus, StaffCommand, Status};
 use folkmoot_protocol::ids::{EventId, MemberKey, MessageId};
-use folkmoot_runtime::{Community, Duty, Home, names};
+use folkmoot_runtime::{Community, Duty, Error, Home, names};
+use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout};
 
@@ -16,8 +18,8 @@ use super::output::note;
 
 /// How long a command waits while nothing moves. Over the 10 s in which a client must adopt a rotation.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// How long relays have to connect, and then to answer, before a command goes on without their quorum.
-const CATCH_UP: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(6));
+/// How long a command waits for a quorum of relays, or for the key, when no relay is still connecting or answering.
+const CATCH_UP_GRACE: Duration = Duration::from_secs(2);
 /// How long a finished command stays to give its work to the slower relays.
 const LINGER: Duration = Duration::from_secs(3);
 /// A wait longer than this is explained, and the explanation is kept up to date this often.
@@ -32,12 +34,23 @@ pub struct Queued {
     pub reason: String,
 }
 
+/// An answer that may be out of date or lack something.
+#[derive(Debug, thiserror::Error)]
+#[error("This answer is incomplete: see the warnings above.")]
+pub struct Incomplete {
+    pub reasons: Vec<String>,
+    /// What the answer would be in JSON, as far as it is known.
+    pub partial: serde_json::Value,
+}
+
 #[derive(Debug)]
 pub struct Session<'a> {
     pub options: &'a Options,
     pub community: Community,
     /// The last reason given for a wait, so that it is not repeated.
     explanation: RefCell<String>,
+    /// Why this command's answer may be incomplete.
+    doubts: RefCell<Vec<String>>,
 }
 
 /// What the client is waiting for.
@@ -58,7 +71,7 @@ pub fn obstacle(status: &Status) -> String {
 
 impl<'a> Session<'a> {
     pub fn new(options: &'a Options, community: Community) -> Self {
-        Self { options, community, explanation: RefCell::default() }
+        Self { options, community, explanation: RefCell::default(), doubts: RefCell::default() }
     }
 
     /// Opens the community that the options name.
@@ -68,7 +81,7 @@ impl<'a> Session<'a> {
 
     /// Does `work`, and closes the community cleanly however that ends.
     pub async fn run(self, work: impl AsyncFnOnce(&Self) -> Result<()>) -> Result<()> {
-        let result = work(&self).await;
+        let result = work(&self).await.map_err(|error| self.qualify(error));
         let idle = || timeout(LINGER, self.community.until(|status| !status.busy));
         if idle().await.is_ok() {
             // The command itself has had its answer, and whatever is left of this stays queued.
@@ -83,6 +96,15 @@ impl<'a> Session<'a> {
             (Err(_), Err(_)) => {}
         }
         result
+    }
+
+    /// "There is no such member" is an answer too, and is only as sure as what it was looked up in.
+    fn qualify(&self, error: anyhow::Error) -> anyhow::Error {
+        let doubts = self.take_doubts();
+        match error.downcast_ref() {
+            Some(Error::Unknown { .. }) if !doubts.is_empty() => error.context(doubts.join("; ")),
+            _ => error,
+        }
     }
 
     pub fn patience(&self) -> Duration {
@@ -130,22 +152,45 @@ impl<'a> Session<'a> {
         Ok(self.wait(patience, self.community.until(wanted)).await?.transpose()?)
     }
 
-    /// Reads the relays first, so that names mean what they mean to everyone else. Offline, goes on with a warning.
+    /// Reads the relays first, so that names mean what they mean to everyone else. If too few of them can be read,
+    /// the command goes on with what the disk has, and its answer is incomplete.
     pub async fn catch_up(&self) -> Result<()> {
         let began = Instant::now();
         let settled = |status: &Status| {
-            let answered = status.relays.iter().all(|relay| relay.caught_up || !relay.connected);
+            let awaited =
+                |relay: &RelayStatus| relay.connecting || relay.connected && !relay.caught_up;
             let pending = matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp));
-            status.caught_up && !pending || answered && began.elapsed() >= CATCH_UP.0
+            status.caught_up && !pending
+                || !status.relays.iter().any(awaited) && began.elapsed() >= CATCH_UP_GRACE
         };
-        self.until(CATCH_UP.1.min(self.patience()), settled).await?;
+        self.until(self.patience(), settled).await?;
         let status = self.community.status().await?;
-        if !status.caught_up {
-            note(format_args!(
-                "warning: {}, so what is known here may be out of date",
-                obstacle(&status)
-            ));
+        if !status.caught_up || status.hold == Some(Hold::NoKey) {
+            self.doubt(format!("{}, so what is known here may be out of date", obstacle(&status)));
         }
+        Ok(())
+    }
+
+    /// Warns that something may be missing. From now on, [`Self::answer`] reports its answer as incomplete.
+    pub fn doubt(&self, reason: impl Into<String>) {
+        let reason = reason.into();
+        note(format_args!("warning: {reason}"));
+        self.doubts.borrow_mut().push(reason);
+    }
+
+    /// For a command that goes on after reporting them.
+    pub fn take_doubts(&self) -> Vec<String> {
+        self.doubts.take()
+    }
+
+    /// Prints the answer to a question about the community. Every command that lists or reads something ends here,
+    /// so that an incomplete answer always has its own exit code and its own shape in JSON.
+    pub fn answer(&self, json: impl Serialize, text: impl Display) -> Result<()> {
+        let reasons = self.take_doubts();
+        if reasons.is_empty() || !self.options.json {
+            self.options.show(&json, text);
+        }
+        ensure!(reasons.is_empty(), Incomplete { reasons, partial: json!(json) });
         Ok(())
     }
 
@@ -181,7 +226,7 @@ impl<'a> Session<'a> {
     pub async fn act(
         &self,
         commands: impl IntoIterator<Item = StaffCommand>,
-        done: impl std::fmt::Display,
+        done: impl Display,
     ) -> Result<()> {
         let events = self.save(commands).await?;
         self.options.show(json!({ "state": "saved", "events": events }), done);

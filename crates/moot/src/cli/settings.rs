@@ -138,8 +138,7 @@ async fn relays(session: &Session<'_>, change: Option<Change>, anyway: bool) -> 
             note("still copying to the new relays…");
         }
     }
-    session.options.show(&relays, relays.join("\n"));
-    Ok(())
+    session.answer(&relays, relays.join("\n"))
 }
 
 async fn show(session: &Session<'_>) -> Result<()> {
@@ -167,6 +166,5 @@ async fn show(session: &Session<'_>) -> Result<()> {
     let json = json!({
         "name": view.name(), "description": description, "quorum": quorum, "history": history, "lockdown": lockdown,
     });
-    session.options.show(json, table(rows));
-    Ok(())
+    session.answer(json, table(rows))
 }

@@ -55,6 +55,7 @@ fn keyword(membership: Membership) -> &'static str {
 
 fn relay_row(relay: &RelayStatus) -> [String; 3] {
     let state = match (relay.connected, relay.caught_up) {
+        (false, _) if relay.connecting => "connecting",
         (false, _) => "out of reach",
         (true, false) => "behind",
         (true, true) => "up to date",
@@ -77,8 +78,7 @@ impl Command {
             Self::Status => status(session).await,
             Self::Address => {
                 let address = session.community.address().await?.to_string();
-                session.options.show(json!({ "address": address }), &address);
-                Ok(())
+                session.answer(json!({ "address": address }), &address)
             }
         }
     }
@@ -124,6 +124,10 @@ async fn status(session: &Session<'_>) -> Result<()> {
         ("community", format!("{} ({:.12})", view.name(), community.id())),
         ("you", format!("{}, {role}", names::label(&me.name, me.key))),
         ("state", standing(&status)),
+        (
+            "caught up",
+            if status.caught_up { "" } else { "no, so these facts may be out of date" }.into(),
+        ),
         ("epoch", epoch.map_or("unknown".into(), |epoch| epoch.to_string())),
         ("fingerprint", fingerprint),
         ("members", log.member_count(Scope::Community).to_string()),

@@ -2,6 +2,7 @@
 
 mod commands;
 mod harness;
+mod incomplete;
 mod promises;
 mod recovery;
 mod relays;

@@ -71,7 +71,7 @@ fn an_action_counts_only_under_sufficient_rank_and_old_state_never_returns() {
 
     world.only(0..3);
     assert_eq!(ana.status()["fingerprint"], fingerprint);
-    assert_eq!(ana.list(["channels"], "topic"), ["new"]);
+    assert_eq!(ana.list_partly(["channels"], "topic"), ["new"]);
     world.only(0..8);
     until("the queued ban is dealt with", || mo.status()["queued"] == 0);
     agree(&[&olive, &mo, &ana]);
@@ -93,7 +93,11 @@ fn a_saved_message_is_found_on_any_one_of_its_three_relays() {
     for (survivor, reader) in [1, 4, 6].into_iter().zip(&readers) {
         world.only([]);
         world.only([survivor]);
-        assert_eq!(reader.read(), ["two are not enough", "three are"], "from relay {survivor}");
+        assert_eq!(
+            reader.read_partly(),
+            ["two are not enough", "three are"],
+            "from relay {survivor}"
+        );
     }
 }
 

@@ -1,6 +1,6 @@
 //! Getting a channel's messages from the relays, and reading them from the disk.
 
-use folkmoot_client::{Command, Member, Outcome};
+use folkmoot_client::{Command, Member, Outcome, SAVED_ACKS};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 
 use super::Community;
@@ -56,6 +56,12 @@ impl Community {
             }
             _ => unreachable!("history ends in its own outcome"),
         }
+    }
+
+    /// Whether all the relays that saved some message could be among this many that did not answer.
+    pub async fn could_hide_a_message(&self, unanswered: usize) -> Result<bool> {
+        let relays = self.view().await?.relays().len();
+        Ok(unanswered >= SAVED_ACKS.min(relays / 2 + 1))
     }
 
     /// Stored posts, oldest first. Fewer than `limit` means that the store has no more in that direction.

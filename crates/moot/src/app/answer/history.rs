@@ -4,7 +4,7 @@
 //! page is cut where what was fetched from the relays ends, and never spans a hole.
 
 use anyhow::Result;
-use folkmoot_client::{Hold, Membership, SAVED_ACKS};
+use folkmoot_client::{Hold, Membership};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_runtime::{Cursor, Fetched, Page, Post};
 use tokio::time::{Instant, timeout_at};
@@ -84,7 +84,7 @@ async fn backwards(
             },
         };
         locked += fetched.locked;
-        partial |= is_partial(seat, fetched).await?;
+        partial |= seat.community.could_hide_a_message(fetched.unanswered).await?;
         let Stretch { mut posts, more, .. } = stored(seat, channel, page, limit).await?;
         posts.retain(|post| fetched.next.is_none_or(|next| post.at_ms / 1000 > next));
         if !posts.is_empty() || fetched.next.is_none() {
@@ -126,7 +126,7 @@ async fn forwards(seat: &Seat, channel: ChannelId, after: Cursor, limit: usize) 
             continue;
         }
         locked += fetched.locked;
-        partial |= is_partial(seat, fetched).await?;
+        partial |= seat.community.could_hide_a_message(fetched.unanswered).await?;
         let Stretch { mut posts, more, .. } = stored(seat, channel, page, limit).await?;
         let Some(until) = until else { return Ok(Stretch { posts, more, locked, partial }) };
         posts.retain(|post| post.at_ms / 1000 <= until);
@@ -135,12 +135,6 @@ async fn forwards(seat: &Seat, channel: ChannelId, after: Cursor, limit: usize) 
         }
         (from, span) = (until + 1, span.saturating_add(1).saturating_mul(4));
     }
-}
-
-/// Whether all the relays that saved a message could be among those that did not answer.
-async fn is_partial(seat: &Seat, fetched: Fetched) -> Result<bool> {
-    let relays = seat.community.view().await?.relays().len();
-    Ok(fetched.unanswered >= SAVED_ACKS.min(relays / 2 + 1))
 }
 
 /// Nothing if the relays cannot be asked, or not in time.

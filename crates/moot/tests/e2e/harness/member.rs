@@ -107,6 +107,24 @@ impl Member {
         self.list(["read", "general"], "text")
     }
 
+    /// As [`Self::list`], with so many relays down that the answer has to be marked as incomplete.
+    #[track_caller]
+    pub fn list_partly<'a>(
+        &self,
+        arguments: impl IntoIterator<Item = &'a str>,
+        field: &str,
+    ) -> Vec<String> {
+        let output = self.start(["--json"].into_iter().chain(arguments)).exits(4).output();
+        let answer: Value = serde_json::from_str(&output).unwrap();
+        let field = |item: &Value| item[field].as_str().unwrap().into();
+        answer["partial"].as_array().unwrap().iter().map(field).collect()
+    }
+
+    #[track_caller]
+    pub fn read_partly(&self) -> Vec<String> {
+        self.list_partly(["read", "general"], "text")
+    }
+
     #[track_caller]
     pub fn status(&self) -> Value {
         self.json(["status"])
