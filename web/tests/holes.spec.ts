@@ -1,5 +1,6 @@
 // The device holds only parts of a channel. What is shown has no hole in it, or says that it may.
 
+import { Front } from "./front.ts";
 import { entries, expect, type Member, test, type World, write } from "./world.ts";
 
 const isUnbroken = (all: number[]) => all.every((n, i) => n === (all[0] ?? 0) + i);
@@ -96,7 +97,14 @@ test("a page that too few relays answered is marked, wherever in the channel it 
 
 test("a relay stays while its history cannot be copied, until the owner says otherwise", async ({ world }) => {
   const [ada] = await world.community("Ada");
-  const relays = ["ws://127.0.0.1:1", ...world.relays.slice(1).map(({ url }) => url)];
+  // The new relay passes its check, and dies on being asked to delete the test messages.
+  const doomed = await Front.before(world.relays[0]?.url ?? "");
+  let answers = 0;
+  doomed.holds = ([type]) => {
+    if (type === "OK" && ++answers === 3) doomed.close();
+    return false;
+  };
+  const relays = [doomed.url, ...world.relays.slice(1).map(({ url }) => url)];
   ada.bot.call("setRelays", { relays, anyway: false }).catch(() => {});
   await expect(ada.text("8 of 9 relays")).toBeVisible();
   await ada.menu("Trust");

@@ -45,6 +45,9 @@ test("three members join, talk, promote, ban, go offline and return", async ({ w
     await ada.page.getByLabel("Relays").fill("relay.example.org");
     await ada.button("Create community").click();
     await expect(ada.page.getByRole("alert")).toContainText("it should start with wss://");
+    await ada.page.getByLabel("Relays").fill(`${world.relays[0]?.url}\nws://127.0.0.1:1\nws://127.0.0.1:2`);
+    await ada.button("Create community").click();
+    await expect(ada.page.getByRole("alert")).toContainText("ws://127.0.0.1:1 cannot be reached");
     await ada.inspect("create");
     await ada.page.getByLabel("Relays").fill(world.relays.map(({ url }) => url).join("\n"));
     await ada.button("Create community").click();
@@ -174,7 +177,10 @@ test("three members join, talk, promote, ban, go offline and return", async ({ w
     await expect(ada.text("Out of reach")).toHaveCount(1);
     await ada.inspect("trust");
     await ada.button("Change relays").click();
-    await ada.dialog.getByLabel("Relays").fill(
+    await ada.dialog.getByRole("textbox", { name: "Relays" }).fill("ws://127.0.0.1:1");
+    await ada.button("Save").click();
+    await expect(ada.dialog.getByRole("alert")).toContainText("ws://127.0.0.1:1 cannot be reached");
+    await ada.dialog.getByRole("textbox", { name: "Relays" }).fill(
       world.relays
         .toSpliced(2, 1)
         .map(({ url }) => url)

@@ -8,6 +8,7 @@ use folkmoot_protocol::invite::LinkError;
 use folkmoot_protocol::limits::MAX_NAME_BYTES;
 use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_WRITE};
 
+use crate::UnfitRelays;
 use crate::driver::Stopped;
 
 /// What can go wrong, in words fit for the member.
@@ -34,6 +35,8 @@ pub enum Error {
     Taken { what: &'static str, name: String },
     #[error("the community is open in another program; close that first")]
     InUse,
+    #[error("{0}")]
+    UnfitRelays(UnfitRelays),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(transparent)]

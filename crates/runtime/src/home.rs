@@ -180,8 +180,10 @@ impl Home {
         Ok(listings)
     }
 
-    /// Makes a community with a #general. The relays have it once `status.unsaved` is 0.
+    /// Makes a community with a #general, if every relay passes [`Self::check_relays`]. The relays have it once
+    /// `status.unsaved` is 0.
     pub async fn found(&self, name: &str, relays: Vec<String>, duty: Duty) -> Result<Community> {
+        self.check_relays(&relays, &[]).await?;
         Community::start(self.clone(), Origin::Found { name: name.into(), relays }, duty).await
     }
 

@@ -33,6 +33,7 @@ mod home;
 mod identity;
 mod limits;
 mod ops;
+mod relay_check;
 mod store;
 
 pub use community::{Community, Duty, Fetched, Sent, Update, Updates};
@@ -42,6 +43,7 @@ pub use folkmoot_protocol as protocol;
 pub use home::{Home, Listing};
 pub use identity::Identity;
 pub use ops::{audit, names, staff};
+pub use relay_check::{RelayFault, UnfitRelays};
 pub use store::{Acks, Cursor, Mark, Page, Post, Reaction, Sqlite};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -26,6 +26,15 @@ pub const RELAY_INFO_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a NIP-11 document is reused, so that a storm of reconnections is not twice the size.
 pub const RELAY_INFO_LIFETIME: Duration = Duration::from_secs(60);
 
+/// How long a new relay has for each step of its check. Connecting over Tor can take several seconds.
+pub const RELAY_CHECK_STEP: Duration = Duration::from_secs(15);
+
+/// How long the check waits for a relay to delete the test messages. The relay passes either way.
+pub const RELAY_CHECK_CLEANUP: Duration = Duration::from_secs(2);
+
+/// What is shown of a relay's reason for failing its check: a line or two, since a stranger wrote it.
+pub const MAX_QUOTED_REFUSAL_CHARS: usize = 200;
+
 /// Frames taken from one relay, or calls from the handle, before the others get their turn.
 pub const TURN: usize = 256;
 

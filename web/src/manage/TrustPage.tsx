@@ -184,7 +184,7 @@ function RelaysDialog() {
     <FormDialog title="Change relays" submit="Save" onSubmit={save}>
       <TextField
         label="Relays"
-        help="One on each line. Change a few at a time, so that members who are away can still find the rest."
+        help="One on each line. New ones are tested first. Change a few at a time, so that members who are away can still find the rest."
         rows={9}
         code
         isRequired

@@ -91,7 +91,8 @@ function CreateForm() {
   const help = (
     <>
       One on each line. Relays carry your messages but cannot read them. Any Nostr relay will do, and{" "}
-      <code>moot relay</code> runs one. With eight run by different people, three can fail or lie.
+      <code>moot relay</code> runs one. With eight run by different people, three can fail or lie. Each is tested before
+      the community is made.
     </>
   );
   return (

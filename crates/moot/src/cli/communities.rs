@@ -49,9 +49,10 @@ pub enum Command {
 impl Command {
     pub async fn run(self, options: &Options) -> Result<()> {
         let home = &options.open_home()?;
-        let session = |community| Session::new(options, community);
+        let session = |community| Session::new(options, home, community);
         match self {
             Self::Create { name, relays } => {
+                note("Checking the relays…");
                 let community = home.found(&name, relays, Duty::StandIn).await?;
                 session(community).run(async |session| create(session, home).await).await
             }
@@ -118,11 +119,6 @@ async fn welcome(session: &Session<'_>, verb: &str, advice: &str) -> Result<()> 
 async fn create(session: &Session<'_>, home: &Home) -> Result<()> {
     home.set_current(session.community.id())?;
     if session.until(session.patience(), |status| status.unsaved == 0).await?.is_none() {
-        // The list of relays can be changed only through those relays.
-        note(format_args!(
-            "If their addresses are wrong, run `moot forget {:.8} --force` and create it again.",
-            session.community.id()
-        ));
         return Err(session.queued().await?.into());
     }
     welcome(

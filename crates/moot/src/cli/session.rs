@@ -46,6 +46,7 @@ pub struct Incomplete {
 #[derive(Debug)]
 pub struct Session<'a> {
     pub options: &'a Options,
+    pub home: Home,
     pub community: Community,
     /// The last reason given for a wait, so that it is not repeated.
     explanation: RefCell<String>,
@@ -70,13 +71,19 @@ pub fn obstacle(status: &Status) -> String {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(options: &'a Options, community: Community) -> Self {
-        Self { options, community, explanation: RefCell::default(), doubts: RefCell::default() }
+    pub fn new(options: &'a Options, home: &Home, community: Community) -> Self {
+        Self {
+            options,
+            home: home.clone(),
+            community,
+            explanation: RefCell::default(),
+            doubts: RefCell::default(),
+        }
     }
 
     /// Opens the community that the options name.
     pub async fn open(options: &'a Options, home: &Home) -> Result<Self> {
-        Ok(Self::new(options, home.connect(options.chosen(home)?.id, Duty::StandIn).await?))
+        Ok(Self::new(options, home, home.connect(options.chosen(home)?.id, Duty::StandIn).await?))
     }
 
     /// Does `work`, and closes the community cleanly however that ends.

@@ -108,6 +108,7 @@ async fn relays(session: &Session<'_>, change: Option<Change>, anyway: bool) -> 
                 }
             }
         }
+        session.home.check_relays(&relays, &session.community.view().await?.relays()).await?;
         for old in session.community.status().await?.relays {
             if !old.connected && !relays.contains(&old.url) {
                 note(format_args!(

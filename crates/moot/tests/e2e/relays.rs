@@ -91,6 +91,22 @@ fn the_quorum_is_a_majority_unless_the_community_settles_for_three() {
     ana.queue("on three again");
 }
 
+#[test]
+fn a_relay_that_is_out_of_reach_is_neither_created_on_nor_added() {
+    let mut world = World::empty(Kind::Ours, 2);
+    world.only([0]);
+    let (olive, good, dead) = (&world.owner, world.relays[0].url(), world.relays[1].url());
+    let fault = format!("{dead} cannot be reached");
+    olive.fails(["create", "Commons", "--relay", good, dead], &fault);
+    assert!(olive.list(["communities"], "name").is_empty());
+    assert!(world.relays[0].events().is_empty(), "the test messages were left behind");
+
+    olive.ok(["create", "Commons", "--relay", good]);
+    olive.fails(["relays", "add", dead], &fault);
+    olive.fails(["relays", "set", dead, "--anyway"], &fault);
+    assert_eq!(olive.ok(["relays"]).trim_end(), good);
+}
+
 /// Terminates TLS in front of a relay, as a reverse proxy would.
 async fn proxy(listener: TcpListener, tls: TlsAcceptor, relay: SocketAddr) {
     while let Ok((client, _)) = listener.accept().await {
@@ -123,12 +139,13 @@ fn wss_works_with_a_trusted_certificate_and_with_no_other() {
     runtime.spawn(proxy(listener, Arc::new(config.unwrap()).into(), world.relays[0].address()));
 
     let mut olive = world.owner.clone();
-    olive.start(["create", "Commons", "--relay", &url, "--timeout", "2"]).exits(3);
+    olive.fails(["create", "Commons", "--relay", &url], "certificate that cannot be trusted");
     assert!(world.relays[0].events().is_empty());
 
     let roots = olive.home.join("roots.pem");
     std::fs::write(&roots, made.cert.pem()).unwrap();
     olive.environment = vec![("SSL_CERT_FILE", roots.display().to_string())];
+    olive.ok(["create", "Commons", "--relay", &url]);
     let long = "over TLS ".repeat(3_000);
     olive.say(&long);
     let mut phone = olive.second_device("phone");

@@ -9,7 +9,7 @@ use super::Community;
 use crate::{Error, Result};
 
 impl Community {
-    /// Changes the list of relays, which only the owner may do.
+    /// Changes the list of relays, which only the owner may do. Try new ones with [`crate::Home::check_relays`] first.
     ///
     /// Clients read only the relays on the list. So the new ones first join the old, and the old go once the new
     /// hold everything. If this is interrupted, or not all can be copied, both stay listed, and it can be called again.

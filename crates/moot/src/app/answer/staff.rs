@@ -18,6 +18,9 @@ type Edits = Vec<(Field, Setting)>;
 pub async fn staff(seat: &Seat, call: StaffCall) -> Result<Done> {
     let (community, mut done) = (seat.community.clone(), Done::default());
     let work = plan(&community.view().await?, call, &mut done)?;
+    if let Work::Relays { relays, .. } = &work {
+        seat.home.check_relays(relays, &community.view().await?.relays()).await?;
+    }
     // A task of its own, so that it goes on if the wait runs out.
     let work = tokio::spawn(async move {
         match work {

@@ -21,7 +21,7 @@ use super::lock;
 
 pub struct Seat {
     pub community: Community,
-    home: Home,
+    pub home: Home,
     /// What its invite or its files call it, for as long as its own name cannot be read.
     known_as: String,
     pushes: Pushes,
