@@ -35,6 +35,7 @@ mod limits;
 mod ops;
 mod relay_check;
 mod store;
+mod words;
 
 pub use community::{Community, Duty, Fetched, Sent, Update, Updates};
 pub use error::Error;

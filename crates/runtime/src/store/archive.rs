@@ -9,12 +9,13 @@ use folkmoot_client::Arrival;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
+use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, Params, params};
 
 use super::Acks;
 use super::files::open_database;
-use crate::Result;
 use crate::limits::POSTS_PER_INDEXING;
+use crate::{Result, words};
 
 const SCHEMA: &str = "
     CREATE TABLE posts (
@@ -46,8 +47,8 @@ const SCHEMA: &str = "
     CREATE TABLE indexed (serial INTEGER NOT NULL);
     INSERT INTO indexed VALUES (0);
     CREATE TRIGGER reindex AFTER UPDATE OF text ON posts WHEN old.serial <= (SELECT serial FROM indexed) BEGIN
-        INSERT INTO search (search, rowid, text) VALUES ('delete', old.serial, old.text);
-        INSERT INTO search (rowid, text) VALUES (new.serial, new.text);
+        INSERT INTO search (search, rowid, text) VALUES ('delete', old.serial, spaced(old.text));
+        INSERT INTO search (rowid, text) VALUES (new.serial, spaced(new.text));
     END;
 ";
 
@@ -74,6 +75,10 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn open(folder: &Path, me: MemberKey) -> Result<Self> {
         let database = open_database(&folder.join("messages.db"), SCHEMA, "NORMAL")?;
+        let pure = FunctionFlags::SQLITE_DETERMINISTIC | FunctionFlags::SQLITE_INNOCUOUS;
+        database.create_scalar_function("spaced", 1, pure, |call| {
+            Ok(words::spaced(&call.get::<String>(0)?))
+        })?;
         // A backstop: `checkpoint` normally runs long before, on another thread.
         database.pragma_update(None, "wal_autocheckpoint", 32_000)?;
         database.pragma_update(None, "journal_size_limit", 32 << 20)?;
@@ -179,7 +184,7 @@ impl Archive {
 
     /// Adds the next posts to the search index, if anyone has ever searched or now does.
     pub(super) fn update_index(&self, searching: bool) -> Result<()> {
-        let add = "INSERT INTO search (rowid, text) SELECT posts.serial, text FROM indexed CROSS JOIN posts
+        let add = "INSERT INTO search (rowid, text) SELECT posts.serial, spaced(text) FROM indexed CROSS JOIN posts
             WHERE (indexed.serial > 0 OR ?1) AND posts.serial BETWEEN indexed.serial + 1 AND indexed.serial + ?2";
         if self.run(add, params![searching, POSTS_PER_INDEXING.1])? {
             let advance =

@@ -12,6 +12,7 @@ use super::archive::time;
 use super::{Acks, Archive, Mark, Page, Post, Reaction};
 use crate::Result;
 use crate::limits::MAX_UNREAD_COUNTED;
+use crate::words::spaced;
 
 /// Whether staff have since hidden this author's message. Asked at every reading, because a ban can turn out void.
 pub(crate) type Hides = Arc<dyn Fn(MemberKey, MessageId) -> bool + Send + Sync>;
@@ -84,8 +85,10 @@ impl Reader {
     ) -> Result<Vec<Post>> {
         // Quoted, so that nothing a member types is taken for FTS5's query language.
         let words = text.split(|c: char| c.is_whitespace() || c == '"' || c == '\0');
-        let words: Vec<_> =
-            words.filter(|word| !word.is_empty()).map(|word| format!("\"{word}\"")).collect();
+        let words: Vec<_> = words
+            .filter(|word| !word.is_empty())
+            .map(|word| format!("\"{}\"", spaced(word)))
+            .collect();
         if words.is_empty() {
             return Ok(Vec::new());
         }

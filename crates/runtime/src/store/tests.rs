@@ -246,6 +246,21 @@ async fn marks_count_what_others_said_since() {
 }
 
 #[tokio::test]
+async fn search_finds_words_in_scripts_that_have_no_spaces() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    let texts =
+        ["今日は良い天気ですね", "気分は天にも昇るRustです", "วันนี้อากาศดี", "오늘 날씨가 좋다"];
+    process.keep((1..).zip(texts).map(|(number, text)| post(number, text))).await;
+    for (word, text) in
+        [("天気", 0), ("今日 ですね", 0), ("rust", 1), ("昇", 1), ("อากาศ", 2), ("날씨", 3)]
+    {
+        assert_eq!(process.found(word), [texts[text]], "{word}");
+    }
+    assert!(process.found("気天").is_empty());
+}
+
+#[tokio::test]
 async fn no_search_is_a_syntax_error() {
     let folder = tempdir().unwrap();
     let mut process = Process::open(folder.path());
