@@ -1,6 +1,6 @@
 //! The fold with its texts opened: what a screen shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
@@ -291,6 +291,20 @@ impl View {
         let mut names = BTreeMap::new();
         let describe = |key| self.describe(key, &mut names).unwrap_or(Member::unknown(key));
         self.authority.banned().map(describe).collect()
+    }
+
+    /// Those who were kicked or have left, and are not banned. In the order of their keys.
+    pub fn departed(&self) -> Vec<Member> {
+        let admitted = self.authority.events().flat_map(|event| match event.action() {
+            Action::Admit { members, .. } => &members[..],
+            _ => &[],
+        });
+        let mut keys = BTreeSet::from_iter(admitted.map(|admission| admission.member));
+        keys.retain(|&key| {
+            !self.authority.is_member(Scope::Community, key) && !self.authority.is_banned(key)
+        });
+        let mut names = BTreeMap::new();
+        keys.into_iter().filter_map(|key| self.describe(key, &mut names)).collect()
     }
 
     /// `names` keeps the admissions opened so far.

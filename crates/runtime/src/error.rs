@@ -35,6 +35,10 @@ pub enum Error {
     Taken { what: &'static str, name: String },
     #[error("the community is open in another program; close that first")]
     InUse,
+    #[error("{who} does not rank below you")]
+    Outranked { who: String },
+    #[error("{who} is not waiting for approval")]
+    NoSuchApplicant { who: String },
     #[error("{0}")]
     UnfitRelays(UnfitRelays),
     #[error(transparent)]

@@ -41,7 +41,9 @@ function withMentions(text: string, mentions: Person[]): ReactNode {
   const longestFirst = mentions.filter(({ name }) => name).sort((a, b) => b.name.length - a.name.length);
   return group(
     text.split(/(?=@)/).map((part) => {
-      const person = longestFirst.find(({ name }) => part.startsWith(`@${name}`));
+      const person = longestFirst.find(
+        ({ name }) => part.slice(0, name.length + 1).toLowerCase() === `@${name.toLowerCase()}`,
+      );
       if (!person) return part;
       const mention = (
         <button type="button" className="mention" tabIndex={-1} onClick={() => showProfile(person)}>

@@ -4,7 +4,7 @@ use std::io;
 
 use anyhow::{Context, Result, ensure};
 use folkmoot_client::{Command as Order, Progress};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
 use folkmoot_runtime::{Acks, Post, names};
@@ -119,14 +119,9 @@ async fn find_own(session: &Session<'_>, id: &str) -> Result<Post> {
 }
 
 async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) -> Result<Body> {
-    let words = text.split_whitespace().filter(|word| word.starts_with('@'));
-    let words: Vec<_> =
-        words.map(|word| word.trim_end_matches(|c: char| c.is_ascii_punctuation())).collect();
-    let members = if words.is_empty() { Vec::new() } else { session.community.members().await? };
-    let mut mentions: Vec<MemberKey> =
-        words.iter().filter_map(|word| names::member(&members, word).ok()).collect();
-    mentions.sort();
-    mentions.dedup();
+    let members = if text.contains('@') { session.community.members().await? } else { Vec::new() };
+    let accounts = members.iter().map(|member| (member.name.as_str(), member.key));
+    let mentions = Vec::from_iter(names::mentioned(accounts, text));
     ensure!(mentions.len() <= MAX_MENTIONS, "a message can mention at most {MAX_MENTIONS} members");
     Ok(Body::Post { text: text.into(), reply_to, mentions })
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use folkmoot_client::{Reach, Setting, StaffCommand, Status, View};
+use folkmoot_client::{Member, Reach, Setting, StaffCommand, Status, View};
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_runtime::names;
@@ -70,9 +70,12 @@ pub struct Removal {
 }
 
 impl Removal {
-    async fn targets(&self, session: &Session<'_>) -> Result<Vec<MemberKey>> {
-        let (view, mut targets) =
-            (session.community.view().await?, session.members(&self.who).await?);
+    /// Names are looked up among the members and `others`.
+    async fn targets(&self, session: &Session<'_>, others: Vec<Member>) -> Result<Vec<MemberKey>> {
+        let view = session.community.view().await?;
+        let accounts = [session.community.members().await?, others].concat();
+        let named = self.who.iter().map(|text| names::member(&accounts, text));
+        let mut targets = named.collect::<Result<Vec<_>, _>>()?;
         if let Some(selection) = self.raid.selection(&view)? {
             targets.extend(selection.members(&view).iter().map(|member| member.key));
         }
@@ -88,13 +91,14 @@ impl Command {
         let edit = |field, setting| [StaffCommand::Edit(vec![(field, setting)])];
         match self {
             Self::Kick(removal) => {
-                let (targets, scope) = (removal.targets(session).await?, Scope::Community);
+                let (targets, scope) =
+                    (removal.targets(session, Vec::new()).await?, Scope::Community);
                 let done = format!("Kicked {}.", session.describe(&targets).await?);
                 let kick = StaffCommand::Kick { scope, targets, reason: removal.reason };
                 remove(session, scope, kick, removal.now, &done).await
             }
             Self::Ban { removal, purge } => {
-                let targets = removal.targets(session).await?;
+                let targets = removal.targets(session, session.community.departed().await?).await?;
                 let done = format!("Banned {}.", session.describe(&targets).await?);
                 let ban = StaffCommand::Ban { targets, purge, reason: removal.reason };
                 remove(session, Scope::Community, ban, removal.now, &done).await

@@ -263,7 +263,7 @@ impl<'a> Session<'a> {
     /// One account by name, or else how many.
     pub async fn describe(&self, keys: &[MemberKey]) -> Result<String> {
         Ok(match keys {
-            [key] => names::describe(&self.community.view().await?, *key),
+            [key] => self.community.describe(*key).await?,
             _ => super::output::count(keys.len(), "account"),
         })
     }

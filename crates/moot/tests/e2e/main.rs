@@ -3,6 +3,7 @@
 mod commands;
 mod harness;
 mod incomplete;
+mod names;
 mod promises;
 mod recovery;
 mod relays;

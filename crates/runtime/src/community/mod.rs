@@ -9,7 +9,7 @@ mod update;
 use std::sync::{Arc, Mutex};
 
 use folkmoot_client::{
-    Accepted, Applicant, Client, Command, Outcome, Progress, StaffCommand, Status, View,
+    Accepted, Applicant, Client, Command, Outcome, Progress, Refusal, StaffCommand, Status, View,
 };
 use folkmoot_protocol::ids::{ChannelId, CommunityId, MemberKey, MessageId};
 use folkmoot_protocol::invite::Address;
@@ -25,7 +25,7 @@ pub use self::update::{Sent, Update, Updates};
 use crate::driver::{Handle, Stopped};
 use crate::limits::{SAVE_WITHOUT_DISK, STATUS_POLL};
 use crate::store::Reader;
-use crate::{Result, lock};
+use crate::{Error, Result, lock};
 
 /// A community that stays connected until it is closed or its last clone is dropped.
 #[derive(Clone)]
@@ -173,7 +173,16 @@ impl Community {
 
     /// Returns once a majority of the relays hold the action. If the caller stops waiting, the work goes on.
     pub async fn staff(&self, command: StaffCommand) -> Result<Outcome> {
-        self.task(Command::Staff(command)).await
+        match self.task(Command::Staff(command)).await {
+            // The client knows accounts by their keys. The names that they now go by are in the store.
+            Err(Error::Refused(Refusal::Outranked(key))) => {
+                Err(Error::Outranked { who: self.describe(key).await? })
+            }
+            Err(Error::Refused(Refusal::NoSuchApplicant(key))) => {
+                Err(Error::NoSuchApplicant { who: self.describe(key).await? })
+            }
+            result => result,
+        }
     }
 
     async fn task(&self, command: Command) -> Result<Outcome> {

@@ -1,7 +1,7 @@
 //! Getting a channel's messages from the relays, and reading them from the disk.
 
 use folkmoot_client::{Command, Member, Outcome, SAVED_ACKS};
-use folkmoot_protocol::ids::{ChannelId, MessageId};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 
 use super::Community;
 use super::dispatch::Dispatch;
@@ -138,6 +138,19 @@ impl Community {
     pub async fn banned(&self) -> Result<Vec<Member>> {
         let view = self.view().await?;
         self.with_latest_names(move || view.banned()).await
+    }
+
+    /// Those who were kicked or have left, and are not banned, named in the same way.
+    pub async fn departed(&self) -> Result<Vec<Member>> {
+        let view = self.view().await?;
+        self.with_latest_names(move || view.departed()).await
+    }
+
+    /// One account, named in the same way, as a label that commands take.
+    pub async fn describe(&self, key: MemberKey) -> Result<String> {
+        let view = self.view().await?;
+        let account = self.with_latest_names(move || vec![names::account(&view, key)]).await?;
+        Ok(names::label(&account[0].name, key))
     }
 
     async fn with_latest_names(

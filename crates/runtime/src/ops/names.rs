@@ -1,9 +1,13 @@
 //! From what a person typed to the one thing that they meant.
 
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
 use folkmoot_client::{Channel, InviteInfo, Member, Role, View};
 use folkmoot_protocol::ids::{EventId, MemberKey};
 
 use super::staff;
+use crate::words::is_unspaced;
 use crate::{Error, Listing, Result};
 
 /// Shorter prefixes of an id are too easily ordinary words.
@@ -76,6 +80,41 @@ pub fn member(members: &[Member], text: &str) -> Result<MemberKey> {
     key("member", members.iter().map(|member| (member.name.as_str(), member.key)), text)
 }
 
+/// Those of `accounts` whom a message names with `@name` or `@name#start-of-key`, in any case.
+///
+/// The longest name that fits is meant, so "@Ana Maria" does not also name Ana. A name that two share names neither.
+pub fn mentioned<'a>(
+    accounts: impl IntoIterator<Item = (&'a str, MemberKey)>,
+    text: &str,
+) -> BTreeSet<MemberKey> {
+    let text = text.to_lowercase();
+    let in_word = |c: char| c.is_alphanumeric() && !is_unspaced(c);
+    // An @ inside a word is part of an address.
+    let starts = text.match_indices('@').filter(|(at, _)| !text[..*at].ends_with(in_word));
+    let candidates = Vec::from_iter(starts.map(|(at, _)| &text[at + 1..]));
+    if candidates.is_empty() {
+        return BTreeSet::new();
+    }
+    let mut by_name = HashMap::<String, Vec<MemberKey>>::default();
+    for (name, key) in accounts {
+        by_name.entry(name.to_lowercase()).or_default().push(key);
+    }
+    let longest = by_name.keys().map(String::len).max().unwrap_or(0);
+    let named = |candidate: &str| {
+        let (keys, rest) = (1..=longest).rev().find_map(|end| {
+            let (name, rest) = candidate.split_at_checked(end)?;
+            let splits_a_word = name.ends_with(in_word) && rest.starts_with(in_word);
+            Some((by_name.get(name).filter(|_| !splits_a_word)?, rest))
+        })?;
+        let prefix = rest.strip_prefix('#').and_then(|rest| rest.split(|c| !in_word(c)).next());
+        let fits =
+            |key: &&MemberKey| prefix.is_none_or(|prefix| key.to_string().starts_with(prefix));
+        let mut fitting = keys.iter().filter(fits);
+        fitting.next().copied().filter(|_| fitting.next().is_none())
+    };
+    candidates.into_iter().filter_map(named).collect()
+}
+
 pub fn channel(view: &View, text: &str) -> Result<Channel> {
     let text = text.strip_prefix('#').unwrap_or(text);
     pick("channel", text, view.channels(), |channel| (&channel.name, channel.id.to_string()))
@@ -112,6 +151,24 @@ mod tests {
     use folkmoot_protocol::ids::PublicKey;
 
     use super::*;
+
+    #[test]
+    fn a_typed_name_mentions_the_one_member_that_it_fits() {
+        let names = ["Ana", "Ana Maria", "bo", "Bo", "太郎"];
+        let keys = [0xaa, 0xbb, 0xcc, 0xdd, 0xee].map(|byte| PublicKey([byte; 32]));
+        for (text, expected) in [
+            ("@ana, look", &[0][..]),
+            ("(@Ana Maria) and @ANA!", &[0, 1]),
+            ("@Ana Mariana", &[0]),
+            ("@bo", &[]),
+            ("@bo#dddd.", &[3]),
+            ("ねえ@太郎さん", &[4]),
+            ("@Anatole me@ana.example @ @@", &[]),
+        ] {
+            let expected = BTreeSet::from_iter(expected.iter().map(|&place| keys[place]));
+            assert_eq!(mentioned(names.into_iter().zip(keys), text), expected, "{text}");
+        }
+    }
 
     #[test]
     fn a_name_counts_only_when_it_is_unambiguous() {

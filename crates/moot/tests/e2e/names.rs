@@ -1,0 +1,21 @@
+//! Commands take people's names, and answer with them.
+
+use crate::harness::{Kind, World};
+
+#[test]
+fn an_account_that_was_kicked_can_be_banned_by_name() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, _) = (&world.owner, world.admit(["ana"]));
+    olive.ok(["kick", "ana"]);
+    olive.ok(["ban", "ana"]);
+    assert_eq!(olive.list(["members", "--banned"], "name"), ["ana"]);
+}
+
+#[test]
+fn a_refusal_names_the_person() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [mo]) = (&world.owner, world.admit(["mo"]));
+    olive.ok(["grant", "mo", "moderator"]);
+    let key = olive.field(["status"], "member");
+    mo.fails(["ban", "olive"], &format!("olive#{key:.8} does not rank below you"));
+}
