@@ -29,6 +29,10 @@ pub const RELAY_INFO_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a new relay has for each step of its check. Connecting over Tor can take several seconds.
 pub const RELAY_CHECK_STEP: Duration = Duration::from_secs(15);
 
+/// How often the check tries again to connect, and the pause before each try. A mistyped address fails in a second.
+pub const RELAY_CHECK_RETRIES: usize = 2;
+pub const RELAY_CHECK_RETRY_PAUSE: Duration = Duration::from_millis(500);
+
 /// How long the check waits for a relay to delete the test messages. The relay passes either way.
 pub const RELAY_CHECK_CLEANUP: Duration = Duration::from_secs(2);
 

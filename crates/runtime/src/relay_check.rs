@@ -7,6 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::{fmt, io};
 
+use folkmoot_client::RelayInfo;
 use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -14,11 +15,14 @@ use folkmoot_protocol::wire::{Envelope, Filter, FromRelay, KIND, Received, Tag, 
 use futures_util::future::join_all;
 use nostr::nips::nip09::EventDeletionRequest;
 use nostr::{ClientMessage, EventBuilder, JsonUtil, Keys};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls;
 
 use crate::driver::{Clock, Connector, SystemClock, Transport, WebSocket, WebSockets};
-use crate::limits::{MAX_QUOTED_REFUSAL_CHARS, RELAY_CHECK_CLEANUP, RELAY_CHECK_STEP};
+use crate::limits::{
+    MAX_QUOTED_REFUSAL_CHARS, RELAY_CHECK_CLEANUP, RELAY_CHECK_RETRIES, RELAY_CHECK_RETRY_PAUSE,
+    RELAY_CHECK_STEP,
+};
 use crate::{Error, Home, Result};
 
 /// What is wrong with a relay. Each reads as the end of a sentence that starts with the relay's address.
@@ -61,10 +65,8 @@ impl Home {
 }
 
 async fn check(sockets: &WebSockets, url: &str) -> Result<(), RelayFault> {
-    let (socket, info) = match timeout(RELAY_CHECK_STEP, sockets.connect(url)).await {
-        Ok(connected) => connected.map_err(|error| connection_fault(&error))?,
-        Err(_) => return Err(RelayFault::Unreachable(no_answer())),
-    };
+    let connected = timeout(RELAY_CHECK_STEP, connect(sockets, url)).await;
+    let (socket, info) = connected.map_err(|_| RelayFault::Unreachable(no_answer()))??;
     // The client dates events by the relays' clocks, so a wrong clock here must not fail the relay.
     let now = info.unix_ms.unwrap_or(SystemClock::default().now().unix_ms) / 1000;
     // The key and the address are used once, so the test says nothing of the member or the community.
@@ -93,6 +95,18 @@ async fn check(sockets: &WebSockets, url: &str) -> Result<(), RelayFault> {
         kept => tracing::debug!(url, ?kept, "the relay kept the test messages"),
     }
     outcome
+}
+
+/// A good relay drops a connection now and then, so one failure is not enough to call it unreachable.
+async fn connect(sockets: &WebSockets, url: &str) -> Result<(WebSocket, RelayInfo), RelayFault> {
+    for _ in 0..RELAY_CHECK_RETRIES {
+        match sockets.connect(url).await {
+            Ok(connected) => return Ok(connected),
+            Err(error) => tracing::debug!(url, %error, "cannot connect; trying again"),
+        }
+        sleep(RELAY_CHECK_RETRY_PAUSE).await;
+    }
+    sockets.connect(url).await.map_err(|error| connection_fault(&error))
 }
 
 fn connection_fault(error: &io::Error) -> RelayFault {

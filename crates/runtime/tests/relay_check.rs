@@ -6,12 +6,13 @@ use folkmoot_relay::{Config, Relay};
 use folkmoot_runtime::{Duty, Error, Home, Identity, RelayFault, UnfitRelays};
 use serde_json::{Value, json};
 
-/// A relay that gives this answer to every event, and keeps none.
+/// A relay that gives this answer to every event, and keeps none. It drops the first attempt to connect, which is
+/// two connections, so that a client has to try again.
 fn hollow_relay(accepted: bool, reason: &'static str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("ws://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
-        for mut socket in listener.incoming().flatten().flat_map(tungstenite::accept) {
+        for mut socket in listener.incoming().flatten().skip(2).flat_map(tungstenite::accept) {
             while let Ok(tungstenite::Message::Text(frame)) = socket.read() {
                 let frame: Value = serde_json::from_str(&frame).unwrap();
                 let answer = match frame[0] == "EVENT" {
