@@ -243,6 +243,8 @@ impl Client {
         {
             self.listening = Some((core.scopes.clone(), flooded));
             if flooded.is_some() {
+                // The flood may have pushed out events whose signers we did not yet know to be staff.
+                core.net.forget(Lane::Control);
                 let named = [core.address.owner]
                     .into_iter()
                     .chain(core.address.staff.iter().copied().filter(|_| !core.settled));

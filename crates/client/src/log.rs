@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::authority::{Authority, InsertError};
 use folkmoot_protocol::control::{ControlEvent, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::limits::MAX_PARENTS;
@@ -12,6 +12,7 @@ use folkmoot_protocol::wire::NostrId;
 use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::limits::*;
+use crate::net::Lane;
 use crate::shared::once;
 use crate::{Event, Output, Shared, Write, rules};
 
@@ -21,6 +22,8 @@ pub struct Step {
     /// Each with whether it is authorised.
     placed: Vec<(Arc<ControlEvent>, bool)>,
     revised: bool,
+    /// The signers of the events that the fold had no room for.
+    dropped: BTreeSet<MemberKey>,
 }
 
 impl Step {
@@ -28,12 +31,17 @@ impl Step {
         authority: &mut Arc<Authority>,
         events: impl Iterator<Item = Arc<ControlEvent>>,
     ) -> Self {
-        let (mut placed, mut revised) = (Vec::new(), false);
+        let (mut placed, mut revised, mut dropped) = (Vec::new(), false, BTreeSet::new());
         for event in events {
-            // What the fold turns away is fetched again if staff come to cite it.
-            if let Ok(inserted) = Arc::make_mut(authority).insert(event) {
-                placed.extend(inserted.placed);
-                revised |= inserted.revised;
+            let signer = event.signer();
+            match Arc::make_mut(authority).insert(event) {
+                Ok(inserted) => {
+                    placed.extend(inserted.placed);
+                    revised |= inserted.revised;
+                    dropped.extend(inserted.dropped.iter().map(|event| event.signer()));
+                }
+                Err(InsertError::TooManyVoid) => _ = dropped.insert(signer),
+                Err(InsertError::ForeignCommunity) => {}
             }
         }
         let judged = |event: Arc<ControlEvent>| (is_authorised(authority, event.id()), event);
@@ -44,6 +52,7 @@ impl Step {
                 .map(|(authorised, event)| (event, authorised))
                 .collect(),
             revised,
+            dropped,
         }
     }
 }
@@ -171,8 +180,24 @@ impl Log {
                 revived.filter_map(|&id| core.authority.event(id).cloned()).collect();
             revived.into_iter().for_each(|event| self.store(core, event));
         }
+        if !step.dropped.is_empty() {
+            self.recover_dropped(core, &step.dropped);
+        }
         core.news.revised |= step.revised;
         core.net.stirred = true;
+    }
+
+    /// A dropped event may be the newest ban or rotation. Nothing cites that, so no gap would ever lead back to it.
+    fn recover_dropped(&mut self, core: &mut Core, signers: &BTreeSet<MemberKey>) {
+        // From now on we ask only for what staff published, and read their newest events again whenever the staff
+        // changes. That recovers the events of signers whose grants we have yet to see.
+        self.junk = JUNK;
+        if signers.iter().any(|&signer| rules::is_staff(&core.authority, signer)) {
+            core.net.forget(Lane::Control);
+            core.net.vet_again();
+            // The regular probes fetch them. Probing at once could drop and fetch them in a tight loop.
+            core.net.attend(&core.io);
+        }
     }
 
     /// Stores an event, after whatever in its past is not stored yet.

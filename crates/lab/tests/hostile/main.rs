@@ -3,6 +3,7 @@
 mod backlog;
 mod batches;
 mod eclipse;
+mod evictions;
 mod fuzz;
 mod gaps;
 mod groundwork;

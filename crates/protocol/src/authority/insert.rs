@@ -12,7 +12,7 @@ use super::quota::{Parked, Sponsor};
 use super::terms::{Changes, Terms};
 use super::view::View;
 use crate::control::{Action, ControlEvent, Rank};
-use crate::ids::{EventId, MemberKey, Scope};
+use crate::ids::{MemberKey, Scope};
 
 /// What an insertion did. A duplicate does nothing.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -22,7 +22,7 @@ pub struct Inserted {
     /// An event placed earlier became void or authorised, or gained or lost a shielded target.
     pub revised: bool,
     /// Waiting events that are no longer held, to bound memory. They may be inserted again.
-    pub dropped: Vec<EventId>,
+    pub dropped: Vec<Arc<ControlEvent>>,
 }
 
 /// Why an event was turned away. Nothing has changed.
@@ -59,7 +59,7 @@ impl Authority {
                 self.graph.link(&event).expect("an event is released once its parents are placed");
             match self.place(node, sponsor, &mut changes) {
                 Ok(released) => ready.extend(released),
-                Err(_) => inserted.dropped.push(event.id()),
+                Err(_) => inserted.dropped.push(event),
             }
         }
         self.apply(&changes, &terms_before);

@@ -145,12 +145,12 @@ impl Parking {
 
     /// If there is too much, drops the longest waiting event of whoever has the most. A client that walks back
     /// through a long history thus keeps the end from which it can start placing.
-    pub fn evict(&mut self) -> Option<EventId> {
+    pub fn evict(&mut self) -> Option<Arc<ControlEvent>> {
         if self.ledger.total <= MAX_PARKED_BYTES {
             return None;
         }
         let (&heaviest, _) = self.ledger.by_sponsor.iter().max_by_key(|(_, used)| **used)?;
         let (_, &oldest) = self.queues.range((heaviest, 0)..).next()?;
-        self.take(oldest).map(|_| oldest)
+        self.take(oldest).map(|parked| parked.event)
     }
 }
