@@ -41,16 +41,15 @@ impl Attempt {
 #[derive(Debug)]
 struct Wanted {
     attempt: Attempt,
-    /// Otherwise it is only worth one try.
-    needed: bool,
-    /// How often the stewards have been asked, and when to ask next.
+    /// How often the stewards have been asked, how often they may be, and when to ask next.
     asks: u32,
+    asks_allowed: u32,
     ask_at: Option<Duration>,
 }
 
 impl Wanted {
     fn takes_a_steward(&self) -> bool {
-        self.needed && self.attempt.has_failed() && self.attempt != UNAUTHORISED
+        self.asks < self.asks_allowed && self.attempt.has_failed() && self.attempt != UNAUTHORISED
     }
 }
 
@@ -79,7 +78,8 @@ impl Epochs {
         self.try_for(core, epoch);
         let wanted =
             self.wanted.get_mut(&epoch).filter(|_| core.keyring.secret(epoch).is_none())?;
-        if !std::mem::replace(&mut wanted.needed, true) {
+        if wanted.asks == wanted.asks_allowed {
+            wanted.asks_allowed = KEY_ASKS.max(wanted.asks + 1);
             (self.tried, core.net.stirred) = (None, true);
         }
         Some(wanted.attempt)
@@ -91,23 +91,34 @@ impl Epochs {
         core.keyring.secret(epoch).is_none() && {
             let wanted = self.wanted.entry(epoch).or_insert_with(|| {
                 (self.tried, core.net.stirred) = (None, true);
-                Wanted { attempt: Attempt::New, needed: false, asks: 0, ask_at: None }
+                Wanted { attempt: Attempt::New, asks: 0, asks_allowed: 0, ask_at: None }
             });
             !wanted.attempt.has_failed()
         }
     }
 
-    /// Tries for the newest epochs of `scope` that no link leads to, and says whether to wait for any.
+    /// Sets about the epochs of `scope` that no link leads to, and says whether to wait for any.
     pub fn try_for_rivals(&mut self, core: &mut Core, scope: Scope) -> bool {
         let authority = core.authority.clone();
-        let epochs = authority
-            .rotations(scope)
-            .rev()
-            .filter(was_plausible)
-            .map(|rotation| rotation.event.id());
-        let rivals: Vec<_> =
-            epochs.filter(|&epoch| core.keyring.text_key(epoch).is_none()).take(RIVALS).collect();
-        rivals.into_iter().filter(|&rival| self.try_for(core, rival)).count() > 0
+        let (mut opening, mut wait) = (0, false);
+        // Opening the newest usually leads to the rest. Only those are waited for, as staff can make any number.
+        for (place, rival) in core.keyring.unlinked(&authority, scope).into_iter().enumerate() {
+            if opening < RIVALS
+                && self.want(core, rival).is_some_and(|attempt| !attempt.has_failed())
+            {
+                opening += 1;
+                wait |= place < RIVALS;
+            }
+        }
+        let is_worth_trying = |epoch: &EventId| {
+            core.keyring.text_key(*epoch).is_none()
+                && self.wanted.get(epoch).is_none_or(|wanted| wanted.attempt != UNAUTHORISED)
+        };
+        let void = authority.rotations(scope).rev().filter(was_voided).map(|void| void.event.id());
+        for rival in Vec::from_iter(void.filter(is_worth_trying).take(RIVALS)) {
+            wait |= self.try_for(core, rival);
+        }
+        wait
     }
 
     /// Whether there is still reason to expect a key that we lack.
@@ -217,12 +228,16 @@ impl Epochs {
     }
 
     fn open(&mut self, core: &mut Core, pieces: &mut PieceStore, current: &[(Scope, EventId)]) {
-        let mut room = EPOCHS_AT_ONCE;
+        let (mut room, mut optional_retries) = (EPOCHS_AT_ONCE, EPOCHS_AT_ONCE);
         for (&epoch, wanted) in &mut self.wanted {
             let is_current = current.iter().any(|&(_, current)| current == epoch);
+            // Former staff can make any number of void rotations whose pieces no relay has.
+            if wanted.asks_allowed == 0 && matches!(wanted.attempt, Attempt::Lacks(_)) {
+                let Some(left) = optional_retries.checked_sub(1) else { continue };
+                optional_retries = left;
+            }
             let name = match wanted.attempt {
                 Attempt::Refused(_) => continue,
-                Attempt::Lacks(_) if !wanted.needed => continue,
                 Attempt::New if room == 0 && !is_current => continue,
                 Attempt::Needs(name) | Attempt::Lacks(name) if !pieces.has(&name) => name,
                 _ => match Arc::make_mut(&mut core.keyring).open(
@@ -286,11 +301,7 @@ impl Epochs {
                     + grace
                     + if wronged { core.crowd_delay(DELIVERY_GRACE) } else { Duration::ZERO }
             });
-            // An earlier epoch that nobody hands over is one that we are not meant to have.
-            if (is_current || wanted.asks < 6)
-                && epochs.len() < MAX_EPOCHS_ASKED
-                && core.io.due(ask_at)
-            {
+            if epochs.len() < MAX_EPOCHS_ASKED && core.io.due(ask_at) {
                 let longest = if is_current { ASK_AGAIN.1 / 10 } else { ASK_AGAIN.1 };
                 let wait = waits.entry((is_current, wanted.asks / 2));
                 let wait = wait
@@ -340,10 +351,7 @@ fn accept(core: &mut Core, epoch: EventId, secret: &EpochSecret) {
     }
 }
 
-/// Whether a rotation can have been current for anyone.
-pub fn was_plausible(rotation: &Rotation<'_>) -> bool {
-    matches!(
-        rotation.verdict,
-        Verdict::Counts | Verdict::Void(Void::TermEnded(_) | Void::GrantIsVoid)
-    )
+/// Whether a rotation that does not count can have been current for anyone.
+fn was_voided(rotation: &Rotation<'_>) -> bool {
+    matches!(rotation.verdict, Verdict::Void(Void::TermEnded(_) | Void::GrantIsVoid))
 }

@@ -233,10 +233,12 @@ pub const PIECES_KEPT: usize = 96 << 10;
 pub const PIECE_DETOURS: (usize, usize) = (8, PROMPT_RELAYS);
 /// Earlier epochs opened at once, so that their pieces fit.
 pub const EPOCHS_AT_ONCE: usize = 64;
-/// Losing and void epochs that a member opens unasked, to learn their addresses.
+/// Losing epochs that a member opens at a time to learn their addresses, and void ones that it opens at all.
 pub const RIVALS: usize = 8;
 /// Delivered secrets kept until their rotations arrive.
 pub const EARLY_SECRETS: usize = 8_192;
+/// Requests for a key before a client stops, unless it comes to want that key again. It may not be meant to have it.
+pub const KEY_ASKS: u32 = 6;
 /// How long a newcomer waits for the key that should follow its admission, before asking.
 pub const DELIVERY_GRACE: Duration = ms(1_500);
 /// The first and the longest wait before repeating a request to the stewards.
@@ -265,6 +267,8 @@ pub const HISTORY_LOG_WAIT: Duration = secs(30);
 pub const MENTIONS: (usize, Duration) = (500, secs(300));
 /// How long the last addresses are still followed after a rotation moves to new ones.
 pub const OLD_ADDRESSES: Duration = secs(30);
+/// How many of them are listened at together, so that quick rotations cannot swell a subscription. The rest are searched.
+pub const OLD_ADDRESSES_LISTENED: usize = 8;
 /// The time between looks for activity in channels that are not followed.
 pub const UNREAD_EVERY: Duration = secs(10);
 /// Events in each answer of such a look.

@@ -31,8 +31,8 @@ pub enum Event {
     Status,
     /// Follows [`super::Command::Follow`] once a quorum of relays is sending the channel and its backlog is in.
     Following(ChannelId),
-    /// The client was away too long to fetch all that it missed. Followed channels may lack messages from this Unix
-    /// second and before, which history has.
+    /// The client was away too long to fetch all that it missed, or had no room for messages that it could not show yet.
+    /// Followed channels may lack messages from this Unix second and before, which history has.
     Gap {
         until: u64,
     },
@@ -116,7 +116,7 @@ pub enum Outcome {
     History {
         /// The `until` for the next page, or `None` at the start of the channel.
         next: Option<u64>,
-        /// Envelopes under keys that this member does not have. At least 1 without the current key, which says where to look.
+        /// Envelopes under keys that this member does not have. At least 1 while it cannot tell where the messages of some epoch are.
         locked: usize,
         /// Relays that did not answer in full. Messages that only they hold are missing.
         unanswered: usize,

@@ -39,6 +39,8 @@ struct Addresses {
     current: Secret,
     /// Those that senders may still be using, and until when.
     old: Vec<(Secret, Duration)>,
+    /// The same for those that there is no room to listen at. Each is searched once its time is up.
+    crowded_out: Vec<(Secret, Duration)>,
     /// Rotations that have come since we began to listen, and whose addresses we do not know yet.
     unheard: Vec<EventId>,
 }
@@ -94,7 +96,9 @@ impl Following {
 
     /// Not the present: a connection may have been dead for a while before anything shows it.
     pub fn until_ms(&self, core: &Core) -> Option<u64> {
-        let complete = !self.starting && self.backlogs.is_empty();
+        let complete = !self.starting
+            && self.backlogs.is_empty()
+            && self.scopes.values().all(|addresses| addresses.crowded_out.is_empty());
         if !complete || core.net.hearing(Lane::Chat).count() < core.quorum {
             return None;
         }
@@ -123,6 +127,16 @@ impl Following {
                 .into_iter()
                 .for_each(|scope| self.learn_addresses(core, epochs, scope));
         }
+        self.retire_old_addresses(core);
+        if std::mem::take(&mut self.changed) {
+            let mut tags = Vec::new();
+            for (&scope, addresses) in &self.scopes {
+                let secrets =
+                    addresses.old.iter().map(|(secret, _)| secret).chain([&addresses.current]);
+                secrets.for_each(|secret| tags.extend(self.tags(core, scope, secret)));
+            }
+            core.net.listen(Lane::Chat, tags, Vec::new(), &core.io);
+        }
         // Or a relay that is slow to fill a gap would send all that has been said there since.
         for channel in self.left.drain(..).filter(|left| !self.channels.contains_key(left)) {
             let secrets = core.keyring.addresses(&core.authority, channel.scope());
@@ -133,30 +147,30 @@ impl Following {
                 .iter_mut()
                 .for_each(|backlog| backlog.tags.retain(|tag| !tags.contains(tag)));
         }
-        let mut expired = Vec::new();
-        for (&scope, addresses) in &mut self.scopes {
-            let old = addresses.old.extract_if(.., |(_, until)| core.io.due(*until));
-            expired.extend(old.map(|(secret, _)| (scope, secret)));
-        }
-        for (scope, secret) in expired {
-            core.net.resume_also_at(&self.tags(core, scope, &secret));
-            self.changed = true;
-        }
-        if std::mem::take(&mut self.changed) {
-            let mut tags = Vec::new();
-            for (&scope, addresses) in &self.scopes {
-                let secrets =
-                    addresses.old.iter().map(|(secret, _)| secret).chain([&addresses.current]);
-                secrets.for_each(|secret| tags.extend(self.tags(core, scope, secret)));
-            }
-            core.net.listen(Lane::Chat, tags, Vec::new(), &core.io);
-        }
         self.backlogs.retain(|backlog| !backlog.has_ended(core));
         if core.settled {
             self.catch_up_on_mentions(core);
         }
         if self.starting {
             self.start(core);
+        }
+    }
+
+    fn retire_old_addresses(&mut self, core: &mut Core) {
+        let mut unread = Vec::new();
+        for (&scope, Addresses { old, crowded_out, .. }) in &mut self.scopes {
+            let listened = old.len();
+            old.retain(|(_, until)| !core.io.due(*until));
+            crowded_out.extend(old.drain(..old.len().saturating_sub(OLD_ADDRESSES_LISTENED)));
+            self.changed |= old.len() < listened;
+            let expired = crowded_out.extract_if(.., |(_, until)| core.io.due(*until));
+            unread.extend(expired.map(|(secret, until)| (scope, secret, until)));
+        }
+        if let Some(first) = unread.iter().map(|&(.., until)| until).min() {
+            let tags = unread.iter().flat_map(|(scope, secret, _)| self.tags(core, *scope, secret));
+            let (tags, left_ago) = (tags.collect(), core.io.now - first + OLD_ADDRESSES);
+            let since = core.io.unix_s().saturating_sub(left_ago.as_secs() + RESUME_SLACK_S);
+            self.backlogs.push(Backlog::fetch(core, tags, since));
         }
     }
 
@@ -230,7 +244,7 @@ impl Following {
             let until = core.io.now + OLD_ADDRESSES;
             let old =
                 lately_left(core, scope, &current).into_iter().map(|left| (left, until)).collect();
-            Addresses { current: current.clone(), old, unheard }
+            Addresses { current: current.clone(), old, crowded_out: Vec::new(), unheard }
         });
         let listened = |addresses: &Addresses, secret: &Secret| {
             addresses.current == *secret || addresses.old.iter().any(|(old, _)| old == secret)
@@ -251,7 +265,6 @@ impl Following {
                 missed.push(secret);
             }
         }
-        addresses.unheard.drain(..addresses.unheard.len().saturating_sub(EPOCHS_AT_ONCE));
         if !addresses.unheard.is_empty() {
             epochs.try_for_rivals(core, scope);
         }
@@ -264,7 +277,6 @@ impl Following {
             .old
             .extend(missed.iter().cloned().chain([previous]).map(|secret| (secret, until)));
         addresses.old.retain(|(old, _)| *old != current);
-        addresses.old.drain(..addresses.old.len().saturating_sub(RIVALS));
         self.changed = true;
         let tags = missed.iter().flat_map(|secret| self.tags(core, scope, secret)).collect();
         // The rotator's date may be wrong, and what came before we started is not owed.
@@ -341,8 +353,7 @@ fn lately_left(core: &Core, scope: Scope, current: &Secret) -> Vec<Secret> {
         core.authority.event(first).is_some_and(|rotation| rotation.at() >= lately)
     };
     let from = all.iter().position(moved).map_or(all.len(), |first| first.saturating_sub(1));
-    let newest = all.len().saturating_sub(RIVALS);
-    let left = all.into_iter().skip(from.max(newest)).map(|(_, secret)| secret);
+    let left = all.into_iter().skip(from).map(|(_, secret)| secret);
     left.filter(|secret| secret != current).collect()
 }
 

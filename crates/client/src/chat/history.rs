@@ -179,10 +179,10 @@ impl Page {
         let believed =
             if next.is_some() { found.answered } else { found.answered.without(found.continuing) };
         let unanswered = core.net.count().saturating_sub(believed.without(unheard).count());
-        // Without the current key, we cannot even tell where its messages are.
+        // Without the key of an epoch that counts, we cannot even tell where its messages are.
         let scope = self.channel.scope();
         let keyless = core.scopes.contains(&scope)
-            && core.authority.epoch(scope).is_some_and(|now| core.keyring.text_key(now).is_none());
+            && !core.keyring.unlinked(&core.authority, scope).is_empty();
         let locked = (locked + reader.overflowed).max(keyless.into());
         Outcome::History { next, locked, unanswered }
     }

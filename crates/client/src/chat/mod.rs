@@ -2,6 +2,7 @@
 
 mod following;
 mod history;
+mod lost;
 mod outbox;
 mod reader;
 mod unread;

@@ -10,6 +10,7 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
 
+use super::lost::Lost;
 use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
@@ -74,6 +75,7 @@ pub struct Reader {
     strangers: VecDeque<Held>,
     /// Messages of the removed, with the removal, which may yet turn out void.
     silenced: VecDeque<(Held, EventId)>,
+    lost: Lost,
     /// When we learned of the latest leaves.
     leaves: BTreeMap<EventId, Duration>,
     /// Who posted in which turn of a channel in slow mode. Late posts have turns of their own, since any relay can
@@ -99,6 +101,7 @@ impl Reader {
             history_seconds: BTreeSet::new(),
             strangers: VecDeque::new(),
             silenced: VecDeque::new(),
+            lost: Lost::default(),
             leaves: BTreeMap::new(),
             turns: Recent::new(SLOW_MODE_POSTS),
             known_head: None,
@@ -185,6 +188,7 @@ impl Reader {
                     .collect();
                 keys.sort_unstable();
                 keys.iter().take(HELD.1 / 2).for_each(|(.., key)| _ = self.dropped.remove(key));
+                self.lost.awaiting_key(core);
             }
         }
     }
@@ -254,7 +258,11 @@ impl Reader {
                 .map(|removal| removal.event)
                 .peekable();
             if standing.peek().is_none() {
-                return self.junk += push_bounded(&mut self.strangers, held, |held| held);
+                for held in push_bounded(&mut self.strangers, held, |held| held) {
+                    self.junk += 1;
+                    self.lost.awaiting_admission(core, held.since);
+                }
+                return;
             }
             let epoch = self.keys.get(&message.key).map(|key| key.epoch);
             // Those who leave of their own accord do not take back what they had said.
@@ -270,7 +278,11 @@ impl Reader {
                 if held.way != Way::History {
                     self.junk += 1;
                     let removal = removal.id();
-                    push_bounded(&mut self.silenced, (held, removal), |(held, _)| held);
+                    for (held, removal) in
+                        push_bounded(&mut self.silenced, (held, removal), |(held, _)| held)
+                    {
+                        self.lost.awaiting_pardon(core, &held.message.content, removal);
+                    }
                     return;
                 }
                 hidden = (!before).then_some(Hidden::AuthorRemoved);
@@ -352,6 +364,7 @@ impl Reader {
         if !self.strangers.is_empty() && core.news.has(admits) {
             std::mem::take(&mut self.strangers).into_iter().for_each(|held| self.judge(core, held));
         }
+        self.lost.report(core);
     }
 
     /// A readmitted member's messages can reach us long before the admission does. One that claims to be from before
@@ -437,17 +450,19 @@ fn find_epoch(core: &Core, scope: Scope, named: EpochRef) -> Option<EventId> {
     core.authority.rotation_starting_with(scope, &named)
 }
 
-/// Returns how many were dropped to make room.
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, held: fn(&T) -> &Held) -> u64 {
+/// Returns those that were dropped to make room.
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, held: fn(&T) -> &Held) -> Vec<T> {
     let length = |item: &T| match &held(item).message.content.body {
         Body::Post { text, .. } | Body::Edit { text, .. } => text.len(),
         _ => 0,
     };
     let mut ahead = if length(&item) > HELD_TEXT.0 { queue.iter().map(length).sum() } else { 0 };
-    let mut dropped = 0;
-    while queue.len() >= HELD.1 || ahead > HELD_TEXT.1 {
-        ahead = ahead.saturating_sub(queue.pop_front().as_ref().map_or(0, length));
-        dropped += 1;
+    let mut dropped = Vec::new();
+    while (queue.len() >= HELD.1 || ahead > HELD_TEXT.1)
+        && let Some(oldest) = queue.pop_front()
+    {
+        ahead = ahead.saturating_sub(length(&oldest));
+        dropped.push(oldest);
     }
     queue.push_back(item);
     dropped

@@ -1,0 +1,62 @@
+//! Reporting messages that were dropped for lack of room while they could not be shown.
+//!
+//! Nearly all of them are a flooder's junk, so a drop alone is not reported. It is once something arrives that could have
+//! made one of them showable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::message::Content;
+
+use crate::Event;
+use crate::core::Core;
+use crate::limits::CLOCK_TOLERANCE_MS;
+
+/// Each number is a Unix second by which all the dropped messages of its kind had arrived.
+#[derive(Debug, Default)]
+pub struct Lost {
+    awaiting_key: Option<u64>,
+    awaiting_admission: Option<u64>,
+    /// By the removal that silenced the author. The log bounds how many there are.
+    awaiting_pardon: BTreeMap<(EventId, Scope, MemberKey), u64>,
+}
+
+impl Lost {
+    pub fn awaiting_key(&mut self, core: &Core) {
+        self.awaiting_key = Some(core.io.unix_s());
+    }
+
+    pub fn awaiting_admission(&mut self, core: &Core, received: Duration) {
+        let waited = (core.io.now - received).as_secs();
+        self.awaiting_admission = Some(core.io.unix_s().saturating_sub(waited));
+    }
+
+    pub fn awaiting_pardon(&mut self, core: &Core, content: &Content, removal: EventId) {
+        let silenced = (removal, content.channel.scope(), content.author);
+        self.awaiting_pardon.insert(silenced, core.io.unix_s());
+    }
+
+    pub fn report(&mut self, core: &mut Core) {
+        let mut until = self.awaiting_key.take_if(|_| core.news.keys);
+        // Someone who was admitted after those messages arrived did not write them.
+        let admitted_before = |dropped: &u64| {
+            core.news.placed.iter().any(|event| {
+                matches!(event.action(), Action::Admit { .. } | Action::Grant { .. })
+                    && event.at() <= dropped + CLOCK_TOLERANCE_MS / 1000
+                    && core.authority.event_rank(event.id()).is_some()
+            })
+        };
+        until = until.max(self.awaiting_admission.filter(admitted_before));
+        if core.news.revised {
+            let pardoned = self.awaiting_pardon.extract_if(.., |&(removal, scope, author), _| {
+                core.authority.removals(scope, author).iter().all(|each| each.event.id() != removal)
+            });
+            until = until.max(pardoned.map(|(_, dropped)| dropped).max());
+        }
+        if let Some(until) = until {
+            core.io.emit(Event::Gap { until });
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! A rotation that staff ask for moves every channel to a new address. No message may be left behind at an old one.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::control::{Action, Draft};
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster, SignedHeader};
+
+use crate::moot::*;
+
+fn rotate(moot: &mut Moot, times: usize) {
+    (0..times).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+}
+
+/// Yul hears nothing more from the first three relays, and they alone get whatever `publish` publishes.
+fn on_three_silent_relays(moot: &mut Moot, publish: impl FnOnce(&mut Moot)) {
+    moot.tamper =
+        Box::new(|p| Vec::from_iter((p.member != YUL || p.relay >= 3).then_some(p.frame)));
+    let others = moot.relays.split_off(3);
+    publish(moot);
+    moot.relays.extend(others);
+}
+
+fn heal(moot: &mut Moot) {
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.wait(120);
+}
+
+#[test]
+fn a_message_on_relays_out_of_reach_is_shown_after_any_number_of_rotations() {
+    for rotations in [1, 9, 20] {
+        let mut moot = Moot::on(8, true);
+        on_three_silent_relays(&mut moot, |moot| moot.post(XAN, "missed", moot.now().unix_ms));
+        let down: Vec<_> = (0..3).map(|relay| moot.stop_relay(relay)).collect();
+        rotate(&mut moot, rotations);
+        moot.relays.splice(..3, down);
+        heal(&mut moot);
+        assert_eq!(moot.shown(YUL), ["missed"], "{rotations} rotations");
+    }
+}
+
+#[test]
+fn a_message_from_a_sender_who_is_nine_rotations_behind_is_shown() {
+    let mut moot = Moot::on(8, true);
+    let (content, sealed, address) = moot.seal(XAN, "late", moot.now().unix_ms);
+    rotate(&mut moot, 9);
+    moot.publish(XAN, |publisher, _| publisher.message(&content, &sealed, &address));
+    moot.wait(60);
+    assert_eq!(moot.shown(YUL), ["late"]);
+}
+
+#[test]
+fn an_address_that_is_left_before_a_connection_is_known_to_be_dead_is_still_read() {
+    let mut moot = Moot::on(8, true);
+    let (content, sealed, address) = moot.seal(XAN, "late", moot.now().unix_ms);
+    rotate(&mut moot, 1);
+    moot.wait(25);
+    on_three_silent_relays(&mut moot, |moot| {
+        moot.publish(XAN, |publisher, _| publisher.message(&content, &sealed, &address))
+    });
+    moot.wait(60);
+    heal(&mut moot);
+    assert_eq!(moot.shown(YUL), ["late"]);
+}
+
+/// A page of Yul's history, and how many envelopes it reports as locked.
+fn page(moot: &mut Moot) -> (Vec<String>, usize) {
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(30);
+    let locked = moot.members[YUL].events.iter().find_map(|event| match event {
+        Event::Finished { result: Ok(Outcome::History { locked, .. }), .. } => Some(*locked),
+        _ => None,
+    });
+    (moot.shown(YUL).into_iter().map(str::to_owned).collect(), locked.unwrap())
+}
+
+/// Meg rotates and Xan speaks, while Yul is away. The owner's rotation, made without seeing Meg's, then wins. Everyone
+/// else goes offline, and Yul returns. Gives the losing epoch.
+fn talk_under_a_loser(moot: &mut Moot) -> EventId {
+    let (before, keyring) = (moot.fold(OWNER), moot.members[OWNER].client.view().keyring().clone());
+    moot.members[YUL].running = false;
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    let loser = moot.epoch();
+    moot.post(XAN, "under the loser", moot.now().unix_ms);
+    moot.wait(1);
+    (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+
+    let (roster, owner) = (ScopeRoster(&before, Scope::Community), moot.secret_key(OWNER));
+    let inheritance = keyring.inheritance(&before, Scope::Community, false);
+    let winner = Forest::default()
+        .rotate(&roster, &owner, &Repairs::default(), &inheritance, &mut moot.rng)
+        .unwrap();
+    for (_, piece) in &winner.pieces {
+        moot.publish(OWNER, |publisher, rng| publisher.piece(piece, None, rng));
+    }
+    let draft = moot.draft(OWNER, Action::Rotate { scope: Scope::Community, keys: winner.keys() });
+    moot.forge(OWNER, Draft { parents: before.heads().collect(), ..draft });
+    loser
+}
+
+/// No relay shows Yul the keys of `epoch` until the flag is cleared.
+fn withhold_keys(moot: &mut Moot, epoch: EventId) -> Rc<Cell<bool>> {
+    let header = SignedHeader::of(moot.fold(OWNER).event(epoch).unwrap()).unwrap().header;
+    let address = moot.address.control.piece_address(header.top.unwrap()).to_string();
+    let withheld = Rc::new(Cell::new(true));
+    let flag = withheld.clone();
+    moot.tamper = Box::new(move |p| {
+        let hidden = flag.get() && p.cause.contains(&address) && !p.frame.contains("EOSE");
+        Vec::from_iter((!hidden).then_some(p.frame))
+    });
+    withheld
+}
+
+#[test]
+fn history_lacks_a_losing_epoch_only_while_its_keys_are_out_of_reach_and_says_so() {
+    let mut moot = Moot::on(8, true);
+    let loser = talk_under_a_loser(&mut moot);
+    let withheld = withhold_keys(&mut moot, loser);
+    moot.wake(YUL);
+    moot.wait(10);
+    let without_keys = page(&mut moot);
+    moot.wait(600);
+    moot.members[YUL].events.clear();
+    withheld.set(false);
+    moot.wait(45);
+    let live = moot.shown(YUL).len();
+    let with_keys = page(&mut moot);
+    assert_eq!(
+        (without_keys, live, with_keys),
+        ((vec![], 1), 1, (vec!["under the loser".into()], 0))
+    );
+}
+
+#[test]
+fn a_key_that_no_steward_was_online_to_give_is_asked_for_again_with_the_next_page() {
+    let mut moot = Moot::on(8, true);
+    let loser = talk_under_a_loser(&mut moot);
+    withhold_keys(&mut moot, loser);
+    moot.wake(YUL);
+    moot.wait(10);
+    assert_eq!(page(&mut moot), (vec![], 1));
+    moot.wait(600);
+    moot.wake(OWNER);
+    moot.wait(60);
+    page(&mut moot);
+    assert_eq!(page(&mut moot), (vec!["under the loser".into()], 0));
+}
+
+#[test]
+fn void_rotations_do_not_make_a_reader_forget_one_whose_keys_are_late() {
+    let mut moot = Moot::on(8, true);
+    let loser = talk_under_a_loser(&mut moot);
+    let withheld = withhold_keys(&mut moot, loser);
+    moot.wake(YUL);
+    moot.wait(10);
+    for junk in 0..100 {
+        let rotate = Action::Rotate { scope: Scope::Community, keys: [junk].into() };
+        moot.forge(MEG, Draft { under: Some(EventId([1; 32])), ..moot.draft(MEG, rotate) });
+    }
+    moot.wait(10);
+    withheld.set(false);
+    moot.wait(45);
+    assert_eq!(moot.shown(YUL), ["under the loser"]);
+}
