@@ -97,6 +97,17 @@ async def forged_relays_save_nothing(w):
     return all(code == QUEUED and case in found[0] for case, code in codes.items())
 
 
+async def forged_relay_is_silent(w):
+    """A member opens a link whose only relay never answers. That must not cut them off from the community's relays."""
+    await stop_all(w.devices.values())
+    victim, evil = w.devices["m1"], await w.add_relay()
+    w.cuts[victim.name, evil.index] = "stall"
+    print("join:", outcome(await victim.cli("--timeout", "2s", "join", relinked(w.link, relays=[evil.url]))))
+    print("send:", sent := outcome(await victim.cli("send", "general", "still here")))
+    print("another member reads:", found := await read_afresh(w, "m2"))
+    return sent[0] == 0 and "still here" in found[0]
+
+
 async def is_refused(w, link, who):
     """Whether a new device refuses the link, and opening it harms neither that device nor a member's."""
     fresh, member = await new_device(w, who), w.devices["m1"]
