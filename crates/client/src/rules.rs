@@ -1,5 +1,7 @@
 //! What the fold means for messages and requests. Senders, readers and stewards all judge by these.
 
+use std::ops::Range;
+
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{ChannelId, EventId, InviteId, MemberKey, MessageId, Scope};
@@ -43,57 +45,76 @@ pub fn is_leave(action: &Action) -> bool {
     matches!(action, Action::Kick { left: true, .. })
 }
 
-/// Only those who outrank a member can make an edition about them, or undo one.
-fn binding(authority: &Authority, field: Field, member: MemberKey) -> Option<(&Value, EventId)> {
-    // Asked for every message, and hardly ever set.
-    authority.edition(field)?;
-    authority.edition_above(field, authority.rank(member))
-}
-
-/// From when and until when a member may not post.
-pub fn timeout(authority: &Authority, member: MemberKey) -> Option<(u64, u64)> {
-    match binding(authority, Field::Timeout(member), member)? {
-        (Value::Number(until), edit) => Some((authority.event(edit)?.at(), *until)),
+/// The edit that times a member out, and the Unix second until which it does.
+pub fn timeout(authority: &Authority, member: MemberKey) -> Option<(EventId, u64)> {
+    match authority.edition_about(Field::Timeout(member), member)? {
+        (Value::Number(until), edit) => Some((edit, *until)),
         _ => None,
     }
 }
 
-/// Why `content` may not be posted at the Unix second `at`. Anyone may always take their own words back.
-pub fn forbids(authority: &Authority, content: &Content, at: u64) -> Option<Refusal> {
-    if matches!(content.body, Body::Delete { .. }) {
-        return None;
-    }
-    if let Some((from, until)) = timeout(authority, content.author)
-        && (from..until).contains(&at)
-    {
-        return Some(Refusal::TimedOut { until });
-    }
-    let in_force = |field| {
-        (1..=at).contains(&number(authority, field)) && !is_staff(authority, content.author)
-    };
-    if in_force(Field::Lockdown) {
-        return Some(Refusal::LockedDown);
-    }
-    let reacts = matches!(content.body, Body::React { .. });
-    (!reacts && in_force(Field::ChannelAnnouncementOnly(content.channel)))
-        .then_some(Refusal::AnnouncementOnly)
+/// A setting that keeps an author from posting.
+#[derive(Debug)]
+pub struct Restriction {
+    pub refusal: Refusal,
+    /// The edit that imposed it.
+    pub edit: EventId,
+    /// The Unix seconds in which it holds.
+    pub period: Range<u64>,
 }
 
-/// The seconds that must lie between this post, sent at `at`, and its author's others in the channel.
-pub fn slow_mode(authority: &Authority, content: &Content, at: u64) -> Option<u64> {
-    let (Value::Number(seconds @ 1..), edit) =
+/// The restrictions on `content`, given its author's present rank. Anyone may always take their own words back.
+pub fn restrictions(authority: &Authority, content: &Content) -> impl Iterator<Item = Restriction> {
+    let timed_out = timeout(authority, content.author).and_then(|(edit, until)| {
+        let period = authority.event(edit)?.at()..until;
+        Some(Restriction { refusal: Refusal::TimedOut { until }, edit, period })
+    });
+    let staff_only = |field, refusal| match authority.edition(field)? {
+        (&Value::Number(since @ 1..), edit) if !is_staff(authority, content.author) => {
+            Some(Restriction { refusal, edit, period: since..u64::MAX })
+        }
+        _ => None,
+    };
+    let locked_down = staff_only(Field::Lockdown, Refusal::LockedDown);
+    let read_only =
+        staff_only(Field::ChannelAnnouncementOnly(content.channel), Refusal::AnnouncementOnly);
+    let applying = match content.body {
+        Body::Delete { .. } => [None, None, None],
+        Body::React { .. } => [timed_out, locked_down, None],
+        Body::Post { .. } | Body::Edit { .. } => [timed_out, locked_down, read_only],
+    };
+    applying.into_iter().flatten()
+}
+
+/// Why `content` may not be posted at the Unix second `at`.
+pub fn forbids(authority: &Authority, content: &Content, at: u64) -> Option<Refusal> {
+    let in_force = restrictions(authority, content).find(|each| each.period.contains(&at));
+    in_force.map(|restriction| restriction.refusal)
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct SlowMode {
+    /// The time that must lie between an author's posts in the channel.
+    pub seconds: u64,
+    /// The edit that imposed it.
+    pub edit: EventId,
+}
+
+/// The slow mode that applies to this post, sent at `at`, given its author's present rank.
+pub fn slow_mode(authority: &Authority, content: &Content, at: u64) -> Option<SlowMode> {
+    let (&Value::Number(seconds @ 1..), edit) =
         authority.edition(Field::ChannelSlowMode(content.channel))?
     else {
         return None;
     };
     let applies = matches!(content.body, Body::Post { .. }) && !is_staff(authority, content.author);
-    (applies && authority.event(edit)?.at() <= at).then_some(*seconds)
+    (applies && authority.event(edit)?.at() <= at).then_some(SlowMode { seconds, edit })
 }
 
 /// Why a message is hidden whenever it was sent.
 pub fn hides(authority: &Authority, author: MemberKey, id: MessageId) -> Option<Hidden> {
     if let Some((Value::Flag(true), _)) =
-        binding(authority, Field::MessageRemoved(author, id), author)
+        authority.edition_about(Field::MessageRemoved(author, id), author)
     {
         return Some(Hidden::RemovedByStaff);
     }

@@ -142,7 +142,7 @@ export type Post = { id: string, channel: string, author: Person, at: number,
  */
 text: string, edited: boolean, deleted: boolean, 
 /**
- * Its author had been removed by the time this device saw it, so they could have backdated it.
+ * Its author had been removed or restricted by the time this device saw it, so they could have backdated it.
  */
 unverified: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
 /**

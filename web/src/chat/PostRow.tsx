@@ -79,9 +79,9 @@ function Row({ post, me, continued, progress, latestOwn, sought, onIntent }: Pro
           {post.unverified && (
             <span
               className="chip waiting"
-              title="They had been removed before this device saw the message, so they could have written it later than its date says."
+              title="They could no longer post freely here when this device fetched the message, so they could have written it later than its date says."
             >
-              Since removed
+              Date unverified
             </span>
           )}
         </Heading>

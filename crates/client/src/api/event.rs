@@ -58,9 +58,9 @@ pub struct Arrival {
 pub enum Hidden {
     #[error("its author was removed from the community")]
     AuthorRemoved,
-    /// History that is dated before its author's removal. Nothing proves the date, since the removed keep their old
-    /// keys, so it may be shown only with a warning.
-    #[error("its author was removed, and its date cannot be verified")]
+    /// An older message that claims to precede its author's removal, demotion or timeout, or a limit on who may post.
+    /// Nothing proves its date, so it may be shown only with a warning.
+    #[error("it may have been written later than it says, when its author could not post")]
     Unverified,
     #[error("its author was banned, and their messages hidden")]
     Purged,

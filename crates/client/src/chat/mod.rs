@@ -5,6 +5,7 @@ mod history;
 mod lost;
 mod outbox;
 mod reader;
+mod restrictions;
 mod unread;
 
 pub use following::Following;

@@ -342,7 +342,7 @@ impl Outbox {
         {
             return Some(hold);
         }
-        let seconds = rules::slow_mode(&core.authority, &intent.content, core.io.unix_s())?;
+        let seconds = rules::slow_mode(&core.authority, &intent.content, core.io.unix_s())?.seconds;
         let (_, last_ms) = self.last_posts.get(&channel).filter(|(last, _)| *last != intent.id)?;
         let wait =
             last_ms.saturating_add(seconds.saturating_mul(1000)).checked_sub(core.io.unix_ms())?;

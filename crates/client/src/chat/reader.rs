@@ -6,19 +6,20 @@ use std::time::Duration;
 
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
-use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
 
 use super::lost::Lost;
+use super::restrictions::{Case, Restrictions};
 use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
-use crate::io::{Map, Recent};
+use crate::io::Map;
 use crate::limits::*;
 use crate::net::{Incoming, Lane, Links};
 use crate::shared::{Parsed, once};
-use crate::{Arrival, Event, Hidden, Refusal, rules};
+use crate::{Arrival, Event, Hidden, rules};
 
 /// How a message reached us.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -78,9 +79,7 @@ pub struct Reader {
     lost: Lost,
     /// When we learned of the latest leaves.
     leaves: BTreeMap<EventId, Duration>,
-    /// Who posted in which turn of a channel in slow mode. Late posts have turns of their own, since any relay can
-    /// replay one.
-    turns: Recent<(ChannelId, MemberKey, u64, bool), MessageId>,
+    restrictions: Restrictions,
     known_head: Option<EventId>,
     /// When to ask the relays for a rotation that only envelopes have named, and how often we have since the last one.
     unknown_key: (Option<Duration>, u32),
@@ -103,7 +102,7 @@ impl Reader {
             silenced: VecDeque::new(),
             lost: Lost::default(),
             leaves: BTreeMap::new(),
-            turns: Recent::new(SLOW_MODE_POSTS),
+            restrictions: Restrictions::new(),
             known_head: None,
             unknown_key: (None, 0),
             junk: 0,
@@ -289,26 +288,12 @@ impl Reader {
                 unverified = true;
             }
         }
+        let (epoch, live) =
+            (self.keys.get(&message.key).map(|key| key.epoch), held.way == Way::Live);
+        let case = Case { authority, message, epoch, live, at, now: now / 1000 };
         let hidden = rules::hides(authority, content.author, message.id)
             .or(hidden)
-            .or_else(|| match rules::forbids(authority, content, at.min(now / 1000))? {
-                Refusal::TimedOut { .. } => Some(Hidden::TimedOut),
-                _ => Some(Hidden::StaffOnly),
-            })
-            .or_else(|| {
-                let (late, at) = (at > sent, at.min(now / 1000 + CHAT_LIFETIME.as_secs()));
-                let turn = (
-                    content.channel,
-                    content.author,
-                    at / rules::slow_mode(authority, content, at)?,
-                    late,
-                );
-                let taken = self.turns.get(&turn).is_some_and(|&first| first != message.id);
-                if !taken {
-                    self.turns.insert(turn, message.id);
-                }
-                taken.then_some(Hidden::TooFast)
-            })
+            .or_else(|| self.restrictions.judge(&case))
             .or(unverified.then_some(Hidden::Unverified));
         let at_ms = message.sent_ms.min(now + CLOCK_TOLERANCE_MS);
         core.io.emit(Event::Message(Arrival {

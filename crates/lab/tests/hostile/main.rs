@@ -15,6 +15,7 @@ mod outsiders;
 mod overtaking;
 mod patience;
 mod relays;
+mod restrictions;
 mod returning;
 mod sending;
 mod staff;

@@ -84,7 +84,7 @@ fn line(post: &Post) -> String {
             post.reply_to.is_some(),
             post.reply_to.map_or(String::new(), |id| format!("reply to {id:.8}")),
         ),
-        (post.unverified, "since removed, date unverified".into()),
+        (post.unverified, "date unverified".into()),
         (post.edited, "edited".into()),
         (post.deleted, "deleted".into()),
         (!post.reactions.is_empty(), reactions.collect::<Vec<_>>().join(", ")),

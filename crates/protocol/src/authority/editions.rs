@@ -7,12 +7,13 @@ use imbl::OrdMap;
 use super::Authority;
 use super::event_set::Slot;
 use super::graph::{Graph, Node, Slots, extended};
+use super::terms::TermState;
 use super::trie::Trie;
 use super::view::View;
 use crate::codec::Codec;
-use crate::control::{Action, Edit, Field, Rank, Value};
+use crate::control::{Action, Edit, Field, Value};
 use crate::crypto;
-use crate::ids::EventId;
+use crate::ids::{EventId, MemberKey};
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Editions {
@@ -43,18 +44,22 @@ impl Editions {
         }
     }
 
-    fn winner_above(&self, view: View<'_>, field: Field, rank: Rank) -> Option<Slot> {
+    fn winner(
+        &self,
+        view: View<'_>,
+        field: Field,
+        takes_part: impl Fn(Slot) -> bool,
+    ) -> Option<Slot> {
         let graph = view.graph;
         let candidates = self.candidates.get(&field)?.iter().rev().copied();
-        let counting =
-            candidates.filter(|&slot| graph[slot].rank() > rank && view.is_authorised(slot));
+        let counting = candidates.filter(|&slot| view.is_authorised(slot) && takes_part(slot));
         let newest = graph.newest(counting).0.into_iter();
         newest.max_by_key(|&slot| (graph[slot].rank(), Reverse(graph.id(slot))))
     }
 
     pub fn update(&mut self, view: View<'_>, field: Field) {
         let graph = view.graph;
-        let winner = self.winner_above(view, field, Rank::MEMBER);
+        let winner = self.winner(view, field, |_| true);
         let loser = match winner {
             Some(winner) => self.winners.insert(field, winner),
             None => self.winners.remove(&field),
@@ -75,12 +80,24 @@ impl Authority {
         Some((&edit_of(node, field).value, node.event.id()))
     }
 
-    /// What [`edition`](Self::edition) would be if nobody of this rank or below had edited the field.
-    pub fn edition_above(&self, field: Field, rank: Rank) -> Option<(&Value, EventId)> {
-        if rank == Rank::MEMBER {
-            return self.edition(field);
+    /// What [`edition`](Self::edition) would be if only those who outrank `member` had edited the field. They must do
+    /// so now and have done so then, or a demotion would give force to what a junior had signed before it.
+    pub fn edition_about(&self, field: Field, member: MemberKey) -> Option<(&Value, EventId)> {
+        // Asked for every message, and hardly ever set.
+        let unrestricted = self.edition(field)?;
+        let (graph, rank) = (&self.graph, self.rank(member));
+        if graph.grants(member).is_empty() && self.owner() != Some(member) {
+            return Some(unrestricted);
         }
-        let node = &self.graph[self.editions.winner_above(self.view(), field, rank)?];
+        let held_then = |grant: Slot, edit: Slot| {
+            let ended = |term: &TermState| term.endings.meets(&graph[edit].past);
+            !graph.in_past(edit, grant) && self.terms.get(grant).is_some_and(|term| !ended(term))
+        };
+        let outranks = |edit: Slot| {
+            let then = graph.grants(member).iter().filter(|&&grant| held_then(grant, edit));
+            graph[edit].rank() > then.map(|&grant| graph.term(grant).1.rank).fold(rank, Ord::max)
+        };
+        let node = &graph[self.editions.winner(self.view(), field, outranks)?];
         Some((&edit_of(node, field).value, node.event.id()))
     }
 

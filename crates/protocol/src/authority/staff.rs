@@ -66,6 +66,13 @@ impl Authority {
         terms
     }
 
+    /// For each of an account's terms that has ended, the events that ended it.
+    pub fn term_endings(&self, key: MemberKey) -> impl Iterator<Item = Vec<EventId>> {
+        let terms = self.graph.grants(key).iter().filter_map(|&grant| self.terms.get(grant));
+        let ended = terms.filter(|term| !term.endings.is_empty());
+        ended.map(|term| term.endings.iter().map(|ending| self.graph.id(ending)).collect())
+    }
+
     /// The owner and then everyone in a term: seniors first, equals in the order of their keys.
     pub fn staff(&self) -> Vec<(MemberKey, Rank)> {
         let holders = self.staff.ranks.iter().map(|(key, rank)| (PublicKey(*key), *rank));

@@ -60,6 +60,13 @@ macro_rules! by_its_author {
     };
 }
 
+/// A message that was marked during a timeout or a lockdown loses the mark if it is fetched again afterwards.
+macro_rules! or_clear_its_mark {
+    () => {
+        " ON CONFLICT DO UPDATE SET unverified = 0 WHERE unverified > excluded.unverified"
+    };
+}
+
 /// SQLite's integers are signed, and a member may claim any time.
 pub(super) fn time(ms: u64) -> i64 {
     i64::try_from(ms).unwrap_or(i64::MAX)
@@ -105,13 +112,19 @@ impl Archive {
                 text
             ];
             self.run(
-                "INSERT OR IGNORE INTO amendments VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)",
+                concat!(
+                    "INSERT INTO amendments VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)",
+                    or_clear_its_mark!()
+                ),
                 values,
             )
         };
         let (new, post) = match &content.body {
             Body::Post { text, reply_to, mentions } => {
-                let insert = "INSERT OR IGNORE INTO posts VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?, ?)";
+                let insert = concat!(
+                    "INSERT INTO posts VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, ?, ?)",
+                    or_clear_its_mark!()
+                );
                 let (reply_to, me) =
                     (reply_to.map(|id| id.0), mentions.contains(&self.me) && !unverified);
                 let (name, live, mentions) = (&content.name, arrival.live, mentions.to_bytes());

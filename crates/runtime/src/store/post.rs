@@ -18,8 +18,8 @@ pub struct Post {
     pub mentions: Vec<MemberKey>,
     pub edited: bool,
     pub deleted: bool,
-    /// Its author had been removed when this home first saw it. It is dated before that, but they could have
-    /// backdated it, so show it with a warning. Such posts are never announced, and never count as unread.
+    /// Its author had been removed or restricted when this home fetched it. It claims to be from before that, but they
+    /// could have backdated it, so show it with a warning. Such posts are never announced, and never count as unread.
     pub unverified: bool,
     /// In the order of their emoji.
     pub reactions: Vec<Reaction>,

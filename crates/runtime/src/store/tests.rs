@@ -192,6 +192,21 @@ async fn the_removed_cannot_announce_posts_or_rewrite_old_ones_by_backdating() {
 }
 
 #[tokio::test]
+async fn a_mark_ends_when_the_message_comes_again_without_it() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    let marked =
+        |arrival: &Arrival| Arrival { hidden: Some(Hidden::Unverified), ..arrival.clone() };
+    let (seen, late) = (post(1, "seen in time"), post(2, "fetched in a lockdown"));
+    let edit = arrival(ANA, HALL, 3, Body::Edit { of: seen.message.id, text: "edited".into() });
+    process.keep([seen.clone(), marked(&late), marked(&edit)]).await;
+    process.keep([marked(&seen), late, edit]).await;
+    let posts = process.reader.page(HALL, Page::Newest, 9).unwrap();
+    let shown = Vec::from_iter(posts.iter().map(|post| (&*post.text, post.unverified)));
+    assert_eq!(shown, [("edited", false), ("fetched in a lockdown", false)]);
+}
+
+#[tokio::test]
 async fn pages_cover_one_busy_millisecond_and_skip_what_is_hidden() {
     let folder = tempdir().unwrap();
     let mut process = Process::open(folder.path());

@@ -18,7 +18,7 @@ pub struct Post {
     pub text: String,
     pub edited: bool,
     pub deleted: bool,
-    /// Its author had been removed by the time this device saw it, so they could have backdated it.
+    /// Its author had been removed or restricted by the time this device saw it, so they could have backdated it.
     pub unverified: bool,
     pub reply_to: Option<Quote>,
     pub mentions: Vec<Person>,

@@ -1,0 +1,176 @@
+//! A later demotion, timeout or lockdown hides nothing that was properly sent before it, and backdating gets round none.
+
+use folkmoot_client::{Arrival, Command, Event, Hidden, Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Edit, Field, Value};
+use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::message::Body;
+
+use crate::moot::*;
+
+const SHOWN: Option<Hidden> = None;
+const MARKED: Option<Hidden> = Some(Hidden::Unverified);
+
+fn say(moot: &mut Moot, member: usize, text: &str) {
+    moot.command(member, Command::Send { channel: moot.general(), body: Body::text(text) });
+    (0..5).for_each(|_| moot.tick());
+    assert!(moot.shown(OWNER).contains(&text), "{text:?} was not sent");
+}
+
+fn arrival<'a>(moot: &'a Moot, reader: usize, text: &str) -> &'a Arrival {
+    let found = moot.members[reader].events.iter().find_map(|event| match event {
+        Event::Message(arrival) if arrival.message.content.body == Body::text(text) => {
+            Some(arrival)
+        }
+        _ => None,
+    });
+    found.unwrap_or_else(|| panic!("{text:?} never arrived"))
+}
+
+/// What a device that has seen none of these posts makes of them in a page of history.
+fn read_afresh<const N: usize>(moot: &mut Moot, texts: [&str; N]) -> [Option<Hidden>; N] {
+    moot.restart(YUL);
+    moot.members[YUL].events.clear();
+    moot.wait(3);
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(3);
+    texts.map(|text| arrival(moot, YUL, text).hidden)
+}
+
+fn start_now(moot: &mut Moot, field: Field) {
+    moot.set(OWNER, field, Setting::Number(moot.unix_s()));
+}
+
+fn demote(moot: &mut Moot, member: usize) {
+    moot.order(OWNER, StaffCommand::Demote(moot.key(member)));
+}
+
+fn removal(moot: &Moot, author: usize, text: &str) -> (Field, MessageId) {
+    let id = arrival(moot, OWNER, text).message.id;
+    (Field::MessageRemoved(moot.key(author), id), id)
+}
+
+#[test]
+fn a_demotion_keeps_what_was_said_while_only_staff_could_post() {
+    for locked_down in [false, true] {
+        let mut moot = Moot::new();
+        let read_only = Field::ChannelAnnouncementOnly(moot.general());
+        start_now(&mut moot, if locked_down { Field::Lockdown } else { read_only });
+        moot.wait(10);
+        say(&mut moot, ANN, "the rules");
+        moot.post(XAN, "never staff", moot.now().unix_ms);
+        moot.wait(10);
+        assert_eq!(read_afresh(&mut moot, ["the rules"]), [SHOWN]);
+
+        demote(&mut moot, ANN);
+        moot.wait(10);
+        moot.post(ANN, "too late", moot.now().unix_ms);
+        let staff_only = Some(Hidden::StaffOnly);
+        assert_eq!(
+            read_afresh(&mut moot, ["the rules", "never staff", "too late"]),
+            [MARKED, staff_only, staff_only]
+        );
+    }
+}
+
+#[test]
+fn a_demotion_keeps_what_staff_said_quickly_in_slow_mode() {
+    let mut moot = Moot::new();
+    moot.set(OWNER, Field::ChannelSlowMode(moot.general()), Setting::Number(3600));
+    moot.wait(10);
+    ["one", "two"].iter().for_each(|text| say(&mut moot, MEG, text));
+    demote(&mut moot, MEG);
+    moot.wait(10);
+    say(&mut moot, MEG, "as a member");
+    assert_eq!(read_afresh(&mut moot, ["one", "two", "as a member"]), [MARKED, MARKED, SHOWN]);
+}
+
+#[test]
+fn a_restriction_keeps_what_was_said_earlier_in_the_same_second() {
+    type Restriction = fn(&Moot) -> (Field, u64);
+    let restrictions: [Restriction; 4] = [
+        |moot| (Field::Timeout(moot.key(XAN)), moot.unix_s() + 2),
+        |moot| (Field::Lockdown, moot.unix_s()),
+        |moot| (Field::ChannelAnnouncementOnly(moot.general()), moot.unix_s()),
+        |moot| (Field::ChannelSlowMode(moot.general()), 3600),
+    ];
+    for restriction in restrictions {
+        let mut moot = Moot::new();
+        let second = moot.unix_s();
+        ["one", "two"].iter().for_each(|text| say(&mut moot, XAN, text));
+        let (field, number) = restriction(&moot);
+        moot.set(OWNER, field, Setting::Number(number));
+        let fold = moot.fold(OWNER);
+        assert_eq!(fold.event(fold.edition(field).unwrap().1).unwrap().at(), second);
+        assert_eq!(read_afresh(&mut moot, ["one", "two"]), [MARKED; 2], "{field:?}");
+    }
+}
+
+#[test]
+fn a_reader_who_was_away_gets_what_was_said_before_a_demotion() {
+    let mut moot = Moot::new();
+    let read_only = Field::ChannelAnnouncementOnly(moot.general());
+    start_now(&mut moot, read_only);
+    moot.members[YUL].running = false;
+    moot.wait(10);
+    say(&mut moot, ANN, "the rules");
+    demote(&mut moot, ANN);
+    moot.wait(60);
+    moot.wake(YUL);
+    moot.wait(10);
+    assert!([SHOWN, MARKED].contains(&arrival(&moot, YUL, "the rules").hidden));
+}
+
+#[test]
+fn a_backdated_post_is_hidden_live_and_marked_in_history_while_the_timeout_lasts() {
+    let mut moot = Moot::new();
+    let before = moot.now().unix_ms - 2_000;
+    moot.set(OWNER, Field::Timeout(moot.key(XAN)), Setting::Number(moot.unix_s() + 60));
+    moot.post(XAN, "backdated", before);
+    moot.wait(10);
+    moot.post(XAN, "brazen", moot.now().unix_ms);
+    assert_eq!(arrival(&moot, YUL, "backdated").hidden, Some(Hidden::TimedOut));
+    assert_eq!(read_afresh(&mut moot, ["backdated", "brazen"]), [MARKED, Some(Hidden::TimedOut)]);
+    moot.wait(60);
+    assert_eq!(read_afresh(&mut moot, ["backdated", "brazen"]), [SHOWN, Some(Hidden::TimedOut)]);
+}
+
+#[test]
+fn a_post_under_a_later_epoch_is_later_whatever_its_date() {
+    let mut moot = Moot::new();
+    let read_only = Field::ChannelAnnouncementOnly(moot.general());
+    start_now(&mut moot, read_only);
+    moot.wait(10);
+    let before = moot.now().unix_ms;
+    demote(&mut moot, ANN);
+    moot.order(OWNER, StaffCommand::Rotate(folkmoot_protocol::ids::Scope::Community));
+    moot.post(ANN, "backdated", before);
+    assert_eq!(read_afresh(&mut moot, ["backdated"]), [Some(Hidden::StaffOnly)]);
+}
+
+#[test]
+fn a_demotion_gives_no_force_to_what_a_junior_did_to_their_senior() {
+    let mut moot = Moot::new();
+    say(&mut moot, ANN, "the rules");
+    let (removed, id) = removal(&moot, ANN, "the rules");
+    let timeout = Edit { field: Field::Timeout(moot.key(ANN)), value: Value::Number(u64::MAX) };
+    let edits = vec![timeout, Edit { field: removed, value: Value::Flag(true) }];
+    moot.forge(MEG, moot.draft(MEG, Action::Edit { edits }));
+    moot.wait(10);
+    say(&mut moot, ANN, "more rules");
+    demote(&mut moot, ANN);
+    assert_eq!(read_afresh(&mut moot, ["the rules", "more rules"]), [SHOWN; 2]);
+
+    moot.set(MEG, removed, Setting::Flag(true));
+    let view = moot.members[YUL].client.view();
+    assert_eq!(view.hides(moot.key(ANN), id), Some(Hidden::RemovedByStaff));
+}
+
+#[test]
+fn what_a_moderator_removed_stays_removed_after_their_demotion() {
+    let mut moot = Moot::new();
+    say(&mut moot, XAN, "spam");
+    let (removed, _) = removal(&moot, XAN, "spam");
+    moot.set(MEG, removed, Setting::Flag(true));
+    demote(&mut moot, MEG);
+    assert_eq!(read_afresh(&mut moot, ["spam"]), [Some(Hidden::RemovedByStaff)]);
+}
