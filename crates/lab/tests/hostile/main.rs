@@ -22,4 +22,5 @@ mod staff;
 mod stolen_keys;
 mod strain;
 mod talkers;
+mod ticking;
 mod unread;

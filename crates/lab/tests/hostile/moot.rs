@@ -29,6 +29,9 @@ pub const YUL: usize = 4;
 
 pub const TICK: Duration = Duration::from_millis(20);
 
+/// How often a relay pushes live events, if it does so on a tick.
+const PUSH_TICK_MS: u64 = 100;
+
 /// The link over which hostile envelopes arrive. Nobody hears its answers.
 const ATTACKER: usize = usize::MAX - 1;
 
@@ -76,6 +79,10 @@ pub struct Moot {
     pub swallowing: Vec<usize>,
     /// How much longer the frames of some relays take to reach a member.
     pub relay_lag: BTreeMap<usize, Duration>,
+    /// Relays push live events as strfry does: on a tick, to the subscriptions that are open then.
+    pub pushes_on_a_tick: bool,
+    /// The frames that wait for that tick, with their links.
+    unpushed: Vec<(usize, String)>,
     /// The member, connection and relay of each link.
     links: Vec<(usize, Connection, usize)>,
     numbers: BTreeMap<(usize, Connection), usize>,
@@ -117,6 +124,8 @@ impl Moot {
             discarded: 0,
             swallowing: Vec::new(),
             relay_lag: BTreeMap::new(),
+            pushes_on_a_tick: false,
+            unpushed: Vec::new(),
             links: Vec::new(),
             numbers: BTreeMap::new(),
             elapsed: Duration::ZERO,
@@ -348,6 +357,10 @@ impl Moot {
     }
 
     fn send(&mut self, relay: usize, link: usize, cause: &str) {
+        if let Some(name) = cause.strip_prefix("[\"CLOSE\",") {
+            let start = format!("[\"EVENT\",{},", name.trim_end_matches(']'));
+            self.unpushed.retain(|(to, frame)| *to != link || !frame.starts_with(&start));
+        }
         let date = self.unix_s();
         let Some(server) = &mut self.relays[relay] else { return };
         let event = cause.strip_prefix(r#"["EVENT",{"id":""#);
@@ -363,7 +376,10 @@ impl Moot {
             return;
         }
         for reply in server.handle(date, link, cause).unwrap() {
-            if let Some(&(member, connection, _)) = self.links.get(reply.link)
+            let is_push = [cause, &reply.frame].iter().all(|frame| frame.starts_with("[\"EVENT"));
+            if self.pushes_on_a_tick && is_push {
+                self.unpushed.push((reply.link, reply.frame));
+            } else if let Some(&(member, connection, _)) = self.links.get(reply.link)
                 && self.members[member].running
             {
                 for frame in (self.tamper)(Passing { relay, member, cause, frame: reply.frame }) {
@@ -427,6 +443,12 @@ impl Moot {
 
     pub fn tick(&mut self) {
         self.elapsed += TICK;
+        if self.now().unix_ms.is_multiple_of(PUSH_TICK_MS) {
+            for (link, frame) in std::mem::take(&mut self.unpushed) {
+                let (member, connection, relay) = self.links[link];
+                self.deliver(relay, member, connection, frame);
+            }
+        }
         for member in 0..self.members.len() {
             if self.members[member].running {
                 self.run(member);

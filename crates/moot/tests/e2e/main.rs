@@ -9,3 +9,4 @@ mod recovery;
 mod relays;
 mod staff;
 mod story;
+mod ticking;

@@ -55,3 +55,8 @@ fn on_our_relays() {
 fn on_stock_relays() {
     story(Kind::Stock);
 }
+
+#[test]
+fn on_stock_relays_that_push_on_a_tick() {
+    story(Kind::Ticking);
+}

@@ -3,6 +3,7 @@
 mod attacker;
 mod member;
 mod relay;
+mod ticking;
 
 use std::net::Ipv4Addr;
 use std::thread;
@@ -14,7 +15,7 @@ pub use self::member::Member;
 pub use self::relay::{Kind, Relay};
 
 /// Generous, because the tests are about what happens and not how fast.
-const DEADLINE: Duration = Duration::from_secs(120);
+pub const DEADLINE: Duration = Duration::from_secs(120);
 
 /// Waits until `check` gives something.
 #[track_caller]

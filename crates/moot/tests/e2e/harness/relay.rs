@@ -1,6 +1,6 @@
 use std::fs;
 use std::io::Write;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use tokio::runtime::{Builder, Runtime};
 
 use super::member::MOOT;
-use super::until;
+use super::{ticking, until};
 
 /// Names the `nostr-rs-relay` program. `make test-nostr-rs-relay` sets it.
 const NOSTR_RS_RELAY: &str = "NOSTR_RS_RELAY";
@@ -22,6 +22,8 @@ pub enum Kind {
     Ours,
     /// With its default limits: nostr-rs-relay if that is named, or else nostr-relay-builder on nostr-lmdb.
     Stock,
+    /// nostr-relay-builder, made to push live events on a 100 ms tick as strfry does.
+    Ticking,
 }
 
 enum Server {
@@ -85,7 +87,7 @@ impl Relay {
                     .unwrap();
                 self.spawn(Command::new(program).arg("--config").arg(config).arg("--db"))
             }
-            (Kind::Stock, None) => self.serve(),
+            (Kind::Stock, None) | (Kind::Ticking, _) => self.serve(),
         });
         until(&format!("{} listens", self.url), || TcpStream::connect(self.address).is_ok());
     }
@@ -99,14 +101,21 @@ impl Relay {
     fn serve(&mut self) -> Server {
         let open = || NostrLMDB::builder(&self.data).map_size(1 << 28).build().unwrap().into();
         let database = self.lmdb.get_or_insert_with(open).clone();
-        let builder = RelayBuilder::default()
-            .addr(self.address.ip())
-            .port(self.address.port())
-            .database(database);
+        // The relay behind a front takes the same port on another loopback address.
+        let (front, mut inner) =
+            ((self.kind == Kind::Ticking).then_some(self.address), self.address);
+        if let (Some(_), IpAddr::V4(host)) = (front, inner.ip()) {
+            inner.set_ip(Ipv4Addr::from_bits(host.to_bits() ^ 0x100).into());
+        }
+        let builder =
+            RelayBuilder::default().addr(inner.ip()).port(inner.port()).database(database);
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        runtime.spawn(async {
+        runtime.spawn(async move {
             let relay = LocalRelay::new(builder);
             relay.run().await.unwrap();
+            if let Some(front) = front {
+                ticking::serve(tokio::net::TcpListener::bind(front).await.unwrap(), inner).await;
+            }
             std::future::pending::<()>().await;
         });
         Server::Library { _runtime: runtime }
