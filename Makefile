@@ -1,9 +1,10 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 PLOTTER := .tools/plotter
+CARGO_FUZZ := .tools/bin/cargo-fuzz
 
 .PHONY: bench plots bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: blackbox test-blackbox web test-web bench-web browser screenshots
+.PHONY: blackbox test-blackbox web test-web bench-web browser screenshots fuzz
 
 # Builds bin/moot, with the web app inside it.
 build: tools web
@@ -75,6 +76,14 @@ $(NOSTR_RS_RELAY): | tools
 faults: tools
 	cargo build --release --locked -p moot -p moot-lab
 	scripts/faults $(TARGET)/release $(TARGET)/faults '$(ONLY)'
+
+# Every fuzz target, or those that match ONLY='relay_*', for TIME=600 seconds each and JOBS=6 at a time.
+fuzz: $(CARGO_FUZZ)
+	CARGO_PROFILE_RELEASE_LTO=off $(CARGO_FUZZ) build --sanitizer none --debug-assertions -O --codegen-units 16 --target-dir $(TARGET)/fuzz
+	scripts/fuzz $(TARGET)/fuzz/*/release/fuzzer $(TARGET)/fuzz '$(or $(ONLY),*)' $(or $(TIME),600) $(or $(JOBS),6)
+
+$(CARGO_FUZZ): | tools
+	cargo install cargo-fuzz --version 0.13.2 --locked --root .tools
 
 web: web/dist/index.html
 

@@ -1,0 +1,99 @@
+//! Envelopes, and the parcels, messages and requests inside them.
+
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::crypto::Secret;
+use folkmoot_protocol::message::{Decrypted, KeyRef, Sealing};
+use folkmoot_protocol::request::{Door, Request};
+use folkmoot_protocol::wire::{Parcel, Place, Received, pad, unpad};
+
+use crate::relay::signed;
+use crate::session::SAMPLE;
+use crate::{Target, canonical, rng};
+
+/// The input is an event's JSON. It is tried as it is, and with its id and signature made right.
+pub const ENVELOPES: Target = Target {
+    name: "envelopes",
+    run: |input| {
+        let json = str::from_utf8(input).ok()?;
+        parse_both_ways(json);
+        let event = parse_both_ways(&signed(json)?)?;
+        assert_eq!(Received::claimed_date(event.json()), Some(event.created_at));
+        let passed_on = event.authenticate().ok()?;
+        assert_eq!(Received::parse(passed_on.json()), Ok(event));
+        Some(())
+    },
+    seeds: || {
+        let envelope = |parcel| SAMPLE.publisher().parcel(parcel, &[Place::Desk; 2], &mut rng());
+        parcels().iter().map(|parcel| envelope(parcel).json().into()).collect()
+    },
+};
+
+/// The short cut for compact events must agree with the full parser, which a leading space selects.
+fn parse_both_ways(json: &str) -> Option<Received> {
+    std::hint::black_box(Received::claimed_id(json));
+    let meaning = |event: &Received| {
+        (event.id, event.pubkey, event.created_at, event.addresses.clone(), event.content.clone())
+    };
+    let (quick, full) = (Received::parse(json), Received::parse(&format!(" {json}")));
+    assert_eq!(quick.as_ref().map(meaning), full.as_ref().map(meaning));
+    quick.ok()
+}
+
+pub const PARCELS: Target = Target {
+    name: "parcels",
+    run: |input| {
+        let publisher = SAMPLE.publisher();
+        assert!(publisher.control.open(input).is_err());
+        assert_eq!(unpad(&pad(input.into())), Ok(input));
+        assert!(unpad(input).ok().is_none_or(|inner| input.starts_with(inner)));
+        let parcel = canonical::<Parcel>(input)?;
+        let envelope = publisher.parcel(&parcel, &[Place::Control], &mut rng());
+        let content = Received::parse(envelope.json()).unwrap().content;
+        assert_eq!(publisher.control.open(&content), Ok(parcel));
+        Some(())
+    },
+    seeds: || parcels().iter().map(Codec::to_bytes).collect(),
+};
+
+fn parcels() -> Vec<Parcel> {
+    let events = SAMPLE.saved.log.events();
+    let controls = events.map(|event| Parcel::Control(Box::new(Unverified::clone(event))));
+    let opaque = [Parcel::Pack, Parcel::Piece, Parcel::Delivery, Parcel::Request];
+    let presence = Parcel::Presence { device: [1; 8], claim_ms: 2_000 };
+    controls.chain(opaque.map(|parcel| parcel([1; 8].into()))).chain([presence]).collect()
+}
+
+pub const MESSAGES: Target = Target {
+    name: "messages",
+    run: |input| {
+        let (address, secret) = (&SAMPLE.invite.address, Secret([1; 32]));
+        let open = |content: &[u8]| {
+            let key = KeyRef::of(content, &address.control).ok()?;
+            Decrypted::open(content, (key, &secret)).ok()?.verify(address.community).ok()
+        };
+        assert_eq!(open(input), None);
+        let sealing = canonical::<Sealing>(input)?;
+        let (key, author) = (KeyRef { community: [1; 12], channel: None }, &SAMPLE.member);
+        let sealed =
+            sealing.seal(author, address.community, &address.control, (key, &secret), &mut rng());
+        let valid = sealing.content.author == author.public() && sealing.content.check().is_ok();
+        assert_eq!(open(&sealed), valid.then(|| sealing.into_message(key)));
+        valid.then_some(())
+    },
+    seeds: || SAMPLE.sealings().iter().map(Codec::to_bytes).collect(),
+};
+
+pub const REQUESTS: Target = Target {
+    name: "requests",
+    run: |input| {
+        let (community, door) = (SAMPLE.invite.address.community, Door::of_owner(&SAMPLE.owner));
+        assert!(door.open(community, input).is_err());
+        let request = canonical::<Request>(input)?;
+        let sealed = request.seal(&SAMPLE.member, community, door.public(), &mut rng()).unwrap();
+        let opened = door.open(community, &sealed).ok()?;
+        assert_eq!((opened.member, opened), (SAMPLE.member.public(), request));
+        Some(())
+    },
+    seeds: || SAMPLE.requests().iter().map(Codec::to_bytes).collect(),
+};
