@@ -7,6 +7,7 @@ import time
 from asyncio import sleep
 
 import front
+from device import INCOMPLETE
 from steps import page, publish, read_afresh, send, stop_all
 
 
@@ -140,6 +141,21 @@ async def slow_connect(w):
     w.task(w.cut([("m1", i) for i in range(8)], "stall", 2.5))
     print("read --timeout 60s:", found := await w.devices["m1"].read("general", "--timeout", "60s"))
     return found[0] == 0 and [post["text"] for post in found[1]] == ["hello"]
+
+
+async def incomplete_read(w):
+    """A reader can reach a quorum, but not the three relays that hold a message. Its answer must not look complete."""
+    reader = w.devices["m1"]
+    await reader.stop(signal.SIGTERM)
+    for i in range(3, 8):
+        w.fronts[i].lie(["discard"])
+    print("send:", await w.owner.cli("send", "general", "on three relays"))
+    await stop_all(w.devices.values())
+    w.cuts.update({("m1", i): "reset" for i in range(3)})
+    print("without those three:", without := await reader.read("general", "--timeout", "5s"))
+    w.cuts.clear()
+    print("with them:", whole := await reader.read("general"))
+    return without[0] == INCOMPLETE and whole[0] == 0 and [post["text"] for post in whole[1]] == ["on three relays"]
 
 
 async def removed_while_down(w, lie, relays):
