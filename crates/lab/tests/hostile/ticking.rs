@@ -4,6 +4,7 @@
 use folkmoot_client::{Command, Setting};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::publish::Publisher;
 
 use crate::moot::*;
 
@@ -17,7 +18,11 @@ fn no_message_is_lost_when_a_subscription_is_replaced() {
         moot.pushes_on_a_tick = true;
         let follow = Command::Follow { channel: other, since_ms: None };
         for (text, change) in [("one", follow), ("two", Command::Unfollow(other))] {
-            moot.post(XAN, text, moot.now().unix_ms - age_ms);
+            let sent_ms = moot.now().unix_ms - age_ms;
+            let (content, sealed, address) = moot.seal(XAN, text, sent_ms);
+            moot.publish(XAN, |publisher, _| {
+                Publisher { date: sent_ms / 1000, ..publisher }.message(&content, &sealed, &address)
+            });
             moot.command(YUL, change);
             moot.wait(5);
         }
