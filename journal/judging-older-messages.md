@@ -1,0 +1,36 @@
+# Judging a message that was sent before a restriction
+
+**The problem.** Readers judged every message by its author's present rank, and by whole seconds. An independent review showed that
+demoting an admin erased their announcements on every new device, and that a timeout hid a message saved earlier in the same second.
+Looking for others of the kind found three more:
+
+- A demoted moderator lost what they had said in a lockdown, and their quick posts in slow mode.
+- A lockdown, an announcement-only channel and slow mode each compared whole seconds, as a timeout did.
+- A moderator could sign a timeout and a removal against an admin. They had no effect until the admin was demoted, and then hid the
+  admin's messages.
+
+It also went wrong the other way. A timed-out member who backdated a post was shown as normal: live for the first 5 s, and in history for ever.
+What a moderator had removed did stay removed after their demotion.
+
+## The options
+
+| Option | Why not |
+| --- | --- |
+| Judge by the fold at the message's `head` | The author chooses the head. A demoted admin could cite an old one and announce for ever |
+| Give control events dates in milliseconds | Two clocks differ by more than that, and the author chooses the date too |
+| Have staff sign a list of the messages that came before | It is the only real proof, but the signer would need every channel's history, private ones included |
+| **Use date, head and epoch only against the author, and mark the rest** | Chosen. It is the rule that banned authors already had |
+
+Only the last was built. A live message is judged by the restrictions that the reader holds now. An older one is hidden if its date,
+head or epoch shows that it came after the restriction, and otherwise is shown as "date unverified". Edits about a member count only if
+their signer outranked that member both then and now. `docs/protocol.md` has the rules.
+
+## What it costs
+
+- A message that is on its way when a timeout or lockdown arrives is hidden live, and appears when history is next fetched. The old 5 s of
+  grace showed it, but showed backdated posts too.
+- During a lockdown, everything by members that a device fetches is marked, and so does not notify or count as unread. That includes
+  what it missed while offline. A stored message loses its mark if it is fetched again after the restriction has ended.
+- A reaction cannot carry a mark. Dropping all of them during a lockdown would hide honest ones, so a backdated one is shown.
+
+Six of the eight tests in `crates/lab/tests/hostile/restrictions.rs` failed on the old code. The other two guard what was already right.
