@@ -46,6 +46,8 @@ enum Command {
 const QUEUED: u8 = 3;
 /// An answer was printed, but it may be out of date or lack something.
 const INCOMPLETE: u8 = 4;
+/// A message was given up after it may have gone out.
+const UNCONFIRMED: u8 = 5;
 
 #[tokio::main(worker_threads = 2)]
 async fn main() -> ExitCode {
@@ -80,6 +82,8 @@ async fn main() -> ExitCode {
         ExitCode::from(QUEUED)
     } else if error.is::<Incomplete>() {
         ExitCode::from(INCOMPLETE)
+    } else if let Some(folkmoot_runtime::Error::Unconfirmed { .. }) = error.downcast_ref() {
+        ExitCode::from(UNCONFIRMED)
     } else {
         ExitCode::FAILURE
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use folkmoot_client::Refusal;
 use folkmoot_protocol::codec::DecodeError;
+use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::invite::LinkError;
 use folkmoot_protocol::limits::MAX_NAME_BYTES;
 use rusqlite::ffi::{SQLITE_FULL, SQLITE_IOERR_SHMSIZE, SQLITE_IOERR_WRITE};
@@ -43,6 +44,9 @@ pub enum Error {
     UnfitRelays(UnfitRelays),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// Unlike every other error of a send, this does not mean that nobody has the message.
+    #[error("the message may or may not have been delivered, and will not be sent again: {reason}")]
+    Unconfirmed { id: MessageId, reason: String },
     #[error(transparent)]
     Link(#[from] LinkError),
     #[error(transparent)]

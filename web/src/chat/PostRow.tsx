@@ -207,9 +207,10 @@ function Waiting({ id, progress }: { id: string; progress: Progress }) {
         </p>
       );
     case "refused":
+    case "unconfirmed":
       return (
         <p className="progress refused">
-          <CircleAlert /> Not sent: {progress.reason}
+          <CircleAlert /> {progress.state === "refused" ? "Not sent" : "May or may not have been sent"}: {progress.reason}
           <button type="button" className="link" onClick={() => dismissDelivery(community, id)}>
             Dismiss
           </button>

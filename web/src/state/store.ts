@@ -62,6 +62,8 @@ function deliver(community: string, delivery: Delivery) {
     for (const old of saved.slice(0, -SAVED_KEPT)) deliveries.delete(old.id);
     if (progress.state === "cancelled") deliveries.delete(id);
     if (progress.state === "refused" && text === null) toast(`A change was not sent: ${progress.reason}.`, "trouble");
+    if (progress.state === "unconfirmed" && text === null)
+      toast(`Something that you wrote may or may not have been sent: ${progress.reason}.`, "trouble");
     return { deliveries };
   });
 }

@@ -147,7 +147,9 @@ impl Sending {
         let Some(sent) = self.messages.get_mut(&number) else { return };
         match progress {
             _ if sent.fate != Fate::Queued => {}
-            Progress::Refused(why) => sent.fate = Fate::Refused(why.to_string().into()),
+            Progress::Refused(why) | Progress::Unconfirmed(why) => {
+                sent.fate = Fate::Refused(why.to_string().into())
+            }
             Progress::Saved { .. } => {
                 let (me, acks) = (self.me, sent.acks().count_ones() as usize);
                 tally.check(Promise::SavedAtThree, acks >= SAVED_ACKS.min(stage.majority()), || {

@@ -27,7 +27,7 @@ pub enum Command {
         channel: ChannelId,
         body: Body,
     },
-    /// Takes a message out of the outbox. If it was ever sent, some may have read it.
+    /// Takes a message out of the outbox. If it may have been sent, it ends as [`super::Progress::Unconfirmed`].
     Cancel(MessageId),
     /// Fetches at least the newest `count` messages from the Unix second `until` and before, if there are so many.
     /// Gives [`Accepted::Task`].
@@ -129,6 +129,8 @@ pub enum Refusal {
     NotMember,
     #[error("you are banned from this community")]
     Banned,
+    #[error("you left or were removed after writing it")]
+    RemovedSince,
     #[error("there is no such channel")]
     NoSuchChannel,
     #[error("you are not in this private channel")]

@@ -86,8 +86,10 @@ pub enum Progress {
         acks: usize,
         relays: usize,
     },
-    /// It will never be sent.
+    /// It was never sent, and never will be.
     Refused(Refusal),
+    /// It will not be sent again, but a copy may have gone out already, so others may have it.
+    Unconfirmed(Refusal),
 }
 
 /// Why the client is not sealing messages at the moment.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Content, EpochRef, KeyRef, Message, Sealing, epoch_ref};
@@ -19,10 +20,32 @@ use crate::net::Lane;
 use crate::record::Key;
 use crate::{Arrival, Event, Hold, Progress, Refusal, rules};
 
+/// A message in the outbox, as the disk has it.
+#[derive(Debug)]
+pub struct Stored {
+    content: Content,
+    /// The author's [`rules::round`] at the time of writing.
+    round: u32,
+}
+
+codec_struct!(Stored { content, round });
+
+/// Whether a copy of a message may have left this device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Exposure {
+    NeverSealed,
+    Sealed,
+    /// Read back from the disk, which cannot say. Frames do not wait for it, and it may be an old backup.
+    Restored {
+        round: u32,
+    },
+}
+
 #[derive(Debug)]
 struct Intent {
     id: MessageId,
     content: Content,
+    exposure: Exposure,
     /// What the member was last told.
     told: Option<Progress>,
     /// How often its acknowledgements did not come in time, and how often it has been sealed since it was saved.
@@ -75,6 +98,15 @@ impl Flight {
 }
 
 impl Intent {
+    fn new(content: Content, exposure: Exposure) -> Self {
+        Self { id: content.id(), content, exposure, told: None, timeouts: 0, reseals: 0 }
+    }
+
+    /// An earlier run may have told the member that such a message was refused, so an old backup must not send it.
+    fn predates_a_removal(&self, core: &Core) -> bool {
+        matches!(self.exposure, Exposure::Restored { round } if round < rules::round(&core.authority, core.key()))
+    }
+
     fn acks(&self) -> Option<usize> {
         match self.told {
             Some(Progress::Saved { acks, .. }) => Some(acks),
@@ -95,20 +127,19 @@ impl Intent {
 
     fn refuse(mut self, core: &mut Core, refusal: Refusal) {
         core.io.delete(Key::Outbox(self.id));
-        self.tell(core, Progress::Refused(refusal));
+        let progress = match self.exposure {
+            Exposure::NeverSealed => Progress::Refused(refusal),
+            Exposure::Sealed | Exposure::Restored { .. } => Progress::Unconfirmed(refusal),
+        };
+        self.tell(core, progress);
     }
 }
 
 impl Outbox {
-    pub fn restore(&mut self, mut contents: Vec<Content>) {
-        contents.sort_by_key(|content| content.written_ms);
-        self.queued.extend(contents.into_iter().map(|content| Intent {
-            id: content.id(),
-            content,
-            told: None,
-            timeouts: 0,
-            reseals: 0,
-        }));
+    pub fn restore(&mut self, mut messages: Vec<Stored>) {
+        messages.sort_by_key(|stored| stored.content.written_ms);
+        let intent = |Stored { content, round }| Intent::new(content, Exposure::Restored { round });
+        self.queued.extend(messages.into_iter().map(intent));
     }
 
     pub fn push(&mut self, core: &mut Core, content: Content) -> Result<MessageId, Refusal> {
@@ -116,8 +147,9 @@ impl Outbox {
             return Err(Refusal::OutboxFull);
         }
         let id = content.id();
-        core.io.put(Key::Outbox(id), &content);
-        self.queued.push_back(Intent { id, content, told: None, timeouts: 0, reseals: 0 });
+        let stored = Stored { content, round: rules::round(&core.authority, core.key()) };
+        core.io.put(Key::Outbox(id), &stored);
+        self.queued.push_back(Intent::new(stored.content, Exposure::NeverSealed));
         Ok(id)
     }
 
@@ -207,7 +239,9 @@ impl Outbox {
             && self.window.is_none_or(|window| awaited(&self.flights, core) < window)
             && let Some(mut intent) = self.queued.pop_front()
         {
-            if let Some(refusal) = refusal(core, &intent.content) {
+            if intent.predates_a_removal(core) {
+                intent.refuse(core, Refusal::RemovedSince);
+            } else if let Some(refusal) = refusal(core, &intent.content) {
                 intent.refuse(core, refusal);
             } else if let Some(hold) = self.channel_hold(core, parts.0, &intent) {
                 intent.tell(core, Progress::Queued(hold));
@@ -250,13 +284,7 @@ impl Outbox {
         self.saved = sound;
         for (_, message) in void.into_iter().rev() {
             let told = Some(Progress::Saved { acks: core.saved_acks(), relays: core.net.count() });
-            let intent = Intent {
-                id: message.id,
-                content: message.content.clone(),
-                told,
-                timeouts: 0,
-                reseals: 0,
-            };
+            let intent = Intent { told, ..Intent::new(message.content.clone(), Exposure::Sealed) };
             self.queued.push_front(intent);
         }
     }
@@ -399,6 +427,7 @@ impl Outbox {
             self.last_posts.insert(intent.content.channel, (intent.id, sealing.sent_ms));
             core.io.put(Key::LastPost(intent.content.channel), &(intent.id, sealing.sent_ms));
         }
+        intent.exposure = Exposure::Sealed;
         intent.tell(core, Progress::Sending { epoch });
         // Relays that are slow because they are overloaded must not be sent ever more.
         let (sealed, expires) =

@@ -119,7 +119,11 @@ impl Sink for Witness {
             Event::Outbox { id, progress: Progress::Saved { .. }, .. } => {
                 self.answer(Awaited::Message(id), Ok(None));
             }
-            Event::Outbox { id, progress: Progress::Refused(refusal), .. } => {
+            Event::Outbox {
+                id,
+                progress: Progress::Refused(refusal) | Progress::Unconfirmed(refusal),
+                ..
+            } => {
                 self.answer(Awaited::Message(id), Err(refusal));
             }
             _ => {}

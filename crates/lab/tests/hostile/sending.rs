@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, Progress, Reach, StaffCommand};
+use folkmoot_client::{Command, Event, Progress, Reach, Refusal, StaffCommand};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::Body;
 use moot_lab::simulate::Relay;
@@ -175,4 +175,80 @@ fn a_lockout_is_claimed_only_once_every_quorum_includes_an_honest_holder() {
     only_run(&mut moot, &[OWNER]);
     moot.wait(10);
     assert_eq!(reach(&moot), Reach { holders: 8, needed: 7, relays: 8 });
+}
+
+fn last_told(moot: &Moot, member: usize) -> Progress {
+    told(moot, member).pop().unwrap()
+}
+
+#[test]
+fn a_message_that_was_never_sealed_is_refused() {
+    let mut moot = Moot::on(8, true);
+    moot.members[XAN].running = false;
+    moot.ban(OWNER, moot.key(XAN));
+    moot.restart_with_records(XAN);
+    say(&mut moot, XAN, "too late");
+    moot.wait(5);
+    assert_eq!(last_told(&moot, XAN), Progress::Refused(Refusal::Banned));
+}
+
+#[test]
+fn a_message_whose_acknowledgements_were_lost_is_not_called_refused() {
+    let mut moot = Moot::on(8, true);
+    moot.tamper = Box::new(|passing| {
+        let lost = passing.member == XAN && passing.frame.starts_with(r#"["OK""#);
+        if lost { Vec::new() } else { vec![passing.frame] }
+    });
+    say(&mut moot, XAN, "heard");
+    moot.wait(1);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(5);
+    assert_eq!(moot.shown(YUL), ["heard"]);
+    assert_eq!(last_told(&moot, XAN), Progress::Unconfirmed(Refusal::Banned));
+}
+
+/// The disk is left as it was before the message was sealed, as by a crash before the next write or by a backup.
+#[test]
+fn nor_is_one_that_was_saved_after_the_last_write_to_the_disk() {
+    let mut moot = Moot::on(8, true);
+    let relays = stop(&mut moot, 0..8);
+    say(&mut moot, XAN, "saved");
+    moot.wait(1);
+    let disk = moot.members[XAN].records.clone();
+    start(&mut moot, relays);
+    moot.wait(10);
+    assert_eq!(last_told(&moot, XAN), Progress::Saved { acks: 8, relays: 8 });
+    moot.ban(OWNER, moot.key(XAN));
+    moot.members[XAN].records = disk;
+    moot.restart_with_records(XAN);
+    moot.wait(5);
+    assert_eq!(last_told(&moot, XAN), Progress::Unconfirmed(Refusal::Banned));
+}
+
+#[test]
+fn a_backup_does_not_send_a_refused_message_once_its_author_is_back() {
+    let mut moot = Moot::on(8, true);
+    moot.members[XAN].running = false;
+    moot.ban(OWNER, moot.key(XAN));
+    moot.members[XAN].lag = Duration::from_secs(1);
+    moot.restart_with_records(XAN);
+    say(&mut moot, XAN, "refused");
+    moot.tick();
+    let backup = moot.members[XAN].records.clone();
+    moot.members[XAN].lag = Duration::ZERO;
+    moot.wait(5);
+    assert_eq!(last_told(&moot, XAN), Progress::Refused(Refusal::Banned));
+
+    moot.order(OWNER, StaffCommand::Unban(vec![moot.key(XAN)]));
+    let invite = moot.invite();
+    moot.command(XAN, Command::Join(Box::new(invite)));
+    moot.wait(10);
+    if !moot.members[OWNER].client.applicants().is_empty() {
+        moot.order(OWNER, StaffCommand::Approve(vec![moot.key(XAN)]));
+    }
+    moot.members[XAN].records = backup;
+    moot.restart_with_records(XAN);
+    say(&mut moot, XAN, "back");
+    moot.wait(60);
+    assert_eq!(moot.shown(YUL), ["back"]);
 }

@@ -22,6 +22,10 @@ impl Options {
             ("", json!({ "state": "queued", "id": id, "reason": reason }))
         } else if let Some(Incomplete { reasons, partial }) = error.downcast_ref() {
             ("", json!({ "incomplete": reasons, "partial": partial }))
+        } else if let Some(folkmoot_runtime::Error::Unconfirmed { id, reason }) =
+            error.downcast_ref()
+        {
+            ("", json!({ "state": "unconfirmed", "id": id, "reason": reason }))
         } else {
             ("error: ", json!({ "error": format!("{error:#}") }))
         };

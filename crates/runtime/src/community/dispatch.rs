@@ -74,7 +74,7 @@ impl Dispatch {
         if let Some(tell) = waiting.messages.get(&id) {
             tell.send_replace(progress.clone());
         }
-        if matches!(progress, Progress::Saved { .. } | Progress::Refused(_)) {
+        if !matches!(progress, Progress::Queued(_) | Progress::Sending { .. }) {
             waiting.messages.remove(&id);
         }
         if let Progress::Saved { acks, relays } = progress {

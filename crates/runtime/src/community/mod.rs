@@ -165,9 +165,15 @@ impl Community {
         if sent.hold().is_none() {
             _ = timeout(SAVE_WITHOUT_DISK, sent.saved()).await;
         }
-        match self.0.handle.command(Command::Cancel(sent.id)).await? {
-            Ok(_) => Err(error),
-            Err(_) => sent.saved().await.map(|_| sent),
+        if let Ok(Err(refusal)) = self.0.handle.command(Command::Cancel(sent.id)).await {
+            tracing::debug!(
+                "a message that the disk refused has already left the outbox: {refusal}"
+            );
+        }
+        match sent.saved().await {
+            Ok(_) => Ok(sent),
+            Err(Error::Refused(_)) => Err(error),
+            Err(_) => Err(Error::Unconfirmed { id: sent.id, reason: error.to_string() }),
         }
     }
 

@@ -92,6 +92,9 @@ impl Sent {
             match &*self.progress.borrow_and_update() {
                 &Progress::Saved { acks, relays } => return Ok(Acks { acks, relays }),
                 Progress::Refused(refusal) => return Err(refusal.clone().into()),
+                Progress::Unconfirmed(why) => {
+                    return Err(crate::Error::Unconfirmed { id: self.id, reason: why.to_string() });
+                }
                 Progress::Queued(_) | Progress::Sending { .. } => {}
             }
             self.progress.changed().await.map_err(|_| Stopped)?;

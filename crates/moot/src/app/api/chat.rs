@@ -88,10 +88,21 @@ pub struct Delivery {
 #[derive(Debug, Clone, Serialize, TS)]
 #[serde(tag = "state", rename_all = "camelCase")]
 pub enum Progress {
-    Queued { reason: String },
+    Queued {
+        reason: String,
+    },
     Sending,
-    Saved { acks: usize, relays: usize },
-    Refused { reason: String },
+    Saved {
+        acks: usize,
+        relays: usize,
+    },
+    Refused {
+        reason: String,
+    },
+    /// Given up, but a copy may have gone out first.
+    Unconfirmed {
+        reason: String,
+    },
     Cancelled,
 }
 

@@ -141,6 +141,7 @@ pub fn delivery(
         Progress::Queued(hold) => api::Progress::Queued { reason: hold.to_string() },
         Progress::Sending { .. } => api::Progress::Sending,
         Progress::Saved { acks, relays } => api::Progress::Saved { acks, relays },
+        Progress::Unconfirmed(why) => api::Progress::Unconfirmed { reason: why.to_string() },
         Progress::Refused(Refusal::Cancelled) => api::Progress::Cancelled,
         Progress::Refused(refusal) => api::Progress::Refused { reason: refusal.to_string() },
     };
