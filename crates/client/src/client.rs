@@ -142,6 +142,7 @@ impl Client {
             Command::WatchUnread(channels) => self.unread.watch(channels),
             Command::Typing => core.net.attend(&core.io),
             Command::Cancel(id) => self.outbox.cancel(core, id)?,
+            Command::CancelWork(id) => self.staff.cancel(core, id)?,
             Command::Send { channel, body } => {
                 self.last_written_ms = core.io.unix_ms().max(self.last_written_ms + 1);
                 let (author, name, nonce) =
@@ -418,6 +419,7 @@ impl Client {
             rotation_reach: self.audit.reach.status(&self.core),
             held_up_by: self.catch_up.held_up_by.clone(),
             unsaved: self.unsaved(),
+            set_aside: self.staff.set_aside_count(),
             busy: self.is_busy(),
             steward_online: self.steward.has_company(&self.core),
             relays: self.core.net.status(),
@@ -446,6 +448,11 @@ impl Client {
     /// Those waiting for approval, the first to ask first. Only staff can read their requests.
     pub fn applicants(&self) -> Vec<Applicant> {
         self.steward.applicants(&self.core)
+    }
+
+    /// The staff commands that are not signed: those set aside, and then those that wait, in order.
+    pub fn queued_work(&self) -> Vec<QueuedWork> {
+        self.staff.list()
     }
 
     /// The member's own messages that are not saved yet.

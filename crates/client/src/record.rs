@@ -20,6 +20,8 @@ pub enum Key {
     Outbox(MessageId),
     /// A staff command that has not been signed yet.
     Staff([u8; 16]),
+    /// One that will never be signed, kept until the member has seen why.
+    SetAside([u8; 16]),
     /// A control event of ours that is not yet saved.
     Unsaved(EventId),
 }
@@ -33,6 +35,7 @@ codec_enum!(Key {
     5 => Unsaved(event),
     6 => Mentions,
     7 => LastPost(channel),
+    20 => SetAside(name),
 });
 
 /// Whether a record is unfinished work, which only one running client should take up. The others may be shared.

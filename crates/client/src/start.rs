@@ -125,6 +125,7 @@ impl Client {
                 Key::LastPost(channel) => {
                     _ = client.outbox.last_posts.insert(channel, Codec::from_bytes(value)?)
                 }
+                Key::SetAside(name) => client.staff.restore_set_aside(name, value)?,
                 Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_) => {}
             }
         }

@@ -28,6 +28,7 @@ interface Results extends Record<T.StaffCall["method"], T.Done> {
   lockout: T.Lockout;
   invites: T.Invite[];
   applicants: T.Applicant[];
+  queuedWork: T.QueuedWork[];
   audit: T.AuditEntry[];
   planUndo: T.UndoPlan;
   trust: T.Trust;

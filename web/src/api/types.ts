@@ -2,9 +2,9 @@
 
 export type AccountCall = { "method": "start", name: string, key: string | null, passphrase: string | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, } | { "method": "backup", passphrase: string, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, };
 
-export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "leave" };
+export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
-export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
+export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
 
 export type StaffCall = { "method": "grant", member: string, role: string, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate" } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | { "method": "revokeInvite", invite: string, } | { "method": "approve", members: Array<string>, } | { "method": "decline", members: Array<string>, } | { "method": "setRelays", relays: Array<string>, 
 /**
@@ -46,7 +46,11 @@ awaitingLockout: number,
 /**
  * Set while too few relays have confirmed the current key for a lockout to be certain.
  */
-keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
+keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>, 
+/**
+ * Staff actions from an earlier run that will never be signed. `queuedWork` says why.
+ */
+setAside: number, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
 /**
  * How many relays a sender must be caught up with, or 0 for a majority.
  */
@@ -182,7 +186,7 @@ export type Delivery = { id: string, channel: string,
  */
 text: string | null, progress: Progress, };
 
-export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "cancelled" };
+export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 
 export type Unread = { channel: string, mentions: number, readAt: number, };
 
@@ -247,3 +251,9 @@ silenced: number,
 unconfirmed: number, lockedOut: number, };
 
 export type KeyReach = { holders: number, needed: number, relays: number, };
+
+export type QueuedWork = { id: string, summary: string, 
+/**
+ * Why it never will be. Absent while it is only waiting for the relays.
+ */
+setAside: string | null, };

@@ -210,7 +210,8 @@ function Waiting({ id, progress }: { id: string; progress: Progress }) {
     case "unconfirmed":
       return (
         <p className="progress refused">
-          <CircleAlert /> {progress.state === "refused" ? "Not sent" : "May or may not have been sent"}: {progress.reason}
+          <CircleAlert /> {progress.state === "refused" ? "Not sent" : "May or may not have been sent"}:{" "}
+          {progress.reason}
           <button type="button" className="link" onClick={() => dismissDelivery(community, id)}>
             Dismiss
           </button>

@@ -10,6 +10,7 @@ import { moment, short } from "../ui/format";
 import { Arms, Name, Tagged } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { OWNER_RANK } from "./permissions";
+import { QueuedWork } from "./QueuedWork";
 import { Section } from "./Section";
 import { UndoDialog } from "./UndoDialog";
 
@@ -20,6 +21,15 @@ const VIEWS = [
 ] as const;
 
 export function AuditPage() {
+  return (
+    <>
+      <QueuedWork />
+      <Log />
+    </>
+  );
+}
+
+function Log() {
   const community = useCommunity();
   const [view, setView] = useState<"all" | "void">("all");
   const [by, setBy] = useState<Person>();

@@ -7,6 +7,7 @@ import {
   KeyRound,
   type LucideIcon,
   RefreshCw,
+  ScrollText,
   ShieldAlert,
   Unplug,
   WifiOff,
@@ -74,6 +75,11 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
   }
 }
 
+function setAside({ setAside }: Community): Notice | undefined {
+  if (setAside > 0)
+    return waiting(ScrollText, "An action that you queued earlier was not carried out.", "The audit log says why.");
+}
+
 export function Banner() {
   const community = useCommunity();
   const lost = useStore((store) => store.link !== "open");
@@ -82,6 +88,7 @@ export function Banner() {
     ? trouble(Unplug, "Folkmoot has stopped on this computer.", "Run “moot app” again to carry on.")
     : (standing(community) ??
       (held ? holding(community) : undefined) ??
+      setAside(community) ??
       (community.lockedDown
         ? waiting(ShieldAlert, "Locked down.", "For now only staff can post, and newcomers need approval.")
         : undefined));

@@ -32,7 +32,8 @@ export function useAsk(): Ask {
 export function report(text: string) {
   return ({ saved }: Done) => {
     if (saved) toast(text);
-    else toast("Not finished yet. Folkmoot keeps at it until most of the relays have it.", "trouble");
+    else
+      toast("Not finished yet. Folkmoot keeps at it until most of the relays have it. See the audit log.", "trouble");
   };
 }
 

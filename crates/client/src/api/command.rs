@@ -1,5 +1,8 @@
 //! What a member can ask of the client.
 
+use std::fmt;
+use std::str::FromStr;
+
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::invite::{Invite, LinkError};
@@ -40,8 +43,11 @@ pub enum Command {
     /// stewards do unasked. Gives [`Accepted::Task`], which ends in [`super::Outcome::Saved`] of nothing, or in
     /// [`Refusal::RefillUnfinished`] unless a majority of them took it all.
     Refill(Vec<String>),
-    /// Gives [`Accepted::Task`]. Staff work is done in the order asked, and survives a restart.
+    /// Gives [`Accepted::Task`]. Staff work is done in the order asked, and survives a restart unless the log has
+    /// overtaken it by then.
     Staff(StaffCommand),
+    /// Takes staff work out of the queue before it is signed, or forgets work that was set aside.
+    CancelWork(WorkId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -111,6 +117,33 @@ impl Default for InviteTerms {
     }
 }
 
+/// Names a staff command that has not been signed. It stays the same across restarts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct WorkId(pub u64);
+
+impl fmt::Display for WorkId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for WorkId {
+    type Err = Refusal;
+
+    fn from_str(text: &str) -> Result<Self, Refusal> {
+        u64::from_str_radix(text, 16).map(Self).map_err(|_| Refusal::NoSuchWork)
+    }
+}
+
+/// A staff command that has not been signed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct QueuedWork {
+    pub id: WorkId,
+    pub command: StaffCommand,
+    /// Why it never will be, if it was read back from the disk and no longer applies.
+    pub set_aside: Option<String>,
+}
+
 /// Names work that ends in [`super::Event::Finished`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Task(pub u64);
@@ -149,13 +182,17 @@ pub enum Refusal {
     OwnerStays,
     #[error("{0:.8} is not waiting for approval")]
     NoSuchApplicant(MemberKey),
+    #[error(
+        "nothing with that id is queued here: it has been carried out, or another running `moot` has it"
+    )]
+    NoSuchWork,
     #[error("too many messages are waiting to be sent")]
     OutboxFull,
     #[error(
         "not all of the history could be copied, so no relay was dropped; `moot relays` with --anyway would drop them"
     )]
     RefillUnfinished,
-    #[error("the message was cancelled")]
+    #[error("it was cancelled")]
     Cancelled,
     #[error("{0}")]
     Invalid(String),

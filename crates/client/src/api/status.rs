@@ -22,6 +22,8 @@ pub struct Status {
     pub held_up_by: Vec<MemberKey>,
     /// Messages and staff work not yet saved.
     pub unsaved: usize,
+    /// Staff commands from an earlier run that will never be signed, and that the member has yet to dismiss.
+    pub set_aside: usize,
     /// Something is still on its way to a connected relay, or this steward has work in hand.
     pub busy: bool,
     /// A steward that may rotate, other than this device, has lately said that it is online. Only staff know.

@@ -1,9 +1,9 @@
 //! Staff commands, from being accepted to being saved.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use folkmoot_protocol::codec::{Codec, DecodeError, Reader};
+use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, Scope};
@@ -13,11 +13,15 @@ use folkmoot_protocol::{codec_enum, codec_struct};
 
 use super::Signer;
 use super::actions::{actions, check, editions, ends_term, invite_edits};
+use super::overtaken::{Known, overtakes};
 use crate::core::Core;
 use crate::limits::*;
 use crate::record::Key;
 use crate::steward::Steward;
-use crate::{Event, InviteTerms, Outcome, Refusal, Setting, StaffCommand, Task, View, rules};
+use crate::{
+    Event, InviteTerms, Outcome, QueuedWork, Refusal, Setting, StaffCommand, Task, View, WorkId,
+    rules,
+};
 
 codec_enum!(Setting { 0 => Flag(flag), 1 => Number(number), 2 => Text(text) });
 codec_struct!(InviteTerms { valid_for_s, max_uses, needs_approval, withholds_history });
@@ -36,13 +40,30 @@ codec_enum!(StaffCommand {
     11 => Decline(members),
 });
 
+/// A command as the disk has it.
+#[derive(Debug)]
+struct Order {
+    command: StaffCommand,
+    known: Known,
+}
+
+codec_struct!(Order { command, known });
+
+#[derive(Debug)]
+struct SetAside {
+    command: StaffCommand,
+    reason: String,
+}
+
+codec_struct!(SetAside { command, reason });
+
 #[derive(Debug)]
 struct Job {
     /// Absent after a restart, when nobody is waiting to hear.
     task: Option<Task>,
     /// Sorts as the jobs were asked for.
     name: [u8; 16],
-    command: StaffCommand,
+    order: Order,
     /// When the relays were asked for their newest events on its account.
     began: Option<Duration>,
 }
@@ -58,6 +79,7 @@ struct Signed {
 pub struct StaffQueue {
     jobs: VecDeque<Job>,
     signed: Vec<Signed>,
+    set_aside: BTreeMap<[u8; 16], SetAside>,
     last_name: u64,
 }
 
@@ -74,13 +96,13 @@ type Done = Result<(Vec<EventId>, Option<Box<Invite>>), Refusal>;
 
 impl StaffQueue {
     pub fn restore(&mut self, name: [u8; 16], record: &[u8]) -> Result<(), DecodeError> {
-        let job = Job {
-            task: None,
-            name,
-            command: StaffCommand::decode(&mut Reader::new(record))?,
-            began: None,
-        };
+        let job = Job { task: None, name, order: Order::from_bytes(record)?, began: None };
         self.jobs.insert(self.jobs.partition_point(|earlier| earlier.name < name), job);
+        Ok(())
+    }
+
+    pub fn restore_set_aside(&mut self, name: [u8; 16], record: &[u8]) -> Result<(), DecodeError> {
+        self.set_aside.insert(name, SetAside::from_bytes(record)?);
         Ok(())
     }
 
@@ -88,8 +110,48 @@ impl StaffQueue {
         self.last_name = core.io.local_ms().max(self.last_name + 1);
         let mut name: [u8; 16] = crypto::random(&mut core.io.rng);
         name[..8].copy_from_slice(&self.last_name.to_be_bytes());
-        core.io.put(Key::Staff(name), &command);
-        self.jobs.push_back(Job { task: Some(task), name, command, began: None });
+        let order = Order { command, known: Known::now(&core.authority) };
+        core.io.put(Key::Staff(name), &order);
+        self.jobs.push_back(Job { task: Some(task), name, order, began: None });
+    }
+
+    pub fn list(&self) -> Vec<QueuedWork> {
+        let set_aside = self.set_aside.iter().map(|(&name, aside)| QueuedWork {
+            id: work_id(name),
+            command: aside.command.clone(),
+            set_aside: Some(aside.reason.clone()),
+        });
+        let waiting = self.jobs.iter().map(|job| QueuedWork {
+            id: work_id(job.name),
+            command: job.order.command.clone(),
+            set_aside: None,
+        });
+        set_aside.chain(waiting).collect()
+    }
+
+    pub fn cancel(&mut self, core: &mut Core, id: WorkId) -> Result<(), Refusal> {
+        if let Some((name, _)) =
+            self.set_aside.extract_if(.., |&name, _| work_id(name) == id).next()
+        {
+            core.io.delete(Key::SetAside(name));
+            return Ok(());
+        }
+        let mut jobs = self.jobs.iter().enumerate();
+        let (place, job) =
+            jobs.find(|(_, job)| work_id(job.name) == id).ok_or(Refusal::NoSuchWork)?;
+        if matches!(job.order.command, StaffCommand::Rotate(_)) && job.began.is_some() {
+            return Err(Refusal::Invalid("that change of key has already begun".into()));
+        }
+        core.io.delete(Key::Staff(job.name));
+        if let Some(task) = job.task {
+            core.io.emit(Event::Finished { task, result: Err(Refusal::Cancelled) });
+        }
+        self.jobs.remove(place);
+        Ok(())
+    }
+
+    pub fn set_aside_count(&self) -> usize {
+        self.set_aside.len()
     }
 
     pub fn len(&self) -> usize {
@@ -111,18 +173,9 @@ impl StaffQueue {
         if ready
             && let Some(job) = self.jobs.front_mut()
             && let Ok(done) = carry_out(job, core, signer, steward)
+            && let Some(job) = self.jobs.pop_front()
         {
-            core.io.delete(Key::Staff(job.name));
-            match (job.task, done) {
-                (Some(task), Ok((events, invite))) => {
-                    self.signed.push(Signed { task, events, invite })
-                }
-                (Some(task), Err(refusal)) => {
-                    core.io.emit(Event::Finished { task, result: Err(refusal) })
-                }
-                (None, _) => {}
-            }
-            self.jobs.pop_front();
+            self.finish(core, job, done);
             core.net.stirred = true;
         }
         for Signed { task, events, invite } in
@@ -134,6 +187,41 @@ impl StaffQueue {
             });
         }
     }
+
+    fn finish(&mut self, core: &mut Core, job: Job, done: Done) {
+        core.io.delete(Key::Staff(job.name));
+        match (job.task, done) {
+            (task, Ok((events, invite))) => {
+                self.note_own_events(core, &events);
+                self.signed.extend(task.map(|task| Signed { task, events, invite }));
+            }
+            (Some(task), Err(refusal)) => {
+                core.io.emit(Event::Finished { task, result: Err(refusal) })
+            }
+            // Nobody is waiting to hear, so the reason is kept.
+            (None, Err(refusal)) => {
+                let aside = SetAside { command: job.order.command, reason: refusal.to_string() };
+                core.io.put(Key::SetAside(job.name), &aside);
+                self.set_aside.insert(job.name, aside);
+            }
+        }
+    }
+
+    /// A queued ban must not count as having overtaken the unban that is queued behind it.
+    fn note_own_events(&mut self, core: &mut Core, events: &[EventId]) {
+        let (authority, me) = (core.authority.clone(), core.key());
+        for event in events.iter().filter_map(|&id| authority.event(id)) {
+            for job in self.jobs.iter_mut().filter(|job| overtakes(event, me, &job.order.command)) {
+                job.order.known.add_own(event.id());
+                core.io.put(Key::Staff(job.name), &job.order);
+            }
+        }
+    }
+}
+
+/// The random half of a job's name.
+fn work_id(name: [u8; 16]) -> WorkId {
+    WorkId(u128::from_be_bytes(name) as u64)
 }
 
 fn carry_out(
@@ -142,10 +230,18 @@ fn carry_out(
     signer: &mut Signer,
     steward: &mut Steward,
 ) -> Result<Done, Wait> {
-    if let Err(refusal) = check(core, &job.command) {
+    if job.task.is_none()
+        && let Some(later) =
+            job.order.known.overtaken_by(&core.authority, core.key(), &job.order.command)
+    {
+        let reason =
+            format!("it was queued before log entry {later:.8}, which has settled the matter");
+        return Ok(Err(Refusal::Invalid(reason)));
+    }
+    if let Err(refusal) = check(core, &job.order.command) {
         return Ok(Err(refusal));
     }
-    let ending = ends_term(core, &job.command);
+    let ending = ends_term(core, &job.order.command);
     if ending {
         // Whatever the target did that was saved before now must be in the ending's past, or it would be voided.
         let began = *job.began.get_or_insert_with(|| {
@@ -155,8 +251,9 @@ fn carry_out(
         core.has_read_since(began).then_some(()).ok_or(Wait)?;
     }
     let mut invite = None;
-    let actions = match job.command {
+    let actions = match job.order.command {
         StaffCommand::Rotate(scope) => {
+            job.began.get_or_insert(core.io.now);
             return steward.rotate_now(core, scope).map(|id| Ok((vec![id], None))).ok_or(Wait);
         }
         StaffCommand::Approve(ref members) => {
@@ -178,7 +275,7 @@ fn carry_out(
         }
         ref command => actions(core, steward.door(), command)?,
     };
-    let welcomed = match &job.command {
+    let welcomed = match &job.order.command {
         StaffCommand::AddToChannel { channel, members } => Some((channel.scope(), members.clone())),
         StaffCommand::Grant { to, .. } if !core.authority.is_member(Scope::Community, *to) => {
             Some((Scope::Community, vec![*to]))

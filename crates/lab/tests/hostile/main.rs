@@ -14,6 +14,7 @@ mod outages;
 mod outsiders;
 mod overtaking;
 mod patience;
+mod queued_work;
 mod relays;
 mod restrictions;
 mod returning;

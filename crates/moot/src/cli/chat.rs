@@ -3,7 +3,6 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use folkmoot_client::{Command as Order, Progress};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
@@ -11,7 +10,7 @@ use folkmoot_runtime::{Acks, Post, names};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
 
-use super::output::{count, note, table};
+use super::output::count;
 use super::{Queued, Session};
 
 #[derive(Debug, clap::Subcommand)]
@@ -48,12 +47,6 @@ pub enum Command {
     },
     /// Delete one of your messages
     Delete { message: String },
-    /// List the messages that are still queued, and why
-    Outbox {
-        /// Take this one out
-        #[arg(long, value_name = "ID")]
-        cancel: Option<MessageId>,
-    },
 }
 
 impl Command {
@@ -86,7 +79,6 @@ impl Command {
                 let own = find_own(session, &message).await?;
                 (own.channel, Body::Delete { of: own.id })
             }
-            Self::Outbox { cancel } => return outbox(session, cancel).await,
         };
         send(session, channel, vec![body]).await
     }
@@ -141,39 +133,5 @@ async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> R
             format_args!("{:.8} saved on {acks} of {}", sent.id, count(relays, "relay")),
         );
     }
-    Ok(())
-}
-
-async fn outbox(session: &Session<'_>, cancel: Option<MessageId>) -> Result<()> {
-    let community = &session.community;
-    if let Some(id) = cancel {
-        let queued = community.outbox().await?.iter().any(|(content, _)| content.id() == id);
-        ensure!(
-            queued,
-            "that message is not queued here: it has been saved, or a running steward has it"
-        );
-        community.command(Order::Cancel(id)).await?;
-    }
-    let (mut json, mut rows) = (Vec::new(), Vec::new());
-    for (content, progress) in community.outbox().await? {
-        let reason =
-            if let Progress::Queued(hold) = progress { hold.to_string() } else { "sending".into() };
-        let text = match &content.body {
-            Body::Post { text, .. } | Body::Edit { text, .. } | Body::React { emoji: text, .. } => {
-                text.clone()
-            }
-            Body::Delete { of } => format!("(deleting {of:.8})"),
-        };
-        json.push(json!({ "id": content.id(), "channel": content.channel, "text": text, "reason": reason }));
-        rows.push([content.id().to_string(), reason, text]);
-    }
-    let elsewhere = community.unsent().await?.saturating_sub(rows.len());
-    if elsewhere > 0 {
-        note(format_args!(
-            "Not listed: {} in another process's hands, or staff work.",
-            count(elsewhere, "item")
-        ));
-    }
-    session.options.show(json, table(rows));
     Ok(())
 }

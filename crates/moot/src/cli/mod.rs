@@ -8,6 +8,7 @@ mod identity;
 mod invites;
 mod moderation;
 mod options;
+mod outbox;
 mod output;
 mod read;
 mod roster;
@@ -38,6 +39,8 @@ pub enum Command {
 pub enum Inside {
     #[command(flatten)]
     Chat(chat::Command),
+    /// List the messages and staff actions that are still queued, and why
+    Outbox(outbox::Args),
     #[command(flatten)]
     Read(read::Command),
     #[command(flatten)]
@@ -74,9 +77,12 @@ impl Command {
 
 impl Inside {
     async fn run(self, session: &Session<'_>) -> anyhow::Result<()> {
-        session.catch_up().await?;
+        if !matches!(self, Self::Outbox(_)) {
+            session.catch_up().await?;
+        }
         match self {
             Self::Chat(command) => command.run(session).await,
+            Self::Outbox(args) => args.run(session).await,
             Self::Read(command) => command.run(session).await,
             Self::Status(command) => command.run(session).await,
             Self::Channels(command) => command.run(session).await,

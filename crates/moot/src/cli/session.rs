@@ -95,6 +95,12 @@ impl<'a> Session<'a> {
             _ = super::moderation::finish_removals(&self).await;
             _ = idle().await;
         }
+        if let Ok(Status { set_aside: set_aside @ 1.., .. }) = self.community.status().await {
+            note(format_args!(
+                "warning: {} queued earlier will not be carried out. `moot outbox` says why, and --cancel dismisses one",
+                super::output::count(set_aside, "staff action")
+            ));
+        }
         match (self.community.close().await, &result) {
             (Ok(()), _) => {}
             (Err(error), Err(queued)) if queued.is::<Queued>() => return Err(error.into()),

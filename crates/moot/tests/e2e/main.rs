@@ -5,6 +5,7 @@ mod harness;
 mod incomplete;
 mod names;
 mod promises;
+mod queued;
 mod recovery;
 mod relays;
 mod staff;

@@ -9,7 +9,8 @@ mod update;
 use std::sync::{Arc, Mutex};
 
 use folkmoot_client::{
-    Accepted, Applicant, Client, Command, Outcome, Progress, Refusal, StaffCommand, Status, View,
+    Accepted, Applicant, Client, Command, Outcome, Progress, QueuedWork, Refusal, StaffCommand,
+    Status, View,
 };
 use folkmoot_protocol::ids::{ChannelId, CommunityId, MemberKey, MessageId};
 use folkmoot_protocol::invite::Address;
@@ -99,6 +100,11 @@ impl Community {
     /// The messages that this process has yet to see saved.
     pub async fn outbox(&self) -> Result<Vec<(Content, Progress)>> {
         self.ask(Client::outbox).await
+    }
+
+    /// The staff commands that this process has yet to sign, and those that were set aside.
+    pub async fn queued_work(&self) -> Result<Vec<QueuedWork>> {
+        self.ask(Client::queued_work).await
     }
 
     /// How many messages and staff actions are not yet saved, counting those of other processes on the home.

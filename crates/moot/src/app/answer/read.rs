@@ -67,6 +67,14 @@ pub async fn read(seat: &Arc<Seat>, call: ReadCall) -> Result<Value> {
             blocking(move || json!(lockout(&now, &status))).await
         }
         ReadCall::Invites => Ok(json!(invites(&now))),
+        ReadCall::QueuedWork => {
+            let queued = community.queued_work().await?.into_iter().map(|work| api::QueuedWork {
+                id: work.id.to_string(),
+                summary: audit::describe_command(&now.view, &work.command),
+                set_aside: work.set_aside,
+            });
+            Ok(json!(queued.collect::<Vec<_>>()))
+        }
         ReadCall::Applicants => {
             let applicants =
                 community.applicants().await?.into_iter().map(|applicant| api::Applicant {

@@ -91,6 +91,10 @@ pub enum ChatCall {
     Cancel {
         post: Id<MessageId>,
     },
+    /// Takes a staff action out of the queue before it is signed, or dismisses one that was set aside.
+    CancelWork {
+        work: String,
+    },
     Leave,
 }
 
@@ -140,6 +144,8 @@ pub enum ReadCall {
     Lockout,
     Invites,
     Applicants,
+    /// This device's staff actions that are not signed.
+    QueuedWork,
     Audit {
         by: Option<Id<MemberKey>>,
         void_only: bool,

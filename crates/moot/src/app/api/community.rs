@@ -30,6 +30,8 @@ pub struct Community {
     /// Set while too few relays have confirmed the current key for a lockout to be certain.
     pub key_unconfirmed: Option<KeyReach>,
     pub held_up_by: Vec<Person>,
+    /// Staff actions from an earlier run that will never be signed. `queuedWork` says why.
+    pub set_aside: usize,
     pub locked_down: bool,
     pub timed_out_until: Option<u64>,
     pub withhold_history: bool,

@@ -54,7 +54,7 @@ mod tests {
             Community, Membership, Joining, Hold, HoldKind, Permission, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
-            AuditEntry, Grant, UndoPlan, Lockout, KeyReach
+            AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork
         );
         let text = format!("// Generated from crates/moot/src/app/api. Do not edit.\n\n{types}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/src/api/types.ts");

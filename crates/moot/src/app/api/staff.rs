@@ -114,3 +114,13 @@ pub struct Lockout {
     pub unconfirmed: usize,
     pub locked_out: usize,
 }
+
+/// A staff action that has not been signed.
+#[derive(Debug, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct QueuedWork {
+    pub id: String,
+    pub summary: String,
+    /// Why it never will be. Absent while it is only waiting for the relays.
+    pub set_aside: Option<String>,
+}

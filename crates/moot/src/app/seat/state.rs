@@ -123,6 +123,7 @@ fn summary(
             relays,
         }),
         held_up_by: status.held_up_by.into_iter().map(|key| describer.person(key)).collect(),
+        set_aside: status.set_aside,
         locked_down: number(Field::Lockdown) > 0,
         timed_out_until: names::account(view, me).timed_out_until.map(to_ms),
         withhold_history: view.setting(Field::WithholdHistory) == Some(Setting::Flag(true)),

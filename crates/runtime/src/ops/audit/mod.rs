@@ -10,6 +10,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey};
 use serde::Serialize;
 
 pub use self::repair::{Undo, reissue, undo};
+pub use self::words::describe_command;
 use super::{names, staff};
 
 /// The verdict of an entry that counts in full.

@@ -1,13 +1,13 @@
 //! Control events and their verdicts in a member's words.
 
-use folkmoot_client::{Role, Setting, View};
+use folkmoot_client::{Role, Setting, StaffCommand, View};
 use folkmoot_protocol::authority::{Shield, Verdict, Void};
 use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 
 use super::{COUNTS, targets};
 use crate::names::describe;
-use crate::staff::title;
+use crate::staff::{roles, title};
 
 /// Items named in a summary before the rest are only counted.
 const NAMED: usize = 3;
@@ -73,6 +73,53 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
             ("edit", list(&changes, String::clone))
         }
     }
+}
+
+/// What a command that has not been signed yet would do.
+pub fn describe_command(view: &View, command: &StaffCommand) -> String {
+    let who = |keys: &[MemberKey]| accounts(view, keys);
+    match command {
+        StaffCommand::Grant { to, rank, role, .. } => {
+            format!("make {} {}", who(&[*to]), title(&roles(view), *rank, *role))
+        }
+        StaffCommand::Demote(target) => format!("demote {}", who(&[*target])),
+        StaffCommand::Kick { scope: Scope::Community, targets, .. } => {
+            format!("kick {}", who(targets))
+        }
+        StaffCommand::Kick { scope: Scope::Channel(id), targets, .. } => {
+            format!("remove {} from {}", who(targets), channel(view, *id))
+        }
+        StaffCommand::Ban { targets, .. } => format!("ban {}", who(targets)),
+        StaffCommand::Unban(targets) => format!("unban {}", who(targets)),
+        StaffCommand::Rotate(Scope::Community) => "change the key".into(),
+        StaffCommand::Rotate(Scope::Channel(id)) => {
+            format!("change the key of {}", channel(view, *id))
+        }
+        StaffCommand::Resign => "resign".into(),
+        StaffCommand::Edit(settings) => {
+            let mut changes: Vec<_> = settings
+                .iter()
+                .map(|(field, setting)| setting_change(view, *field, setting))
+                .collect();
+            changes.dedup();
+            format!("make a change: {}", list(&changes, String::clone))
+        }
+        StaffCommand::AddToChannel { channel: id, members } => {
+            format!("add {} to {}", who(members), channel(view, *id))
+        }
+        StaffCommand::Invite(_) => "make an invite".into(),
+        StaffCommand::Approve(members) => format!("approve {}", who(members)),
+        StaffCommand::Decline(members) => format!("decline {}", who(members)),
+    }
+}
+
+fn setting_change(view: &View, field: Field, setting: &Setting) -> String {
+    let value = match setting {
+        Setting::Flag(flag) => Value::Flag(*flag),
+        Setting::Number(number) => Value::Number(*number),
+        Setting::Text(text) => Value::Plain(text.clone()),
+    };
+    change(view, &Edit { field, value })
 }
 
 fn change(view: &View, Edit { field, value }: &Edit) -> String {

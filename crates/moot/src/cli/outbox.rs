@@ -1,0 +1,82 @@
+//! Listing and cancelling what is queued: messages, and staff work that has not been signed.
+
+use anyhow::Result;
+use folkmoot_client::{Command as Order, Progress, Refusal};
+use folkmoot_protocol::ids::MessageId;
+use folkmoot_protocol::message::Body;
+use folkmoot_runtime::{Community, audit};
+use serde_json::json;
+
+use super::Session;
+use super::output::{count, note, table};
+use super::session::obstacle;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Take this one out
+    #[arg(long, value_name = "ID")]
+    cancel: Option<String>,
+}
+
+impl Args {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        let community = &session.community;
+        // Before the relays have been read, since the queue goes out as soon as they have.
+        if let Some(id) = self.cancel {
+            cancel(community, &id).await?;
+        }
+        session.catch_up().await?;
+
+        let (mut json, mut rows) = (Vec::new(), Vec::new());
+        for (content, progress) in community.outbox().await? {
+            let reason = if let Progress::Queued(hold) = progress {
+                hold.to_string()
+            } else {
+                "sending".into()
+            };
+            let text = match &content.body {
+                Body::Post { text, .. }
+                | Body::Edit { text, .. }
+                | Body::React { emoji: text, .. } => text.clone(),
+                Body::Delete { of } => format!("(deleting {of:.8})"),
+            };
+            json.push(json!({
+                "kind": "message", "id": content.id(), "channel": content.channel, "text": text, "reason": reason,
+            }));
+            rows.push([content.id().to_string(), reason, text]);
+        }
+        let mut listed = rows.len();
+        let (view, status) = (community.view().await?, community.status().await?);
+        for work in community.queued_work().await? {
+            let (id, text) = (work.id.to_string(), audit::describe_command(&view, &work.command));
+            let set_aside = work.set_aside.is_some();
+            let reason =
+                work.set_aside.map_or(obstacle(&status), |why| format!("set aside: {why}"));
+            json.push(json!({ "kind": "staff", "id": id, "text": text, "reason": reason, "set_aside": set_aside }));
+            rows.push([id, reason, format!("({text})")]);
+            listed += usize::from(!set_aside);
+        }
+        let others = community.unsent().await?.saturating_sub(listed);
+        if others > 0 {
+            note(format_args!(
+                "Not listed: {} already signed, or in another process's hands.",
+                count(others, "item")
+            ));
+        }
+        session.options.show(json, table(rows));
+        Ok(())
+    }
+}
+
+async fn cancel(community: &Community, id: &str) -> Result<()> {
+    let Ok(message) = id.parse::<MessageId>() else {
+        community.command(Order::CancelWork(id.parse()?)).await?;
+        return Ok(());
+    };
+    if !community.outbox().await?.iter().any(|(content, _)| content.id() == message) {
+        return Err(Refusal::NoSuchWork.into());
+    }
+    community.command(Order::Cancel(message)).await?;
+    note("Cancelled. If a copy went out earlier, others may still have it.");
+    Ok(())
+}

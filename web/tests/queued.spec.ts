@@ -1,0 +1,81 @@
+// What the app says of work that the relays have not confirmed.
+
+import { expect, test } from "./world.ts";
+
+test("a queued ban is listed, and can be cancelled", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await expect(ada.text("You’re offline.")).toBeVisible();
+  const ban = ada.bot.call("ban", { members: [bede.key], purge: false, reason: "" }).catch(() => {});
+  await ada.menu("Audit log");
+  const row = ada.page.getByRole("listitem").filter({ hasText: "Ban Bede" });
+  await expect(row).toContainText("Waiting for the relays.");
+  await ada.inspect("queued-work");
+  await row.getByRole("button", { name: "Cancel" }).click();
+  await expect(row).toBeHidden();
+  await ban;
+
+  await Promise.all(world.relays.map((relay) => relay.start()));
+  await bede.say("Still here");
+  await expect(bede.post("Still here")).toContainText("Saved on");
+  expect((await ada.bot.call("banned", { offset: 0, limit: 1 })).people).toEqual([]);
+});
+
+test("a queued action that a later decision has overtaken is set aside", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const admin = ada.bot.layout?.roles.find(({ name }) => name === "Admin")?.id ?? "";
+  await ada.bot.call("grant", { member: bede.key, role: admin });
+  await expect.poll(() => bede.bot.community?.me.role).toBe("Admin");
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await expect(bede.text("You’re offline.")).toBeVisible();
+  expect((await bede.bot.call("configure", { change: { name: "Low Tide" } })).saved).toBe(false);
+  await bede.app.kill();
+  await Promise.all(world.relays.map((relay) => relay.start()));
+  await expect(async () => {
+    expect((await ada.bot.call("configure", { change: { name: "High Tide" } })).saved).toBe(true);
+  }).toPass();
+
+  await bede.restart();
+  await expect(bede.text("was not carried out")).toBeVisible();
+  await bede.menu("Audit log");
+  await expect(bede.text("Set aside")).toBeVisible();
+  await bede.inspect("set-aside");
+  await bede.button("Dismiss").click();
+  await expect(bede.text("was not carried out")).toBeHidden();
+  expect(bede.bot.community?.name).toBe("High Tide");
+});
+
+test("a ban is not called a lockout while two relays lack the new key", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const down = world.relays.slice(0, 2);
+  await Promise.all(down.map((relay) => relay.kill()));
+  await ada.bot.call("ban", { members: [bede.key], purge: false, reason: "" });
+  await ada.menu("Raid tools");
+  await expect(ada.text("1 banned, but only 6 of 8 relays")).toBeVisible();
+  await ada.text("1 banned, but only 6 of 8 relays").scrollIntoViewIfNeeded();
+  await ada.inspect("unconfirmed-lockout");
+  await ada.menu("Trust");
+  await expect(ada.text("Only 6 of 8 relays so far.")).toBeVisible();
+  await ada.inspect("unconfirmed-key");
+  await Promise.all(down.map((relay) => relay.start()));
+  await ada.menu("Raid tools");
+  await expect(ada.text("1 banned and locked out")).toBeVisible();
+});
+
+test("a message that went out before its author was banned is not called unsent", async ({ world }) => {
+  const fronts = await world.front();
+  const [ada, bede] = await world.community("Ada", "Bede");
+  for (const front of fronts) front.holds = ([type]) => type === "OK";
+  await bede.say("Last words");
+  await expect(ada.post("Last words")).toBeVisible();
+  await bede.app.kill();
+  for (const front of fronts) front.release();
+  await ada.bot.call("ban", { members: [bede.key], purge: false, reason: "" });
+  // The page must be open before the client hears of the ban.
+  for (const front of fronts) front.holds = () => true;
+  await bede.restart();
+  await expect(bede.text("Queued")).toBeVisible();
+  for (const front of fronts) front.release();
+  await expect(bede.text("May or may not have been sent")).toBeVisible();
+  await bede.inspect("unconfirmed-message");
+});
