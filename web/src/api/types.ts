@@ -44,7 +44,7 @@ hold: Hold | null, caughtUp: boolean, relays: Array<string>, relaysReached: numb
  */
 awaitingLockout: number, 
 /**
- * Set while too few relays have confirmed the current key for a lockout to be certain.
+ * Set for staff while too few relays have confirmed the current key for a lockout to be certain.
  */
 keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>, 
 /**

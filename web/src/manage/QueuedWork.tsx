@@ -13,7 +13,10 @@ export function QueuedWork() {
   const { data: queued = [], retry } = useQuery("queuedWork", {}, POLL_MS);
   if (queued.length === 0) return null;
   return (
-    <Section title="Not carried out yet" about="Only this device knows of these actions, so you can still cancel them.">
+    <Section
+      title="Queued on this device"
+      about="You can cancel an action until it is signed. One that is set aside never will be."
+    >
       <ol className="card rows">
         {queued.map(({ id, summary, setAside }) => (
           <li key={id} className="entry">

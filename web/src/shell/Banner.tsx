@@ -77,7 +77,7 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
 
 function setAside({ setAside }: Community): Notice | undefined {
   if (setAside > 0)
-    return waiting(ScrollText, "An action that you queued earlier was not carried out.", "The audit log says why.");
+    return waiting(ScrollText, "An action that you queued earlier was set aside.", "The audit log says why.");
 }
 
 export function Banner() {

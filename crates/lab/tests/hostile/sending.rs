@@ -142,6 +142,7 @@ fn a_member_keeps_offering_a_rotation_to_the_relays_that_lack_it() {
 fn a_message_that_only_liars_saved_is_sent_again_however_often_the_others_are_lost() {
     for outages in [1, 6] {
         let mut moot = Moot::on(8, true);
+        only_run(&mut moot, &[XAN, YUL]);
         moot.command(YUL, Command::Typing);
         moot.wait(1);
         moot.discarding = LIARS.collect();

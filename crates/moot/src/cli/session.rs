@@ -97,7 +97,7 @@ impl<'a> Session<'a> {
         }
         if let Ok(Status { set_aside: set_aside @ 1.., .. }) = self.community.status().await {
             note(format_args!(
-                "warning: {} queued earlier will not be carried out. `moot outbox` says why, and --cancel dismisses one",
+                "warning: {} from an earlier run will not be signed now. `moot outbox` says why, and --cancel dismisses one",
                 super::output::count(set_aside, "staff action")
             ));
         }

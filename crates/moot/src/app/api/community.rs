@@ -27,7 +27,7 @@ pub struct Community {
     pub applicants: usize,
     /// Accounts that have left or been removed, but can still read until the key changes.
     pub awaiting_lockout: usize,
-    /// Set while too few relays have confirmed the current key for a lockout to be certain.
+    /// Set for staff while too few relays have confirmed the current key for a lockout to be certain.
     pub key_unconfirmed: Option<KeyReach>,
     pub held_up_by: Vec<Person>,
     /// Staff actions from an earlier run that will never be signed. `queuedWork` says why.

@@ -95,7 +95,9 @@ fn summary(
         _ => log.terms(me).iter().map(|term| term.permissions).collect(),
     };
     let (membership, joining) = membership(status.membership);
-    let reach = status.rotation_reach.get(&Scope::Community).filter(|reach| !reach.locks_out());
+    // Only staff check a new key at once, so another member's count would be too low.
+    let reach = status.rotation_reach.get(&Scope::Community);
+    let reach = reach.filter(|reach| !reach.locks_out() && log.rank(me) > Rank::MEMBER);
     api::Community {
         id: seat.id(),
         name: Some(view.name())
