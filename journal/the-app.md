@@ -66,6 +66,7 @@ sorts the roster once for all tabs and then rests 19 times as long as that took.
 
 The token is new at each start. A lasting one would let a tab reconnect by itself, but the browser would hand it to
 whatever program took the port while the app was down. A cookie was ruled out because cookies ignore ports.
+That was not enough: see [a squatter on the app's port](a-squatter-on-the-apps-port.md).
 
 Markdown goes from markdown-it's tokens to a fixed list of React elements, never through HTML. The content security
 policy is the second line, with Trusted Types on. The browser tests fail on any breach of it, or any request to another origin.

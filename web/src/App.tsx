@@ -31,8 +31,8 @@ function Screen() {
     return (
       <Welcome title="Open Folkmoot from your terminal">
         <p>
-          This page needs the private link that <code>moot app</code> prints when it starts. The link changes each time,
-          so that no other site or user of this computer can get in.
+          This page needs the private link that <code>moot app</code> prints when it starts. Each tab needs it, and it
+          changes each time, so that no other site or user of this computer can get in.
         </p>
       </Welcome>
     );

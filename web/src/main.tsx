@@ -17,13 +17,20 @@ import { App } from "./App";
 import { connect, onPush } from "./api/connection";
 import { notify } from "./state/notifications";
 import { applyPush, setLink } from "./state/store";
+import { isLauncher, Launcher } from "./welcome/Launcher";
 
-onPush(applyPush);
-onPush(notify);
-connect(setLink);
+if (!isLauncher) {
+  onPush(applyPush);
+  onPush(notify);
+  connect(setLink);
+}
 
 createRoot(document.getElementById("app") as HTMLElement).render(
-  <StrictMode>
-    <App />
-  </StrictMode>,
+  isLauncher ? (
+    <Launcher />
+  ) : (
+    <StrictMode>
+      <App />
+    </StrictMode>
+  ),
 );

@@ -55,7 +55,7 @@ test("hostile markup stays text", async ({ world }) => {
 
 test("only the app's own page, with the token, gets in", async ({ world, browser }) => {
   const app = await world.app();
-  const { host, origin } = new URL(app.link);
+  const { host, origin } = new URL(app.api.replace(/^ws/, "http"));
   const fetchPage = async (headers: Record<string, string>) => (await once(get(origin, { headers }), "response"))[0];
 
   expect((await fetchPage({})).headers["content-security-policy"]).toContain("default-src 'none'");
@@ -72,11 +72,11 @@ test("only the app's own page, with the token, gets in", async ({ world, browser
     expect((await once(socket, "close"))[0]).toBe(4401);
   }
   const page = await browser.newPage();
-  await page.goto(origin);
+  await page.goto(app.origin);
   await expect(page.getByRole("heading", { name: "Open Folkmoot from your terminal" })).toBeVisible();
 
   // A link with a false token, which any site can open, does not sign the member out.
-  for (const link of [app.link, `${origin}/#token=0`]) {
+  for (const link of [app.link, `${app.origin}/#token=0`]) {
     await page.goto("about:blank");
     await page.goto(link);
     await expect(page.getByLabel("Your name")).toBeVisible();

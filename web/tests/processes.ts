@@ -53,6 +53,11 @@ export class App extends Process {
     super();
   }
 
+  /** The app's own origin, to which `link` leads by way of the launcher. */
+  get origin() {
+    return `http://folkmoot.localhost:${new URL(this.link).port}`;
+  }
+
   /** Comes back at the same port, with a new token. */
   async start() {
     const args = ["app", "--home", this.home, "--json", "--no-open", "--port", new URL(this.link).port];

@@ -30,7 +30,6 @@ async function fingerprint(member: Member) {
 
 test("three members join, talk, promote, ban, go offline and return", async ({ world }) => {
   const [ada, bede, cole] = await Promise.all([world.newcomer(), world.newcomer(), world.newcomer()]);
-  const backup = `${world.folder}/backup.json`;
   const secret = "ebb and flow and ebb";
 
   await test.step("the owner starts a community", async () => {
@@ -202,9 +201,9 @@ test("three members join, talk, promote, ban, go offline and return", async ({ w
     await bede.page.getByLabel("Passphrase", { exact: true }).fill(secret);
     await bede.page.getByLabel("Passphrase again").fill(secret);
     await bede.text("Also ask for it when Folkmoot starts").click();
-    const download = bede.page.waitForEvent("download");
-    await bede.submit("Download backup");
-    await (await download).saveAs(backup);
+    await bede.button("Save backup").click();
+    const backup = await bede.dialog.locator("code").innerText();
+    await bede.submit("Done");
 
     const laptop = await world.newcomer();
     await laptop.text("I have a key").click();

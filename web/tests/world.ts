@@ -10,6 +10,11 @@ import { App, Bot, Relay } from "./processes.ts";
 
 export { expect };
 
+export async function openApp(page: Page, app: App) {
+  await page.goto(app.link, { waitUntil: "commit" });
+  await page.waitForURL((url) => url.origin === app.origin);
+}
+
 export class Member {
   constructor(
     readonly app: App,
@@ -79,7 +84,7 @@ export class Member {
   async restart() {
     await this.app.start();
     this.bot = await Bot.connect(this.app);
-    await this.page.goto(this.app.link);
+    await openApp(this.page, this.app);
   }
 
   /** Checks the screen with axe, light and dark. With SCREENSHOTS set to a folder, also saves both there. */
@@ -139,9 +144,11 @@ export class World {
     );
     page.on(
       "request",
-      (request) => new URL(request.url()).origin === new URL(app.link).origin || this.complaints.push(request.url()),
+      (request) =>
+        [app.origin, new URL(app.link).origin].includes(new URL(request.url()).origin) ||
+        this.complaints.push(request.url()),
     );
-    await page.goto(app.link);
+    await openApp(page, app);
     return new Member(app, page, await Bot.connect(app));
   }
 

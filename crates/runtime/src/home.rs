@@ -25,6 +25,8 @@ struct Profile {
     key: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     current: Option<CommunityId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    backed_up: Vec<CommunityId>,
 }
 
 impl Profile {
@@ -96,6 +98,7 @@ impl Home {
             name: checked_name(name)?,
             key: stored_key(&identity, passphrase),
             current: None,
+            backed_up: Vec::new(),
         };
         create_folder(folder)?;
         profile.write(folder, false)?;
@@ -138,6 +141,15 @@ impl Home {
 
     pub fn set_current(&self, id: CommunityId) -> Result<()> {
         self.change_profile(|profile| profile.current = Some(id))
+    }
+
+    /// The communities in the last backup. A key alone cannot find the others.
+    pub fn backed_up(&self) -> Vec<CommunityId> {
+        lock(&self.0.profile).backed_up.clone()
+    }
+
+    pub fn set_backed_up(&self, communities: Vec<CommunityId>) -> Result<()> {
+        self.change_profile(|profile| profile.backed_up = communities)
     }
 
     pub fn is_protected(&self) -> bool {

@@ -12,7 +12,7 @@ type Loose<P> = { [K in keyof P as null extends P[K] ? never : K]: P[K] } & Part
 export type Params<M extends Call["method"]> = Loose<Omit<Extract<Call, { method: M }>, "method">>;
 
 interface Results extends Record<T.StaffCall["method"], T.Done> {
-  backup: T.Backup;
+  backup: T.BackupSaved;
   preview: T.Preview;
   join: string;
   create: string;
@@ -50,27 +50,15 @@ let socket: WebSocket | undefined;
 let reopened = Promise.withResolvers<void>();
 let nextId = 1;
 
-/** From the address bar. Any site can link here with one, so it is stored for other tabs only once it has worked. */
-let offered: string | undefined;
-
-function takeToken(): string {
-  const given = /^#token=(\w+)$/.exec(location.hash)?.[1];
-  if (given) {
-    offered = given;
-    location.replace("#/");
-  }
-  return offered ?? localStorage.getItem("token") ?? "";
-}
-
 /** Connects, and reconnects for as long as the page is open. */
 export function connect(onLink: (link: Link) => void) {
-  const token = takeToken();
+  // The launcher left it there, for this tab alone.
+  const token = sessionStorage.getItem("token") ?? "";
   const attempt = new WebSocket(`ws://${location.host}/api`);
   attempt.onopen = () => attempt.send(JSON.stringify({ token }));
   attempt.onmessage = ({ data }) => {
     if (socket !== attempt) {
       socket = attempt;
-      localStorage.setItem("token", token);
       reopened.resolve();
       reopened = Promise.withResolvers();
       onLink("open");
@@ -79,7 +67,6 @@ export function connect(onLink: (link: Link) => void) {
   };
   attempt.onclose = ({ code }) => {
     socket = undefined;
-    if (code === WRONG_TOKEN) offered = undefined;
     for (const call of waiting.values()) call.reject(new Error(LOST));
     waiting.clear();
     onLink(code === WRONG_TOKEN ? "unauthorised" : "lost");

@@ -1,6 +1,10 @@
 // Generated from crates/moot/src/app/api. Do not edit.
 
-export type AccountCall = { "method": "start", name: string, key: string | null, passphrase: string | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, } | { "method": "backup", passphrase: string, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, };
+export type AccountCall = { "method": "start", name: string, key: string | null, passphrase: string | null, 
+/**
+ * Those of the communities in the backup that `key` came from.
+ */
+addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, };
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
@@ -16,13 +20,21 @@ export type Failure = { message: string, };
 
 export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "stale", community: string, } | { "event": "gap", community: string, };
 
-export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, };
+export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, 
+/**
+ * The communities in the last backup that this home wrote, or was restored from.
+ */
+backedUp: Array<string>, };
 
 export type Backup = { name: string, 
 /**
  * An `ncryptsec` (NIP-49).
  */
-key: string, addresses: Array<string>, };
+key: string, communities: Array<BackedUp>, };
+
+export type BackedUp = { name: string, address: string, };
+
+export type BackupSaved = { file: string, communities: Array<string>, };
 
 export type Preview = { community: string, 
 /**

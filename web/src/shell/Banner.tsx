@@ -85,7 +85,11 @@ export function Banner() {
   const lost = useStore((store) => store.link !== "open");
   const held = useSettled(community.hold !== null, BLINK_MS);
   const notice = lost
-    ? trouble(Unplug, "Folkmoot has stopped on this computer.", "Run “moot app” again to carry on.")
+    ? trouble(
+        Unplug,
+        "Folkmoot has stopped on this computer.",
+        "Run “moot app” again, and open the link that it prints.",
+      )
     : (standing(community) ??
       (held ? holding(community) : undefined) ??
       setAside(community) ??

@@ -2,13 +2,13 @@ import { Download } from "lucide-react";
 import { Fragment, useState } from "react";
 import { call } from "../api/connection";
 import { notificationPermission } from "../state/notifications";
-import { closeDialog, openDialog, toast } from "../state/overlays";
+import { openDialog, toast } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { useStore } from "../state/store";
 import { Button, CopyButton } from "../ui/Button";
 import { Form, Segments, Switch, TextField, useDraft } from "../ui/Form";
-import { Dialog } from "../ui/Overlay";
-import { BackupForm } from "../welcome/Backup";
+import { Dialog, FormDialog } from "../ui/Overlay";
+import { BackupDialog, CurrentPassphrase } from "../welcome/Backup";
 
 const THEMES = [
   ["system", "Match my system"],
@@ -24,12 +24,15 @@ const SHORTCUTS = [
   ["Esc", "Cancel a reply, or return to the newest message"],
 ];
 
-const backingUp = (
-  <Dialog title="Save a backup">
-    <p>It holds your key and the addresses of your communities. Save a new one after you join another.</p>
-    <BackupForm onSaved={closeDialog} />
-  </Dialog>
-);
+function UnprotectDialog() {
+  const [current, setCurrent] = useState("");
+  return (
+    <FormDialog title="Stop asking for a passphrase" submit="Stop asking" onSubmit={() => call("protect", { current })}>
+      <p>Anyone who can read your files on this computer will then be able to read your key.</p>
+      <CurrentPassphrase value={current} onChange={setCurrent} />
+    </FormDialog>
+  );
+}
 
 export function SettingsDialog() {
   const account = useStore((store) => (store.account?.state === "ready" ? store.account : undefined));
@@ -51,11 +54,13 @@ export function SettingsDialog() {
       <Notifications />
       <h3 className="eyebrow">Your key</h3>
       <div className="row">
-        <Button icon={Download} onPress={() => openDialog(backingUp)}>
+        <Button icon={Download} onPress={() => openDialog(<BackupDialog />)}>
           Save a backup
         </Button>
         <CopyButton text={account?.npub ?? ""}>Copy public key</CopyButton>
-        {account?.protected && <Button action={() => call("protect", {})}>Stop asking for a passphrase</Button>}
+        {account?.protected && (
+          <Button onPress={() => openDialog(<UnprotectDialog />)}>Stop asking for a passphrase</Button>
+        )}
       </div>
       <h3 className="eyebrow">Keyboard</h3>
       <dl className="facts">

@@ -10,11 +10,13 @@ import { notificationPermission } from "../state/notifications";
 import { complain, openDialog, setDrawer } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { go, href } from "../state/route";
+import { useStore } from "../state/store";
 import { IconButton } from "../ui/Button";
 import { Menu, MenuItem } from "../ui/Overlay";
 import { Arms, Name } from "../ui/Person";
 import { Ring } from "../ui/Ring";
 import { Count } from "../ui/States";
+import { BackupDialog } from "../welcome/Backup";
 import { ChannelList } from "./ChannelList";
 import { ForgetDialog, LeaveDialog } from "./Leave";
 import { Switcher } from "./Switcher";
@@ -60,6 +62,7 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
           <ChannelList current={current} />
         </>
       )}
+      <BackupOffer />
       <NotifyOffer />
       <div className="me">
         <Arms id={me.key} />
@@ -74,6 +77,21 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
         </a>
       </div>
     </nav>
+  );
+}
+
+/** A key alone cannot find a community, so each one that is joined or started needs a new backup. */
+function BackupOffer() {
+  const { id, membership } = useCommunity();
+  const backedUp = useStore(({ account }) => account?.state === "ready" && account.backedUp.includes(id));
+  if (backedUp || membership !== "member") return null;
+  return (
+    <div className="note waiting backup-offer">
+      <p>No backup holds this community yet. If this computer is lost, you may need one to get back in.</p>
+      <Button className="link" onPress={() => openDialog(<BackupDialog />)}>
+        Save a new backup
+      </Button>
+    </div>
   );
 }
 

@@ -1,51 +1,101 @@
-import type { ReactNode } from "react";
+import { type ReactNode, useState } from "react";
 import { call } from "../api/connection";
-import type { Backup } from "../api/types";
-import { toast } from "../state/overlays";
+import type { Backup, BackupSaved } from "../api/types";
+import { closeDialog } from "../state/overlays";
+import { useStore } from "../state/store";
+import { Button, CopyButton } from "../ui/Button";
 import { Form, Switch, TextField, useDraft } from "../ui/Form";
-
-const FILE = "folkmoot-backup.json";
+import { Dialog } from "../ui/Overlay";
 
 export function readBackup(text: string): Backup {
   try {
-    const { name, key, addresses } = JSON.parse(text);
-    return { name: name.trim(), key: key.trim(), addresses: addresses.map(String) };
+    const { name, key, communities }: Backup = JSON.parse(text);
+    return {
+      name: name.trim(),
+      key: key.trim(),
+      communities: communities.map(({ name, address }) => ({ name: name.trim(), address: address.trim() })),
+    };
   } catch {
     throw new Error("That file is not a Folkmoot backup.");
   }
 }
 
-function download(backup: Backup) {
-  const link = document.createElement("a");
-  link.href = URL.createObjectURL(new Blob([JSON.stringify(backup, null, 2)], { type: "application/json" }));
-  link.download = FILE;
-  link.click();
-  URL.revokeObjectURL(link.href);
+/** Says what a backup holds, given the names of its communities. */
+export function contents(communities: string[]): string {
+  if (communities.length === 0) return "This backup holds your key, but no communities.";
+  const names = new Intl.ListFormat("en").format(communities.map((name) => name || "one whose name is not known"));
+  const number = communities.length === 1 ? "1 community" : `${communities.length} communities`;
+  return `This backup holds your key and ${number}: ${names}.`;
 }
 
-export function BackupForm({ beside, onSaved }: { beside?: ReactNode; onSaved(): void }) {
-  const { values, bind } = useDraft({ passphrase: "", again: "", protect: false });
+export function BackupDialog() {
+  return (
+    <Dialog title="Save a backup">
+      <BackupForm onDone={closeDialog} />
+    </Dialog>
+  );
+}
+
+export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): void }) {
+  const isProtected = useStore(({ account }) => account?.state === "ready" && account.protected);
+  const { values, bind } = useDraft({ current: "", passphrase: "", again: "", protect: false });
+  const [saved, setSaved] = useState<BackupSaved>();
+  if (saved) return <Saved saved={saved} onDone={onDone} />;
+
   const save = async () => {
-    const { passphrase, again, protect } = values;
+    const { current, passphrase, again, protect } = values;
     if (passphrase !== again) throw new Error("The two passphrases differ.");
-    download(await call("backup", { passphrase }));
-    if (protect) await call("protect", { passphrase });
-    toast(`Saved ${FILE}. Keep a copy away from this computer.`);
-    onSaved();
+    const saved = await call("backup", { passphrase, current });
+    if (protect) await call("protect", { passphrase, current });
+    setSaved(saved);
   };
   const secret = { type: "password", autoComplete: "new-password", isRequired: true } as const;
   return (
-    <Form submit="Download backup" beside={beside} onSubmit={save}>
+    <Form submit="Save backup" beside={beside} onSubmit={save}>
+      {isProtected && <CurrentPassphrase {...bind("current")} />}
       <TextField
         label="Passphrase"
         help="It encrypts your key inside the file. Several random words work well."
         minLength={8}
-        autoFocus
+        autoFocus={!isProtected}
         {...secret}
         {...bind("passphrase")}
       />
       <TextField label="Passphrase again" {...secret} {...bind("again")} />
       <Switch label="Also ask for it when Folkmoot starts" {...bind("protect")} />
     </Form>
+  );
+}
+
+export function CurrentPassphrase(props: { value: string; onChange(value: string): void }) {
+  return (
+    <TextField
+      label="The passphrase that unlocks Folkmoot"
+      type="password"
+      autoComplete="current-password"
+      isRequired
+      autoFocus
+      {...props}
+    />
+  );
+}
+
+function Saved({ saved: { file, communities }, onDone }: { saved: BackupSaved; onDone(): void }) {
+  return (
+    <div className="form">
+      <p role="status">
+        {contents(communities)} It holds no messages: those come back from the relays. Save a new one when you join or
+        start a community, or when one moves to other relays.
+      </p>
+      <p>
+        Keep a copy away from this computer. The file is <code className="path">{file}</code>
+      </p>
+      <div className="form-actions">
+        <CopyButton text={file}>Copy the path</CopyButton>
+        <Button tone="primary" autoFocus onPress={onDone}>
+          Done
+        </Button>
+      </div>
+    </div>
   );
 }

@@ -6,7 +6,7 @@ import { complain } from "../state/overlays";
 import { prefer } from "../state/preferences";
 import { Button } from "../ui/Button";
 import { Form, Segments, TextField, useDraft } from "../ui/Form";
-import { BackupForm, readBackup } from "./Backup";
+import { BackupForm, contents, readBackup } from "./Backup";
 import { Welcome } from "./Welcome";
 
 const WAYS = [
@@ -14,17 +14,21 @@ const WAYS = [
   ["import", "I have a key"],
 ] as const;
 
+const OTHERS = "To get another community back, paste its address or an invite link afterwards.";
+
 export function FirstRun() {
   const [way, setWay] = useState<"new" | "import">("new");
   const [backup, setBackup] = useState<Backup>();
   const { values, bind } = useDraft({ name: backup?.name ?? "", key: backup?.key ?? "", passphrase: "" });
   const importing = way === "import";
   const encrypted = importing && values.key.trim().startsWith("ncryptsec");
+  // The key may have been typed over since the file was chosen.
+  const restoring = importing && backup?.key === values.key.trim() ? backup.communities : undefined;
 
   const start = async () => {
     const key = importing ? values.key.trim() : null;
-    await call("start", { name: values.name.trim(), key, passphrase: encrypted ? values.passphrase : null });
-    for (const link of (importing && backup?.addresses) || []) call("join", { link }).catch(complain);
+    const addresses = restoring?.map(({ address }) => address);
+    await call("start", { name: values.name.trim(), key, passphrase: encrypted ? values.passphrase : null, addresses });
   };
   const choose = (files: FileList | null) => files?.[0]?.text().then(readBackup).then(setBackup).catch(complain);
 
@@ -45,7 +49,7 @@ export function FirstRun() {
             label="Secret key"
             type="password"
             placeholder="nsec1… or ncryptsec1…"
-            help={backup ? "Your communities will be restored with it." : "Any Nostr key will do."}
+            help={`${restoring ? contents(restoring.map(({ name }) => name)) : "Any Nostr key will do. A key alone brings back no communities."} ${OTHERS}`}
             code
             isRequired
             {...bind("key")}
@@ -72,10 +76,10 @@ export function BackupStep({ npub }: { npub: string }) {
   return (
     <Welcome step={2} title="Save a backup">
       <p>
-        Nobody can reset your key for you. If this computer is lost, a backup is the only way back into your
-        communities.
+        Nobody can reset your key for you. If this computer is lost, a backup is the only way to get it back. This one
+        will hold only your key, since you are in no community. Folkmoot will ask for a new one when you are.
       </p>
-      <BackupForm beside={skip} onSaved={next} />
+      <BackupForm beside={skip} onDone={next} />
     </Welcome>
   );
 }

@@ -7,14 +7,14 @@ use anyhow::{Context, Result, ensure};
 use folkmoot_client::Command;
 use folkmoot_protocol::ids::CommunityId;
 use folkmoot_protocol::invite::{Address, Invite, LinkError};
-use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Listing};
 use serde_json::{Value, json};
 use tokio::sync::broadcast;
 
-use super::api::{self, AccountCall, Backup, Id, Preview, Push, Pushes};
+use super::api::{self, AccountCall, BackedUp, Backup, BackupSaved, Id, Preview, Push, Pushes};
 use super::limits::PUSH_BACKLOG;
 use super::seat::Seat;
-use super::{blocking, lock};
+use super::{backup, blocking, lock};
 
 pub struct Account {
     folder: PathBuf,
@@ -115,6 +115,7 @@ impl Account {
                 npub: home.identity().npub(),
                 protected: home.is_protected(),
                 communities: self.seats().iter().map(|seat| seat.id()).collect(),
+                backed_up: home.backed_up().into_iter().map(Id).collect(),
             },
         };
         Push::Account { account }
@@ -139,7 +140,10 @@ impl Account {
 
     async fn perform(&self, call: AccountCall) -> Result<Value> {
         match call {
-            AccountCall::Start { name, key, passphrase } => {
+            AccountCall::Start { name, key, passphrase, addresses } => {
+                let addresses = addresses.iter().flatten().map(|address| address.parse());
+                let addresses: Vec<Address> =
+                    addresses.collect::<Result<_, _>>().context("the backup is damaged")?;
                 let folder = self.folder.clone();
                 let create = move || {
                     let import = |key: String| Identity::import(&key, passphrase.as_deref());
@@ -151,6 +155,11 @@ impl Account {
                     )
                 };
                 self.enter(blocking(create).await??).await?;
+                let mut restored = Vec::new();
+                for address in addresses {
+                    restored.push(self.join(Link::Address(address)).await?);
+                }
+                self.home()?.set_backed_up(restored)?;
             }
             AccountCall::Unlock { passphrase } => {
                 self.enter(open_home(&self.folder, Some(passphrase)).await??).await?;
@@ -162,11 +171,13 @@ impl Account {
                     seat.community.set_name(&home.name()).await?;
                 }
             }
-            AccountCall::Protect { passphrase } => {
-                let home = self.home()?;
+            AccountCall::Protect { passphrase, current } => {
+                let home = self.home_given(current).await?;
                 blocking(move || home.set_passphrase(passphrase.as_deref())).await??;
             }
-            AccountCall::Backup { passphrase } => return Ok(json!(self.backup(passphrase).await?)),
+            AccountCall::Backup { passphrase, current } => {
+                return Ok(json!(self.backup(self.home_given(current).await?, passphrase).await?));
+            }
             AccountCall::Preview { link } => {
                 let link = Link::parse(&link)?;
                 let Address { community, relays, .. } = link.address().clone();
@@ -186,14 +197,32 @@ impl Account {
         Ok(Value::Null)
     }
 
-    async fn backup(&self, passphrase: String) -> Result<Backup> {
+    /// The home, for a caller who knows its passphrase if it has one. An unlocked app is no proof of that.
+    async fn home_given(&self, passphrase: Option<String>) -> Result<Home> {
+        open_home(&self.folder, passphrase).await??;
+        self.home()
+    }
+
+    async fn backup(&self, home: Home, passphrase: String) -> Result<BackupSaved> {
         ensure!(!passphrase.is_empty(), "a backup needs a passphrase");
-        let (home, mut addresses) = (self.home()?, Vec::new());
-        for seat in self.seats() {
-            addresses.push(seat.community.address().await?.to_string());
+        let (mut ids, mut communities, listings) = (Vec::new(), Vec::new(), home.communities()?);
+        for Listing { id, name } in listings {
+            // One that could not be opened is left out, and the result says which are in.
+            let Ok(seat) = self.seat(id) else { continue };
+            let current = Some(seat.community.view().await?.name()).filter(|name| !name.is_empty());
+            let address = seat.community.address().await?.to_string();
+            communities.push(BackedUp { name: current.unwrap_or(name), address });
+            ids.push(id);
         }
-        let key = move |home: &Home| home.identity().ncryptsec(&passphrase);
-        blocking(move || Backup { name: home.name(), key: key(&home), addresses }).await
+        blocking(move || {
+            let key = home.identity().ncryptsec(&passphrase);
+            let contents = Backup { name: home.name(), key, communities };
+            let file = backup::write(home.dir(), &contents)?.display().to_string();
+            home.set_backed_up(ids)?;
+            let communities = contents.communities.into_iter().map(|one| one.name).collect();
+            Ok(BackupSaved { file, communities })
+        })
+        .await?
     }
 
     async fn join(&self, link: Link) -> Result<CommunityId> {

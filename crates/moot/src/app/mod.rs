@@ -3,6 +3,7 @@
 //! | Stage | What it does |
 //! | --- | --- |
 //! | `server` | checks Host and Origin, and serves the embedded files |
+//! | `launch` | gives the token to the app's own page, and to nothing else at its origin |
 //! | `session` | one connection: checks the token, takes calls, sends pushes |
 //! | `account` | the identity, and which communities are open |
 //! | `seat` | watches one community, and turns its news into pushes |
@@ -11,22 +12,23 @@
 mod account;
 mod answer;
 mod api;
+mod backup;
+mod launch;
 mod limits;
+mod loopback;
 mod seat;
 mod server;
 mod session;
 
 use std::io::{self, Write};
-use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use folkmoot_protocol::crypto;
 use tempfile::NamedTempFile;
-use tokio::net::TcpListener;
 
 use self::account::Account;
+use self::launch::Site;
 use crate::cli::Options;
 
 /// Tried first, because a browser keeps its settings and its permission to notify by port.
@@ -44,43 +46,39 @@ pub struct Args {
 
 /// A running app. It serves until it is closed.
 pub struct App {
-    origin: String,
-    token: String,
+    site: Arc<Site>,
     account: Arc<Account>,
     server: tokio::task::JoinHandle<io::Result<()>>,
     /// The page through which the browser was sent here. It is deleted with this.
-    _launcher: Option<NamedTempFile>,
+    _redirect: Option<NamedTempFile>,
 }
 
 impl App {
     /// A home with no identity, or whose passphrase is not given, is set up or unlocked in the browser.
     pub async fn start(home: &Path, passphrase: Option<String>, args: &Args) -> Result<Self> {
-        let listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
-        let listener = match (listen(args.port.unwrap_or(USUAL_PORT)).await, args.port) {
-            (Err(_), None) => listen(0).await,
-            (listener, _) => listener,
+        let listeners = match (loopback::listen(args.port.unwrap_or(USUAL_PORT)).await, args.port) {
+            (Err(_), None) => loopback::listen(0).await,
+            (listeners, _) => listeners,
         };
-        let listener = listener.context("cannot listen on that port")?;
-        let address = listener.local_addr()?;
-        // New at each start, so one that a browser gives to whatever next holds this port is worthless.
-        let token = hex::encode(crypto::random::<32>(&mut rand::rng()));
+        let listeners = listeners.context("cannot listen on that port")?;
+        let site = Arc::new(Site::new(listeners[0].local_addr()?.port()));
         let account = Account::open(home, passphrase).await?;
-        let router = server::router(account.clone(), address.port(), &token);
-        let server = tokio::spawn(server::serve(listener, router));
+        let router = server::router(account.clone(), site.clone());
+        let server = tokio::spawn(server::serve(listeners, router));
 
-        let mut app = Self { origin: address.to_string(), token, account, server, _launcher: None };
+        let mut app = Self { site, account, server, _redirect: None };
         if !server::has_web_app() {
             eprintln!("{}", server::NOT_BUILT);
         } else if !args.no_open {
             // Without a browser, the printed link is all that is needed.
-            app._launcher = launch(&app.link()).ok();
+            app._redirect = open_browser(&app.link()).ok();
         }
         Ok(app)
     }
 
     /// Opens the app, signed in.
     pub fn link(&self) -> String {
-        format!("http://{}/#token={}", self.origin, self.token)
+        format!("{}/#token={}", self.site.launcher_origin(), self.site.token)
     }
 
     /// Returns once everything is on the disk.
@@ -91,7 +89,7 @@ impl App {
 }
 
 /// Goes through a private file, because every user of a computer can read a command line.
-fn launch(link: &str) -> io::Result<NamedTempFile> {
+fn open_browser(link: &str) -> io::Result<NamedTempFile> {
     let mut page = tempfile::Builder::new().prefix("folkmoot-").suffix(".html").tempfile()?;
     write!(page, r#"<!doctype html><meta http-equiv="refresh" content="0;url={link}">"#)?;
     open::that_detached(page.path())?;
@@ -101,9 +99,9 @@ fn launch(link: &str) -> io::Result<NamedTempFile> {
 pub async fn run(args: Args, options: &Options) -> Result<()> {
     let interrupted = crate::interrupted()?;
     let app = App::start(&options.home_dir(), options.given_passphrase()?, &args).await?;
-    let (link, api) = (app.link(), format!("ws://{}/api", app.origin));
+    let (link, api) = (app.link(), format!("ws://127.0.0.1:{}/api", app.site.port));
     options.show(
-        serde_json::json!({ "link": link, "api": api, "token": app.token }),
+        serde_json::json!({ "link": link, "api": api, "token": app.site.token }),
         format_args!(
             "Folkmoot is running. Keep this link to yourself. Ctrl-C stops it.\n\n  {link}"
         ),

@@ -4,34 +4,38 @@
 //! pointed here, the Origin check stops any other, and the token stops other programs and users of this computer.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State, WebSocketUpgrade};
-use axum::http::header::{self, HeaderName};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
 use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::{get, post};
 use axum::serve::ListenerExt;
+use futures_util::future::try_join_all;
 use tokio::net::TcpListener;
 
 use super::account::Account;
+use super::launch::{self, Site};
 use super::limits::MAX_CALL_BYTES;
 use super::session;
 
 static FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/web.rs"));
+
+const PAGE: &str = "index.html";
 
 pub const NOT_BUILT: &str = "This copy of moot was built without the web app, so it serves only the API. \
     To build it with the app, run `make build`, which needs Node.js.";
 
 /// Even if a member's text were ever to become markup, it could run nothing and reach nowhere.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; font-src 'self'; \
-    img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
 
-const HEADERS: [(&str, &str); 6] = [
-    ("content-security-policy", POLICY),
+/// On every response that does not set its own.
+const HEADERS: [(&str, &str); 5] = [
     ("cross-origin-opener-policy", "same-origin"),
     ("cross-origin-resource-policy", "same-origin"),
     ("referrer-policy", "no-referrer"),
@@ -43,52 +47,81 @@ pub fn has_web_app() -> bool {
     !FILES.is_empty()
 }
 
-pub fn router(account: Arc<Account>, port: u16, token: &str) -> Router {
-    let token: Arc<str> = token.into();
+pub fn router(account: Arc<Account>, site: Arc<Site>) -> Router {
+    let token: Arc<str> = site.token.as_str().into();
     let api = async move |upgrade: WebSocketUpgrade| {
         let upgrade = upgrade.max_message_size(MAX_CALL_BYTES);
         upgrade.on_upgrade(move |socket| session::run(socket, account, token))
     };
-    let routes = Router::new().route("/api", get(api)).fallback(get(file));
-    routes.layer(middleware::from_fn_with_state(port, guard))
+    Router::new()
+        .route("/api", get(api))
+        .route("/launch/probe", get(launch::probe))
+        .route("/launch/clear/{what}", post(launch::clear))
+        .fallback(get(file))
+        .layer(middleware::from_fn_with_state(site.clone(), guard))
+        .with_state(site)
 }
 
-pub async fn serve(listener: TcpListener, router: Router) -> io::Result<()> {
-    axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await
+pub async fn serve(listeners: Vec<TcpListener>, router: Router) -> io::Result<()> {
+    let serve = |listener: TcpListener| {
+        let service = router.clone().into_make_service_with_connect_info::<SocketAddr>();
+        axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), service).into_future()
+    };
+    try_join_all(listeners.into_iter().map(serve)).await.map(drop)
+}
+
+fn host(headers: &HeaderMap) -> &str {
+    headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default()
 }
 
 /// A browser always sends Origin with a WebSocket request. A bot need not.
-fn is_ours(headers: &HeaderMap, port: u16) -> bool {
-    let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default();
-    ["127.0.0.1", "localhost"].iter().any(|name| host == format!("{name}:{port}"))
-        && headers.get_all(header::ORIGIN).iter().all(|origin| *origin == format!("http://{host}"))
+fn is_ours(headers: &HeaderMap, site: &Site) -> bool {
+    let host = host(headers);
+    let is_known = host == site.app_host
+        || host == site.launcher_host
+        || ["127.0.0.1", "localhost"].iter().any(|name| host == format!("{name}:{}", site.port));
+    let is_own_page = |origin: &HeaderValue| {
+        *origin == format!("http://{host}") || *origin == site.launcher_origin()
+    };
+    is_known && headers.get_all(header::ORIGIN).iter().all(is_own_page)
 }
 
-async fn guard(State(port): State<u16>, request: Request, next: Next) -> Response {
-    let mut response = if is_ours(request.headers(), port) {
+async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
+    let policy = match host(request.headers()) == site.launcher_host {
+        true => format!("{POLICY}; connect-src http://{0}; frame-src http://{0}", site.app_host),
+        false => format!("{POLICY}; connect-src 'self'"),
+    };
+    let mut response = if is_ours(request.headers(), &site) {
         next.run(request).await
     } else {
         (StatusCode::FORBIDDEN, "Folkmoot answers only its own page.").into_response()
     };
+    let headers = response.headers_mut();
+    let policy = policy.try_into().expect("the policy is ASCII");
+    headers.entry(header::CONTENT_SECURITY_POLICY).or_insert(policy);
     for (name, value) in HEADERS {
-        response
-            .headers_mut()
-            .insert(HeaderName::from_static(name), HeaderValue::from_static(value));
+        headers.entry(name).or_insert(HeaderValue::from_static(value));
     }
     response
 }
 
-async fn file(uri: Uri) -> Response {
-    let path = match uri.path().trim_start_matches('/') {
-        "" => "index.html",
-        path => path,
+/// The page's files are under a new path at each start. Clearing the browser's cache does not reach the scripts that
+/// an open tab holds in memory, so a path that was known earlier could still give someone else's.
+async fn file(State(site): State<Arc<Site>>, uri: Uri) -> Response {
+    let folder = format!("/{}/", site.run);
+    let path = match uri.path() {
+        "/" => PAGE,
+        path => path.strip_prefix(&folder).unwrap_or_default(),
     };
     let Some((_, bytes)) = FILES.iter().find(|(name, _)| *name == path) else {
         let why = if has_web_app() { "There is no such page." } else { NOT_BUILT };
         return (StatusCode::NOT_FOUND, why).into_response();
     };
+    if path == PAGE {
+        let page = String::from_utf8_lossy(bytes).replace("=\"./", &format!("=\"{folder}"));
+        return Html(page).into_response();
+    }
     let kind = match path.rsplit('.').next() {
-        Some("html") => "text/html; charset=utf-8",
         Some("js") => "text/javascript; charset=utf-8",
         Some("css") => "text/css; charset=utf-8",
         Some("svg") => "image/svg+xml",

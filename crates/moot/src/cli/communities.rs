@@ -113,6 +113,7 @@ async fn welcome(session: &Session<'_>, verb: &str, advice: &str) -> Result<()> 
         json!({ "id": community.id(), "name": name, "member": community.me(), "address": address.to_string() }),
         format_args!("{verb} {name}, on {}. {advice}", count(address.relays.len(), "relay")),
     );
+    note("Your key alone cannot find it again. Keep what `moot address` prints with your key.");
     Ok(())
 }
 

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::Options;
 use super::options::ask_secret;
+use super::output::note;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -84,6 +85,9 @@ impl Command {
             _ => options.open_home()?,
         };
         match self {
+            Self::Init { import: Some(_), .. } => {
+                note("A key holds no communities. Get each back with `moot recover ADDRESS`.")
+            }
             Self::Init { .. } | Self::Whoami => {}
             Self::Name { name } => home.set_name(&name)?,
             Self::Passphrase { remove: true } => home.set_passphrase(None)?,
@@ -95,6 +99,9 @@ impl Command {
                     false => ("nsec", home.identity().nsec()),
                 };
                 options.show(json!({ kind: key }), &key);
+                note(
+                    "This is your key alone. To get a community back you also need what `moot address` prints for it.",
+                );
                 return Ok(());
             }
         }

@@ -17,6 +17,8 @@ pub enum AccountCall {
         name: String,
         key: Option<String>,
         passphrase: Option<String>,
+        /// Those of the communities in the backup that `key` came from.
+        addresses: Option<Vec<String>>,
     },
     Unlock {
         passphrase: String,
@@ -24,13 +26,15 @@ pub enum AccountCall {
     Rename {
         name: String,
     },
-    /// Sets or removes the passphrase that the home asks for.
+    /// Sets or removes the passphrase that the home asks for. If it has one already, `current` must be that.
     Protect {
         passphrase: Option<String>,
+        current: Option<String>,
     },
-    /// The only way that the key leaves the process, and it leaves encrypted.
+    /// Writes a backup file, encrypted under `passphrase`. If the home has a passphrase, `current` must be that.
     Backup {
         passphrase: String,
+        current: Option<String>,
     },
     Preview {
         link: String,

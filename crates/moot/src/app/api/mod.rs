@@ -50,7 +50,8 @@ mod tests {
         }
         #[rustfmt::skip]
         let types = declare!(
-            AccountCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, Preview,
+            AccountCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
+            BackupSaved, Preview,
             Community, Membership, Joining, Hold, HoldKind, Permission, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,

@@ -58,16 +58,37 @@ pub enum Push {
 pub enum Account {
     Absent,
     Locked,
-    Ready { name: String, npub: String, protected: bool, communities: Vec<Id<CommunityId>> },
+    Ready {
+        name: String,
+        npub: String,
+        protected: bool,
+        communities: Vec<Id<CommunityId>>,
+        /// The communities in the last backup that this home wrote, or was restored from.
+        #[serde(rename = "backedUp")]
+        backed_up: Vec<Id<CommunityId>>,
+    },
 }
 
-/// With its passphrase, enough to get everything back on another device.
+/// A backup file. With its passphrase, it gets these communities back on another device, and no others.
 #[derive(Debug, Serialize, TS)]
 pub struct Backup {
     pub name: String,
     /// An `ncryptsec` (NIP-49).
     pub key: String,
-    pub addresses: Vec<String>,
+    pub communities: Vec<BackedUp>,
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct BackedUp {
+    pub name: String,
+    pub address: String,
+}
+
+/// Where a backup was written, and the names of the communities in it.
+#[derive(Debug, Serialize, TS)]
+pub struct BackupSaved {
+    pub file: String,
+    pub communities: Vec<String>,
 }
 
 /// What a link says about itself. Nothing in it has been checked with the relays.

@@ -1,0 +1,64 @@
+// A backup says what it holds, and the key never crosses the API.
+
+import { readFileSync, statSync } from "node:fs";
+import { expect, invite, type Member, test } from "./world.ts";
+
+const SECRET = "ebb and flow and ebb";
+
+async function saveBackup(member: Member, holds: string): Promise<string> {
+  await member.page.getByLabel("Passphrase", { exact: true }).fill(SECRET);
+  await member.page.getByLabel("Passphrase again").fill(SECRET);
+  await member.button("Save backup").click();
+  await expect(member.text(holds)).toBeVisible();
+  await member.inspect("backup-saved");
+  const file = await member.page.locator("code.path").innerText();
+  await member.button("Done").click();
+  return file;
+}
+
+test("a backup and a restore say what they hold, and a join or a create asks for a new one", async ({ world }) => {
+  const [[ada], bede, laptop] = await Promise.all([world.community("Ada"), world.newcomer(), world.newcomer()]);
+  await expect(ada.button("Save a new backup")).toBeVisible();
+
+  await bede.bot.call("start", { name: "Bede" });
+  await bede.inspect("backup-first");
+  const early = await saveBackup(bede, "holds your key, but no communities");
+  await bede.bot.call("join", { link: await invite(ada.bot) });
+  await expect(bede.button("Save a new backup")).toBeVisible();
+  await bede.inspect("backup-offer");
+  await bede.button("Save a new backup").click();
+  const late = await saveBackup(bede, "holds your key and 1 community: Tidewater Commons");
+  await expect(bede.button("Save a new backup")).toBeHidden();
+
+  await laptop.text("I have a key").click();
+  await laptop.page.locator("input[type=file]").setInputFiles(early);
+  await expect(laptop.text("holds your key, but no communities")).toBeVisible();
+  await laptop.page.locator("input[type=file]").setInputFiles(late);
+  await expect(laptop.text("1 community: Tidewater Commons")).toBeVisible();
+  await laptop.inspect("restore");
+  await laptop.page.getByLabel("The key’s passphrase").fill(SECRET);
+  await laptop.button("Continue").click();
+  await expect(laptop.box).toBeVisible();
+  await expect(laptop.button("Save a new backup")).toBeHidden();
+});
+
+test("the token alone neither gets the key nor changes its passphrase", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  const answer = await ada.bot.call("backup", { passphrase: "chosen by a thief" });
+  expect(JSON.stringify(answer)).not.toContain("ncryptsec");
+  expect(readFileSync(answer.file, "utf8")).toContain("ncryptsec");
+  expect(statSync(answer.file).mode & 0o077).toBe(0);
+
+  await ada.bot.call("protect", { passphrase: SECRET });
+  for (const current of [null, "a guess"]) {
+    await expect(ada.bot.call("backup", { passphrase: "chosen by a thief", current })).rejects.toThrow("passphrase");
+    await expect(ada.bot.call("protect", { current })).rejects.toThrow("passphrase");
+  }
+
+  await ada.button("Your settings").click();
+  await ada.button("Stop asking for a passphrase").click();
+  await ada.page.getByLabel("The passphrase that unlocks Folkmoot").fill(SECRET);
+  await ada.inspect("unprotect");
+  await ada.submit("Stop asking");
+  await expect.poll(() => ada.bot.account).toMatchObject({ protected: false });
+});
