@@ -1,0 +1,85 @@
+//! Byte strings of fixed length, each with a type of its own.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! bytes {
+    ($(#[$doc:meta])* $name:ident, $length:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+            }
+        }
+    };
+}
+
+bytes!(
+    /// The value of a `z` tag. Readers find envelopes by it.
+    Address,
+    16
+);
+bytes!(
+    /// An x-only secp256k1 public key.
+    Key,
+    32
+);
+bytes!(
+    /// A Nostr event's id.
+    NostrId,
+    32
+);
+bytes!(
+    /// The start of a Nostr event's id.
+    ShortId,
+    12
+);
+bytes!(
+    /// A random name for one run of a relay, from a start to the next stop or crash.
+    Incarnation,
+    8
+);
+
+impl NostrId {
+    pub fn short(&self) -> ShortId {
+        ShortId(std::array::from_fn(|index| self.0[index]))
+    }
+}
+
+/// A BIP-340 signature. It is kept as two halves because serde has no arrays of 64.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+impl Signature {
+    pub fn new(bytes: [u8; 64]) -> Self {
+        Self(std::array::from_fn(|half| std::array::from_fn(|index| bytes[half * 32 + index])))
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
+    pub(crate) fn sign(keys: &secp256k1::Keypair, digest: [u8; 32]) -> Self {
+        let message = secp256k1::Message::from_digest(digest);
+        Self::new(secp256k1::SECP256K1.sign_schnorr_no_aux_rand(&message, keys).serialize())
+    }
+
+    pub(crate) fn is_by(&self, key: Key, digest: [u8; 32]) -> bool {
+        let verify = || {
+            let signature = secp256k1::schnorr::Signature::from_slice(self.as_bytes())?;
+            let key = secp256k1::XOnlyPublicKey::from_slice(&key.0)?;
+            signature.verify(&secp256k1::Message::from_digest(digest), &key)
+        };
+        verify().is_ok()
+    }
+}
+
+impl From<&secp256k1::Keypair> for Key {
+    fn from(keys: &secp256k1::Keypair) -> Self {
+        Self(keys.x_only_public_key().0.serialize())
+    }
+}

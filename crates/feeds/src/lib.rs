@@ -1,0 +1,32 @@
+//! The feeds extension to Nostr, which docs/feeds.md specifies. Relays and clients both use this crate.
+//!
+//! A relay numbers envelopes in the order of their arrival. A client opens a *feed* from a position in that order, and
+//! can list and fetch what came before. Everything travels as compact binary records.
+//!
+//! ```
+//! use folkmoot_feeds::{Priority, Request, decode, encode};
+//!
+//! let request = Request::Sync { request: 1, priority: Priority::Control };
+//! let mut message = Vec::new();
+//! encode(&request, &mut message);
+//! assert_eq!(decode::<Request>(&message).collect::<Vec<_>>(), [Ok(request)]);
+//! ```
+
+mod envelope;
+mod filter;
+mod ids;
+mod json;
+pub mod limits;
+mod record;
+
+pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};
+pub use filter::{Filter, WriteKey};
+pub use ids::{Address, Incarnation, Key, NostrId, ShortId, Signature};
+pub use json::NotAnEnvelope;
+pub use record::{
+    Cursor, DateCursor, Form, Malformed, Position, Priority, Range, Reply, Request, Start, decode,
+    encode, encode_event,
+};
+
+/// The name under `supported_extensions` in a relay's NIP-11 document.
+pub const EXTENSION: &str = "feeds";

@@ -1,0 +1,36 @@
+//! The numbers that docs/feeds.md fixes, so that a client need not ask a relay for them.
+
+use std::time::Duration;
+
+/// Feeds that one connection may have open.
+pub const MAX_FEEDS: usize = 256;
+
+/// Unanswered requests that one connection may have. A well-behaved client has one for each priority, and a sync.
+pub const MAX_REQUESTS: usize = 16;
+
+/// Addresses, authors and write keys together, in one filter.
+pub const MAX_FILTER_VALUES: usize = 4_096;
+
+/// The same, over all the open feeds of one connection.
+pub const MAX_CONNECTION_VALUES: usize = 16_384;
+
+/// Ids in one fetch.
+pub const MAX_FETCH: usize = 64;
+
+/// Envelopes in one page of a list.
+pub const MAX_PAGE: u32 = 512;
+
+/// The longest that a feed may ask a relay to gather its envelopes.
+pub const MAX_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A feed that is this far behind, beyond its interval, skips to the present.
+pub const SKIP_AFTER: Duration = Duration::from_secs(2);
+
+/// An envelope dated this long before its arrival was copied from another relay, so most readers already have it.
+pub const REFILLED_AFTER: Duration = Duration::from_secs(60);
+
+/// How long a write key stays open after the arrival of the event that closes it.
+pub const CLOSES_AFTER: Duration = Duration::from_secs(15);
+
+/// Addresses on an envelope that has a write key: its channel's, and one for each of 16 mentions.
+pub const MAX_ADDRESSES_WITH_WRITE_KEY: usize = 17;

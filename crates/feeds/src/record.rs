@@ -1,0 +1,204 @@
+//! The records in a binary WebSocket message. They are encoded with postcard, so the order of fields and of variants here
+//! is the wire format.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Envelope, Filter, Incarnation, ShortId};
+
+/// The order in which a connection is served, and in which a client publishes. The most urgent comes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// Rotations, with their keys and their past.
+    Rotation,
+    /// Other control events, acknowledgements and catching up.
+    Control,
+    Chat,
+    ChatIds,
+    /// Chat that another relay failed to deliver in time.
+    LateChat,
+    /// Admissions, and keys for those who have just joined.
+    Admission,
+    /// Gaps and history.
+    History,
+    /// Copies for a relay that lacks them.
+    Refill,
+}
+
+impl Priority {
+    pub const ALL: [Self; 8] = [
+        Self::Rotation,
+        Self::Control,
+        Self::Chat,
+        Self::ChatIds,
+        Self::LateChat,
+        Self::Admission,
+        Self::History,
+        Self::Refill,
+    ];
+}
+
+/// A place in one relay's order of arrival. It stands before the envelope that has this offset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub incarnation: Incarnation,
+    pub offset: u64,
+}
+
+/// Where a feed starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    Beginning,
+    At(Position),
+    /// Where the open feed with the same number has got to, or the present if there is none.
+    Continue,
+}
+
+/// How envelopes are to be sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Form {
+    /// An envelope is sent whole if its content is shorter than this. Otherwise only its id is sent.
+    pub whole_below: u32,
+    pub signatures: bool,
+}
+
+impl Form {
+    pub const IDS: Self = Self { whole_below: 0, signatures: false };
+}
+
+/// What a list pages through, newest first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Range {
+    /// By arrival. `from` is included and `to` is not.
+    Offsets { from: u64, to: u64 },
+    /// By `created_at`, and within a second from the lowest id.
+    Dates { after: Option<DateCursor> },
+}
+
+/// Where the next page of a list starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cursor {
+    /// The next page's `to`.
+    Offset(u64),
+    /// The next page's `after`.
+    Date(DateCursor),
+}
+
+/// The last envelope that a page by date looked at.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DateCursor {
+    pub created_at: u64,
+    pub id: ShortId,
+}
+
+/// From a client to a relay. The client chooses the numbers of its feeds and requests, which share one range.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Opens a feed, or replaces the one with this number.
+    Open {
+        feed: u32,
+        priority: Priority,
+        form: Form,
+        interval_ms: u32,
+        start: Start,
+        filter: Filter,
+    },
+    Close {
+        feed: u32,
+    },
+    /// Asks for envelopes whole.
+    Fetch {
+        request: u32,
+        priority: Priority,
+        signatures: bool,
+        ids: Vec<ShortId>,
+    },
+    /// Asks for one page of stored envelopes.
+    List {
+        request: u32,
+        priority: Priority,
+        form: Form,
+        limit: u32,
+        range: Range,
+        filter: Filter,
+    },
+    /// Asks the feeds of this priority, and the more urgent ones, to catch up with the present.
+    Sync {
+        request: u32,
+        priority: Priority,
+    },
+}
+
+/// From a relay to a client. `number` is that of a feed or a request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Event {
+        number: u32,
+        envelope: Envelope,
+    },
+    Ids {
+        number: u32,
+        ids: Vec<ShortId>,
+    },
+    /// The feed starts here. An offset below the one asked for means that the relay has lost what lay between.
+    Opened {
+        feed: u32,
+        position: Position,
+    },
+    /// Every match from the feed's last offset up to this one has been sent.
+    Reached {
+        feed: u32,
+        offset: u64,
+    },
+    /// Matches from the feed's last offset up to this one may not have been sent, and must be listed.
+    Skipped {
+        feed: u32,
+        offset: u64,
+    },
+    /// Ends a fetch or a page. A page with no `rest` is the last.
+    End {
+        request: u32,
+        rest: Option<Cursor>,
+    },
+    /// Ends a sync. Each feed that it covers has reached this offset.
+    Synced {
+        request: u32,
+        offset: u64,
+    },
+    /// Ends a feed or a request. The reason starts with one of NIP-01's prefixes.
+    Refused {
+        number: u32,
+        reason: String,
+    },
+}
+
+/// The other end sent bytes that are not a record.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("a record of the feeds extension is malformed: {0}")]
+pub struct Malformed(postcard::Error);
+
+/// Appends a [`Request`], a [`Reply`] or a part of one.
+pub fn encode(record: &impl Serialize, message: &mut Vec<u8>) {
+    *message = postcard::to_extend(record, std::mem::take(message))
+        .expect("a vector grows, and every list in a record knows its length");
+}
+
+/// Appends a [`Reply::Event`] whose envelope is already encoded, so that a relay encodes it once for all its readers.
+pub fn encode_event(number: u32, encoded_envelope: &[u8], message: &mut Vec<u8>) {
+    const EVENT: u32 = 0;
+    encode(&(EVENT, number), message);
+    message.extend_from_slice(encoded_envelope);
+}
+
+/// The records of a message. Nothing follows an error.
+pub fn decode<T: DeserializeOwned>(
+    mut message: &[u8],
+) -> impl Iterator<Item = Result<T, Malformed>> {
+    std::iter::from_fn(move || {
+        let rest = Some(std::mem::take(&mut message)).filter(|rest| !rest.is_empty())?;
+        Some(postcard::take_from_bytes(rest).map_err(Malformed).map(|(record, rest)| {
+            message = rest;
+            record
+        }))
+    })
+}
