@@ -131,6 +131,7 @@ pub enum Request {
 
 /// From a relay to a client. `number` is that of a feed or a request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most records are envelopes, and none is kept")]
 pub enum Reply {
     Event {
         number: u32,

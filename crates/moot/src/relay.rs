@@ -93,6 +93,9 @@ struct LimitArgs {
     /// Drop a reader that is this far behind the live events
     #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.max_backlog_bytes)]
     max_backlog_bytes: usize,
+    /// Memory for the newest envelopes. A feed that falls further behind skips
+    #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.feed_memory_bytes)]
+    feed_memory_bytes: usize,
     /// Refuse events that are dated further ahead
     #[arg(long, value_name = "SECONDS", default_value_t = Limits::DEFAULT.max_future.as_secs())]
     max_future_s: u64,
@@ -131,6 +134,7 @@ impl From<LimitArgs> for Limits {
             egress_mbit: unless_zero(args.egress_mbit),
             connections_per_client: unless_zero(args.connections_per_client),
             max_backlog_bytes: args.max_backlog_bytes,
+            feed_memory_bytes: args.feed_memory_bytes,
             max_future: Duration::from_secs(args.max_future_s),
             retention: unless_zero(args.retention_days),
             max_storage_bytes: unless_zero(args.max_storage_bytes),

@@ -31,6 +31,8 @@ pub enum Refusal {
     WrongId,
     #[error("invalid: the signature is wrong")]
     WrongSignature,
+    #[error("invalid: an event with a write key must be an envelope with a valid proof")]
+    WrongWriteProof,
     #[error("invalid: the event is larger than {0} bytes")]
     TooLarge(usize),
     #[error("invalid: more than {1} {0}")]

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::ops::Deref;
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use secp256k1::{Message, SECP256K1, XOnlyPublicKey, schnorr};
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::error::Refusal;
+use crate::feeds::Compact;
 use crate::limits::MAX_EVENT_TAGS;
 use crate::term::{Field, Term};
 
@@ -128,6 +130,7 @@ pub enum Class {
 pub struct Event {
     pub position: Position,
     pub author: Author,
+    pub kind: u16,
     pub class: Class,
     /// Sorted and distinct.
     pub terms: Vec<Term>,
@@ -137,13 +140,17 @@ pub struct Event {
 
 /// An event whose id and signature are right. Nothing else can be stored or delivered.
 #[derive(Debug)]
-pub struct Verified(Event);
+pub struct Verified {
+    event: Event,
+    /// Present if the event is an envelope. Any write proof in it is right.
+    pub envelope: Option<Arc<Compact>>,
+}
 
 impl Deref for Verified {
     type Target = Event;
 
     fn deref(&self) -> &Event {
-        &self.0
+        &self.event
     }
 }
 
@@ -160,6 +167,8 @@ impl Verified {
         }
         let event = fields.event(canonical)?;
 
+        let has_write_tag =
+            fields.tags.iter().filter_map(|tag| tag.first()).any(|name| name.0 == "w");
         let Fields { pubkey, created_at, kind, tags, content, sig, .. } = fields;
         let mut signed = Vec::with_capacity(json.len());
         serde_json::to_writer(&mut signed, &(0, pubkey, created_at, kind, tags, content))?;
@@ -171,7 +180,11 @@ impl Verified {
         XOnlyPublicKey::from_slice(&event.author)
             .and_then(|author| SECP256K1.verify_schnorr(&signature?, &digest, &author))
             .map_err(|_| Refusal::WrongSignature)?;
-        Ok(Self(event))
+        let envelope = match event.has_envelope_kind() {
+            true => Compact::admit(&event.json, has_write_tag)?.map(Arc::new),
+            false => None,
+        };
+        Ok(Self { event, envelope })
     }
 }
 
@@ -185,6 +198,10 @@ impl Event {
     pub fn entries(&self) -> usize {
         self.terms.len()
             + if let Class::Deletion(targets) = &self.class { targets.len() } else { 0 }
+    }
+
+    pub fn has_envelope_kind(&self) -> bool {
+        [folkmoot_feeds::KIND, folkmoot_feeds::EPHEMERAL_KIND].contains(&self.kind)
     }
 
     pub fn is_ephemeral(&self) -> bool {
@@ -221,7 +238,7 @@ impl Fields<'_> {
         terms.sort_unstable();
         terms.dedup();
         let position = Position::new(self.created_at, id);
-        Ok(Event { position, author, class: self.class(&author), terms, json })
+        Ok(Event { position, author, kind: self.kind, class: self.class(&author), terms, json })
     }
 
     fn tags(&self) -> impl Iterator<Item = (&str, &str)> {

@@ -101,7 +101,7 @@ fn information(config: &Config) -> String {
         "software": "folkmoot",
         "version": env!("CARGO_PKG_VERSION"),
         "supported_nips": [1, 9, 11, 77],
-        "supported_extensions": ["have"],
+        "supported_extensions": ["have", folkmoot_feeds::EXTENSION],
         "limitation": {
             "max_message_length": limits.max_message_bytes(),
             "max_event_bytes": limits.max_event_bytes,

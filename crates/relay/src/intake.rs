@@ -3,54 +3,73 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use crossbeam_channel::Sender;
+use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::error::Refusal;
 use crate::event::{Position, Verified, unix_now};
+use crate::feeds::Arrival;
 use crate::filter::Filter;
 use crate::limits::{MAX_QUEUED_BYTES, PENDING_PER_LOOK};
+use crate::mailbox::ReturnAddress;
 use crate::relay::Shared;
+use crate::writer::Submission;
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub enum Admission {
     /// To be delivered and acknowledged at once.
     Ephemeral,
-    /// To be delivered at once, and acknowledged by the writer.
-    New,
+    /// To be delivered at once, and acknowledged by the writer. An envelope has its place in the log.
+    New(Option<Arrival>),
     /// Only the store can tell. If the writer finds it new, it is delivered then, or refused if there was no room.
     Doubtful { room: Result<(), Refusal> },
 }
 
-/// Runs on a shard, so it never reads the store.
-pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusal> {
+/// Passes an event that is to be stored on to the writer. Runs on a shard, so it never reads the store.
+pub fn admit(
+    shared: &Shared,
+    event: &Arc<Verified>,
+    from: ReturnAddress,
+    to_writer: &Sender<Submission>,
+) -> Result<Admission, Refusal> {
     let limits = &shared.config.limits;
     limits.check_date(event.position.created_at(), unix_now())?;
-    if shared.mailboxes.iter().any(|mailbox| mailbox.event_bytes() > MAX_QUEUED_BYTES) {
+    if shared.mailboxes.iter().any(|mailbox| mailbox.event_bytes() > MAX_QUEUED_BYTES)
+        || shared.log.read().excess_bytes() > MAX_QUEUED_BYTES
+    {
         return Err(Refusal::Overloaded);
     }
     if event.is_ephemeral() {
+        if let Some(envelope) = &event.envelope {
+            let mut log = shared.log.write();
+            // Anyone who has seen it can publish it again, and a feed would carry every copy.
+            if log.find(&envelope.summary.id.short()).is_none() {
+                log.append(envelope);
+            }
+        }
         return Ok(Admission::Ephemeral);
     }
 
     let trouble = shared.storage_trouble.read().clone();
-    let mut pending = shared.pending.0.write();
+    let mut pending = shared.pending.lock();
     let wanted = pending.bytes + event.json.len();
     if wanted > MAX_QUEUED_BYTES {
         return Err(Refusal::Overloaded);
     }
     let full = limits.max_storage_bytes.is_some_and(|quota| pending.stored + wanted as u64 > quota);
     let room = trouble.or(full.then_some(Refusal::QuotaFull)).map_or(Ok(()), Err);
-    let admission = match shared.memory.seen.is_new(event) {
-        true => room.map(|()| Admission::New)?,
-        false => Admission::Doubtful { room },
-    };
-    // Under the lock, so that no event is new to two shards, or seen by a query in one place and not in the other.
+    let is_new = shared.memory.seen.is_new(event);
+    if is_new {
+        room.clone()?;
+    }
+    // All under the lock, so that no event is new to two shards, or seen by a query in one place and not in the other, and
+    // so that the writer gets envelopes in the order of their offsets.
     pending.bytes = wanted;
     shared.memory.expect(event);
-    if let Admission::New = admission {
-        pending.events.insert(event.position, event.clone());
-        shared.memory.learn(event);
-    }
+    let admission =
+        if is_new { pending.accept(shared, event) } else { Admission::Doubtful { room } };
+    let submission = Submission { from, event: event.clone(), admission: admission.clone() };
+    to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
     Ok(admission)
 }
 
@@ -59,7 +78,7 @@ pub fn admit(shared: &Shared, event: &Arc<Verified>) -> Result<Admission, Refusa
 pub struct Pending(RwLock<PendingEvents>);
 
 #[derive(Debug, Default)]
-struct PendingEvents {
+pub struct PendingEvents {
     events: BTreeMap<Position, Arc<Verified>>,
     /// Of all that is with the writer, the doubtful included.
     bytes: usize,
@@ -67,7 +86,25 @@ struct PendingEvents {
     stored: u64,
 }
 
+impl PendingEvents {
+    pub fn contains(&self, position: &Position) -> bool {
+        self.events.contains_key(position)
+    }
+
+    /// Makes an event that is known to be new visible to queries and feeds.
+    pub fn accept(&mut self, shared: &Shared, event: &Arc<Verified>) -> Admission {
+        self.events.insert(event.position, event.clone());
+        shared.memory.learn(event);
+        Admission::New(event.envelope.as_ref().map(|envelope| shared.log.write().append(envelope)))
+    }
+}
+
 impl Pending {
+    /// While this is held, no shard admits an event.
+    pub fn lock(&self) -> RwLockWriteGuard<'_, PendingEvents> {
+        self.0.write()
+    }
+
     pub fn get(&self, position: &Position) -> Option<Arc<Verified>> {
         self.0.read().events.get(position).cloned()
     }

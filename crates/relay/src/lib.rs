@@ -4,6 +4,7 @@
 //! reads it; `intake` verifies it and posts it to every shard's `mailbox` for delivery; the
 //! `writer` commits it to the `store` and only then has it acknowledged. A `reader` answers each
 //! `query` from the store, a slice at a time, unless the shard finds the answer in `memory`.
+//! Envelopes also go into the log of `feeds`, from which shards serve the extension of that name.
 //!
 //! ```
 //! use folkmoot_relay::{Config, Relay};
@@ -18,6 +19,7 @@
 mod config;
 mod error;
 mod event;
+mod feeds;
 mod filter;
 mod http;
 mod intake;

@@ -27,6 +27,8 @@ pub struct Limits {
     /// Live events waiting for a reader, beyond which it is dropped. Stored events never fill it,
     /// because they are read only as fast as the client takes them.
     pub max_backlog_bytes: usize,
+    /// The newest envelopes, from which feeds are served. The default holds half a minute at 3,000 a second.
+    pub feed_memory_bytes: usize,
     /// How far ahead an event may be dated, or it would stay on top of every listing.
     pub max_future: Duration,
     /// Events dated further back are deleted, and refused.
@@ -49,6 +51,7 @@ impl Limits {
         egress_mbit: None,
         connections_per_client: Some(256),
         max_backlog_bytes: 8 << 20,
+        feed_memory_bytes: 80 << 20,
         max_future: Duration::from_secs(900),
         retention: None,
         max_storage_bytes: None,
@@ -129,6 +132,12 @@ pub const PENDING_PER_LOOK: usize = 256;
 /// Stored events are fetched in slices of this size, and only for a connection with less unsent.
 /// It is how far a catch-up can delay a live event on the same connection.
 pub const SLICE_BYTES: usize = 128 << 10;
+
+/// A request of the feeds extension loads this much from the disk at a time, and no more until that has been written.
+pub const LOAD_BYTES: usize = 32 << 10;
+
+/// A connection's records are made for one write of about this size. Whatever is more urgent can overtake the rest.
+pub const MESSAGE_BYTES: usize = 16 << 10;
 
 /// Index entries that a query may visit before others get a turn: about 10 ms.
 pub const SLICE_ENTRIES: usize = 32_768;

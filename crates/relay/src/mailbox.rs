@@ -7,10 +7,11 @@ use mio::Waker;
 use mio::net::TcpStream;
 use parking_lot::Mutex;
 
+use crate::error::Refusal;
 use crate::event::Verified;
 use crate::listener::Seat;
 use crate::reader::Slice;
-use crate::shard::ConnectionKey;
+use crate::shard::{ConnectionKey, Errand};
 use crate::writer::Receipt;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,6 +27,7 @@ pub enum Letter {
     Event(Arc<Verified>),
     Receipt(ConnectionKey, Receipt),
     Slice(ConnectionKey, Slice),
+    Errand(ConnectionKey, Errand, Result<(), Refusal>),
     Stop,
 }
 

@@ -44,6 +44,7 @@ macro_rules! metrics {
 metrics! {
     gauge connections "Open connections."
     gauge subscriptions "Open subscriptions."
+    gauge feeds "Open feeds."
     gauge stored_bytes "Event JSON in the store."
     gauge refusing_events "1 while the disk is full or has failed."
     counter accepted_events "New events acknowledged."
@@ -55,6 +56,10 @@ metrics! {
     counter queries "Subscriptions that asked for stored events."
     counter queries_from_memory "Of those, the ones answered without the store."
     counter stored_results "Stored events and short ids sent."
+    counter feed_requests "Fetches, lists and syncs taken on."
+    counter feed_refusals "Feeds, fetches, lists and syncs refused."
+    counter feed_skips "Times that a feed skipped, and left its reader a gap to list."
+    counter feed_lookups "Addresses and write keys whose past was read from the disk."
     counter commits "Groups of events synced to disk."
     counter commit_microseconds "Time spent committing."
     counter storage_failures "Writes that failed."

@@ -47,7 +47,9 @@ fn upstream(complaint: impl ToString) -> MirrorError {
 /// Every event is verified. What was fetched before an error is kept.
 pub fn mirror(data: &Path, url: &str, limits: &Limits) -> Result<Imported, MirrorError> {
     let store = Store::open(data)?;
-    let mut mirror = Mirror { socket: connect(url)?, store, limits, imported: Imported::default() };
+    let socket = connect(url)?;
+    store.tables()?.begin_incarnation()?;
+    let mut mirror = Mirror { socket, store, limits, imported: Imported::default() };
     let mut windows = vec![limits.dates(unix_now())];
     while let Some(window) = windows.pop() {
         let (since, until) = (*window.start(), *window.end());

@@ -2,12 +2,19 @@
 
 use crossbeam_channel::Receiver;
 
-use crate::error::Refusal;
+use crate::error::{Error, Refusal};
 use crate::mailbox::{Letter, ReturnAddress};
 use crate::query::{Query, Reach, Reconciliation};
 use crate::relay::Shared;
 use crate::reply::Frames;
-use crate::shard::{SubscriptionKey, SyncKey};
+use crate::shard::{Errand, SubscriptionKey, SyncKey};
+
+/// What a reader is asked to do: for NIP-01 and NIP-77, or for the feeds extension.
+#[derive(Debug)]
+pub enum Order {
+    Task(Task),
+    Errand(Errand),
+}
 
 /// Work for one connection. It goes to a reader for one slice, and comes back.
 #[derive(Debug)]
@@ -23,19 +30,29 @@ pub struct Slice {
     pub finished: Result<bool, Refusal>,
 }
 
-pub fn run(shared: &Shared, tasks: &Receiver<(ReturnAddress, Task)>) {
-    for (from, mut task) in tasks {
-        let mut frames = Frames::default();
-        let finished = match &mut task {
-            Task::Query(_, query) => {
-                query.step(shared, Reach::Disk, &mut frames).map_err(|error| {
-                    tracing::warn!(%error, "a query failed");
-                    error.into()
-                })
+pub fn run(shared: &Shared, orders: &Receiver<(ReturnAddress, Order)>) {
+    for (from, order) in orders {
+        let letter = match order {
+            Order::Task(task) => Letter::Slice(from.connection, slice(shared, task)),
+            Order::Errand(mut errand) => {
+                let outcome = errand.run(shared).map_err(refusal);
+                Letter::Errand(from.connection, errand, outcome)
             }
-            Task::Sync(_, reconciliation) => reconciliation.step(shared, &mut frames),
         };
-        let slice = Slice { task, frames, finished };
-        shared.mailboxes[from.shard].post([Letter::Slice(from.connection, slice)]);
+        shared.mailboxes[from.shard].post([letter]);
     }
+}
+
+fn slice(shared: &Shared, mut task: Task) -> Slice {
+    let mut frames = Frames::default();
+    let finished = match &mut task {
+        Task::Query(_, query) => query.step(shared, Reach::Disk, &mut frames).map_err(refusal),
+        Task::Sync(_, reconciliation) => reconciliation.step(shared, &mut frames),
+    };
+    Slice { task, frames, finished }
+}
+
+fn refusal(error: Error) -> Refusal {
+    tracing::warn!(%error, "a query failed");
+    error.into()
 }

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::config::Config;
 use crate::error::{Error, Refusal};
+use crate::feeds::{Clock, Log};
 use crate::intake::Pending;
 use crate::limits::SLICE_BYTES;
 use crate::listener::{Clients, Listener};
@@ -20,7 +21,7 @@ use crate::metrics::Metrics;
 use crate::rate::Bucket;
 use crate::reader;
 use crate::shard::{self, Shard};
-use crate::store::Store;
+use crate::store::{Incarnations, Store};
 use crate::writer::Writer;
 
 /// What all of a relay's threads can see.
@@ -29,6 +30,9 @@ pub struct Shared {
     pub store: Store,
     pub pending: Pending,
     pub memory: Memory,
+    pub log: RwLock<Log>,
+    pub incarnations: Incarnations,
+    pub clock: Clock,
     /// Why no event can be stored for now.
     pub storage_trouble: RwLock<Option<Refusal>>,
     /// One for each shard.
@@ -51,6 +55,8 @@ impl Relay {
     pub fn start(config: Config) -> Result<Self, Error> {
         let store = Store::open(&config.data)?;
         let memory = Memory::new(Seen::load(&*store.tables()?)?);
+        let (incarnations, clock) = (store.tables()?.begin_incarnation()?, Clock::start());
+        let log = Log::new(incarnations.present().offset, config.limits.feed_memory_bytes, clock);
         let pending = Pending::default();
         pending.account(0, Some(store.tables()?.stored_bytes()));
         let (listener, stop_listening) = Listener::bind(config.listen)
@@ -72,6 +78,9 @@ impl Relay {
             store,
             pending,
             memory,
+            log: RwLock::new(log),
+            incarnations,
+            clock,
             storage_trouble: RwLock::default(),
             mailboxes,
             clients: Clients::default(),
@@ -84,7 +93,7 @@ impl Relay {
         // The writer and the readers stop when the last shard has dropped its senders.
         let (to_writer, submissions) = crossbeam_channel::unbounded();
         let (to_readers, tasks) = crossbeam_channel::unbounded();
-        relay.spawn("writer", move |shared| Writer::new(shared).run(&submissions))?;
+        relay.spawn("writer", move |shared| Writer::new(shared, submissions).run())?;
         for (index, poll) in polls.into_iter().enumerate() {
             let (tasks, to_writer, to_readers) =
                 (tasks.clone(), to_writer.clone(), to_readers.clone());

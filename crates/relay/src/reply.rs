@@ -29,6 +29,14 @@ impl Frames {
         }
     }
 
+    /// One message of the feeds extension.
+    pub fn binary(&mut self, records: &[u8]) {
+        let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() };
+        self.0.reserve(header.len(records.len() as u64) + records.len());
+        header.format(records.len() as u64, &mut self.0).expect("a Vec takes any write");
+        self.0.extend_from_slice(records);
+    }
+
     pub fn event(&mut self, name: &Name, json: &[u8]) {
         self.text([br#"["EVENT","#, name.json(), b",", json, b"]"]);
     }

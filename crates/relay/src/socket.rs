@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::CloseCode;
 use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
-use tungstenite::{Error, Message, Utf8Bytes};
+use tungstenite::{Bytes, Error, Message, Utf8Bytes};
 
 use crate::reply::Frames;
 
@@ -38,6 +38,7 @@ impl Write for Buffers<'_, '_> {
 #[derive(Debug)]
 pub enum Received {
     Text(Utf8Bytes),
+    Binary(Bytes),
     /// The input is used up.
     Nothing,
     /// The closing frame is in the output, and nothing may follow it.
@@ -78,7 +79,7 @@ impl WebSocket {
             }
             let (code, reason) = match result {
                 Ok(Message::Text(text)) => return Received::Text(text),
-                Ok(Message::Binary(_)) => (CloseCode::Unsupported, "Nostr messages are text"),
+                Ok(Message::Binary(records)) => return Received::Binary(records),
                 Ok(_) => continue,
                 Err(Error::Io(_)) => {
                     self.decoder.take_if(|_| self.unaccounted == 0);

@@ -62,6 +62,7 @@ impl Imported {
 /// counted and passed over.
 pub fn import(data: &Path, input: impl BufRead) -> Result<Imported, Error> {
     let store = Store::open(data)?;
+    store.tables()?.begin_incarnation()?;
     let mut imported = Imported::default();
     let mut lines = input.split(b'\n').zip(1_u64..).peekable();
     while lines.peek().is_some() {

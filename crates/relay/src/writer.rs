@@ -1,5 +1,6 @@
 //! The one thread that changes the store. It commits events in groups, and only then says OK.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -7,6 +8,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 
 use crate::error::{Error, Refusal};
 use crate::event::{Event, Id, Position, Verified, unix_now};
+use crate::feeds::Arrival;
 use crate::intake::Admission;
 use crate::mailbox::{Letter, ReturnAddress};
 use crate::relay::Shared;
@@ -27,6 +29,12 @@ pub struct Submission {
     pub admission: Admission,
 }
 
+impl Submission {
+    fn arrival(&self) -> Option<Arrival> {
+        if let Admission::New(arrival) = self.admission { arrival } else { None }
+    }
+}
+
 #[derive(Debug)]
 pub struct Receipt {
     pub id: Id,
@@ -36,6 +44,11 @@ pub struct Receipt {
 
 pub struct Writer<'a> {
     shared: &'a Shared,
+    submissions: Receiver<Submission>,
+    /// To be committed in this order, which for envelopes is that of their offsets.
+    queue: VecDeque<Submission>,
+    /// Envelopes that get an offset only if the store turns out not to have them.
+    doubtful: Vec<Submission>,
     /// Why the last write failed, until the store has been opened afresh.
     failure: Option<Refusal>,
     /// Every event before this second is gone, so sweeps need not wade through its tombstones.
@@ -46,9 +59,12 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(shared: &'a Shared) -> Self {
+    pub fn new(shared: &'a Shared, submissions: Receiver<Submission>) -> Self {
         Self {
             shared,
+            submissions,
+            queue: VecDeque::new(),
+            doubtful: vec![],
             failure: None,
             expired_before: 0,
             unsurveyed: Some(Term::FIRST_TAG),
@@ -56,20 +72,24 @@ impl<'a> Writer<'a> {
         }
     }
 
-    pub fn run(mut self, submissions: &Receiver<Submission>) {
+    pub fn run(mut self) {
         let mut last_lone = None;
         loop {
             if self.next_upkeep <= Instant::now() {
                 self.upkeep();
             }
-            let first = match submissions.recv_deadline(self.next_upkeep) {
-                Ok(first) => first,
-                Err(RecvTimeoutError::Timeout) => continue,
-                Err(RecvTimeoutError::Disconnected) => return,
-            };
+            if self.queue.is_empty() && self.doubtful.is_empty() {
+                match self.submissions.recv_deadline(self.next_upkeep) {
+                    Ok(first) => self.enqueue(first),
+                    Err(RecvTimeoutError::Timeout) => continue,
+                    Err(RecvTimeoutError::Disconnected) => return self.finish(),
+                }
+            }
             let started = Instant::now();
-            let rest = submissions.try_iter().take(MAX_EVENTS_PER_COMMIT - 1);
-            let group: Vec<_> = [first].into_iter().chain(rest).collect();
+            self.take_submissions();
+            self.number_doubtful();
+            let group: Vec<_> =
+                self.queue.drain(..self.queue.len().min(MAX_EVENTS_PER_COMMIT)).collect();
             self.save(&group);
             let lone = (group.len() == 1).then_some(group[0].from);
             // One client that waits for each OK before it sends again would only be slowed down.
@@ -77,6 +97,56 @@ impl<'a> Writer<'a> {
             if !in_lockstep && group.len() < MAX_EVENTS_PER_COMMIT {
                 std::thread::sleep(COMMIT_GAP.saturating_sub(started.elapsed()));
             }
+        }
+    }
+
+    fn enqueue(&mut self, submission: Submission) {
+        match (&submission.admission, &submission.event.envelope) {
+            (Admission::Doubtful { room: Ok(()) }, Some(_)) => self.doubtful.push(submission),
+            _ => self.queue.push_back(submission),
+        }
+    }
+
+    fn take_submissions(&mut self) {
+        while let Ok(submission) = self.submissions.try_recv() {
+            self.enqueue(submission);
+        }
+    }
+
+    /// Delivers the doubtful envelopes that are new, and queues them all behind every envelope with a lower offset.
+    fn number_doubtful(&mut self) {
+        if self.doubtful.is_empty() {
+            return;
+        }
+        let shared = self.shared;
+        let mut doubtful = std::mem::take(&mut self.doubtful);
+        let stored = |each: &Submission| shared.store.tables()?.contains(&each.event.position);
+        let stored = doubtful.iter().map(stored).collect::<Result<Vec<_>, _>>();
+        if self.failure.is_none() {
+            let stored = stored.map_err(|error| self.fail(error)).unwrap_or_default();
+            let mut pending = shared.pending.lock();
+            self.take_submissions();
+            let mut new = vec![];
+            for (submission, stored) in doubtful.iter_mut().zip(stored) {
+                if !stored && !pending.contains(&submission.event.position) {
+                    submission.admission = pending.accept(shared, &submission.event);
+                    new.push(submission.event.clone());
+                }
+            }
+            drop(pending);
+            for mailbox in &shared.mailboxes {
+                mailbox.post(new.iter().cloned().map(Letter::Event));
+            }
+        }
+        self.queue.extend(doubtful);
+    }
+
+    fn finish(&self) {
+        let head = self.shared.log.read().head();
+        if let Err(error) =
+            self.shared.store.tables().and_then(|tables| tables.end_incarnation(head))
+        {
+            tracing::warn!(%error, "cannot record the last offset");
         }
     }
 
@@ -93,15 +163,18 @@ impl<'a> Writer<'a> {
             committed.unwrap_or_else(|failure| (vec![Err(failure); group.len()], vec![]));
 
         self.account(group.iter().map(|submission| submission.event.json.len()).sum());
-        let Shared { pending, memory, .. } = self.shared;
+        let Shared { pending, memory, log, .. } = self.shared;
+        if let Some(last) = group.iter().rev().find_map(Submission::arrival) {
+            log.write().settle(last.offset);
+        }
         let mut undelivered = vec![];
         for (Submission { event, admission, .. }, verdict) in group.iter().zip(&verdicts) {
-            if let Admission::New = admission {
+            if let Admission::New(_) = admission {
                 pending.release(&event.position);
             }
             match (admission, verdict) {
-                (Admission::New, Ok(Outcome::New | Outcome::Duplicate)) => {}
-                (Admission::New, _) => memory.forget(event),
+                (Admission::New(_), Ok(Outcome::New | Outcome::Duplicate)) => {}
+                (Admission::New(_), _) => memory.forget(event),
                 // If it is pending, this copy has overtaken one that was delivered.
                 (_, Ok(Outcome::New)) if pending.get(&event.position).is_none() => {
                     memory.learn(event);
@@ -137,12 +210,12 @@ impl<'a> Writer<'a> {
         let started = Instant::now();
         let tables = self.shared.store.tables()?;
         let mut txn = Txn::new(&tables);
-        let verdicts = group.iter().map(|Submission { event, admission, .. }| match admission {
-            Admission::Doubtful { room: Err(full) } => Ok(match txn.judge(event)? {
+        let verdicts = group.iter().map(|submission| match &submission.admission {
+            Admission::Doubtful { room: Err(full) } => Ok(match txn.judge(&submission.event)? {
                 Ok(Outcome::New) => Err(full.clone()),
                 known => known,
             }),
-            _ => txn.add(event),
+            _ => txn.add_as(&submission.event, submission.arrival()),
         });
         let verdicts = verdicts.collect::<Result<_, _>>()?;
         let removed = txn.commit()?;

@@ -7,6 +7,7 @@ use mio::net::TcpStream;
 use slotmap::SlotMap;
 use tungstenite::protocol::frame::coding::CloseCode;
 
+use super::feeds::Agenda;
 use super::output::Output;
 use super::{ConnectionKey, Shard, SubscriptionKey, SyncKey};
 use crate::limits::Limits;
@@ -40,6 +41,8 @@ pub struct Connection {
     pub stream: TcpStream,
     pub phase: Phase,
     pub output: Output,
+    /// Present once it has used the feeds extension.
+    pub agenda: Option<Agenda>,
     /// Among its address's sockets, and once upgraded among its client's WebSockets.
     _socket_seat: Seat,
     pub seat: Option<Seat>,
@@ -66,6 +69,7 @@ impl Connection {
             stream,
             phase: Phase::Http(vec![]),
             output: Output::new(now),
+            agenda: None,
             _socket_seat: seat,
             seat: None,
             last_active: now,
@@ -116,6 +120,7 @@ impl Shard<'_> {
     }
 
     fn end_subscriptions(&mut self, key: ConnectionKey) {
+        self.end_feeds(key);
         for subscription in std::mem::take(&mut self.connections[key].subscriptions) {
             self.subscriptions.remove(subscription);
             self.shared.metrics.subscriptions.subtract(1);

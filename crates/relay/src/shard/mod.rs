@@ -5,6 +5,7 @@
 
 mod connection;
 mod deliver;
+mod feeds;
 mod output;
 mod serve;
 mod subscriptions;
@@ -23,6 +24,8 @@ use tungstenite::protocol::frame::coding::CloseCode;
 
 use self::connection::{Connection, Phase};
 use self::deliver::HaveTimers;
+pub use self::feeds::Errand;
+use self::feeds::Feeds;
 use self::output::Schedule;
 use self::subscriptions::Subscriptions;
 use crate::event::Verified;
@@ -30,7 +33,7 @@ use crate::http::{self, Answer};
 use crate::limits::{HANDSHAKE_TIMEOUT, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE};
 use crate::listener::Seat;
 use crate::mailbox::{Letter, ReturnAddress};
-use crate::reader::Task;
+use crate::reader::Order;
 use crate::relay::Shared;
 use crate::socket::{Received, WebSocket};
 use crate::writer::Submission;
@@ -55,9 +58,10 @@ pub struct Shard<'a> {
     shared: &'a Shared,
     poll: Poll,
     to_writer: Sender<Submission>,
-    to_readers: Sender<(ReturnAddress, Task)>,
+    to_readers: Sender<(ReturnAddress, Order)>,
     connections: SlotMap<ConnectionKey, Connection>,
     subscriptions: Subscriptions,
+    feeds: Feeds,
     /// Connections that may have something to read, in the order of their turns.
     readable: VecDeque<ConnectionKey>,
     /// Published here, and not yet passed to the other shards.
@@ -75,7 +79,7 @@ impl<'a> Shard<'a> {
         shared: &'a Shared,
         poll: Poll,
         to_writer: Sender<Submission>,
-        to_readers: Sender<(ReturnAddress, Task)>,
+        to_readers: Sender<(ReturnAddress, Order)>,
     ) -> Self {
         let now = Instant::now();
         Self {
@@ -86,6 +90,7 @@ impl<'a> Shard<'a> {
             to_readers,
             connections: SlotMap::with_key(),
             subscriptions: Subscriptions::default(),
+            feeds: Feeds::new(shared.log.read().head()),
             readable: VecDeque::new(),
             published: vec![],
             schedule: Schedule::new(&shared.config, now),
@@ -119,18 +124,26 @@ impl<'a> Shard<'a> {
             // Under overload the turns lengthen, so that each write carries more and reading keeps up.
             self.read_turn(&mut buffer, READING_TURN.max(2 * writing));
             self.open_mail();
+            self.follow_log();
+            self.tick();
             self.announce_due();
             if self.next_sweep <= self.now {
                 self.sweep();
             }
             self.write_turn();
+            self.report_tally();
             writing = self.now.elapsed();
         }
     }
 
     fn next_deadline(&self) -> Instant {
         let reading = (!self.readable.is_empty()).then_some(self.now);
-        let deadlines = [reading, self.schedule.deadline(self.now), self.have_timers.deadline()];
+        let deadlines = [
+            reading,
+            self.schedule.deadline(self.now),
+            self.have_timers.deadline(),
+            self.next_tick(),
+        ];
         deadlines.into_iter().flatten().fold(self.next_sweep, Instant::min)
     }
 
@@ -209,6 +222,7 @@ impl<'a> Shard<'a> {
                     match socket.receive(&mut input, &mut connection.output.queue.frames, max_bytes)
                     {
                         Received::Text(text) => self.serve(key, &text),
+                        Received::Binary(records) => self.serve_records(key, &records),
                         Received::Nothing => return,
                         Received::Closed => return self.begin_closing(key),
                     }
@@ -246,6 +260,7 @@ impl<'a> Shard<'a> {
                 Letter::Event(event) => self.deliver(&event),
                 Letter::Receipt(key, receipt) => self.acknowledge(key, &receipt),
                 Letter::Slice(key, slice) => self.take_slice(key, slice),
+                Letter::Errand(key, errand, outcome) => self.take_errand(key, errand, outcome),
                 Letter::Stop => {
                     self.stop_by = Some(self.now + SHUTDOWN_GRACE);
                     self.next_sweep = self.now;

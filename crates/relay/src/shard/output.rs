@@ -11,7 +11,7 @@ use super::connection::Phase;
 use super::unsent::Unsent;
 use super::{ConnectionKey, Shard};
 use crate::config::Config;
-use crate::limits::{SLICE_BYTES, STALL_TIMEOUT};
+use crate::limits::{MESSAGE_BYTES, SLICE_BYTES, STALL_TIMEOUT};
 
 /// Under an egress limit, connections take turns of this many bytes.
 const THROTTLED_WRITE_BYTES: usize = 16 << 10;
@@ -125,6 +125,14 @@ impl Schedule {
         }
     }
 
+    /// The connection may have records to make.
+    pub fn offer(&mut self, key: ConnectionKey, output: &mut Output) {
+        if matches!(output.wait, Wait::Nothing | Wait::Tick) {
+            output.wait = Wait::EndOfTurn;
+            self.at_end_of_turn.push(key);
+        }
+    }
+
     pub fn unblock(&mut self, key: ConnectionKey, output: &mut Output) {
         if output.wait == Wait::Socket {
             output.wait = Wait::EndOfTurn;
@@ -173,7 +181,8 @@ impl Shard<'_> {
         while let Some(&key) = self.schedule.throttled.front() {
             let unsent =
                 self.connections.get(key).map_or(0, |connection| connection.output.unsent());
-            let wanted = unsent.min(THROTTLED_WRITE_BYTES);
+            let records = if self.has_records(key) { MESSAGE_BYTES } else { 0 };
+            let wanted = (unsent + records).min(THROTTLED_WRITE_BYTES);
             let allowed = egress.lock().take(wanted, self.now);
             if allowed < wanted {
                 return egress.lock().give_back(allowed);
@@ -187,23 +196,27 @@ impl Shard<'_> {
     /// Makes one system call, and returns how many bytes it took.
     fn write(&mut self, key: ConnectionKey, most: usize) -> usize {
         self.announce_early(key);
-        let Some(connection) = self.connections.get_mut(key) else { return 0 };
+        let Some(connection) = self.connections.get(key) else { return 0 };
+        self.make_records(key, most.min(MESSAGE_BYTES).saturating_sub(connection.output.unsent()));
+        let has_records = self.has_records(key);
+        let connection = &mut self.connections[key];
         let output = &mut connection.output;
         let Ok((offered, written)) = output.queue.write(&mut connection.stream, most) else {
             self.remove(key);
             return 0;
         };
-        self.shared.metrics.socket_writes.add(1);
+        self.shared.metrics.socket_writes.add((offered > 0).into());
         self.shared.metrics.sent_bytes.add(written);
         if written > 0 {
             output.last_write = self.now;
         }
+        let has_more = output.unsent() > 0 || has_records;
         output.wait = if written < offered {
             Wait::Socket
-        } else if output.unsent() > 0 && self.shared.egress.is_none() {
+        } else if has_more && self.shared.egress.is_none() {
             self.schedule.at_end_of_turn.push(key);
             Wait::EndOfTurn
-        } else if output.unsent() > 0 {
+        } else if has_more {
             self.schedule.throttled.push_back(key);
             Wait::Egress
         } else {

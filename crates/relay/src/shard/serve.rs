@@ -15,11 +15,11 @@ use crate::limits::{
 };
 use crate::mailbox::ReturnAddress;
 use crate::query::{Query, Reach, Reconciliation};
-use crate::reader::{Slice, Task};
+use crate::reader::{Order, Slice, Task};
 use crate::reply::Frames;
 use crate::request::{Name, Request, sync_message};
 use crate::store::{Outcome, Verdict};
-use crate::writer::{Receipt, Submission};
+use crate::writer::Receipt;
 
 impl Shard<'_> {
     pub(super) fn serve(&mut self, key: ConnectionKey, text: &str) {
@@ -73,14 +73,12 @@ impl Shard<'_> {
         if let Some(bucket) = &mut connection.event_allowance {
             bucket.charge(event.entries() / ENTRIES_PER_EVENT);
         }
-        let admission = admit(self.shared, &event)?;
+        let from = ReturnAddress { shard: self.index, connection: key };
+        let admission = admit(self.shared, &event, from, &self.to_writer)?;
         let is_new = !matches!(admission, Admission::Doubtful { .. });
         if let Admission::Ephemeral = admission {
             self.say_ok(key, &event.position.id, &Ok(Outcome::New));
         } else {
-            let from = ReturnAddress { shard: self.index, connection: key };
-            let submission = Submission { from, event: event.clone(), admission };
-            self.to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
             connection.unacknowledged += event.json.len();
         }
         if is_new {
@@ -111,7 +109,10 @@ impl Shard<'_> {
         match verdict {
             Ok(Outcome::New) => metrics.accepted_events.add(1),
             Ok(_) => metrics.duplicate_events.add(1),
-            Err(_) => metrics.refused_events.add(1),
+            Err(why) => {
+                tracing::debug!(connection = ?key, %why, "refusing an event");
+                metrics.refused_events.add(1);
+            }
         }
         self.frames(key).ok(id, verdict);
     }
@@ -245,7 +246,7 @@ impl Shard<'_> {
             && let Some(task) = connection.tasks.pop_front()
         {
             let from = ReturnAddress { shard: self.index, connection: key };
-            connection.task_is_out = self.to_readers.send((from, task)).is_ok();
+            connection.task_is_out = self.to_readers.send((from, Order::Task(task))).is_ok();
         }
     }
 

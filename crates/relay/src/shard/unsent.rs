@@ -41,7 +41,9 @@ impl Unsent {
 
     /// Offers up to `most` bytes in one call, and gives how many it offered and how many were taken.
     pub fn write(&mut self, socket: &mut impl Write, most: usize) -> io::Result<(usize, usize)> {
-        let (offered, result) = if self.large.is_empty() {
+        let (offered, result) = if most.min(self.len()) == 0 {
+            (0, Ok(0))
+        } else if self.large.is_empty() {
             let bytes = &self.frames.0[self.written.0..][..most.min(self.len())];
             (bytes.len(), socket.write(bytes))
         } else {

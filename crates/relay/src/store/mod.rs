@@ -1,11 +1,14 @@
-//! Events on disk, in three tables of an LSM tree (journal/relay-storage-engine.md).
+//! Events on disk, in four tables of an LSM tree (journal/relay-storage-engine.md).
 //!
 //! | Table    | Key               | Value                                                 |
 //! | -------- | ----------------- | ----------------------------------------------------- |
 //! | `events` | position          | canonical JSON                                        |
 //! | `index`  | term, position    | for a tag, the event's terms of other fields, if few  |
 //! | `marks`  | see [`txn::Mark`] | what is replaced or deleted, and the bytes stored     |
+//!
+//! The fourth, [`arrivals`], lists envelopes for the feeds extension.
 
+mod arrivals;
 mod scan;
 mod txn;
 
@@ -17,6 +20,7 @@ use fjall::config::{FilterPolicy, PartitioningPolicy};
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
+pub use self::arrivals::Incarnations;
 pub use self::scan::Scan;
 pub use self::txn::{Outcome, Txn, Verdict};
 use crate::error::Error;
@@ -76,6 +80,7 @@ impl Store {
 pub struct Tables {
     pub(crate) events: Keyspace,
     index: Keyspace,
+    arrivals: Keyspace,
     pub(crate) marks: Keyspace,
     database: Database,
     stored_bytes: AtomicU64,
@@ -108,6 +113,8 @@ impl Tables {
             // Only ever read by range, which a Bloom filter cannot help.
             index: database
                 .keyspace("index", || options().filter_policy(FilterPolicy::disabled()))?,
+            arrivals: database
+                .keyspace("arrivals", || options().filter_policy(FilterPolicy::disabled()))?,
             marks: database.keyspace("marks", options)?,
             database,
             stored_bytes: AtomicU64::new(0),
@@ -119,7 +126,7 @@ impl Tables {
     /// Does what the engine's worker is too busy for. Every commit to a full memtable queues another request to it, and
     /// once that queue is full the worker can block on it for ever, and flush nothing more.
     fn seal_full_memtables(&self) -> Result<(), Error> {
-        for table in [&self.events, &self.index, &self.marks] {
+        for table in [&self.events, &self.index, &self.arrivals, &self.marks] {
             if table.tree.active_memtable().size() > MEMTABLE_BYTES {
                 table.rotate_memtable()?;
             }
@@ -130,6 +137,10 @@ impl Tables {
     /// Of event JSON.
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn contains(&self, position: &Position) -> Result<bool, Error> {
+        Ok(self.events.contains_key(position.to_bytes())?)
     }
 
     pub fn json(&self, position: &Position) -> Result<Option<Slice>, Error> {

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use fjall::{PersistMode, Slice};
 
 use super::{Tables, all_positions, index_key};
 use crate::error::{Error, Refusal};
 use crate::event::{Author, Class, Event, Id, Position, Slot, Target, Verified, short};
+use crate::feeds::{Arrival, Clock, Compact};
 use crate::term::{Field, Term};
 
 /// An index entry repeats at most this many terms, or an event's entries would grow quadratically.
@@ -75,11 +77,14 @@ pub struct Txn<'a> {
     events: BTreeMap<Position, Change<'a>>,
     marks: BTreeMap<Vec<u8>, Option<Position>>,
     added_bytes: i64,
+    /// In the order of their offsets.
+    arrivals: Vec<(&'a Compact, Arrival)>,
 }
 
 impl<'a> Txn<'a> {
     pub fn new(tables: &'a Tables) -> Self {
-        Self { tables, events: BTreeMap::new(), marks: BTreeMap::new(), added_bytes: 0 }
+        let (events, marks) = Default::default();
+        Self { tables, events, marks, added_bytes: 0, arrivals: vec![] }
     }
 
     /// What `add` would answer.
@@ -87,13 +92,13 @@ impl<'a> Txn<'a> {
         let position = &event.position;
         let stored = match self.events.get(position) {
             Some(change) => matches!(change, Change::Put(_)),
-            None => self.tables.events.contains_key(position.to_bytes())?,
+            None => self.tables.contains(position)?,
         };
         if stored {
             return Ok(Ok(Outcome::Duplicate));
         }
-        let deletable = !matches!(event.class, Class::Deletion(_));
-        if deletable && self.mark(&Mark::Deleted(&position.id, &event.author))?.is_some() {
+        if is_deletable(event) && self.mark(&Mark::Deleted(&position.id, &event.author))?.is_some()
+        {
             return Ok(Err(Refusal::Deleted));
         }
         if let Class::Replaceable(slot) = &event.class {
@@ -108,14 +113,33 @@ impl<'a> Txn<'a> {
         Ok(Ok(Outcome::New))
     }
 
+    /// For a relay that is not running. An envelope gets the next offset.
     pub fn add(&mut self, event: &'a Verified) -> Result<Verdict, Error> {
+        let offset = match self.arrivals.last() {
+            Some((_, last)) => last.offset + 1,
+            None => self.tables.next_offset()?,
+        };
+        self.add_as(event, Some(Arrival { offset, at: Clock::start().at(Instant::now()) }))
+    }
+
+    /// An envelope that is new needs its `arrival`, and must be added in the order of offsets.
+    pub fn add_as(
+        &mut self,
+        event: &'a Verified,
+        arrival: Option<Arrival>,
+    ) -> Result<Verdict, Error> {
         let verdict = self.judge(event)?;
         if verdict != Ok(Outcome::New) {
             return Ok(verdict);
         }
         match &event.class {
             Class::Ephemeral => return Ok(verdict),
-            Class::Regular => {}
+            Class::Regular => match (&event.envelope, arrival) {
+                (Some(envelope), Some(arrival)) => self.arrivals.push((envelope, arrival)),
+                // It was taken for a copy of one that has since failed to be stored. Its publisher will try again.
+                (Some(_), None) => return Ok(Err(Refusal::StorageFailed)),
+                (None, _) => {}
+            },
             Class::Replaceable(slot) => {
                 if let Some(held) = self.holder(slot)? {
                     self.remove(held)?;
@@ -137,9 +161,9 @@ impl<'a> Txn<'a> {
             self.marks.insert(mark.key(), Some(request.position));
         }
         let victim = match target {
-            Target::Event(id) => self.find(id)?.filter(|event| {
-                event.author == request.author && !matches!(event.class, Class::Deletion(_))
-            }),
+            Target::Event(id) => {
+                self.find(id)?.filter(|event| event.author == request.author && is_deletable(event))
+            }
             Target::Slot(slot) => self
                 .holder(slot)?
                 .filter(|event| event.position.created_at() <= request.position.created_at()),
@@ -212,13 +236,18 @@ impl<'a> Txn<'a> {
             return Ok(vec![]);
         }
         self.tables.seal_full_memtables()?;
-        let Tables { events, index, marks, database, stored_bytes } = self.tables;
+        let Tables { events, index, marks, database, stored_bytes, .. } = self.tables;
         let mut batch = database.batch().durability(Some(PersistMode::SyncData));
         let mut postings = vec![];
         for (position, change) in &self.events {
             match change {
                 Change::Put(event) => batch.insert(events, position.to_bytes(), &event.json[..]),
                 Change::Remove(_) => batch.remove(events, position.to_bytes()),
+            }
+            if let Change::Remove(event) = change
+                && let Some(envelope) = Compact::from_stored(&event.json)
+            {
+                self.tables.remove_arrival(&mut batch, &envelope)?;
             }
             postings.extend(change.event().terms.iter().map(|&term| (term, position, change)));
         }
@@ -230,6 +259,12 @@ impl<'a> Txn<'a> {
                 Change::Put(event) => batch.insert(index, key, index_value(term, event)),
                 Change::Remove(_) => batch.remove(index, key),
             }
+        }
+        for &(envelope, arrival) in &self.arrivals {
+            self.tables.put_arrival(&mut batch, envelope, arrival);
+        }
+        if let Some((_, last)) = self.arrivals.last() {
+            self.tables.put_next_offset(&mut batch, last.offset + 1);
         }
         for (key, value) in self.marks {
             match value {
@@ -244,6 +279,10 @@ impl<'a> Txn<'a> {
         let removed = |change| if let Change::Remove(event) = change { Some(event) } else { None };
         Ok(self.events.into_values().filter_map(removed).collect())
     }
+}
+
+fn is_deletable(event: &Event) -> bool {
+    !matches!(event.class, Class::Deletion(_))
 }
 
 /// What a filter that looks up `term` could also ask about. Empty means "load the event".

@@ -1,10 +1,14 @@
 //! The relay as its clients see it, over real sockets and a real database.
 
 mod client;
+mod feed_client;
+mod feeds;
+mod feeds_fuzz;
 mod fuzz;
 mod have;
 mod limits;
 mod nips;
+mod positions;
 mod transfer;
 
 use std::num::NonZeroUsize;
@@ -13,6 +17,7 @@ use folkmoot_relay::{Config, Limits, Relay};
 use tempfile::TempDir;
 
 use crate::client::Client;
+use crate::feed_client::Reader;
 
 /// A relay with two shards, so that neighbouring connections are on different ones.
 struct Fixture {
@@ -44,6 +49,14 @@ impl Fixture {
 
     fn connect(&self) -> Client {
         Client::connect(&self.relay.url())
+    }
+
+    fn url(&self) -> String {
+        self.relay.url()
+    }
+
+    fn reader(&self) -> Reader {
+        Reader::connect(&self.relay.url())
     }
 
     fn metric(&self, name: &str) -> u64 {

@@ -102,7 +102,7 @@ fn the_information_document_has_a_date_and_is_open_to_browsers() {
     assert!(headers.contains("Access-Control-Allow-Origin: *"));
     assert!(headers.contains("Access-Control-Expose-Headers: Date"));
     let document: Value = serde_json::from_str(body).unwrap();
-    assert_eq!(document["supported_extensions"], json!(["have"]));
+    assert_eq!(document["supported_extensions"], json!(["have", "feeds"]));
     assert_eq!(document["limitation"]["max_limit"], 100);
     assert_eq!(document["limitation"]["max_have_limit"], 1_000);
 
@@ -170,7 +170,7 @@ fn a_message_may_come_in_fragments_a_byte_at_a_time_around_a_ping() {
 fn a_breach_of_websocket_closes_the_connection_with_its_code() {
     let fixture = Fixture::new();
     let cases = [
-        (Message::binary("[]"), CloseCode::Unsupported),
+        (Message::binary("[]"), CloseCode::Invalid),
         (Message::text("x".repeat(300_000)), CloseCode::Size),
     ];
     for (message, code) in cases {

@@ -1,0 +1,177 @@
+//! Envelopes in the binary form of the extension. Each is encoded once, and copied for every reader.
+
+use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
+use folkmoot_feeds::{
+    Address, Envelope, Form, Key, NostrId, Reply, ShortId, Signature, encode, encode_event,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Millis;
+use crate::error::Refusal;
+use crate::event::Position;
+
+/// An optional field that is left out.
+const ABSENT: u8 = 0;
+/// The sizes of two optional fields when they are present.
+const KEY_BYTES: usize = 1 + size_of::<Key>();
+const SIGNATURE_BYTES: usize = 1 + size_of::<Signature>();
+
+/// When the relay accepted an envelope, and as which in order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub offset: u64,
+    pub at: Millis,
+}
+
+/// All that a filter or a form asks of an envelope, apart from its addresses.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Summary {
+    pub id: NostrId,
+    pub author: Key,
+    pub created_at: u64,
+    pub write_key: Option<Key>,
+    pub content_bytes: usize,
+}
+
+impl Summary {
+    pub fn position(&self) -> Position {
+        Position::new(self.created_at, self.id.0)
+    }
+
+    pub fn goes_whole(&self, form: Form) -> bool {
+        self.content_bytes < form.whole_below as usize
+    }
+}
+
+#[derive(Debug)]
+pub struct Compact {
+    pub summary: Summary,
+    pub ephemeral: bool,
+    /// Sorted and distinct.
+    pub addresses: Box<[Address]>,
+    /// With the write key and the signature.
+    encoded: Box<[u8]>,
+    /// Where the write key is in `encoded`.
+    key_at: Option<usize>,
+}
+
+impl Compact {
+    /// Reads an event of one of the two kinds. Gives `None` if it is no envelope, and so only an ordinary event.
+    pub fn admit(json: &[u8], has_write_tag: bool) -> Result<Option<Self>, Refusal> {
+        let Some((id, envelope)) = parse(json) else {
+            return if has_write_tag { Err(Refusal::WrongWriteProof) } else { Ok(None) };
+        };
+        if let Some(proof) = &envelope.write {
+            if envelope.addresses.len() > MAX_ADDRESSES_WITH_WRITE_KEY {
+                let what = "addresses with a write key";
+                return Err(Refusal::TooMany(what, MAX_ADDRESSES_WITH_WRITE_KEY));
+            }
+            if !proof.allows(envelope.author) {
+                return Err(Refusal::WrongWriteProof);
+            }
+        }
+        Ok(Some(Self::new(id, envelope)))
+    }
+
+    /// Reads an event back from the store, which only ever took admitted ones.
+    pub fn from_stored(json: &[u8]) -> Option<Self> {
+        parse(json).map(|(id, envelope)| Self::new(id, envelope))
+    }
+
+    fn new(id: NostrId, envelope: Envelope) -> Self {
+        let Envelope { ephemeral, author, created_at, .. } = envelope;
+        let mut encoded = vec![];
+        // The key comes after these fields and the flag that says that there is a proof.
+        encode(&(ephemeral, author, created_at, &envelope.addresses, true), &mut encoded);
+        let key_at = envelope.write.map(|_| encoded.len());
+        encoded.clear();
+        encode(&envelope, &mut encoded);
+
+        let (write_key, content_bytes) = (envelope.write_key(), envelope.content.len());
+        let mut addresses = envelope.addresses;
+        addresses.sort_unstable();
+        addresses.dedup();
+        Self {
+            summary: Summary { id, author, created_at, write_key, content_bytes },
+            ephemeral,
+            addresses: addresses.into(),
+            encoded: encoded.as_slice().into(),
+            key_at,
+        }
+    }
+
+    pub fn encoded_bytes(&self) -> usize {
+        self.encoded.len()
+    }
+}
+
+fn parse(json: &[u8]) -> Option<(NostrId, Envelope)> {
+    Envelope::from_json(str::from_utf8(json).ok()?).ok()
+}
+
+/// Builds a message. Ids that follow each other share one record.
+#[derive(Debug, Default)]
+pub struct Records {
+    bytes: Vec<u8>,
+    ids: Vec<ShortId>,
+    /// The feed or request that `ids` are for.
+    ids_for: u32,
+}
+
+impl Records {
+    pub fn len(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.ids[..])
+    }
+
+    pub fn id(&mut self, number: u32, id: ShortId) {
+        if number != self.ids_for {
+            self.end_ids();
+        }
+        self.ids_for = number;
+        self.ids.push(id);
+    }
+
+    pub fn event(&mut self, number: u32, envelope: &Compact, with_key: bool, with_signature: bool) {
+        self.end_ids();
+        let all = &*envelope.encoded;
+        let end = if with_signature { all.len() } else { all.len() - SIGNATURE_BYTES };
+        match envelope.key_at.filter(|_| !with_key) {
+            None => encode_event(number, &all[..end], &mut self.bytes),
+            Some(key_at) => {
+                encode_event(number, &all[..key_at], &mut self.bytes);
+                self.bytes.push(ABSENT);
+                self.bytes.extend_from_slice(&all[key_at + KEY_BYTES..end]);
+            }
+        }
+        if !with_signature {
+            self.bytes.push(ABSENT);
+        }
+    }
+
+    pub fn reply(&mut self, reply: &Reply) {
+        self.end_ids();
+        encode(reply, &mut self.bytes);
+    }
+
+    pub fn bytes(&mut self) -> &[u8] {
+        self.end_ids();
+        &self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ids.clear();
+    }
+
+    fn end_ids(&mut self) {
+        if self.ids.is_empty() {
+            return;
+        }
+        let reply = Reply::Ids { number: self.ids_for, ids: std::mem::take(&mut self.ids) };
+        encode(&reply, &mut self.bytes);
+        if let Reply::Ids { mut ids, .. } = reply {
+            ids.clear();
+            self.ids = ids;
+        }
+    }
+}

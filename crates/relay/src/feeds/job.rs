@@ -1,0 +1,146 @@
+//! Answers one FETCH or LIST. A shard does what memory allows, and hands the job to a reader thread for the rest.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use folkmoot_feeds::{Cursor, Form, Range, Reply, ShortId};
+
+use super::page::Page;
+use super::{Compact, Records, Selector, Summary};
+use crate::error::Error;
+use crate::event::Position;
+use crate::limits::LOAD_BYTES;
+use crate::relay::Shared;
+
+#[derive(Debug)]
+enum Item {
+    Id(ShortId),
+    /// To be sent whole. A list knows where it is stored, and a fetch does not.
+    Wanted(ShortId, Option<Position>),
+    Loaded(Arc<Compact>),
+}
+
+/// What a job needs in order to go on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Needs {
+    Room,
+    Disk,
+    Nothing,
+}
+
+#[derive(Debug)]
+pub struct Job {
+    number: u32,
+    form: Form,
+    /// A list's page, until it has been found.
+    page: Option<Box<Page>>,
+    items: VecDeque<Item>,
+    rest: Option<Cursor>,
+}
+
+impl Job {
+    pub fn fetch(number: u32, signatures: bool, mut ids: Vec<ShortId>) -> Self {
+        let mut seen = foldhash::HashSet::default();
+        ids.retain(|id| seen.insert(*id));
+        let items = ids.into_iter().map(|id| Item::Wanted(id, None)).collect();
+        let form = Form { whole_below: u32::MAX, signatures };
+        Self { number, form, page: None, items, rest: None }
+    }
+
+    pub fn list(number: u32, form: Form, selector: Selector, range: Range, limit: usize) -> Self {
+        let page = Some(Box::new(Page::new(selector, range, limit)));
+        Self { number, form, page, items: VecDeque::new(), rest: None }
+    }
+
+    /// Writes records until `records` holds `room` bytes. Never reads the disk.
+    pub fn send(&mut self, shared: &Shared, room: usize, records: &mut Records) -> Needs {
+        let log = shared.log.read();
+        if let Some(page) = &mut self.page
+            && page.selector.conditions.pasts().all(|past| past.is_known())
+        {
+            page.search_memory(&log);
+        }
+        if !self.take_page() {
+            return Needs::Disk;
+        }
+        while let Some(item) = self.items.front() {
+            if records.len() >= room {
+                return Needs::Room;
+            }
+            let whole = match item {
+                Item::Id(id) => {
+                    records.id(self.number, *id);
+                    None
+                }
+                Item::Loaded(envelope) => Some(envelope),
+                Item::Wanted(id, _) => match log.find(id) {
+                    None => return Needs::Disk,
+                    found => found.filter(|envelope| !envelope.ephemeral),
+                },
+            };
+            if let Some(envelope) = whole {
+                records.event(self.number, envelope, true, self.form.signatures);
+            }
+            shared.metrics.stored_results.add(1);
+            self.items.pop_front();
+        }
+        records.reply(&Reply::End { request: self.number, rest: self.rest });
+        Needs::Nothing
+    }
+
+    /// Turns a page that is complete into items. Returns false while the page is not.
+    fn take_page(&mut self) -> bool {
+        if let Some(page) = self.page.take_if(|page| page.is_complete()) {
+            let item = |envelope: &Summary| match envelope.goes_whole(self.form) {
+                true => Item::Wanted(envelope.id.short(), Some(envelope.position())),
+                false => Item::Id(envelope.id.short()),
+            };
+            self.items = page.found().map(item).collect();
+            self.rest = page.rest();
+        }
+        self.page.is_none()
+    }
+
+    /// Does a few milliseconds of the work that needs the disk.
+    pub fn read_disk(&mut self, shared: &Shared) -> Result<(), Error> {
+        if let Some(page) = &mut self.page {
+            page.selector.conditions.pasts().try_for_each(|past| past.look_up(shared))?;
+            page.search_memory(&shared.log.read());
+            page.search_disk(&*shared.store.tables()?)?;
+        }
+        if !self.take_page() {
+            return Ok(());
+        }
+        let (mut index, mut loaded) = (0, 0);
+        while let Some(item) = self.items.get_mut(index).filter(|_| loaded < LOAD_BYTES) {
+            if let Item::Wanted(id, position) = *item {
+                let Some(envelope) = load(shared, &id, position)? else {
+                    self.items.remove(index);
+                    continue;
+                };
+                loaded += envelope.encoded_bytes();
+                *item = Item::Loaded(envelope);
+            }
+            index += 1;
+        }
+        Ok(())
+    }
+}
+
+fn load(
+    shared: &Shared,
+    id: &ShortId,
+    position: Option<Position>,
+) -> Result<Option<Arc<Compact>>, Error> {
+    // Memory comes first, because envelopes move from there to the disk.
+    if let Some(envelope) = shared.log.read().find(id).filter(|envelope| !envelope.ephemeral) {
+        return Ok(Some(envelope.clone()));
+    }
+    let tables = shared.store.tables()?;
+    let position = match position {
+        Some(position) => Some(position),
+        None => tables.position_of(id)?,
+    };
+    let json = position.map(|position| tables.json(&position)).transpose()?.flatten();
+    Ok(json.and_then(|json| Compact::from_stored(&json)).map(Arc::new))
+}

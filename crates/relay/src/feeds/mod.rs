@@ -1,0 +1,18 @@
+//! The parts of the feeds extension (docs/feeds.md) that all threads share. Each shard's own part is `shard::feeds`.
+//!
+//! Every accepted envelope gets an offset in the [`Log`], which keeps the newest in memory. A feed is an offset in that
+//! log and a [`Selector`]. What the log has dropped is on disk, and only a [`Job`] reads it there.
+
+mod compact;
+mod job;
+mod log;
+mod page;
+mod past;
+mod selector;
+
+pub use self::compact::{Arrival, Compact, Records, Summary};
+pub use self::job::{Job, Needs};
+pub use self::log::{Clock, Direction, Entry, Log, Millis};
+pub use self::page::SortKey;
+pub use self::past::{Past, Topic};
+pub use self::selector::{Conditions, Selector};

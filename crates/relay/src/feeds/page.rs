@@ -1,0 +1,177 @@
+//! Finds one page of a list, in memory and on disk, in steps of bounded work.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use folkmoot_feeds::{Cursor, DateCursor, Range, ShortId};
+
+use super::{Arrival, Direction, Log, Selector, Summary};
+use crate::error::Error;
+use crate::limits::SLICE_ENTRIES;
+use crate::store::Tables;
+
+/// Starting on an address takes about as long as visiting this many entries.
+const SEEK_COST: usize = 32;
+/// However many addresses share a page's work, each may visit this many entries.
+const LEAST_VISITS: usize = 64;
+
+/// An envelope's place in one of the two orders of a list. Earlier places compare as less.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SortKey {
+    Offset { inverted: u64 },
+    Date { inverted: u64, id: ShortId },
+}
+
+impl SortKey {
+    pub fn offset(offset: u64) -> Self {
+        Self::Offset { inverted: !offset }
+    }
+
+    pub fn date(created_at: u64, id: ShortId) -> Self {
+        Self::Date { inverted: !created_at, id }
+    }
+
+    /// An envelope's place in the same order as this key.
+    fn of(self, envelope: &Summary, arrival: Arrival) -> Self {
+        match self {
+            Self::Offset { .. } => Self::offset(arrival.offset),
+            Self::Date { .. } => Self::date(envelope.created_at, envelope.id.short()),
+        }
+    }
+
+    fn cursor(self) -> Cursor {
+        match self {
+            Self::Offset { inverted } => Cursor::Offset(!inverted),
+            Self::Date { inverted, id } => Cursor::Date(DateCursor { created_at: !inverted, id }),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Memory,
+    Disk { walked_addresses: usize },
+}
+
+/// Walks one address after another. When the page is full, or a walk has gone on too long, the page's end moves up.
+#[derive(Debug)]
+pub struct Page {
+    pub selector: Selector,
+    limit: usize,
+    start: Bound<SortKey>,
+    /// Included.
+    end: SortKey,
+    /// Whether `end` has moved, so that more may remain.
+    cut: bool,
+    found: BTreeMap<SortKey, Summary>,
+    stage: Stage,
+}
+
+impl Page {
+    pub fn new(selector: Selector, range: Range, limit: usize) -> Self {
+        let (start, end) = match range {
+            Range::Offsets { from, to } => {
+                (Bound::Excluded(SortKey::offset(to)), SortKey::offset(from))
+            }
+            Range::Dates { after } => {
+                let first = SortKey::date(*selector.dates.end(), ShortId([0; _]));
+                let after = after.map(|after| SortKey::date(after.created_at, after.id));
+                let after = after.filter(|after| *after >= first);
+                let last = SortKey::date(*selector.dates.start(), ShortId([u8::MAX; _]));
+                (after.map_or(Bound::Included(first), Bound::Excluded), last)
+            }
+        };
+        let (found, stage) = (BTreeMap::new(), Stage::Memory);
+        Self { selector, limit, start, end, cut: false, found, stage }
+    }
+
+    fn covers(&self, key: SortKey) -> bool {
+        std::ops::RangeBounds::contains(&(self.start, Bound::Included(self.end)), &key)
+    }
+
+    fn add(&mut self, key: SortKey, envelope: Summary) {
+        self.found.insert(key, envelope);
+        if self.found.len() > self.limit {
+            self.found.pop_last();
+            let last = self.found.last_key_value().map_or(key, |(&last, _)| last);
+            self.cut_at(last);
+        }
+    }
+
+    fn cut_at(&mut self, last: SortKey) {
+        while self.found.last_key_value().is_some_and(|(&key, _)| key > last) {
+            self.found.pop_last();
+        }
+        (self.end, self.cut) = (last, true);
+    }
+
+    /// Takes what is in memory, once. This comes before the disk, because envelopes move from here to there.
+    pub fn search_memory(&mut self, log: &Log) {
+        if self.stage != Stage::Memory {
+            return;
+        }
+        self.stage = Stage::Disk { walked_addresses: 0 };
+        let by_offset = match (self.start, self.end) {
+            (Bound::Excluded(SortKey::Offset { inverted: to }), SortKey::Offset { inverted }) => {
+                Some(!inverted..!to)
+            }
+            _ => None,
+        };
+        let offsets = by_offset.clone().unwrap_or(log.unsettled());
+        let stored = log.matches(&self.selector, offsets, Direction::NewestFirst);
+        let stored = stored.filter(|entry| !entry.envelope.ephemeral);
+        let most = if by_offset.is_some() { self.limit + 1 } else { usize::MAX };
+        for entry in stored.take(most).collect::<Vec<_>>() {
+            let key = self.end.of(&entry.envelope.summary, entry.arrival);
+            if self.covers(key) {
+                self.add(key, entry.envelope.summary);
+            }
+        }
+        if let Some(offsets) = by_offset {
+            self.start = Bound::Excluded(SortKey::offset(offsets.end.min(log.floor())));
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        let Stage::Disk { walked_addresses } = self.stage else { return false };
+        walked_addresses == self.selector.addresses.len() || !self.covers(self.end)
+    }
+
+    /// Walks some more of the addresses.
+    pub fn search_disk(&mut self, tables: &Tables) -> Result<(), Error> {
+        let most_visits = (SLICE_ENTRIES / self.selector.addresses.len()).max(LEAST_VISITS);
+        let mut work = 0;
+        while let Stage::Disk { walked_addresses } = self.stage
+            && !self.is_complete()
+            && work < SLICE_ENTRIES
+        {
+            let address = self.selector.addresses[walked_addresses];
+            work += SEEK_COST;
+            for (visit, posting) in (1..).zip(tables.listing(address, self.start, self.end)) {
+                let (arrival, envelope) = posting?;
+                let key = self.end.of(&envelope, arrival);
+                if key > self.end {
+                    break;
+                }
+                work += 1;
+                if self.selector.accepts(&envelope, arrival) {
+                    self.add(key, envelope);
+                }
+                if visit == most_visits {
+                    self.cut_at(key.min(self.end));
+                    break;
+                }
+            }
+            self.stage = Stage::Disk { walked_addresses: walked_addresses + 1 };
+        }
+        Ok(())
+    }
+
+    pub fn found(&self) -> impl ExactSizeIterator<Item = &Summary> {
+        self.found.values()
+    }
+
+    pub fn rest(&self) -> Option<Cursor> {
+        self.cut.then(|| self.end.cursor())
+    }
+}

@@ -1,0 +1,108 @@
+//! A filter of the extension, checked against its limits and made ready for matching.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use folkmoot_feeds::limits::{CLOSES_AFTER, MAX_FILTER_VALUES};
+use folkmoot_feeds::{Address, Filter, Key, WriteKey};
+use parking_lot::RwLock;
+
+use super::log::Lane;
+use super::{Arrival, Log, Millis, Past, Summary, Topic};
+use crate::error::Refusal;
+
+/// With more write keys than this, reading an address's one lane is quicker than reading a lane for each key.
+const FEW_KEYS: usize = 4;
+
+/// A filter's authors and write keys. Thousands of readers send the same ones, so feeds share them.
+#[derive(Debug)]
+pub struct Conditions {
+    /// Both lists are sorted.
+    authors: Box<[Key]>,
+    /// Each with the past of the address that closes it.
+    write_keys: Box<[(Key, Option<Arc<Past>>)]>,
+}
+
+impl Conditions {
+    pub fn new(filter: &Filter, log: &RwLock<Log>) -> Self {
+        let closing = |state: &WriteKey| match *state {
+            WriteKey::Open => None,
+            WriteKey::ClosedBy(address) => Some(log.write().past(Topic::Address(address))),
+        };
+        Self {
+            authors: filter.authors.iter().copied().collect(),
+            write_keys: filter.write_keys.iter().map(|(&key, how)| (key, closing(how))).collect(),
+        }
+    }
+
+    pub fn accepts(&self, envelope: &Summary, arrival: Arrival) -> bool {
+        (self.authors.is_empty() || self.authors.binary_search(&envelope.author).is_ok())
+            && (self.write_keys.is_empty()
+                || envelope.write_key.is_some_and(|key| self.was_open(&key, arrival.at)))
+    }
+
+    fn was_open(&self, key: &Key, at: Millis) -> bool {
+        let in_time = |closing: &Arc<Past>| {
+            at <= closing.first_arrival().saturating_add(CLOSES_AFTER.as_millis() as Millis)
+        };
+        let place = self.write_keys.binary_search_by(|(listed, _)| listed.cmp(key));
+        place.is_ok_and(|place| self.write_keys[place].1.as_ref().is_none_or(in_time))
+    }
+
+    /// `accepts` is right only once these are all known.
+    pub fn pasts(&self) -> impl Iterator<Item = &Arc<Past>> {
+        self.write_keys.iter().filter_map(|(_, closing)| closing.as_ref())
+    }
+
+    pub fn write_keys(&self) -> impl ExactSizeIterator<Item = &Key> {
+        self.write_keys.iter().map(|(key, _)| key)
+    }
+
+    pub fn values(&self) -> usize {
+        self.authors.len() + self.write_keys.len()
+    }
+}
+
+#[derive(Debug)]
+pub struct Selector {
+    pub addresses: Box<[Address]>,
+    pub conditions: Arc<Conditions>,
+    pub dates: RangeInclusive<u64>,
+}
+
+impl Selector {
+    pub fn check(filter: &Filter) -> Result<(), Refusal> {
+        if filter.addresses.is_empty() {
+            Err(Refusal::malformed("a filter needs an address"))
+        } else if filter.values() > MAX_FILTER_VALUES {
+            Err(Refusal::TooMany("values in a filter", MAX_FILTER_VALUES))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn new(filter: &Filter, conditions: Arc<Conditions>) -> Self {
+        Self {
+            addresses: filter.addresses.iter().copied().collect(),
+            conditions,
+            dates: filter.since..=filter.until.unwrap_or(u64::MAX),
+        }
+    }
+
+    /// Whether an envelope that has one of the addresses matches.
+    pub fn accepts(&self, envelope: &Summary, arrival: Arrival) -> bool {
+        self.dates.contains(&envelope.created_at) && self.conditions.accepts(envelope, arrival)
+    }
+
+    pub fn values(&self) -> usize {
+        self.addresses.len() + self.conditions.values()
+    }
+
+    /// Every match is in one of these.
+    pub(super) fn lanes(&self) -> impl Iterator<Item = Lane> {
+        let by_key = (1..=FEW_KEYS).contains(&self.conditions.write_keys.len());
+        let keys = self.conditions.write_keys().map(Some).take_while(move |_| by_key);
+        let keys = keys.chain((!by_key).then_some(None));
+        keys.flat_map(|key| self.addresses.iter().map(move |&address| Lane::new(address, key)))
+    }
+}

@@ -1,0 +1,106 @@
+//! What one connection has open, and whose turn it is to be written.
+
+use folkmoot_feeds::Priority;
+
+use super::index::{FeedKey, Index};
+use super::ticks::Ticks;
+use crate::feeds::{Job, Millis};
+use crate::shard::ConnectionKey;
+
+/// The time of an alarm that is not set.
+pub const NEVER: Millis = Millis::MAX;
+
+#[derive(Debug)]
+pub enum Work {
+    Feed(FeedKey),
+    Request(u32, Box<Job>),
+    Sync { request: u32, offset: u64 },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Waiting {
+    Until(Millis),
+    /// For a reader thread: a request for its envelopes, or a feed for its pasts.
+    ForDisk,
+}
+
+#[derive(Debug)]
+pub struct Turn {
+    pub priority: Priority,
+    pub waiting: Waiting,
+    pub work: Work,
+}
+
+/// What a reader thread is doing for a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Away {
+    Pasts,
+    Request(u32),
+}
+
+#[derive(Debug)]
+pub struct Agenda {
+    /// The feeds that are awake, and the unanswered requests. One that has been served moves to the end.
+    pub turns: Vec<Turn>,
+    /// The earliest alarm that is set for this connection.
+    pub alarm: Millis,
+    pub phase: Millis,
+    /// By number.
+    pub feeds: Vec<(u32, FeedKey)>,
+    /// Of all its feeds' filters.
+    pub values: usize,
+    pub away: Option<Away>,
+}
+
+impl Agenda {
+    pub fn new(phase: Millis) -> Self {
+        Self { turns: vec![], alarm: NEVER, phase, feeds: vec![], values: 0, away: None }
+    }
+
+    pub fn feed(&self, number: u32) -> Option<FeedKey> {
+        self.feeds.iter().find(|(open, _)| *open == number).map(|&(_, key)| key)
+    }
+
+    /// The numbers of the unanswered requests.
+    pub fn requests(&self) -> impl Iterator<Item = u32> {
+        let here = self.turns.iter().filter_map(|turn| match turn.work {
+            Work::Feed(_) => None,
+            Work::Request(request, _) | Work::Sync { request, .. } => Some(request),
+        });
+        here.chain(if let Some(Away::Request(request)) = self.away { Some(request) } else { None })
+    }
+
+    /// The place in `turns` of the most urgent work that can be written now.
+    pub fn next(&self, index: &Index, now: Millis) -> Option<usize> {
+        let is_ready = |turn: &Turn| match turn.work {
+            Work::Sync { offset, .. } => !self.lags(index, turn.priority, offset),
+            _ => matches!(turn.waiting, Waiting::Until(due) if due <= now),
+        };
+        let ready = self.turns.iter().enumerate().filter(|(_, turn)| is_ready(turn));
+        ready.min_by_key(|(_, turn)| turn.priority).map(|(place, _)| place)
+    }
+
+    /// Whether a feed of `priority`, or a more urgent one, may have matches left below `offset`.
+    fn lags(&self, index: &Index, priority: Priority, offset: u64) -> bool {
+        self.turns.iter().any(|turn| {
+            turn.priority <= priority
+                && matches!(turn.work, Work::Feed(key) if index.feeds[key].offset < offset)
+        })
+    }
+
+    pub fn set_alarm(&mut self, at: Millis, connection: ConnectionKey, ticks: &mut Ticks) {
+        if at < self.alarm {
+            self.alarm = at;
+            ticks.set(at, connection);
+        }
+    }
+
+    /// The first time after `now` at which a feed becomes due.
+    pub fn next_due(&self, now: Millis) -> Millis {
+        let due = |turn: &Turn| match turn.waiting {
+            Waiting::Until(due) if due > now => due,
+            _ => NEVER,
+        };
+        self.turns.iter().map(due).min().unwrap_or(NEVER)
+    }
+}

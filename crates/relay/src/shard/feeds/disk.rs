@@ -1,0 +1,108 @@
+//! Hands a connection's work on the disk to a reader thread, one piece at a time, and takes it back.
+
+use std::sync::Arc;
+
+use folkmoot_feeds::Priority;
+
+use super::agenda::{Away, Turn, Waiting, Work};
+use crate::error::{Error, Refusal};
+use crate::feeds::{Job, Past};
+use crate::mailbox::ReturnAddress;
+use crate::reader::Order;
+use crate::relay::Shared;
+use crate::shard::{ConnectionKey, Shard};
+
+/// A few milliseconds of lookups.
+const PASTS_PER_ERRAND: usize = 256;
+
+#[derive(Debug)]
+pub enum Errand {
+    Pasts(Vec<Arc<Past>>),
+    Request(u32, Priority, Box<Job>),
+}
+
+impl Errand {
+    /// Runs on a reader thread.
+    pub fn run(&mut self, shared: &Shared) -> Result<(), Error> {
+        match self {
+            Self::Pasts(pasts) => pasts.iter().try_for_each(|past| past.look_up(shared)),
+            Self::Request(_, _, job) => job.read_disk(shared),
+        }
+    }
+}
+
+impl Shard<'_> {
+    /// Sends off the most urgent work that waits for the disk, unless some is away already.
+    pub(super) fn send_errand(&mut self, key: ConnectionKey) {
+        let agenda = self.connections[key].agenda.as_mut();
+        let Some(agenda) = agenda.filter(|agenda| agenda.away.is_none()) else { return };
+        let waiting = agenda.turns.iter().enumerate();
+        let waiting = waiting.filter(|(_, turn)| turn.waiting == Waiting::ForDisk);
+        let Some((place, first)) = waiting.clone().min_by_key(|(_, turn)| turn.priority) else {
+            return;
+        };
+        let errand = if let Work::Feed(_) = first.work {
+            let feeds = waiting.filter_map(|(_, turn)| match turn.work {
+                Work::Feed(feed) => Some(&self.feeds.index.feeds[feed]),
+                _ => None,
+            });
+            let pasts = feeds.flat_map(|feed| feed.unknown_pasts()).take(PASTS_PER_ERRAND);
+            agenda.away = Some(Away::Pasts);
+            Errand::Pasts(pasts.cloned().collect())
+        } else {
+            let Turn { priority, work: Work::Request(number, job), .. } =
+                agenda.turns.remove(place)
+            else {
+                unreachable!("a sync never waits for the disk");
+            };
+            agenda.away = Some(Away::Request(number));
+            Errand::Request(number, priority, job)
+        };
+        let from = ReturnAddress { shard: self.index, connection: key };
+        if self.to_readers.send((from, Order::Errand(errand))).is_err() {
+            tracing::error!("the reader threads have stopped");
+        }
+    }
+
+    pub(in crate::shard) fn take_errand(
+        &mut self,
+        key: ConnectionKey,
+        errand: Errand,
+        outcome: Result<(), Refusal>,
+    ) {
+        let connection = self.connections.get_mut(key);
+        let Some(agenda) = connection.and_then(|connection| connection.agenda.as_mut()) else {
+            return;
+        };
+        agenda.away = None;
+        let mut failed = vec![];
+        match errand {
+            Errand::Request(number, ..) if outcome.is_err() => failed.push(number),
+            Errand::Request(number, priority, job) => {
+                let work = Work::Request(number, job);
+                agenda.turns.push(Turn { priority, waiting: Waiting::Until(0), work });
+            }
+            Errand::Pasts(_) => {
+                for turn in agenda.turns.iter_mut().filter(|turn| turn.waiting == Waiting::ForDisk)
+                {
+                    let Work::Feed(feed) = turn.work else { continue };
+                    let feed = &self.feeds.index.feeds[feed];
+                    if feed.unknown_pasts().next().is_none() {
+                        turn.waiting = Waiting::Until(0);
+                    } else {
+                        failed.push(feed.number);
+                    }
+                }
+            }
+        }
+        if let Err(why) = outcome {
+            for number in failed {
+                self.close_feed(key, number);
+                self.refuse(key, number, &why);
+            }
+            self.flush_replies(key);
+        }
+        self.send_errand(key);
+        self.schedule.offer(key, &mut self.connections[key].output);
+    }
+}

@@ -1,0 +1,118 @@
+//! One feed: an offset in the log, and the rules for sending and skipping what lies after it.
+
+use std::sync::Arc;
+
+use folkmoot_feeds::limits::SKIP_AFTER;
+use folkmoot_feeds::{Form, Reply};
+use parking_lot::RwLock;
+
+use super::ticks::Pace;
+use crate::feeds::{Direction, Log, Millis, Past, Records, Selector, Topic};
+use crate::shard::ConnectionKey;
+
+/// A feed that has to skip what is no longer in memory still sends what arrived this recently.
+const STILL_SENT_MS: Millis = 1_000;
+
+/// A feed with more addresses or write keys than this skips without asking whether anything older matches.
+const MOST_PASTS: usize = 64;
+
+#[derive(Debug)]
+pub struct Feed {
+    pub connection: ConnectionKey,
+    pub number: u32,
+    pub pace: Pace,
+    pub form: Form,
+    pub selector: Selector,
+    /// Every match below this has been sent or skipped.
+    pub offset: u64,
+    pub opened_at: Millis,
+    /// Until the feed is first read: pasts that between them cover every match. `None` if there would be too many.
+    pub pasts: Option<Box<[Arc<Past>]>>,
+}
+
+/// What a shard's feeds have sent, for the metrics.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub envelopes: usize,
+    pub ids: usize,
+    pub skips: usize,
+}
+
+impl Feed {
+    /// Picks the pasts that can show that nothing which the log has dropped matches.
+    pub fn consult_pasts(&mut self, log: &RwLock<Log>) {
+        let Selector { addresses, conditions, .. } = &self.selector;
+        // A feed from the beginning is usually for a new write key at old addresses, one of which is the reader's own.
+        let topics: Vec<_> = match self.offset == 0 && conditions.write_keys().len() > 0 {
+            true => conditions.write_keys().copied().map(Topic::WriteKey).collect(),
+            false => addresses.iter().copied().map(Topic::Address).collect(),
+        };
+        if topics.len() <= MOST_PASTS {
+            let mut log = log.write();
+            self.pasts = Some(topics.into_iter().map(|topic| log.past(topic)).collect());
+        }
+    }
+
+    /// The feed cannot be read until these have been looked up.
+    pub fn unknown_pasts(&self) -> impl Iterator<Item = &Arc<Past>> {
+        let all = self.pasts.iter().flatten().chain(self.selector.conditions.pasts());
+        all.filter(|past| !past.is_known())
+    }
+
+    /// Writes records until `records` holds `room` bytes. Returns whether the feed has caught up with the log.
+    pub fn send(
+        &mut self,
+        log: &Log,
+        now: Millis,
+        room: usize,
+        records: &mut Records,
+        tally: &mut Tally,
+    ) -> bool {
+        let (pasts, offset) = (self.pasts.take(), self.offset);
+        let nothing_dropped =
+            pasts.is_some_and(|pasts| pasts.iter().all(|past| past.dropped_end() <= offset));
+        if offset < log.floor() && !nothing_dropped {
+            let recent = log.offset_at(now.saturating_sub(STILL_SENT_MS));
+            self.skip(recent, "it is no longer in memory", records, tally);
+        }
+
+        let patience = self.pace.interval + SKIP_AFTER.as_millis() as Millis;
+        let mut matches =
+            log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst).peekable();
+        let Some(waiting_since) = matches.peek().map(|oldest| oldest.arrival.at) else {
+            self.offset = log.head();
+            return true;
+        };
+        if now > waiting_since.max(self.opened_at) + patience {
+            drop(matches);
+            self.skip(log.head(), "the reader is too slow", records, tally);
+            return true;
+        }
+
+        let with_key = self.selector.conditions.write_keys().len() != 1;
+        while let Some(entry) = matches.next_if(|_| records.len() < room) {
+            let envelope = &*entry.envelope;
+            if envelope.ephemeral || (envelope.summary.goes_whole(self.form) && !entry.refilled) {
+                let with_signature = envelope.ephemeral || self.form.signatures;
+                records.event(self.number, envelope, with_key, with_signature);
+                tally.envelopes += 1;
+            } else {
+                records.id(self.number, envelope.summary.id.short());
+                tally.ids += 1;
+            }
+        }
+        self.offset = matches.peek().map_or(log.head(), |next| next.arrival.offset);
+        self.pace.last_sent_at = now;
+        records.reply(&Reply::Reached { feed: self.number, offset: self.offset });
+        self.offset == log.head()
+    }
+
+    fn skip(&mut self, offset: u64, why: &str, records: &mut Records, tally: &mut Tally) {
+        let Self { connection, number: feed, pace: Pace { priority, .. }, offset: from, .. } =
+            *self;
+        tracing::debug!(?connection, feed, ?priority, from, to = offset, "skipping: {why}");
+        tally.skips += 1;
+        self.offset = offset;
+        records.reply(&Reply::Skipped { feed, offset });
+    }
+}

@@ -1,0 +1,137 @@
+//! A shard's feeds by address, so that a new envelope wakes those that it matches.
+//!
+//! A feed is *asleep* while nothing in the log after its offset matches. An envelope that matches a feed which is already
+//! awake costs one look at a small table: the feed finds the envelope in the log when its turn comes.
+
+use std::collections::hash_map::Entry as Slot;
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use folkmoot_feeds::{Address, Filter, encode};
+use parking_lot::RwLock;
+use sha2::{Digest, Sha256};
+use slotmap::{SecondaryMap, SlotMap, new_key_type};
+
+use super::feed::Feed;
+use crate::feeds::{Conditions, Entry, Log, Selector};
+
+new_key_type! {
+    pub struct FeedKey;
+}
+
+/// Stands for a filter's authors and write keys.
+type Fingerprint = [u8; 32];
+
+/// The feeds at one address that have the same conditions, which are checked once for them all.
+#[derive(Debug)]
+struct Audience {
+    conditions: Arc<Conditions>,
+    feeds: HashSet<FeedKey>,
+}
+
+#[derive(Debug, Default)]
+pub struct Index {
+    pub feeds: SlotMap<FeedKey, Feed>,
+    asleep: SecondaryMap<FeedKey, ()>,
+    fingerprints: SecondaryMap<FeedKey, Fingerprint>,
+    by_address: HashMap<Address, HashMap<Fingerprint, Audience>>,
+    /// Each with the number of feeds that have them.
+    conditions: HashMap<Fingerprint, (Arc<Conditions>, usize)>,
+}
+
+impl Index {
+    /// The new feed is awake.
+    pub fn insert(
+        &mut self,
+        filter: &Filter,
+        log: &RwLock<Log>,
+        feed: impl FnOnce(Selector) -> Feed,
+    ) -> FeedKey {
+        let mut listed = vec![];
+        encode(&(&filter.authors, &filter.write_keys), &mut listed);
+        let fingerprint = Sha256::digest(listed).into();
+        let new = || (Arc::new(Conditions::new(filter, log)), 0);
+        let (conditions, users) = self.conditions.entry(fingerprint).or_insert_with(new);
+        *users += 1;
+
+        let key = self.feeds.insert(feed(Selector::new(filter, conditions.clone())));
+        self.fingerprints.insert(key, fingerprint);
+        for &address in &filter.addresses {
+            let new = || Audience { conditions: conditions.clone(), feeds: HashSet::default() };
+            let audiences = self.by_address.entry(address).or_default();
+            audiences.entry(fingerprint).or_insert_with(new).feeds.insert(key);
+        }
+        key
+    }
+
+    pub fn remove(&mut self, key: FeedKey) -> Option<Feed> {
+        let (feed, fingerprint) = self.feeds.remove(key).zip(self.fingerprints.remove(key))?;
+        self.asleep.remove(key);
+        for &address in &feed.selector.addresses {
+            let Slot::Occupied(mut audiences) = self.by_address.entry(address) else { continue };
+            if let Slot::Occupied(mut audience) = audiences.get_mut().entry(fingerprint) {
+                let feeds = &mut audience.get_mut().feeds;
+                feeds.remove(&key);
+                if feeds.is_empty() {
+                    audience.remove();
+                } else if feeds.len() < feeds.capacity() / 4 {
+                    feeds.shrink_to_fit();
+                }
+            }
+            let left = audiences.get_mut();
+            if left.is_empty() {
+                audiences.remove();
+            } else if left.len() < left.capacity() / 4 {
+                left.shrink_to_fit();
+            }
+        }
+        if let Slot::Occupied(mut shared) = self.conditions.entry(fingerprint) {
+            shared.get_mut().1 -= 1;
+            if shared.get().1 == 0 {
+                shared.remove();
+            }
+        }
+        Some(feed)
+    }
+
+    pub fn is_asleep(&self, key: FeedKey) -> bool {
+        self.asleep.contains_key(key)
+    }
+
+    pub fn put_to_sleep(&mut self, key: FeedKey) {
+        self.asleep.insert(key, ());
+    }
+
+    /// Wakes the sleeping feeds that `entry` matches, and moves each of them up to it.
+    pub fn wake_matching(&mut self, entry: &Entry, mut woken: impl FnMut(FeedKey, &Feed)) {
+        let Entry { arrival, envelope, .. } = entry;
+        let audiences = envelope.addresses.iter().filter_map(|each| self.by_address.get(each));
+        let audiences = audiences.flat_map(HashMap::values);
+        for audience in
+            audiences.filter(|each| each.conditions.accepts(&envelope.summary, *arrival))
+        {
+            for &key in &audience.feeds {
+                if !self.asleep.contains_key(key) {
+                    continue;
+                }
+                let feed = &mut self.feeds[key];
+                if feed.offset <= arrival.offset
+                    && feed.selector.dates.contains(&envelope.summary.created_at)
+                {
+                    self.asleep.remove(key);
+                    feed.offset = arrival.offset;
+                    woken(key, feed);
+                }
+            }
+        }
+    }
+
+    /// Wakes every sleeping feed, knowing only that nothing below `offset` matches.
+    pub fn wake_all(&mut self, offset: u64, mut woken: impl FnMut(FeedKey, &Feed)) {
+        for (key, ()) in self.asleep.drain() {
+            let feed = &mut self.feeds[key];
+            feed.offset = feed.offset.max(offset);
+            woken(key, feed);
+        }
+    }
+}

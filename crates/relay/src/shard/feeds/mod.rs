@@ -1,0 +1,159 @@
+//! A shard's part of the feeds extension (docs/feeds.md).
+//!
+//! Nothing is queued for a reader. A new envelope only wakes the feeds that it matches. Their records are made from the log
+//! at the moment when the connection can take them, the most urgent first.
+
+mod agenda;
+mod disk;
+mod feed;
+mod index;
+mod serve;
+mod ticks;
+
+use std::time::Instant;
+
+use folkmoot_feeds::Reply;
+
+pub use self::agenda::Agenda;
+use self::agenda::{NEVER, Turn, Waiting, Work};
+pub use self::disk::Errand;
+use self::feed::{Feed, Tally};
+use self::index::{FeedKey, Index};
+use self::ticks::Ticks;
+use super::{ConnectionKey, Shard};
+use crate::feeds::{Entry, Needs, Records};
+
+#[derive(Debug)]
+pub struct Feeds {
+    index: Index,
+    ticks: Ticks,
+    /// Every envelope below this offset has woken its feeds.
+    head: u64,
+    /// The message that is being made.
+    records: Records,
+    tally: Tally,
+}
+
+impl Feeds {
+    pub fn new(head: u64) -> Self {
+        let (index, ticks, records, tally) = Default::default();
+        Self { index, ticks, head, records, tally }
+    }
+}
+
+impl Shard<'_> {
+    pub(super) fn next_tick(&self) -> Option<Instant> {
+        self.feeds.ticks.deadline().map(|at| self.shared.clock.instant(at))
+    }
+
+    /// Wakes the feeds that match what has been added to the log since the last call.
+    pub(super) fn follow_log(&mut self) {
+        let Feeds { index, ticks, head, .. } = &mut self.feeds;
+        let log = self.shared.log.read();
+        let missed_from = (*head < log.floor()).then_some(*head);
+        let entries: Vec<Entry> = log.since(*head).cloned().collect();
+        *head = log.head();
+        drop(log);
+
+        let now = self.shared.clock.at(self.now);
+        let mut wake = |ticks: &mut Ticks, key: FeedKey, feed: &Feed| {
+            let Some(agenda) = &mut self.connections[feed.connection].agenda else { return };
+            let timing = ticks.timing(feed.pace, agenda.phase, now);
+            let waiting = Waiting::Until(timing.due);
+            agenda.turns.push(Turn {
+                priority: feed.pace.priority,
+                waiting,
+                work: Work::Feed(key),
+            });
+            agenda.set_alarm(timing.alarm, feed.connection, ticks);
+        };
+        if let Some(offset) = missed_from {
+            tracing::debug!(offset, "a shard has fallen behind the log, so all its feeds skip");
+            index.wake_all(offset, |key, feed| wake(ticks, key, feed));
+        }
+        for entry in &entries {
+            ticks.next_envelope();
+            index.wake_matching(entry, |key, feed| wake(ticks, key, feed));
+        }
+    }
+
+    /// Asks for a write to each connection whose alarm has come.
+    pub(super) fn tick(&mut self) {
+        let now = self.shared.clock.at(self.now);
+        while let Some((at, keys)) = self.feeds.ticks.pop_due(now) {
+            for key in keys {
+                let Some(connection) = self.connections.get_mut(key) else { continue };
+                // An earlier alarm, or another write, may have done what this one was set for.
+                let Some(agenda) = connection.agenda.as_mut().filter(|agenda| agenda.alarm == at)
+                else {
+                    continue;
+                };
+                agenda.alarm = NEVER;
+                self.schedule.offer(key, &mut connection.output);
+            }
+        }
+    }
+
+    pub(super) fn has_records(&self, key: ConnectionKey) -> bool {
+        let agenda = self.connections.get(key).and_then(|connection| connection.agenda.as_ref());
+        let now = self.shared.clock.at(self.now);
+        agenda.is_some_and(|agenda| agenda.next(&self.feeds.index, now).is_some())
+    }
+
+    /// Adds one message to the connection's output. It ends with the first record that takes it to `room` bytes.
+    pub(super) fn make_records(&mut self, key: ConnectionKey, room: usize) {
+        let connection = &mut self.connections[key];
+        let Some(agenda) = &mut connection.agenda else { return };
+        let Feeds { index, ticks, records, tally, .. } = &mut self.feeds;
+        let now = self.shared.clock.at(self.now);
+        let mut wants_disk = false;
+        while records.len() < room
+            && let Some(place) = agenda.next(index, now)
+        {
+            let mut turn = agenda.turns.remove(place);
+            let needs = match &mut turn.work {
+                Work::Feed(key) => {
+                    let log = self.shared.log.read();
+                    let caught_up = index.feeds[*key].send(&log, now, room, records, tally);
+                    if caught_up {
+                        index.put_to_sleep(*key);
+                    }
+                    if caught_up { Needs::Nothing } else { Needs::Room }
+                }
+                Work::Request(_, job) => job.send(self.shared, room, records),
+                &mut Work::Sync { request, offset } => {
+                    records.reply(&Reply::Synced { request, offset });
+                    Needs::Nothing
+                }
+            };
+            match needs {
+                Needs::Nothing => {}
+                Needs::Room => agenda.turns.push(turn),
+                Needs::Disk => {
+                    wants_disk = true;
+                    agenda.turns.push(Turn { waiting: Waiting::ForDisk, ..turn });
+                }
+            }
+        }
+        // Whatever is still due gets its write because the output is not finished. Only later work needs an alarm.
+        let due = agenda.next_due(now);
+        if due != agenda.alarm {
+            agenda.alarm = NEVER;
+            agenda.set_alarm(due, key, ticks);
+        }
+        if records.len() > 0 {
+            connection.output.queue.frames.binary(records.bytes());
+            records.clear();
+        }
+        if wants_disk {
+            self.send_errand(key);
+        }
+    }
+
+    pub(super) fn report_tally(&mut self) {
+        let Tally { envelopes, ids, skips } = std::mem::take(&mut self.feeds.tally);
+        self.shared.metrics.delivered_events.add(envelopes);
+        self.shared.metrics.announced_ids.add(ids);
+        self.shared.metrics.feed_skips.add(skips);
+    }
+}

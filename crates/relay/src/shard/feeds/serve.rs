@@ -1,0 +1,220 @@
+//! Acts on each record from a client.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use folkmoot_feeds::limits::{
+    MAX_CONNECTION_VALUES, MAX_FEEDS, MAX_FETCH, MAX_INTERVAL, MAX_PAGE, MAX_REQUESTS,
+};
+use folkmoot_feeds::{Filter, Form, Position, Priority, Reply, Request, Start, decode};
+use tungstenite::protocol::frame::coding::CloseCode;
+
+use super::agenda::{Agenda, Turn, Waiting, Work};
+use super::feed::Feed;
+use super::ticks::Pace;
+use crate::error::Refusal;
+use crate::feeds::{Conditions, Job, Millis, Selector};
+use crate::shard::{ConnectionKey, Shard};
+
+/// An OPEN record, apart from its start.
+struct Opening {
+    number: u32,
+    priority: Priority,
+    form: Form,
+    interval: Millis,
+    filter: Filter,
+}
+
+impl Shard<'_> {
+    pub(in crate::shard) fn serve_records(&mut self, key: ConnectionKey, message: &[u8]) {
+        // "The present" must include whatever another shard has accepted so far.
+        self.follow_log();
+        for request in decode(message) {
+            let why = match request {
+                Ok(request) if self.reuses_number(key, &request) => "that number is in use",
+                Ok(request) => {
+                    self.serve_record(key, request);
+                    continue;
+                }
+                Err(_) => "a record is malformed",
+            };
+            tracing::debug!(connection = ?key, "closing: {why}");
+            self.flush_replies(key);
+            return self.close(key, CloseCode::Invalid, why);
+        }
+        self.flush_replies(key);
+        self.send_errand(key);
+        self.schedule.offer(key, &mut self.connections[key].output);
+    }
+
+    pub(super) fn agenda(&mut self, key: ConnectionKey) -> &mut Agenda {
+        self.connections[key].agenda.get_or_insert_with(|| {
+            let random = foldhash::quality::RandomState::default().hash_one(key);
+            Agenda::new(Millis::from(random as u32))
+        })
+    }
+
+    /// Replies could not be told apart if a request had the number of a feed or of another request.
+    fn reuses_number(&mut self, key: ConnectionKey, request: &Request) -> bool {
+        let agenda = self.agenda(key);
+        match *request {
+            Request::Close { .. } => false,
+            Request::Open { feed, .. } => agenda.requests().any(|other| other == feed),
+            Request::Fetch { request, .. }
+            | Request::List { request, .. }
+            | Request::Sync { request, .. } => {
+                agenda.feed(request).is_some() || agenda.requests().any(|other| other == request)
+            }
+        }
+    }
+
+    fn serve_record(&mut self, key: ConnectionKey, request: Request) {
+        let shared = self.shared;
+        let (number, outcome) = match request {
+            Request::Close { feed } => {
+                self.close_feed(key, feed);
+                return;
+            }
+            Request::Open { feed: number, priority, form, interval_ms, start, filter } => {
+                let interval = interval_ms.into();
+                (
+                    number,
+                    self.open(key, Opening { number, priority, form, interval, filter }, start),
+                )
+            }
+            Request::Fetch { request, ids, .. } if ids.len() > MAX_FETCH => {
+                (request, Err(Refusal::TooMany("ids in a fetch", MAX_FETCH)))
+            }
+            Request::Fetch { request, priority, signatures, ids } => {
+                let job = Box::new(Job::fetch(request, signatures, ids));
+                (request, self.accept(key, priority, Work::Request(request, job)))
+            }
+            Request::List { request, limit, .. } if !(1..=MAX_PAGE).contains(&limit) => {
+                (request, Err(Refusal::malformed(format_args!("a limit is from 1 to {MAX_PAGE}"))))
+            }
+            Request::List { request, priority, form, limit, range, filter } => {
+                let outcome = Selector::check(&filter).and_then(|()| {
+                    let conditions = Arc::new(Conditions::new(&filter, &shared.log));
+                    let selector = Selector::new(&filter, conditions);
+                    let job = Box::new(Job::list(request, form, selector, range, limit as usize));
+                    self.accept(key, priority, Work::Request(request, job))
+                });
+                (request, outcome)
+            }
+            Request::Sync { request, priority } => (request, self.sync(key, request, priority)),
+        };
+        if let Err(why) = outcome {
+            self.refuse(key, number, &why);
+        }
+    }
+
+    fn accept(
+        &mut self,
+        key: ConnectionKey,
+        priority: Priority,
+        work: Work,
+    ) -> Result<(), Refusal> {
+        let agenda = self.agenda(key);
+        if agenda.requests().count() >= MAX_REQUESTS {
+            return Err(Refusal::TooManyOpen("unanswered requests", MAX_REQUESTS));
+        }
+        agenda.turns.push(Turn { priority, waiting: Waiting::Until(0), work });
+        self.shared.metrics.feed_requests.add(1);
+        Ok(())
+    }
+
+    fn sync(
+        &mut self,
+        key: ConnectionKey,
+        request: u32,
+        priority: Priority,
+    ) -> Result<(), Refusal> {
+        self.accept(key, priority, Work::Sync { request, offset: self.feeds.head })?;
+        for turn in self.agenda(key).turns.iter_mut().filter(|turn| turn.priority <= priority) {
+            if let Waiting::Until(due) = &mut turn.waiting {
+                *due = 0;
+            }
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, key: ConnectionKey, opening: Opening, start: Start) -> Result<(), Refusal> {
+        let Opening { number, priority, form, interval, filter } = opening;
+        let reached = self.close_feed(key, number);
+        Selector::check(&filter)?;
+        let agenda = self.agenda(key);
+        if u128::from(interval) > MAX_INTERVAL.as_millis() {
+            return Err(Refusal::TooMany("ms in an interval", MAX_INTERVAL.as_millis() as usize));
+        } else if agenda.feeds.len() >= MAX_FEEDS {
+            return Err(Refusal::TooManyOpen("feeds", MAX_FEEDS));
+        } else if agenda.values + filter.values() > MAX_CONNECTION_VALUES {
+            return Err(Refusal::TooManyOpen("filter values", MAX_CONNECTION_VALUES));
+        }
+
+        let (shared, head) = (self.shared, self.feeds.head);
+        let offset = match start {
+            Start::Beginning => 0,
+            Start::At(position) => shared.incarnations.resolve(position, head),
+            Start::Continue => reached.unwrap_or(head),
+        };
+        let feed_key = self.feeds.index.insert(&filter, &shared.log, |selector| Feed {
+            connection: key,
+            number,
+            pace: Pace { priority, interval, last_sent_at: 0 },
+            form,
+            selector,
+            offset,
+            opened_at: shared.clock.at(self.now),
+            pasts: None,
+        });
+        let feed = &mut self.feeds.index.feeds[feed_key];
+        if offset < shared.log.read().floor() {
+            feed.consult_pasts(&shared.log);
+        }
+        let waiting = feed.unknown_pasts().next().map_or(Waiting::Until(0), |_| Waiting::ForDisk);
+        let agenda = self.agenda(key);
+        agenda.feeds.push((number, feed_key));
+        agenda.values += filter.values();
+        agenda.turns.push(Turn { priority, waiting, work: Work::Feed(feed_key) });
+        shared.metrics.feeds.add(1);
+        let position = Position { offset, ..shared.incarnations.present() };
+        self.feeds.records.reply(&Reply::Opened { feed: number, position });
+        Ok(())
+    }
+
+    /// Returns the offset that the feed had reached, if there was one.
+    pub(super) fn close_feed(&mut self, key: ConnectionKey, number: u32) -> Option<u64> {
+        let agenda = self.connections[key].agenda.as_mut()?;
+        let feed_key = agenda.feed(number)?;
+        agenda.feeds.retain(|&(_, other)| other != feed_key);
+        agenda.turns.retain(|turn| !matches!(turn.work, Work::Feed(other) if other == feed_key));
+        let was_asleep = self.feeds.index.is_asleep(feed_key);
+        let feed = self.feeds.index.remove(feed_key)?;
+        agenda.values -= feed.selector.values();
+        self.shared.metrics.feeds.subtract(1);
+        Some(if was_asleep { feed.offset.max(self.feeds.head) } else { feed.offset })
+    }
+
+    pub(in crate::shard) fn end_feeds(&mut self, key: ConnectionKey) {
+        let Some(agenda) = self.connections[key].agenda.take() else { return };
+        self.shared.metrics.feeds.subtract(agenda.feeds.len());
+        for (_, feed_key) in agenda.feeds {
+            self.feeds.index.remove(feed_key);
+        }
+    }
+
+    pub(super) fn refuse(&mut self, key: ConnectionKey, number: u32, why: &Refusal) {
+        tracing::debug!(connection = ?key, number, %why, "refusing a feed or a request");
+        self.shared.metrics.feed_refusals.add(1);
+        self.feeds.records.reply(&Reply::Refused { number, reason: why.to_string() });
+    }
+
+    /// OPENED and REFUSED do not wait for a turn, since they mark where a feed's records begin and end.
+    pub(super) fn flush_replies(&mut self, key: ConnectionKey) {
+        let records = &mut self.feeds.records;
+        if records.len() > 0 {
+            self.connections[key].output.queue.frames.binary(records.bytes());
+            records.clear();
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! What the feeds extension keeps on disk: the `arrivals` table, and the relay's incarnations.
+//!
+//! | Key                                | Value            |
+//! | ---------------------------------- | ---------------- |
+//! | `a`, address, place by offset      | arrival, summary |
+//! | `a`, address, place by date        | arrival, summary |
+//! | `w`, write key, place by offset    | arrival          |
+
+use std::ops::Bound;
+
+use fjall::{OwnedWriteBatch, PersistMode};
+use folkmoot_feeds::{Address, Incarnation, Position as FeedPosition, ShortId, decode, encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Tables, all_positions};
+use crate::error::Error;
+use crate::event::Position;
+use crate::feeds::{Arrival, Compact, SortKey, Summary, Topic};
+use crate::term::Term;
+
+/// Keys of the `marks` table.
+const INCARNATIONS: &[u8] = b"i";
+const NEXT_OFFSET: &[u8] = b"o";
+
+/// A reader whose position is older than this many starts lists everything again.
+const KEPT_INCARNATIONS: usize = 1_024;
+
+/// Each start of the relay with the offset at which it began, oldest first. The last is the present one.
+#[derive(Debug)]
+pub struct Incarnations(Vec<FeedPosition>);
+
+impl Incarnations {
+    pub fn present(&self) -> FeedPosition {
+        *self.0.last().expect("a relay begins an incarnation before it serves")
+    }
+
+    /// The offset below which a reader at `position` has been offered everything that the relay holds.
+    pub fn resolve(&self, position: FeedPosition, head: u64) -> u64 {
+        let known = self.0.iter().rposition(|each| each.incarnation == position.incarnation);
+        let end = |index: usize| self.0.get(index + 1).map_or(head, |next| next.offset);
+        known.map_or(0, |index| position.offset.min(end(index)))
+    }
+}
+
+impl Tables {
+    /// To be called before any offset is given out: the last run may have given out some that never reached the disk.
+    pub fn begin_incarnation(&self) -> Result<Incarnations, Error> {
+        let stored = self.marks.get(INCARNATIONS)?;
+        let mut all: Vec<FeedPosition> = stored.map_or(Ok(vec![]), |bytes| decoded(&bytes))?;
+        let mut name = [0; _];
+        getrandom::fill(&mut name).map_err(|error| std::io::Error::other(error.to_string()))?;
+        all.push(FeedPosition { incarnation: Incarnation(name), offset: self.next_offset()? });
+        all.drain(..all.len().saturating_sub(KEPT_INCARNATIONS));
+        self.marks.insert(INCARNATIONS, encoded(&all))?;
+        self.database.persist(PersistMode::SyncAll)?;
+        Ok(Incarnations(all))
+    }
+
+    pub fn next_offset(&self) -> Result<u64, Error> {
+        self.marks.get(NEXT_OFFSET)?.map_or(Ok(0), |bytes| decoded(&bytes))
+    }
+
+    /// Ephemeral envelopes use up offsets without a commit. This lets a reader who saw one resume exactly after a clean stop.
+    pub fn end_incarnation(&self, next_offset: u64) -> Result<(), Error> {
+        self.marks.insert(NEXT_OFFSET, encoded(&next_offset))?;
+        Ok(self.database.persist(PersistMode::SyncAll)?)
+    }
+
+    pub(super) fn put_next_offset(&self, batch: &mut OwnedWriteBatch, next_offset: u64) {
+        batch.insert(&self.marks, NEXT_OFFSET, encoded(&next_offset));
+    }
+
+    pub(super) fn put_arrival(
+        &self,
+        batch: &mut OwnedWriteBatch,
+        envelope: &Compact,
+        arrival: Arrival,
+    ) {
+        let full = fjall::Slice::from(encoded(&(arrival, envelope.summary)));
+        for (topic, place) in places(envelope, arrival) {
+            let value = match topic {
+                Topic::Address(_) => full.clone(),
+                Topic::WriteKey(_) => encoded(&arrival).into(),
+            };
+            batch.insert(&self.arrivals, key(topic, place), value);
+        }
+    }
+
+    pub(super) fn remove_arrival(
+        &self,
+        batch: &mut OwnedWriteBatch,
+        envelope: &Compact,
+    ) -> Result<(), Error> {
+        let Some(&address) = envelope.addresses.first() else { return Ok(()) };
+        let by_date = key(Topic::Address(address), by_date(&envelope.summary));
+        let Some(value) = self.arrivals.get(by_date)? else { return Ok(()) };
+        for (topic, place) in places(envelope, decoded(&value)?) {
+            batch.remove(&self.arrivals, key(topic, place));
+        }
+        Ok(())
+    }
+
+    /// The envelopes at `address`, from `start` up to and including `end`.
+    pub fn listing(
+        &self,
+        address: Address,
+        start: Bound<SortKey>,
+        end: SortKey,
+    ) -> impl Iterator<Item = Result<(Arrival, Summary), Error>> + use<> {
+        let key = |place| key(Topic::Address(address), place);
+        let postings = self.arrivals.range((start.map(key), Bound::Included(key(end))));
+        postings.map(|guard| decoded(&guard.value()?))
+    }
+
+    /// The first and the last arrival under `topic` with an offset below `end`.
+    pub fn first_and_last(
+        &self,
+        topic: Topic,
+        end: u64,
+    ) -> Result<Option<(Arrival, Arrival)>, Error> {
+        let key = |offset| key(topic, SortKey::offset(offset));
+        let postings = self.arrivals.range((Bound::Excluded(key(end)), Bound::Included(key(0))));
+        let mut newest_first = postings.map(|guard| decoded::<Arrival>(&guard.value()?));
+        let Some(last) = newest_first.next().transpose()? else { return Ok(None) };
+        Ok(Some((newest_first.next_back().transpose()?.unwrap_or(last), last)))
+    }
+
+    pub fn position_of(&self, id: &ShortId) -> Result<Option<Position>, Error> {
+        let first = self.postings(Term::short_id(&id.0), all_positions()).next();
+        Ok(first.transpose()?.map(|(position, _)| position))
+    }
+}
+
+fn by_date(envelope: &Summary) -> SortKey {
+    SortKey::date(envelope.created_at, envelope.id.short())
+}
+
+fn places(envelope: &Compact, arrival: Arrival) -> impl Iterator<Item = (Topic, SortKey)> {
+    let by_offset =
+        Topic::all_of(envelope).map(move |topic| (topic, SortKey::offset(arrival.offset)));
+    let addresses = envelope.addresses.iter().copied().map(Topic::Address);
+    by_offset.chain(addresses.map(|topic| (topic, by_date(&envelope.summary))))
+}
+
+fn key(topic: Topic, place: SortKey) -> Vec<u8> {
+    let topic: [&[u8]; 2] = match &topic {
+        Topic::Address(address) => [b"a", &address.0],
+        Topic::WriteKey(key) => [b"w", &key.0],
+    };
+    match place {
+        SortKey::Offset { inverted } => {
+            [topic[0], topic[1], b"o", &inverted.to_be_bytes()].concat()
+        }
+        SortKey::Date { inverted, id } => {
+            [topic[0], topic[1], b"d", &inverted.to_be_bytes(), &id.0].concat()
+        }
+    }
+}
+
+fn encoded(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = vec![];
+    encode(value, &mut bytes);
+    bytes
+}
+
+/// Reads the first thing in `bytes`, and ignores what follows.
+fn decoded<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    decode(bytes).next().and_then(Result::ok).ok_or(Error::Damaged)
+}

@@ -1,0 +1,122 @@
+//! What a position means after the relay has been restarted, restored from a backup, wiped or imported into.
+
+use std::path::Path;
+use std::time::Duration;
+
+use folkmoot_feeds::{Form, Position, Range, Start};
+use folkmoot_relay::Limits;
+use tempfile::TempDir;
+
+use crate::Fixture;
+use crate::client::{now, wait_until};
+use crate::feed_client::{Draft, EVERYTHING, Got, at, ids, open, publish};
+
+fn start(data: TempDir) -> Fixture {
+    Fixture::open(data, Limits::UNTHROTTLED)
+}
+
+/// The position of a reader who has seen all that the relay holds.
+fn present(fixture: &Fixture) -> Position {
+    fixture.reader().open(open(1, Form::IDS, Start::Continue, at(0)))
+}
+
+/// Where a feed from `position` starts, and what it gives.
+fn resume(fixture: &Fixture, position: Position) -> (u64, Vec<Got>) {
+    let mut reader = fixture.reader();
+    (reader.open(open(1, Form::IDS, Start::At(position), at(0))).offset, reader.read(1))
+}
+
+fn copy(from: &Path, to: &Path) {
+    std::fs::create_dir_all(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.file_type().unwrap().is_dir() {
+            true => copy(&entry.path(), &to.join(entry.file_name())),
+            false => _ = std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap(),
+        }
+    }
+}
+
+#[test]
+fn a_restart_keeps_positions_and_skips_only_what_the_reader_lacks() {
+    let fixture = Fixture::new();
+    let sent = Draft::at(0).times(3);
+    publish(&fixture.url(), &sent[..1]);
+    let behind = present(&fixture);
+    publish(&fixture.url(), &sent[1..2]);
+    let has_all = present(&fixture);
+    publish(
+        &fixture.url(),
+        &[Draft::at(1).sign(), Draft { ephemeral: true, ..Draft::at(0) }.sign()],
+    );
+    let last = present(&fixture);
+
+    let fixture = start(fixture.stop());
+    assert_ne!(present(&fixture).incarnation, last.incarnation);
+    assert_eq!(resume(&fixture, behind), (1, vec![Got::Skipped(4)]));
+    let gap = Range::Offsets { from: 1, to: 4 };
+    assert_eq!(fixture.reader().list(Form::IDS, gap, &at(0)), ids(&sent[1..2]));
+    publish(&fixture.url(), &sent[2..]);
+    assert_eq!(resume(&fixture, has_all), (2, ids(&sent[2..])));
+    assert_eq!(resume(&fixture, last), (4, ids(&sent[2..])));
+    let ahead = Position { offset: u64::MAX, ..present(&fixture) };
+    assert_eq!(resume(&fixture, ahead), (5, vec![]));
+}
+
+#[test]
+fn a_restored_backup_takes_readers_back_to_where_it_ends() {
+    let fixture = Fixture::new();
+    publish(&fixture.url(), &Draft::at(0).times(2));
+    let backup = tempfile::tempdir().unwrap();
+    copy(fixture.data.path(), backup.path());
+    publish(&fixture.url(), &Draft::at(0).times(3));
+    let past_the_backup = present(&fixture);
+    let of_a_later_run = present(&start(fixture.stop()));
+
+    let fixture = start(backup);
+    let new = Draft::at(0).times(4);
+    publish(&fixture.url(), &new);
+    assert_eq!(resume(&fixture, past_the_backup), (2, ids(&new)));
+    assert!(
+        matches!(resume(&fixture, of_a_later_run), (0, got) if matches!(got[0], Got::Skipped(2..)))
+    );
+}
+
+#[test]
+fn a_wiped_relay_starts_readers_from_the_beginning() {
+    let fixture = Fixture::new();
+    publish(&fixture.url(), &Draft::at(0).times(2));
+    let position = present(&fixture);
+    let (fixture, new) = (Fixture::new(), Draft::at(0).times(3));
+    publish(&fixture.url(), &new);
+    assert_eq!(resume(&fixture, position), (0, ids(&new)));
+}
+
+#[test]
+fn imported_envelopes_never_take_offsets_that_a_reader_has_passed() {
+    let fixture = Fixture::new();
+    let backup = tempfile::tempdir().unwrap();
+    copy(fixture.data.path(), backup.path());
+    publish(&fixture.url(), &Draft::at(0).times(2));
+    let position = present(&fixture);
+
+    let imported = Draft::at(0).times(3);
+    let lines: Vec<_> = imported.iter().map(|envelope| envelope.to_json().unwrap()).collect();
+    folkmoot_relay::import(backup.path(), lines.join("\n").as_bytes()).unwrap();
+    let fixture = start(backup);
+    assert_eq!(resume(&fixture, position), (0, vec![Got::Skipped(3)]));
+    assert_eq!(fixture.reader().list(Form::IDS, EVERYTHING, &at(0)), ids(imported.iter().rev()));
+}
+
+#[test]
+fn expired_envelopes_leave_the_lists_and_their_offsets_are_not_used_again() {
+    let fixture = Fixture::new();
+    publish(&fixture.url(), &Draft { created_at: now() - 7_200, ..Draft::at(0).under(1) }.times(2));
+    let retention = Some(Duration::from_secs(3_600));
+    let fixture = Fixture::open(fixture.stop(), Limits { retention, ..Limits::UNTHROTTLED });
+    wait_until("they have expired", || fixture.metric("expired_events_total") == 2);
+    let fixture = start(fixture.stop());
+    for range in [EVERYTHING, Range::Dates { after: None }] {
+        assert_eq!(fixture.reader().list(Form::IDS, range, &at(0)), []);
+    }
+    assert_eq!(present(&fixture).offset, 2);
+}
