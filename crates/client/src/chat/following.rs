@@ -77,6 +77,8 @@ pub struct Following {
     /// The Unix second up to which an earlier run received the member's mentions.
     pub mentions_heard: u64,
     mentions: Mentions,
+    /// The relays that have listed them in full.
+    mentions_listed: Links,
 }
 
 impl Following {
@@ -102,10 +104,8 @@ impl Following {
         if !complete || core.net.hearing(Lane::Chat).count() < core.quorum {
             return None;
         }
-        // A quorum need not include any of the few relays that saved a message. This many must.
-        let enough = (core.net.count() + 1).saturating_sub(core.saved_acks()).max(core.quorum);
         let ago = |count| core.net.heard_ago(Lane::Chat, count, core.io.now);
-        let ago = ago(enough)?.min(ago(core.quorum)? + ABSENT_RELAYS);
+        let ago = ago(enough_relays(core))?.min(ago(core.quorum)? + ABSENT_RELAYS);
         core.io.unix_ms().checked_sub(ago.as_millis() as u64)
     }
 
@@ -186,19 +186,24 @@ impl Following {
                 let tags = secrets.map(|(_, secret)| Tag::mentions(&secret, core.key())).collect();
                 let since = self.mentions_heard.saturating_sub(STALE_S);
                 let search = Search::new(Lane::Chat, tags).since(since).newest(MENTIONS.0);
+                let search = search.on(Links::ALL.without(self.mentions_listed));
                 self.mentions = Mentions::Searching(core.net.search(search, &core.io));
             }
-            Mentions::Searching(search) => match core.net.finished(search) {
-                Some(found)
-                    if found.answered.count() < core.quorum
-                        || core.net.was_cut_short(&found, &core.io) =>
-                {
+            Mentions::Searching(search) => {
+                let Some(found) = core.net.finished(search) else { return };
+                if let Some(until) = found.next {
+                    core.io.emit(Event::Gap { until });
+                }
+                self.mentions_listed = self.mentions_listed.with(found.answered);
+                let cut_short = self.mentions_listed.count() < core.net.count()
+                    && core.net.was_cut_short(&found, &core.io);
+                if cut_short || self.mentions_listed.count() < enough_relays(core) {
                     self.mentions = Mentions::Unread(core.io.now + SILENCE);
                     core.io.wake_at(core.io.now + SILENCE);
+                } else {
+                    self.mentions = Mentions::Live(core.io.now);
                 }
-                Some(_) => self.mentions = Mentions::Live(core.io.now),
-                None => {}
-            },
+            }
             Mentions::Live(due)
                 if due <= core.io.now && core.net.hearing(Lane::Chat).count() >= core.quorum =>
             {
@@ -342,6 +347,11 @@ impl Following {
         self.backlogs
             .extend(recent.into_iter().map(|(since, tags)| Backlog::fetch(core, tags, since)));
     }
+}
+
+/// A quorum need not include any of the few relays that saved a message. This many must.
+fn enough_relays(core: &Core) -> usize {
+    (core.net.count() + 1).saturating_sub(core.saved_acks()).max(core.quorum)
 }
 
 /// The addresses in use just before we started, where a sender who has not heard of the move still sends.

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::crypto::Secret;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::{Received, Tag};
 
 use super::Following;
@@ -42,16 +43,37 @@ impl Unread {
     }
 
     pub fn receive(&mut self, core: &mut Core, event: &Received) {
-        let Some(channel) =
-            event.addresses.first().and_then(|address| self.open.get(address).copied())
+        let Some(channel) = event.addresses.first().and_then(|address| self.open.remove(address))
         else {
             return;
         };
-        self.open.retain(|_, other| *other != channel);
         if self.watched.get(&channel).is_some_and(|read_ms| event.created_at > read_ms / 1000) {
+            self.open.retain(|_, other| *other != channel);
             self.watched.remove(&channel);
             core.io.emit(Event::Unread(channel));
         }
+    }
+
+    /// The Unix second up to which an honest relay has been asked.
+    fn looked_until(&self) -> u64 {
+        let looked = self.looks.front().filter(|_| self.looks.len() > PROMPT_RELAYS);
+        looked.map_or(0, |date| date.saturating_sub(RESUME_SLACK_S))
+    }
+
+    /// Each watched channel's address, and those that it has left since it was last read or looked at.
+    fn addresses(&self, core: &Core, following: &Following) -> BTreeMap<Tag, ChannelId> {
+        let (mut addresses, mut left_by_scope) = (BTreeMap::new(), BTreeMap::new());
+        for (&channel, read_ms) in &self.watched {
+            let scope = channel.scope();
+            let Some(current) = following.address(scope) else { continue };
+            let since = (read_ms / 1000).max(self.looked_until());
+            let left = left_by_scope.entry(scope).or_insert_with(|| left_addresses(core, scope));
+            let left = left.iter().filter(|(_, until)| *until >= since).map(|(secret, _)| secret);
+            addresses.extend(
+                left.chain([current]).map(|secret| (Tag::channel(secret, channel), channel)),
+            );
+        }
+        addresses
     }
 
     pub fn drive(&mut self, core: &mut Core, following: &Following) {
@@ -68,10 +90,7 @@ impl Unread {
                 return;
             }
         } else if !self.watched.is_empty() && core.settled && core.io.due(self.due) {
-            let tag = |&channel: &ChannelId| {
-                Some((Tag::channel(following.address(channel.scope())?, channel), channel))
-            };
-            self.open = self.watched.keys().filter_map(tag).collect();
+            self.open = self.addresses(core, following);
         } else {
             return;
         }
@@ -84,8 +103,7 @@ impl Unread {
             .filter_map(|channel| self.watched.get(channel))
             .min()
             .map_or(0, |ms| ms / 1000);
-        let looked = self.looks.front().filter(|_| self.looks.len() > PROMPT_RELAYS);
-        let since = oldest_read.max(looked.map_or(0, |date| date.saturating_sub(RESUME_SLACK_S)));
+        let since = oldest_read.max(self.looked_until());
         let search = Search::new(Lane::Unread, self.open.keys().copied().collect())
             .since(since)
             .sample(UNREAD_SAMPLE);
@@ -95,4 +113,14 @@ impl Unread {
             .search(search.directly().on(core.net.best(self.turn).into_iter().collect()), &core.io);
         self.search = Some((search, self.open.len()));
     }
+}
+
+/// The newest address secrets that `scope` has moved on from, each with the Unix second until which it may have been used.
+fn left_addresses(core: &Core, scope: Scope) -> Vec<(Secret, u64)> {
+    let all = core.keyring.addresses(&core.authority, scope);
+    let left = all.windows(2).rev().take(OLD_ADDRESSES_LISTENED).filter_map(|pair| {
+        let moved = core.authority.event(pair[1].0)?.at();
+        Some((pair[0].1.clone(), moved.saturating_add(OLD_ADDRESSES.as_secs())))
+    });
+    left.collect()
 }

@@ -165,3 +165,18 @@ fn void_rotations_do_not_make_a_reader_forget_one_whose_keys_are_late() {
     moot.wait(45);
     assert_eq!(moot.shown(YUL), ["under the loser"]);
 }
+
+#[test]
+fn a_channel_is_marked_unread_for_a_message_at_an_address_since_left() {
+    let mut moot = Moot::on(8, true);
+    let (channel, read_ms) = (moot.general(), moot.now().unix_ms);
+    moot.members[YUL].running = false;
+    moot.wait(5);
+    moot.post(XAN, "hello", moot.now().unix_ms);
+    rotate(&mut moot, 2);
+    moot.wait(600);
+    moot.restart(YUL);
+    moot.command(YUL, Command::WatchUnread(vec![(channel, read_ms)]));
+    moot.wait(60);
+    assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Unread(_))));
+}
