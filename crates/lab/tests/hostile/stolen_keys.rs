@@ -88,8 +88,8 @@ fn a_readmitted_account_cannot_read_what_was_said_during_its_ban() {
     assert_eq!(stolen.map_or(vec![], |key| readable_with(&moot, &key)), Vec::<String>::new());
 }
 
-#[test]
-fn an_invite_that_withholds_history_withholds_it() {
+/// Gives an earlier epoch in which something was said, and a newcomer whose invite withholds it.
+fn newcomer_without_history() -> (Moot, EventId, usize) {
     let mut moot = Moot::on(8, true);
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
     let old = moot.epoch();
@@ -99,6 +99,12 @@ fn an_invite_that_withholds_history_withholds_it() {
     let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
     let zed = moot.arrive(&invite);
     moot.wait(10);
+    (moot, old, zed)
+}
+
+#[test]
+fn an_invite_that_withholds_history_withholds_it() {
+    let (mut moot, old, zed) = newcomer_without_history();
     moot.ask(zed, Ask::Keys { epochs: vec![old], rubbish: false });
     moot.wait(5);
     assert!(moot.members[zed].client.view().keyring().secret(old).is_none());
@@ -110,15 +116,7 @@ fn an_invite_that_withholds_history_withholds_it() {
 /// Staff need no throwaway key: their copy counts, so only its header can show that it is a copy.
 #[test]
 fn a_moderator_cannot_have_a_withheld_key_delivered_as_that_of_their_own_rotation() {
-    let mut moot = Moot::on(8, true);
-    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    let old = moot.epoch();
-    say(&mut moot, YUL, "before the newcomer");
-    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    let terms = InviteTerms { withholds_history: true, ..Default::default() };
-    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
-    let zed = moot.arrive(&invite);
-    moot.wait(10);
+    let (mut moot, old, zed) = newcomer_without_history();
     let (to, rank, permissions) = (moot.key(zed), Rank::MODERATOR, Permissions::MODERATOR);
     moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
     moot.wait(1);
