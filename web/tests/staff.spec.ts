@@ -131,9 +131,13 @@ test("a raid is picked out by its invite, banned in one action, hidden and locke
   await ada.text("free-coins-4").click();
   await ada.inspect("raid");
   await ada.button("Ban 3 accounts").click();
+  await expect(ada.page.getByRole("switch", { name: "Revoke the invite they came by" })).toBeChecked();
+  await ada.inspect("ban-raid");
   await ada.submit("Ban");
   await expect(bede.post(/Spam \d/)).toHaveText([/Spam 4/]);
   await expect(ada.text("3 banned and locked out")).toBeVisible();
+  const revoked = (await ada.bot.call("invites", {})).filter(({ revoked }) => revoked);
+  expect(revoked.map(({ uses }) => uses)).toEqual([4]);
 
   // A second ban so soon shares a later change of key, unless staff ask for one now.
   await ada.text("free-coins-4").click();

@@ -12,6 +12,7 @@ mod client;
 mod core;
 mod epochs;
 mod first_answers;
+mod invites;
 mod io;
 mod limits;
 mod log;

@@ -12,7 +12,7 @@ use folkmoot_protocol::request::{Ask, Endorsement};
 use crate::core::Core;
 use crate::limits::*;
 use crate::record::Key;
-use crate::{Membership, Refusal, rules};
+use crate::{Membership, Refusal, invites, rules};
 
 #[derive(Debug, Clone)]
 pub enum Wish {
@@ -56,7 +56,14 @@ impl Standing {
         let invite = Box::new(Endorsement::new(&invite.key(), core.address.community, core.key()));
         let declined =
             rules::number(&core.authority, folkmoot_protocol::control::Field::Declined(core.key()));
-        self.set(core, Wish::Join { invite, at: core.io.unix_s().max(declined.saturating_add(1)) });
+        let at = match &self.wish {
+            // Opening the same link again repeats the request, which may be older than the invite's expiry.
+            Some(Wish::Join { invite: same, at }) if same.key == invite.key && *at > declined => {
+                *at
+            }
+            _ => core.io.unix_s().max(declined.saturating_add(1)),
+        };
+        self.set(core, Wish::Join { invite, at });
         Ok(())
     }
 
@@ -101,7 +108,7 @@ impl Standing {
             _ if inside => Membership::Member,
             Some(_) if !core.settled => Membership::Unknown,
             _ if authority.is_banned(me) => Membership::Banned,
-            Some(Wish::Join { invite, at }) => Membership::Joining(rules::joining(
+            Some(Wish::Join { invite, at }) => Membership::Joining(invites::joining(
                 authority,
                 me,
                 InviteId::of(invite.key),

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Value};
-use folkmoot_protocol::ids::{ChannelId, EventId, InviteId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::{Body, Content};
 
 use crate::limits::{BENCHES, FILTER_AUTHORS};
-use crate::{Hidden, Joining, Refusal};
+use crate::{Hidden, Refusal};
 
 pub fn number(authority: &Authority, field: Field) -> u64 {
     match authority.edition(field) {
@@ -127,35 +127,6 @@ pub fn hides(authority: &Authority, author: MemberKey, id: MessageId) -> Option<
             .iter()
             .any(|ban| ban.stands && purges(ban.event.action()));
     purged.then_some(Hidden::Purged)
-}
-
-/// What stands between a request to join, made at `asked_at`, and its admission, as far as the log shows.
-pub fn joining(
-    authority: &Authority,
-    member: MemberKey,
-    invite: InviteId,
-    asked_at: u64,
-    now: u64,
-) -> Joining {
-    let uses = number(authority, Field::InviteMaxUses(invite));
-    if authority.edition(Field::InviteExpiry(invite)).is_none() {
-        Joining::InviteUnknown
-    } else if flag(authority, Field::InviteRevoked(invite)) {
-        Joining::InviteRevoked
-    } else if (1..=now).contains(&number(authority, Field::InviteExpiry(invite))) {
-        Joining::InviteExpired
-    } else if uses > 0 && authority.invite_uses(invite) >= uses {
-        Joining::InviteUsedUp
-    } else if number(authority, Field::Declined(member)) >= asked_at.max(1) {
-        Joining::Declined
-    } else if flag(authority, Field::InviteNeedsApproval(invite))
-        || number(authority, Field::Lockdown) > 0
-        || was_kicked(authority, member)
-    {
-        Joining::AwaitingApproval
-    } else {
-        Joining::AwaitingSteward
-    }
 }
 
 /// Lifting a ban is already a decision to let someone back, so only a kick makes them need approval.

@@ -13,7 +13,7 @@ use folkmoot_protocol::text;
 
 use crate::core::Core;
 use crate::limits::STAFF_IN_LINKS;
-use crate::{Hidden, Setting, rules};
+use crate::{Hidden, Setting, invites, rules};
 
 /// A snapshot, cheap to take and to keep for a moment.
 #[derive(Debug, Clone)]
@@ -54,6 +54,7 @@ pub struct InviteInfo {
     pub uses: u64,
     pub needs_approval: bool,
     pub withholds_history: bool,
+    /// By staff, or by the removal of its maker.
     pub revoked: bool,
 }
 
@@ -250,8 +251,9 @@ impl View {
         let all = self.authority.editions_in(
             Field::InviteExpiry(InviteId([0; 16]))..=Field::InviteExpiry(InviteId([0xff; 16])),
         );
-        let invite = |(field, _, edition)| {
-            let (Field::InviteExpiry(id), Some(edition)) = (field, self.authority.event(edition))
+        let invite = |(field, ..): (Field, &Value, EventId)| {
+            let (Field::InviteExpiry(id), Some(edition)) =
+                (field, self.authority.first_edit(field))
             else {
                 return None;
             };
@@ -264,7 +266,7 @@ impl View {
                 uses: self.authority.invite_uses(id),
                 needs_approval: rules::flag(&self.authority, Field::InviteNeedsApproval(id)),
                 withholds_history: rules::flag(&self.authority, Field::InviteWithholdsHistory(id)),
-                revoked: rules::flag(&self.authority, Field::InviteRevoked(id)),
+                revoked: invites::is_revoked(&self.authority, id),
             })
         };
         let mut invites: Vec<_> = all.filter_map(invite).collect();

@@ -14,12 +14,11 @@ export function InviteDialog() {
   const ask = useAsk();
   const { name } = useCommunity();
   const [link, setLink] = useState<string>();
-  const { values, bind } = useDraft({ seconds: 7 * DAY, maxUses: 0, needsApproval: false, withholdsHistory: false });
+  const { values, bind } = useDraft({ seconds: 7 * DAY, maxUses: 100, needsApproval: false, withholdsHistory: false });
   const create = async () => {
     const { link } = await ask("createInvite", {
       ...values,
       seconds: values.seconds || null,
-      maxUses: values.maxUses || null,
     });
     if (link === null)
       throw new Error("Too few relays are in reach to save the invite. Try again when you are back online.");

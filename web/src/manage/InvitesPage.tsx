@@ -35,7 +35,8 @@ function Queue() {
             <div className="card">
               <Empty icon={Inbox} title="Nobody is waiting">
                 <p>
-                  People appear here if their invite needs approval, if they were kicked before, or during a lockdown.
+                  People appear here if their invite needs approval or expired while they waited, if they were kicked
+                  before, or if they asked during a lockdown.
                 </p>
               </Empty>
             </div>
@@ -46,7 +47,8 @@ function Queue() {
                   <Arms id={applicant.person.key} />
                   <div className="grow">
                     <Name person={applicant.person} />{" "}
-                    {applicant.wasKicked && <span className="chip trouble">Kicked before</span>}
+                    {applicant.wasKicked && <span className="chip trouble">Kicked before</span>}{" "}
+                    {applicant.inviteExpired && <span className="chip trouble">Invite expired</span>}
                     <p className="help">
                       Asked {moment(applicant.askedAt)}, with invite {short(applicant.invite)}
                     </p>
@@ -125,9 +127,9 @@ function Invites() {
                     By <Name person={invite.by} />
                     <p className="help">{terms(invite)}</p>
                   </div>
-                  {closed(invite) ? (
-                    <span className="chip">{closed(invite)}</span>
-                  ) : (
+                  {closed(invite) && <span className="chip">{closed(invite)}</span>}
+                  {/* Until it is revoked, an expired invite can still put requests in the queue. */}
+                  {!invite.revoked && closed(invite) !== "Used up" && (
                     <Button action={() => ask("revokeInvite", { invite: invite.id }).then(report("Invite revoked."))}>
                       Revoke
                     </Button>

@@ -44,7 +44,7 @@ export function RaidPage() {
       {may(community, "moderate") && (
         <Section
           title="Stop it spreading"
-          about="In a lockdown only staff can post, and nobody joins without approval."
+          about="In a lockdown only staff can post, and nobody joins without approval. Those who ask meanwhile still need it afterwards."
           action={lock}
         />
       )}
@@ -138,7 +138,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
             tone="danger"
             icon={Ban}
             isDisabled={chosen.length === 0 || !query.current}
-            onPress={() => openDialog(<BanDialog people={chosen} onBanned={onBanned} />)}
+            onPress={() => openDialog(<BanDialog people={chosen} raid onBanned={onBanned} />)}
           >
             Ban {count(chosen.length, "account")}
           </Button>

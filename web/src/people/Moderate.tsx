@@ -1,7 +1,7 @@
 import { useState } from "react";
-import type { Channel, Person } from "../api/types";
+import type { Channel, Member, Person } from "../api/types";
 import { grantable } from "../manage/permissions";
-import { report, useAsk, useCommunity, useSeat } from "../state/community";
+import { may, report, useAsk, useCommunity, useQuery, useSeat } from "../state/community";
 import { Select, Switch, TextField, useDraft } from "../ui/Form";
 import { count, DAY, duration, HOUR, MINUTE } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
@@ -11,11 +11,17 @@ const TIMEOUTS = [MINUTE, 10 * MINUTE, HOUR, DAY, 7 * DAY].map((seconds) => [sec
 const REASON = { label: "Reason", help: "Optional. Members can read it in the audit log.", autoFocus: true };
 const NO_ROLE = -1;
 
-export function BanDialog({ people, onBanned }: { people: Person[]; onBanned?(): void }) {
+/** In a `raid`, the invites that they came by are revoked unless that is switched off. */
+export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?: boolean; onBanned?(): void }) {
   const ask = useAsk();
+  const mayRevoke = may(useCommunity(), "invites");
+  const used = new Set(people.map(({ invite }) => invite));
+  const invites = (useQuery("invites", {}).data ?? []).filter(
+    ({ id, revoked, uses, maxUses }) => used.has(id) && !revoked && uses < (maxUses ?? Infinity),
+  );
   const only = people.length === 1 ? people[0] : undefined;
   const who = only?.name ?? count(people.length, "account");
-  const { values, bind } = useDraft({ reason: "", purge: !only });
+  const { values, bind } = useDraft({ reason: "", purge: !only, revokeInvites: mayRevoke && Boolean(raid) });
   const ban = async () => {
     report(`Banned ${who}.`)(await ask("ban", { members: people.map(({ key }) => key), ...values }));
     onBanned?.();
@@ -26,6 +32,13 @@ export function BanDialog({ people, onBanned }: { people: Person[]; onBanned?():
       <p>They are silenced at once. Then the community’s key changes, and they cannot read anything sent after that.</p>
       <TextField {...REASON} {...bind("reason")} />
       <Switch label="Hide everything they posted" {...bind("purge")} />
+      {mayRevoke && invites.length > 0 && (
+        <Switch
+          label={`Revoke the ${invites.length === 1 ? "invite" : count(invites.length, "invite")} they came by`}
+          help="Otherwise they can come back under a new name. Others who joined the same way stay."
+          {...bind("revokeInvites")}
+        />
+      )}
     </FormDialog>
   );
 }

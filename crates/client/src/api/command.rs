@@ -105,12 +105,17 @@ pub struct InviteTerms {
     pub withholds_history: bool,
 }
 
-/// Anyone may join, for a week.
+impl InviteTerms {
+    /// Enough for a link passed among friends, and few enough to clear up after if it leaks.
+    pub const DEFAULT_USES: u64 = 100;
+}
+
+/// Up to [`Self::DEFAULT_USES`] people may join, for a week.
 impl Default for InviteTerms {
     fn default() -> Self {
         Self {
             valid_for_s: Some(7 * 24 * 3600),
-            max_uses: None,
+            max_uses: Some(Self::DEFAULT_USES),
             needs_approval: false,
             withholds_history: false,
         }

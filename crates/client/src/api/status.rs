@@ -118,5 +118,7 @@ pub struct Applicant {
     pub name: String,
     pub invite: InviteId,
     pub asked_at: u64,
+    /// The invite has expired, and only the applicant's own date says that they asked in time.
+    pub invite_expired: bool,
     pub was_kicked: bool,
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::control::{Action, Admission, Permissions};
+use folkmoot_protocol::control::{Action, Admission, Field, Permissions};
 use folkmoot_protocol::ids::{EventId, IdentityTag, InviteId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 use folkmoot_protocol::request::{Ask, Door, Request};
@@ -17,7 +17,7 @@ use crate::core::Core;
 use crate::io::Recent;
 use crate::limits::*;
 use crate::staff::{Signer, seal_text};
-use crate::{Applicant, Joining, Refusal, rules};
+use crate::{Applicant, Joining, Refusal, invites, rules};
 
 #[derive(Debug)]
 struct Join {
@@ -27,6 +27,8 @@ struct Join {
     round: u32,
     at: u64,
     seen: Duration,
+    /// We received it during a lockdown, so it needs approval whatever date it claims.
+    in_lockdown: bool,
 }
 
 /// A request's date and hash.
@@ -60,7 +62,10 @@ impl Desk {
             Ask::Join { invite, identity, name } => {
                 let (invite, identity) =
                     (InviteId::of(invite.key), door.identity_tag(identity.key));
-                let join = Join { invite, identity, name, round, at, seen };
+                let repeated = self.joins.get(&member).filter(|known| known.at == at);
+                let in_lockdown = repeated.is_some_and(|known| known.in_lockdown)
+                    || core.settled && rules::number(&core.authority, Field::Lockdown) > 0;
+                let join = Join { invite, identity, name, round, at, seen, in_lockdown };
                 // Of two made in one second, one that can never be granted gives way.
                 let replayed = self.joins.get(&member).is_some_and(|known| {
                     (known.round, known.at, judge(core, member, known).is_some())
@@ -134,6 +139,7 @@ impl Desk {
             name: join.name.clone(),
             invite: join.invite,
             asked_at: join.at,
+            invite_expired: invites::has_expired(&core.authority, join.invite, core.io.unix_s()),
             was_kicked: accounts(core, member, join)
                 .any(|account| rules::was_kicked(&core.authority, account)),
         };
@@ -189,9 +195,8 @@ impl Desk {
         if self.joins.is_empty() && self.leaves.is_empty() {
             return;
         }
-        if core.news.has(|action| {
-            matches!(action, Action::Admit { .. } | Action::Edit { .. } | Action::Unban { .. })
-        }) {
+        // A removal can revoke invites, and any edit or admission can change what a request waits for.
+        if core.news.has(|action| !matches!(action, Action::Rotate { .. } | Action::Merge { .. })) {
             self.due = Some(core.io.now);
             self.version += 1;
         }
@@ -260,10 +265,7 @@ impl Desk {
             let used =
                 uses.entry(join.invite).or_insert_with(|| core.authority.invite_uses(join.invite));
             *used += 1;
-            !(1..*used).contains(&rules::number(
-                &core.authority,
-                folkmoot_protocol::control::Field::InviteMaxUses(join.invite),
-            ))
+            !(1..*used).contains(&rules::number(&core.authority, Field::InviteMaxUses(join.invite)))
         });
         free.into_iter().map(|(member, _)| *member).collect()
     }
@@ -291,10 +293,11 @@ fn judge(core: &Core, member: MemberKey, join: &Join) -> Option<Joining> {
     if answered || accounts(core, member, join).any(|account| authority.is_banned(account)) {
         return None;
     }
-    match rules::joining(authority, member, join.invite, join.at, core.io.unix_s()) {
+    match invites::joining(authority, member, join.invite, join.at, core.io.unix_s()) {
         Joining::AwaitingSteward
-            if accounts(core, member, join)
-                .any(|account| rules::was_kicked(authority, account)) =>
+            if join.in_lockdown
+                || accounts(core, member, join)
+                    .any(|account| rules::was_kicked(authority, account)) =>
         {
             Some(Joining::AwaitingApproval)
         }

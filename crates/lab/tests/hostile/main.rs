@@ -8,6 +8,7 @@ mod fuzz;
 mod gaps;
 mod groundwork;
 mod held_messages;
+mod invites;
 mod mentions;
 mod moot;
 mod moved_addresses;

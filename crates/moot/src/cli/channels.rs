@@ -146,7 +146,7 @@ impl Command {
                     format!("Took {} out of #{}.", session.describe(&targets).await?, channel.name);
                 let scope = channel.id.scope();
                 let kick = StaffCommand::Kick { scope, targets, reason: String::new() };
-                moderation::remove(session, scope, kick, true, &done).await
+                moderation::remove(session, scope, [kick], true, &done).await
             }
         }
     }

@@ -15,7 +15,7 @@ use super::{Session, time};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Print a new invite link. By default it admits anyone for 7 days, without approval
+    /// Print a new invite link. By default it admits up to 100 people for 7 days, without approval
     Invite {
         /// How long it works
         #[arg(long, value_name = "TIME", value_parser = time::duration)]
@@ -25,6 +25,9 @@ pub enum Command {
         /// How many people it lets in
         #[arg(long, value_name = "N")]
         max_uses: Option<NonZeroU64>,
+        /// Let in any number of people
+        #[arg(long, conflicts_with = "max_uses")]
+        unlimited_uses: bool,
         /// Each person waits for `moot approve`
         #[arg(long)]
         approval: bool,
@@ -83,7 +86,14 @@ impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let view = session.community.view().await?;
         match self {
-            Self::Invite { expires, never_expires, max_uses, approval, no_history } => {
+            Self::Invite {
+                expires,
+                never_expires,
+                max_uses,
+                unlimited_uses,
+                approval,
+                no_history,
+            } => {
                 // Queued, it would be made when nobody is there to be given the link.
                 let online = session.until(session.patience(), |status| status.caught_up).await?;
                 ensure!(
@@ -93,9 +103,10 @@ impl Command {
                 );
                 let valid_for_s =
                     expires.map(|time| time.as_secs()).or(InviteTerms::default().valid_for_s);
+                let max_uses = max_uses.map_or(InviteTerms::DEFAULT_USES, NonZeroU64::get);
                 let terms = InviteTerms {
                     valid_for_s: valid_for_s.filter(|_| !never_expires),
-                    max_uses: max_uses.map(NonZeroU64::get),
+                    max_uses: (!unlimited_uses).then_some(max_uses),
                     needs_approval: approval,
                     withholds_history: no_history,
                 };
@@ -135,12 +146,13 @@ impl Command {
                 let json = waiting.iter().map(|one| {
                     json!({
                         "key": one.member, "name": one.name, "invite": one.invite, "asked_at": one.asked_at,
-                        "was_kicked": one.was_kicked,
+                        "invite_expired": one.invite_expired, "was_kicked": one.was_kicked,
                     })
                 });
                 let rows = waiting.iter().map(|one| {
                     let remarks = remarks([
                         (true, format!("invite {:.8}", one.invite)),
+                        (one.invite_expired, "which has expired".into()),
                         (one.was_kicked, "was kicked".into()),
                     ]);
                     [names::label(&one.name, one.member), time::written(one.asked_at), remarks]

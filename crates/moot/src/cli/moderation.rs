@@ -6,10 +6,11 @@ use anyhow::{Result, ensure};
 use folkmoot_client::{Member, Reach, Setting, StaffCommand, Status, View};
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
-use folkmoot_runtime::names;
+use folkmoot_runtime::{names, staff};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::output::{count, note};
 use super::roster::Raid;
 use super::settings::{Switch, since_now};
 use super::{Session, channels, chat, time};
@@ -50,7 +51,7 @@ pub enum Command {
     },
     /// Hide someone's message from everyone
     Remove { message: String },
-    /// While this is on, only staff may post and nobody joins without approval
+    /// While this is on, only staff may post and nobody joins without approval. Requests made meanwhile still need it afterwards
     Lockdown { switch: Switch },
 }
 
@@ -67,6 +68,12 @@ pub struct Removal {
     /// Change the key at once, even while a steward is gathering removals into one rotation
     #[arg(long)]
     now: bool,
+    /// Also revoke the invites that they came by. That is the default when they are chosen by time or by invite
+    #[arg(long)]
+    revoke_invites: bool,
+    /// Leave the invites that they came by working
+    #[arg(long, conflicts_with = "revoke_invites")]
+    keep_invites: bool,
 }
 
 impl Removal {
@@ -84,6 +91,38 @@ impl Removal {
         ensure!(!targets.is_empty(), "no member fits that selection");
         Ok(targets)
     }
+
+    /// Carries out `command`, which removes `targets`, and revokes the invites that they came by or offers to.
+    async fn carry_out(
+        &self,
+        session: &Session<'_>,
+        targets: &[MemberKey],
+        command: StaffCommand,
+        verb: &str,
+    ) -> Result<()> {
+        let view = session.community.view().await?;
+        let invites = staff::invites_used_by(&view, targets);
+        let ids = Vec::from_iter(invites.iter().map(|id| format!("{id:.8}"))).join(" ");
+        let is_raid = self.raid.selection(&view)?.is_some();
+        let by_default = is_raid && !self.keep_invites && view.may(Permissions::INVITES);
+        let revocation = match self.revoke_invites || by_default {
+            true => staff::revoke(&view, &invites)?,
+            false => None,
+        };
+        let mut done = format!("{verb} {}.", session.describe(targets).await?);
+        if revocation.is_some() {
+            done += &format!(" Revoked {}: {ids}.", count(invites.len(), "invite"));
+        }
+        let offer = revocation.is_none() && !invites.is_empty() && !self.keep_invites;
+        let commands = revocation.into_iter().chain([command]);
+        remove(session, Scope::Community, commands, self.now, &done).await?;
+        if offer {
+            note(format_args!(
+                "They could come back under a new name by the same invite. To stop that: `moot revoke {ids}`"
+            ));
+        }
+        Ok(())
+    }
 }
 
 impl Command {
@@ -93,15 +132,15 @@ impl Command {
             Self::Kick(removal) => {
                 let (targets, scope) =
                     (removal.targets(session, Vec::new()).await?, Scope::Community);
-                let done = format!("Kicked {}.", session.describe(&targets).await?);
-                let kick = StaffCommand::Kick { scope, targets, reason: removal.reason };
-                remove(session, scope, kick, removal.now, &done).await
+                let reason = removal.reason.clone();
+                let kick = StaffCommand::Kick { scope, targets: targets.clone(), reason };
+                removal.carry_out(session, &targets, kick, "Kicked").await
             }
             Self::Ban { removal, purge } => {
                 let targets = removal.targets(session, session.community.departed().await?).await?;
-                let done = format!("Banned {}.", session.describe(&targets).await?);
-                let ban = StaffCommand::Ban { targets, purge, reason: removal.reason };
-                remove(session, Scope::Community, ban, removal.now, &done).await
+                let reason = removal.reason.clone();
+                let ban = StaffCommand::Ban { targets: targets.clone(), purge, reason };
+                removal.carry_out(session, &targets, ban, "Banned").await
             }
             Self::Unban { who } => {
                 let banned = session.community.banned().await?;
@@ -148,8 +187,11 @@ impl Command {
                     .await
             }
             Self::Lockdown { switch } => {
-                let done =
-                    if switch == Switch::On { "Locked down." } else { "The lockdown is over." };
+                let done = if switch == Switch::On {
+                    "Locked down."
+                } else {
+                    "The lockdown is over. Those who asked to join meanwhile wait in `moot applicants`."
+                };
                 session.act(edit(Field::Lockdown, since_now(switch)), done).await
             }
         }
@@ -160,12 +202,12 @@ impl Command {
 pub async fn remove(
     session: &Session<'_>,
     scope: Scope,
-    removal: StaffCommand,
+    commands: impl IntoIterator<Item = StaffCommand>,
     now: bool,
     done: &str,
 ) -> Result<()> {
     let community = &session.community;
-    let events = session.save([removal]).await?;
+    let events = session.save(commands).await?;
     let rotated = rotate(session, scope, if now { Urgency::Now } else { Urgency::Ours }).await?;
     let reach = if rotated { confirmations(session, scope).await? } else { None };
     let locked_out = reach.is_some_and(Reach::locks_out);

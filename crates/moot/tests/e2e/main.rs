@@ -3,6 +3,7 @@
 mod commands;
 mod harness;
 mod incomplete;
+mod invites;
 mod names;
 mod promises;
 mod queued;

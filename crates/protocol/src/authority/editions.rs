@@ -11,7 +11,7 @@ use super::terms::TermState;
 use super::trie::Trie;
 use super::view::View;
 use crate::codec::Codec;
-use crate::control::{Action, Edit, Field, Value};
+use crate::control::{Action, ControlEvent, Edit, Field, Value};
 use crate::crypto;
 use crate::ids::{EventId, MemberKey};
 
@@ -99,6 +99,13 @@ impl Authority {
         };
         let node = &graph[self.editions.winner(self.view(), field, outranks)?];
         Some((&edit_of(node, field).value, node.event.id()))
+    }
+
+    /// The counting edit that first set a field: the one with the lowest offset, and then the lowest id.
+    pub fn first_edit(&self, field: Field) -> Option<&ControlEvent> {
+        let candidates = self.editions.candidates.get(&field)?.iter().copied();
+        let counting = candidates.filter(|&slot| self.view().is_authorised(slot));
+        Some(&self.graph[counting.min_by_key(|&slot| self.graph.order(slot))?].event)
     }
 
     /// Every field that is set, in the order of the fields.

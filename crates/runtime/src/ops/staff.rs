@@ -1,9 +1,11 @@
 //! Staff work that takes more than one plain [`StaffCommand`].
 
-use folkmoot_client::{Member, Role, Setting, StaffCommand, View};
-use folkmoot_protocol::control::{Field, Permissions, Rank};
+use std::collections::BTreeSet;
+
+use folkmoot_client::{InviteInfo, Member, Refusal, Role, Setting, StaffCommand, View};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, RoleId};
+use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, RoleId, Scope};
 
 use crate::limits::MAX_LABEL_BYTES;
 use crate::{Error, Result};
@@ -119,6 +121,39 @@ pub fn create_role(
     ];
     edits.extend(colour.map(|colour| (Field::RoleColour(role), Setting::Number(colour.into()))));
     Ok((role, StaffCommand::Edit(edits)))
+}
+
+/// The invites that these accounts came by, less those that are revoked or used up. An expired invite is included,
+/// since it can still fill the approval queue.
+pub fn invites_used_by(view: &View, accounts: &[MemberKey]) -> Vec<InviteId> {
+    let log = view.authority();
+    let last_invite = |&account: &MemberKey| {
+        log.admissions(Scope::Community, account).iter().rev().find_map(|event| {
+            match event.action() {
+                Action::Admit { invite, .. } => *invite,
+                _ => None,
+            }
+        })
+    };
+    let used: BTreeSet<_> = accounts.iter().filter_map(last_invite).collect();
+    let is_open = |invite: &InviteInfo| {
+        !invite.revoked && invite.max_uses.is_none_or(|most| invite.uses < most)
+    };
+    let invites = view.invites().into_iter().filter(is_open);
+    invites.map(|invite| invite.id).filter(|id| used.contains(id)).collect()
+}
+
+/// The command that revokes these invites, if there are any. Give it before the removal that it goes with, so that
+/// nobody comes back in between.
+pub fn revoke(view: &View, invites: &[InviteId]) -> Result<Option<StaffCommand>> {
+    if invites.is_empty() {
+        return Ok(None);
+    }
+    if !view.may(Permissions::INVITES) {
+        return Err(Refusal::NotPermitted.into());
+    }
+    let edits = invites.iter().map(|&invite| (Field::InviteRevoked(invite), Setting::Flag(true)));
+    Ok(Some(StaffCommand::Edit(edits.collect())))
 }
 
 /// Picks out a raid: those who joined between two Unix times, or by one invite, or both.

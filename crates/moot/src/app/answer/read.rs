@@ -81,6 +81,7 @@ pub async fn read(seat: &Arc<Seat>, call: ReadCall) -> Result<Value> {
                     person: now.named(applicant.member, applicant.name),
                     invite: Id(applicant.invite),
                     asked_at: to_ms(applicant.asked_at),
+                    invite_expired: applicant.invite_expired,
                     was_kicked: applicant.was_kicked,
                 });
             Ok(json!(applicants.collect::<Vec<_>>()))

@@ -72,8 +72,16 @@ fn plan(view: &View, call: StaffCall, done: &mut Done) -> Result<Work> {
             let scope = channel.map_or(Scope::Community, |channel| Scope::Channel(channel.0));
             StaffCommand::Kick { scope, targets: bare(members), reason }
         }
-        StaffCall::Ban { members, purge, reason } => {
-            StaffCommand::Ban { targets: bare(members), purge, reason }
+        StaffCall::Ban { members, purge, revoke_invites, reason } => {
+            let targets = bare(members);
+            let invites = if revoke_invites == Some(true) {
+                staff::invites_used_by(view, &targets)
+            } else {
+                Vec::new()
+            };
+            let revocation = staff::revoke(view, &invites)?;
+            let ban = StaffCommand::Ban { targets, purge, reason };
+            return Ok(Work::Commands(revocation.into_iter().chain([ban]).collect()));
         }
         StaffCall::Unban { members } => StaffCommand::Unban(bare(members)),
         StaffCall::Timeout { member, seconds: 0 } => {
@@ -123,7 +131,8 @@ fn plan(view: &View, call: StaffCall, done: &mut Done) -> Result<Work> {
         StaffCall::CreateInvite { seconds, max_uses, needs_approval, withholds_history } => {
             StaffCommand::Invite(InviteTerms {
                 valid_for_s: seconds,
-                max_uses,
+                max_uses: Some(max_uses.unwrap_or(InviteTerms::DEFAULT_USES))
+                    .filter(|&uses| uses > 0),
                 needs_approval,
                 withholds_history,
             })

@@ -185,6 +185,8 @@ pub enum StaffCall {
     Ban {
         members: Vec<Id<MemberKey>>,
         purge: bool,
+        /// Also revokes the invites that they came by.
+        revoke_invites: Option<bool>,
         reason: String,
     },
     Unban {
@@ -228,6 +230,7 @@ pub enum StaffCall {
     },
     CreateInvite {
         seconds: Option<u64>,
+        /// 100 if absent, and 0 for no limit.
         max_uses: Option<u64>,
         needs_approval: bool,
         withholds_history: bool,

@@ -69,6 +69,7 @@ pub struct Applicant {
     pub person: Person,
     pub invite: Id<InviteId>,
     pub asked_at: u64,
+    pub invite_expired: bool,
     pub was_kicked: bool,
 }
 

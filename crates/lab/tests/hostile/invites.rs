@@ -1,0 +1,149 @@
+//! Who gets in by an invite after its maker's removal, a lockdown, or its expiry.
+
+use folkmoot_client::{Command, InviteTerms, Joining, Membership, Outcome, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::request::{Ask, Endorsement};
+
+use crate::moot::*;
+
+fn invite_by(moot: &mut Moot, member: usize, terms: InviteTerms) -> Invite {
+    match moot.order(member, StaffCommand::Invite(terms)) {
+        Outcome::Invite(invite) => *invite,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// A new account asks to join, with any date and without its client's checks.
+fn ask_to_join(moot: &mut Moot, invite: &Invite, at: u64) -> MemberKey {
+    let key = SecretKey::random(&mut moot.rng);
+    let endorse = |by| Box::new(Endorsement::new(by, invite.address.community, key.public()));
+    let (invite, identity) = (endorse(&invite.key()), endorse(&key));
+    moot.ask_as_of(&key, at, Ask::Join { invite, identity, name: "Zed".into() });
+    key.public()
+}
+
+fn membership(moot: &Moot, member: usize) -> Membership {
+    moot.members[member].client.status().membership
+}
+
+fn queue(moot: &Moot) -> Vec<MemberKey> {
+    moot.members[OWNER].client.applicants().iter().map(|applicant| applicant.member).collect()
+}
+
+#[test]
+fn removing_someone_revokes_the_invites_that_they_made() {
+    for bans in [true, false] {
+        let mut moot = Moot::new();
+        let (megs, owners) = (invite_by(&mut moot, MEG, InviteTerms::default()), moot.invite());
+        // She cannot get round it by ending her term first.
+        moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+        let (targets, reason) = (vec![moot.key(MEG)], String::new());
+        if bans {
+            moot.order(OWNER, StaffCommand::Ban { targets: targets.clone(), purge: false, reason });
+            moot.order(OWNER, StaffCommand::Unban(targets));
+        } else {
+            moot.order(OWNER, StaffCommand::Kick { scope: Scope::Community, targets, reason });
+        }
+        let now = moot.unix_s();
+        let scripted = ask_to_join(&mut moot, &megs, now);
+        let (by_megs, by_owners) = (moot.arrive(&megs), moot.arrive(&owners));
+        moot.wait(20);
+        assert!(!moot.fold(OWNER).is_member(Scope::Community, scripted));
+        assert_eq!(membership(&moot, by_megs), Membership::Joining(Joining::InviteRevoked));
+        assert_eq!(membership(&moot, by_owners), Membership::Member);
+        let listed = moot.members[OWNER].client.view().invites();
+        assert!(listed.iter().all(|invite| invite.revoked == (invite.id == megs.id())));
+    }
+}
+
+#[test]
+fn an_invite_made_after_coming_back_works() {
+    let mut moot = Moot::new();
+    let (meg, term) = (moot.key(MEG), moot.fold(OWNER).terms(moot.key(MEG)).remove(0));
+    moot.ban(OWNER, meg);
+    let (rank, permissions) = (term.rank, term.permissions);
+    moot.order(OWNER, StaffCommand::Grant { to: meg, rank, permissions, role: None });
+    moot.wait(10);
+    let invite = invite_by(&mut moot, MEG, InviteTerms::default());
+    let newcomer = moot.arrive(&invite);
+    moot.wait(10);
+    assert_eq!(membership(&moot, newcomer), Membership::Member);
+}
+
+#[test]
+fn requests_made_during_a_lockdown_stay_in_the_queue() {
+    for steward_online in [true, false] {
+        let mut moot = Moot::new();
+        let invite = moot.invite();
+        moot.set(MEG, Field::Lockdown, Setting::Number(moot.unix_s()));
+        moot.members[OWNER].running = steward_online;
+        let raider = moot.arrive(&invite);
+        moot.wait(5);
+        moot.set(MEG, Field::Lockdown, Setting::Number(0));
+        if !steward_online {
+            moot.restart(OWNER);
+        }
+        let later = moot.arrive(&invite);
+        moot.wait(60);
+        assert_eq!(membership(&moot, raider), Membership::Joining(Joining::AwaitingApproval));
+        assert_eq!(membership(&moot, later), Membership::Member);
+        assert_eq!(queue(&moot), [moot.key(raider)]);
+
+        moot.order(OWNER, StaffCommand::Approve(queue(&moot)));
+        moot.wait(5);
+        assert_eq!(membership(&moot, raider), Membership::Member);
+    }
+}
+
+#[test]
+fn dating_a_request_ahead_does_not_get_it_past_a_lockdown() {
+    let mut moot = Moot::new();
+    let invite = moot.invite();
+    moot.set(MEG, Field::Lockdown, Setting::Number(moot.unix_s()));
+    let tomorrow = moot.unix_s() + 86_400;
+    let raider = ask_to_join(&mut moot, &invite, tomorrow);
+    moot.wait(5);
+    moot.set(MEG, Field::Lockdown, Setting::Number(0));
+    moot.wait(20);
+    assert_eq!(queue(&moot), [raider]);
+}
+
+#[test]
+fn a_request_that_outlives_its_invite_waits_for_approval() {
+    let mut moot = Moot::new();
+    let terms = InviteTerms { valid_for_s: Some(8), ..InviteTerms::default() };
+    let invite = invite_by(&mut moot, OWNER, terms);
+    moot.members[OWNER].running = false;
+    let (in_time, asked) = (moot.arrive(&invite), moot.unix_s());
+    moot.wait(12);
+    moot.command(in_time, Command::Join(Box::new(invite.clone())));
+    let too_late = moot.arrive(&invite);
+    let backdated = ask_to_join(&mut moot, &invite, asked + 1);
+    moot.restart(OWNER);
+    moot.wait(30);
+    assert_eq!(membership(&moot, in_time), Membership::Joining(Joining::AwaitingApproval));
+    assert_eq!(membership(&moot, too_late), Membership::Joining(Joining::InviteExpired));
+    assert_eq!(queue(&moot), [moot.key(in_time), backdated]);
+
+    moot.order(OWNER, StaffCommand::Approve(vec![moot.key(in_time)]));
+    moot.set(OWNER, Field::InviteRevoked(invite.id()), Setting::Flag(true));
+    moot.wait(5);
+    assert_eq!(membership(&moot, in_time), Membership::Member);
+    assert!(queue(&moot).is_empty() && !moot.fold(OWNER).is_member(Scope::Community, backdated));
+}
+
+#[test]
+fn a_default_invite_admits_only_so_many() {
+    let mut moot = Moot::on(1, true);
+    let invite = moot.invite();
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    for _ in 0..3 {
+        let now = moot.unix_s();
+        (0..70).for_each(|_| _ = ask_to_join(&mut moot, &invite, now));
+        moot.wait(3);
+    }
+    assert_eq!(moot.fold(OWNER).invite_uses(invite.id()), 100);
+}
