@@ -62,6 +62,15 @@ impl Cargo {
         }
     }
 
+    /// Whether it holds the community's genesis, and that shows `address` to be forged. The community's id is a hash
+    /// of the genesis, so no signature needs checking.
+    pub fn disproves(&self, address: &Address) -> bool {
+        self.unverified().iter().any(|event| {
+            event.id() == address.community.genesis()
+                && !address.matches_genesis(event.signer(), event.action())
+        })
+    }
+
     pub fn verified(&self) -> &[Arc<ControlEvent>] {
         match self {
             Self::Checked { events, .. } => events,

@@ -52,6 +52,8 @@ pub struct CatchUp {
     sought_for: Vec<EventId>,
     /// The last pass found nothing, though it may not have reached a quorum.
     pub stalled: bool,
+    /// The relays in reach have shown what they have of the log, whether or not the owner lists them.
+    pub has_read_log: bool,
     next_pass: Duration,
     gap_since: Option<Duration>,
     /// When we last had a quorum's fresh word, and no gap.
@@ -92,7 +94,7 @@ impl CatchUp {
     }
 
     pub fn drive(&mut self, core: &mut Core, log: &mut Log) {
-        let reached = core.net.read().count() >= core.quorum;
+        let reached = core.on_listed_relays && core.net.read().count() >= core.quorum;
         if !reached && core.settled {
             core.settled = false;
             self.waited_for.clear();
@@ -128,11 +130,12 @@ impl CatchUp {
             self.whole_at = Some(core.io.now);
         }
         let searched = !gap || self.stalled;
-        let informed = core.settled
+        self.has_read_log = core.settled
             || (searched
                 && core.authority.genesis().is_some()
                 && !core.net.read().is_empty()
                 && core.net.is_decided(&mut core.io));
+        let informed = self.has_read_log && core.on_listed_relays;
         core.net.stirred |= informed != std::mem::replace(&mut core.informed, informed);
         self.complain(core);
         self.follow_rumours(core);

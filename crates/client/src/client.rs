@@ -26,7 +26,6 @@ use crate::pieces::PieceStore;
 use crate::shared::Parsed;
 use crate::staff::{self, Signer, StaffQueue};
 use crate::steward::{Steward, Tools};
-use crate::view::listed_relays;
 use crate::*;
 
 /// One member's client for one community.
@@ -99,6 +98,9 @@ impl Client {
         let Parsed { event, cargo, .. } = &*incoming.parsed;
         let (id, publisher) = (event.id, event.pubkey);
         let cargo = cargo.get_or(|| Cargo::open(&event.content, &core.address).map(Arc::new));
+        if cargo.as_deref().is_some_and(|cargo| cargo.disproves(&core.address)) {
+            return self.standing.reject_link(core);
+        }
         match (incoming.lane, cargo.as_deref()) {
             (Lane::Desk, Some(cargo)) => {
                 self.steward.receive(core, &mut self.catch_up, incoming, cargo)
@@ -279,32 +281,6 @@ impl Client {
         }
         if caught_up {
             core.net.confirm_benches();
-        }
-    }
-
-    /// Moves to the relays that the owner has named, once the old ones have been told so and have told us all they know.
-    fn follow_relay_list(&mut self) {
-        let core = &mut self.core;
-        let edition =
-            core.authority.edition(folkmoot_protocol::control::Field::Relays).map(|(_, id)| id);
-        if edition == core.relays_from || !core.informed {
-            return;
-        }
-        let announced =
-            edition.is_some_and(|id| self.signer.is_saved(id)) && !core.net.is_publishing();
-        let since = *core.relays_changed.get_or_insert(core.io.now);
-        if !announced && !core.io.due(since + SILENCE / 4) {
-            return;
-        }
-        (core.relays_from, core.relays_changed) = (edition, None);
-        if let Some(relays) =
-            listed_relays(&core.authority).filter(|relays| *relays != core.address.relays)
-        {
-            core.net.set_relays(&relays, &mut core.io);
-            core.address.relays = relays;
-            core.update_quorum();
-            self.audit.reset();
-            self.reported = None;
         }
     }
 

@@ -17,6 +17,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::io::Io;
 use crate::limits::*;
 use crate::net::{Links, Net};
+use crate::view::listed_relays;
 use crate::{Shared, rules};
 
 #[derive(Debug)]
@@ -43,6 +44,8 @@ pub struct Core {
     pub scopes: Vec<Scope>,
     /// How many relays a sender must be caught up with.
     pub quorum: usize,
+    /// The relays in use are those that the owner lists. Until then, their answers count for nothing.
+    pub on_listed_relays: bool,
     /// The edition that the relay list was last taken from, and since when another has been waiting.
     pub relays_from: Option<EventId>,
     pub relays_changed: Option<Duration>,
@@ -92,6 +95,8 @@ impl Core {
 
     /// Never above a majority: staff need a quorum too, so with one relay down nobody could undo the setting.
     pub fn update_quorum(&mut self) {
+        self.on_listed_relays =
+            listed_relays(&self.authority).as_ref() == Some(&self.address.relays);
         self.quorum = match rules::number(&self.authority, Field::SendQuorum) {
             0 => self.net.majority(),
             set => (set as usize).clamp(self.saved_acks(), self.net.majority()),

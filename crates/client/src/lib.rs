@@ -20,6 +20,7 @@ mod membership;
 mod net;
 mod pieces;
 mod record;
+mod relay_list;
 mod rotation_reach;
 mod rules;
 mod shared;

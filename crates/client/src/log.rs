@@ -122,6 +122,14 @@ impl Log {
         std::mem::swap(&mut core.news, &mut core.signed);
     }
 
+    /// Takes in the events that another client has checked and placed.
+    pub fn import(&mut self, core: &mut Core, other: &Authority) {
+        let held = core.authority.clone();
+        let new = other.events().filter(|event| !held.holds(event.id())).cloned();
+        let step = Step::take(&mut core.authority, new);
+        self.record(core, &step);
+    }
+
     fn fold(&mut self, core: &mut Core, Consignment { id, publisher, cargo }: &Consignment) {
         let brings = |missing| cargo.ids().any(|id| id == missing);
         self.finds += u64::from(core.authority.waiting_for().any(brings));

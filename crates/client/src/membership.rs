@@ -12,7 +12,7 @@ use folkmoot_protocol::request::{Ask, Endorsement};
 use crate::core::Core;
 use crate::limits::*;
 use crate::record::Key;
-use crate::{Membership, Refusal, invites, rules};
+use crate::{Joining, Membership, Refusal, invites, rules};
 
 #[derive(Debug, Clone)]
 pub enum Wish {
@@ -29,6 +29,8 @@ pub struct Standing {
     identity: SecretKey,
     pub wish: Option<Wish>,
     pub membership: Membership,
+    /// The genesis has shown that the link we started from is forged.
+    link_is_forged: bool,
     asks: u32,
     ask_at: Duration,
     /// The round that we last asked in.
@@ -42,6 +44,7 @@ impl Standing {
             identity,
             wish: None,
             membership: Membership::Unknown,
+            link_is_forged: false,
             asks: 0,
             ask_at: Duration::ZERO,
             round: None,
@@ -65,6 +68,11 @@ impl Standing {
         };
         self.set(core, Wish::Join { invite, at });
         Ok(())
+    }
+
+    pub fn reject_link(&mut self, core: &mut Core) {
+        (self.link_is_forged, core.net.stirred) = (true, true);
+        self.assess(core);
     }
 
     pub fn leave(&mut self, core: &mut Core) -> Result<(), Refusal> {
@@ -104,6 +112,7 @@ impl Standing {
             core.io.delete(Key::Wish);
         }
         self.membership = match &self.wish {
+            _ if self.link_is_forged => Membership::Joining(Joining::LinkForged),
             Some(Wish::Leave { .. }) if inside => Membership::Leaving,
             _ if inside => Membership::Member,
             Some(_) if !core.settled => Membership::Unknown,

@@ -174,6 +174,7 @@ impl Client {
             informed: false,
             authors: Vec::new(),
             scopes: Vec::new(),
+            on_listed_relays: false,
             relays_from: None,
             relays_changed: None,
         };

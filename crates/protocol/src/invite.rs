@@ -7,6 +7,7 @@ use base64_simd::URL_SAFE_NO_PAD;
 
 use crate::codec::{Codec, DecodeError, Reader};
 use crate::codec_struct;
+use crate::control::Action;
 use crate::crypto::{self, Secret, SecretKey};
 use crate::ids::{CommunityId, InviteId, MemberKey, PublicKey};
 use crate::limits::MAX_RELAYS;
@@ -21,6 +22,10 @@ pub enum LinkError {
     WrongPrefix(&'static str),
     #[error("the link is damaged or cut short; copy all of it again")]
     Damaged,
+    #[error(
+        "the link has been altered and does not match its community; ask a moderator for another"
+    )]
+    Forged,
     #[error("a community needs 1 to {MAX_RELAYS} relays")]
     RelayCount,
     #[error("{0:?} is not a relay's address: it should start with wss:// or ws://")]
@@ -59,6 +64,7 @@ pub struct Address {
     pub owner: MemberKey,
     /// Senior staff, whose envelopes a newcomer asks for if the control address is flooded.
     pub staff: Vec<MemberKey>,
+    /// In a link, only places to look for the log. The relays that count are those that the owner lists there.
     pub relays: Vec<String>,
 }
 
@@ -75,6 +81,13 @@ impl Codec for ControlKey {
 }
 
 impl Address {
+    /// Whether the owner and the control key are those that the community's genesis names. Links are not signed, so
+    /// nothing else vouches for them.
+    pub fn matches_genesis(&self, signer: MemberKey, action: &Action) -> bool {
+        signer == self.owner
+            && matches!(action, Action::Genesis { salt, .. } if *salt == self.control.salt())
+    }
+
     /// The member key that `identity` has here.
     pub fn member_key(&self, identity: &SecretKey) -> SecretKey {
         let as_owner = identity.owner_key(&self.control.salt());
@@ -117,14 +130,21 @@ fn write_link(f: &mut fmt::Formatter<'_>, prefix: &str, mut bytes: Vec<u8>) -> f
     write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode_to_string(bytes))
 }
 
-fn read_link<T: Codec>(link: &str, prefix: &'static str) -> Result<T, LinkError> {
-    let text = link.trim().strip_prefix(prefix).ok_or(LinkError::WrongPrefix(prefix))?;
-    let bytes = URL_SAFE_NO_PAD.decode_to_vec(text).map_err(|_| LinkError::Damaged)?;
-    let (bytes, _) = bytes
-        .split_last_chunk()
-        .filter(|(bytes, sum)| checksum(bytes) == **sum)
-        .ok_or(LinkError::Damaged)?;
-    T::from_bytes(bytes).map_err(|_| LinkError::Damaged)
+/// Reads the first link in `text`, which may have been copied with the words or the punctuation around it.
+fn read_link<T: Codec>(text: &str, prefix: &'static str) -> Result<T, LinkError> {
+    let (_, rest) = text.split_once(prefix).ok_or(LinkError::WrongPrefix(prefix))?;
+    let is_mark = |letter| matches!(letter, '-' | '_');
+    let end = rest.find(|letter: char| !letter.is_ascii_alphanumeric() && !is_mark(letter));
+    let encoded = &rest[..end.unwrap_or(rest.len())];
+    // A mark at the end may belong to the link or to the text, and only the checksum tells which.
+    let without_mark = encoded.strip_suffix(is_mark);
+    decode_link(encoded).or_else(|| decode_link(without_mark?)).ok_or(LinkError::Damaged)
+}
+
+fn decode_link<T: Codec>(encoded: &str) -> Option<T> {
+    let bytes = URL_SAFE_NO_PAD.decode_to_vec(encoded).ok()?;
+    let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| checksum(bytes) == **sum)?;
+    T::from_bytes(bytes).ok()
 }
 
 impl fmt::Display for Address {

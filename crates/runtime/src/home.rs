@@ -202,15 +202,24 @@ impl Home {
     /// Asks to join, and goes on asking after a restart. `status.membership` says how it stands.
     pub async fn join(&self, invite: Invite, duty: Duty) -> Result<Community> {
         let card = Card { address: invite.address.clone(), name: invite.name.clone() };
-        let community = Community::start(self.clone(), Origin::Card(card), duty).await?;
+        let community = self.open_link(card, duty).await?;
         community.command(Command::Join(Box::new(invite))).await?;
         Ok(community)
     }
 
     /// Gets a community back from its relays, for an identity that is already a member.
     pub async fn recover(&self, address: Address, duty: Duty) -> Result<Community> {
-        Community::start(self.clone(), Origin::Card(Card { address, name: String::new() }), duty)
-            .await
+        self.open_link(Card { address, name: String::new() }, duty).await
+    }
+
+    async fn open_link(&self, card: Card, duty: Duty) -> Result<Community> {
+        let link = card.address.clone();
+        let community = Community::start(self.clone(), Origin::Card(card), duty).await?;
+        if let Err(error) = community.follow_link(self, link).await {
+            community.close().await?;
+            return Err(error);
+        }
+        Ok(community)
     }
 
     /// Opens one of [`Self::communities`].
@@ -224,9 +233,19 @@ impl Home {
         blocking(move || Seat::remove_all(&folder)).await
     }
 
+    fn ledger(&self, id: CommunityId) -> Result<Option<Ledger>> {
+        let folder = self.folder_of(id);
+        folder.exists().then(|| Ledger::open(&folder, id, self.identity().key())).transpose()
+    }
+
     pub(crate) fn card(&self, id: CommunityId) -> Result<Option<Card>> {
-        match self.folder_of(id) {
-            folder if folder.exists() => Ledger::open(&folder, id, self.identity().key())?.card(),
+        self.ledger(id)?.map_or(Ok(None), |ledger| ledger.card())
+    }
+
+    /// The card, if a log has been stored through it. The client stores none unless the genesis agrees with the card.
+    pub(crate) fn confirmed_card(&self, id: CommunityId) -> Result<Option<Card>> {
+        match self.ledger(id)? {
+            Some(ledger) if ledger.has_log()? => ledger.card(),
             _ => Ok(None),
         }
     }

@@ -77,6 +77,9 @@ pub const MAX_UNREAD_COUNTED: usize = 100;
 /// How often a community notes how far it has followed, and looks for work left by a process that has ended.
 pub const CHORE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long a link's relays are given to lead to the community's log.
+pub const LOG_LOOKUP: Duration = Duration::from_secs(120);
+
 /// Posts that a removal overtook on their way to the disk, kept back in case it turns out void.
 pub const MAX_OVERTAKEN_POSTS: usize = 1_000;
 

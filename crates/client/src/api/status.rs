@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use folkmoot_protocol::ids::{EventId, InviteId, MemberKey, Scope};
+use folkmoot_protocol::invite::LinkError;
 
 use super::Hold;
 
@@ -83,6 +84,9 @@ pub enum Joining {
     InviteUsedUp,
     #[error("the invite was revoked")]
     InviteRevoked,
+    /// The link's owner or control key is not that of the genesis, so nothing read through it is used.
+    #[error("{}", LinkError::Forged)]
+    LinkForged,
 }
 
 impl Joining {

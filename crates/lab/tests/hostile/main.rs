@@ -9,6 +9,7 @@ mod gaps;
 mod groundwork;
 mod held_messages;
 mod invites;
+mod links;
 mod mentions;
 mod moot;
 mod moved_addresses;

@@ -227,6 +227,15 @@ impl Account {
 
     async fn join(&self, link: Link) -> Result<CommunityId> {
         let (home, id) = (self.home()?, link.address().community);
+        if let Ok(seat) = self.seat(id) {
+            if seat.community.is_confirmed().await? {
+                seat.community.follow_link(&home, link.address().clone()).await?;
+            } else {
+                // The earlier link has led nowhere and may be forged, so start again from this one.
+                lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
+                seat.community.close().await?;
+            }
+        }
         match (self.seat(id), link) {
             (Ok(seat), Link::Invite(invite)) => {
                 _ = seat.community.command(Command::Join(Box::new(invite))).await?

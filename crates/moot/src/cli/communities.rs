@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use folkmoot_client::{Command as Order, Membership, Status};
+use folkmoot_client::{Command as Order, Joining, Membership, Status};
 use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_runtime::{Duty, Home, names};
 use serde_json::json;
@@ -130,15 +130,20 @@ async fn create(session: &Session<'_>, home: &Home) -> Result<()> {
     .await
 }
 
+fn is_forged(status: &Status) -> bool {
+    status.membership == Membership::Joining(Joining::LinkForged)
+}
+
 async fn join(session: &Session<'_>, home: &Home) -> Result<()> {
     let decided = |status: &Status| {
-        status.caught_up
-            && match status.membership {
-                Membership::Unknown => false,
-                Membership::Joining(joining) => !joining.is_waiting(),
-                Membership::Member => status.hold.is_none(),
-                _ => true,
-            }
+        is_forged(status)
+            || status.caught_up
+                && match status.membership {
+                    Membership::Unknown => false,
+                    Membership::Joining(joining) => !joining.is_waiting(),
+                    Membership::Member => status.hold.is_none(),
+                    _ => true,
+                }
     };
     if home.current().is_none() {
         home.set_current(session.community.id())?;
@@ -159,7 +164,7 @@ async fn recover(session: &Session<'_>, home: &Home) -> Result<()> {
     };
     session
         .until(session.patience(), |status| {
-            known(status) && status.membership != Membership::Unknown
+            is_forged(status) || known(status) && status.membership != Membership::Unknown
         })
         .await?;
     let status = session.community.status().await?;

@@ -4,6 +4,7 @@ mod commands;
 mod harness;
 mod incomplete;
 mod invites;
+mod links;
 mod names;
 mod promises;
 mod queued;

@@ -54,6 +54,16 @@ fn a_link_that_was_cut_short_says_so() {
 }
 
 #[test]
+fn a_link_is_found_among_other_words() {
+    let link = invite().to_string();
+    for text in
+        ["LINK.", "Join us: LINK, and bring a friend", "<LINK>", "“LINK”", "_LINK_", "LINK-"]
+    {
+        assert_eq!(text.replace("LINK", &link).parse(), Ok(invite()), "{text}");
+    }
+}
+
+#[test]
 fn a_relay_cannot_be_counted_twice() {
     let relays = ["wss://a.example".to_owned(), "ws://A.example/".to_owned()];
     assert_eq!(check_relays(&relays), Err(LinkError::RepeatedRelay(relays[1].clone())));

@@ -1,6 +1,7 @@
 //! An open community: a driver, its two databases, and the ways to ask things of them.
 
 mod dispatch;
+mod link;
 mod relays;
 mod start;
 mod timeline;

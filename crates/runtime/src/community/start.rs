@@ -44,16 +44,10 @@ impl Origin {
                 let client = Client::found(now, setup(home, duty != Duty::Member), &name, relays)?;
                 (Card { address: client.address(), name }, Some(client))
             }
-            Self::Card(given) => match home.card(given.address.community)? {
-                None => (given, None),
-                // A link may know of newer relays, but nothing else about a community can change.
-                Some(mut stored) => {
-                    if stored.address.control == given.address.control {
-                        stored.address.relays = given.address.relays;
-                    }
-                    (stored, None)
-                }
-            },
+            // A link is not signed, so it replaces only another link that has led nowhere yet.
+            Self::Card(given) => {
+                (home.confirmed_card(given.address.community)?.unwrap_or(given), None)
+            }
             Self::Stored(id) => {
                 let unknown = || Error::Unknown { what: "community", name: id.to_string() };
                 (home.card(id)?.ok_or_else(unknown)?, None)

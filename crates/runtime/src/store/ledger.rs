@@ -100,6 +100,12 @@ impl Ledger {
         sealed.optional()?.map(|sealed: Vec<u8>| self.unseal(&sealed)).transpose()
     }
 
+    pub fn has_log(&self) -> Result<bool> {
+        Ok(self
+            .database
+            .query_row("SELECT EXISTS (SELECT 1 FROM control)", [], |row| row.get(0))?)
+    }
+
     /// The log, the shared records, and the work that `seat` inherits.
     pub fn load(&self, seat: &Seat) -> Result<Saved> {
         self.inherit(seat)?;
