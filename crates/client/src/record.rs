@@ -2,7 +2,7 @@
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_enum;
-use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::keys;
 
 /// The name of a record. No two devices of one member make the same name for different work.
@@ -24,6 +24,8 @@ pub enum Key {
     SetAside([u8; 16]),
     /// A control event of ours that is not yet saved.
     Unsaved(EventId),
+    /// How many events of this former member of staff we have published again.
+    Copied(MemberKey),
 }
 
 codec_enum!(Key {
@@ -36,6 +38,7 @@ codec_enum!(Key {
     6 => Mentions,
     7 => LastPost(channel),
     20 => SetAside(name),
+    16 => Copied(signer),
 });
 
 /// Whether a record is unfinished work, which only one running client should take up. The others may be shared.

@@ -126,6 +126,9 @@ impl Client {
                     _ = client.outbox.last_posts.insert(channel, Codec::from_bytes(value)?)
                 }
                 Key::SetAside(name) => client.staff.restore_set_aside(name, value)?,
+                Key::Copied(signer) => {
+                    _ = client.steward.copies.progress.insert(signer, Codec::from_bytes(value)?)
+                }
                 Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_) => {}
             }
         }

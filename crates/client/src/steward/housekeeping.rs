@@ -1,15 +1,16 @@
 //! Keeping the log easy to fetch: packing it, joining its heads, and answering for what it cites.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Permissions, Unverified};
-use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::Prefix;
 use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Parcel, Place};
 
 use super::Tools;
+use super::copies::Copies;
 use super::presence::Presence;
 use crate::core::Core;
 use crate::limits::*;
@@ -32,8 +33,6 @@ pub struct Housekeeping {
     grew: Duration,
     /// Events that members could not find, when they said so, and whether we have published them again.
     asked_for: BTreeMap<EventId, (Duration, bool)>,
-    /// Former staff whose events we have all published under our own key.
-    rescued: BTreeSet<MemberKey>,
 }
 
 impl Housekeeping {
@@ -57,14 +56,20 @@ impl Housekeeping {
         }
     }
 
-    pub fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, presence: &Presence) {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        tools: &mut Tools<'_>,
+        presence: &Presence,
+        copies: &mut Copies,
+    ) {
         if core.news.in_fold() {
             self.grew = core.io.now;
         }
         let Some(turn) = presence.turn(core, Scope::Community, Permissions::empty()) else {
             return;
         };
-        self.answer_for(core, turn);
+        self.answer_for(core, turn, copies);
         self.pack(core, tools, turn);
         let has_turn = |core: &mut Core, time| {
             let due = core.io.due(time);
@@ -93,7 +98,7 @@ impl Housekeeping {
     }
 
     /// Publishes again what members have asked for.
-    fn answer_for(&mut self, core: &mut Core, turn: u32) {
+    fn answer_for(&mut self, core: &mut Core, turn: u32, copies: &mut Copies) {
         self.asked_for.retain(|_, (since, _)| core.io.now < *since + CONTROL_RETRY);
         for (&id, (since, done)) in self.asked_for.iter_mut().filter(|(_, (_, done))| !done) {
             let authority = core.authority.clone();
@@ -113,14 +118,9 @@ impl Housekeeping {
                 false => authority.unpacked().contains(event).then_some(Place::Route(&route)),
             };
             publish_again(core, event, pushed);
-            // Former staff can have relays delete all that they published (NIP-09).
-            let signer = event.signer();
-            let cited = |id| authority.heads().any(|head| authority.in_past(id, head));
-            if !rules::is_staff(&authority, signer) && cited(id) && self.rescued.insert(signer) {
-                let theirs = authority.events().filter(|other| other.signer() == signer);
-                theirs
-                    .filter(|other| cited(other.id()))
-                    .for_each(|other| publish_again(core, other, None));
+            let cited = authority.heads().any(|head| authority.in_past(id, head));
+            if cited && !rules::is_staff(&authority, event.signer()) {
+                copies.rescue(core, event.signer());
             }
         }
     }

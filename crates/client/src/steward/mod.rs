@@ -4,6 +4,7 @@
 //! the same work twice, and nothing goes wrong when they do.
 
 mod citations;
+mod copies;
 mod desk;
 mod groundwork;
 mod handover;
@@ -21,6 +22,7 @@ use folkmoot_protocol::request::{Ask, Door};
 use folkmoot_protocol::wire::Place;
 
 use self::citations::Citations;
+use self::copies::Copies;
 use self::desk::Desk;
 use self::handover::Handover;
 use self::housekeeping::Housekeeping;
@@ -61,6 +63,7 @@ pub struct Steward {
     rotors: BTreeMap<Scope, Rotor>,
     housekeeping: Housekeeping,
     citations: Citations,
+    pub copies: Copies,
     stranded: Stranded,
 }
 
@@ -76,6 +79,7 @@ impl Steward {
             rotors: BTreeMap::new(),
             housekeeping: Housekeeping::default(),
             citations: Citations::default(),
+            copies: Copies::default(),
             stranded: Stranded::default(),
         }
     }
@@ -105,6 +109,7 @@ impl Steward {
             || self.rotors.values().any(Rotor::is_busy)
             || self.handover.is_busy()
             || self.housekeeping.is_busy()
+            || self.copies.is_busy()
     }
 
     /// How many stewards should get to refill a relay before us, if we should at all.
@@ -238,12 +243,14 @@ impl Steward {
                 .into_iter()
                 .for_each(|rotor| rotor.someone_is_left_out(core));
         }
+        let rotating = self.rotors.values().any(Rotor::is_busy) || tools.signer.unsaved() > 0;
+        self.copies.drive(core, !rotating);
         if self.unattended {
             // Whoever is admitted during a rotation is left out of it.
             let rotating = self.rotors.get(&Scope::Community).is_some_and(Rotor::is_dealing);
             self.desk.drive(core, &mut tools, &self.presence, &mut self.handover, rotating);
             self.stranded.drive(core, &mut tools, &self.presence);
-            self.housekeeping.drive(core, &mut tools, &self.presence);
+            self.housekeeping.drive(core, &mut tools, &self.presence, &mut self.copies);
         }
     }
 
@@ -253,6 +260,7 @@ impl Steward {
             self.rotors.values_mut().for_each(|rotor| rotor.abandon(core));
             self.housekeeping.abandon(core);
             self.citations.abandon(core);
+            self.copies.abandon(core);
             *self = Self::new(core, self.unattended);
             core.net.listen(Lane::Desk, Vec::new(), Vec::new(), &core.io);
         }

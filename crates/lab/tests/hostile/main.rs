@@ -2,6 +2,7 @@
 
 mod backlog;
 mod batches;
+mod deletions;
 mod eclipse;
 mod evictions;
 mod fuzz;
