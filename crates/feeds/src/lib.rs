@@ -17,6 +17,8 @@ mod filter;
 mod ids;
 mod json;
 pub mod limits;
+#[cfg(feature = "model")]
+pub mod model;
 mod record;
 
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};

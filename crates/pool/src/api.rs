@@ -1,0 +1,156 @@
+//! What passes between the pool, its caller and the sockets.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_feeds::{EXTENSION, Envelope, NostrId};
+
+use crate::{QueryId, RelayId, StreamId};
+
+/// The time, by the caller's two clocks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Now {
+    /// Since any fixed moment. It never goes back.
+    pub elapsed: Duration,
+    /// Only relays without feeds need it, because they can resume only from a date.
+    pub unix_ms: u64,
+}
+
+/// One attempt to connect to a relay. It is never reused, so late news of an old connection does no harm.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Connection(pub u64);
+
+/// What a relay says about itself (NIP-11). The default suits one that says nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RelayInfo {
+    pub feeds: bool,
+    /// The most events that it returns for one NIP-01 filter.
+    pub max_limit: Option<usize>,
+}
+
+impl RelayInfo {
+    /// Reads a NIP-11 document, ignoring whatever is missing or malformed.
+    pub fn from_nip11(json: &str) -> Self {
+        let document: serde_json::Value = serde_json::from_str(json).unwrap_or_default();
+        let extensions = document["supported_extensions"].as_array();
+        let max_limit = document["limitation"]["max_limit"].as_u64();
+        Self {
+            feeds: extensions.is_some_and(|all| all.iter().any(|name| name == EXTENSION)),
+            max_limit: max_limit.and_then(|limit| usize::try_from(limit).ok()),
+        }
+    }
+}
+
+/// A WebSocket message.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Frame {
+    Text(Arc<str>),
+    Binary(Vec<u8>),
+}
+
+/// Something to do with a socket.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// Answer with `handle_connected` or `handle_disconnected`. The pool does the timing out and the backing off.
+    Connect {
+        connection: Connection,
+        url: String,
+    },
+    /// Needs no answer.
+    Disconnect(Connection),
+    Send {
+        connection: Connection,
+        frame: Frame,
+    },
+}
+
+/// Something that the caller may want to act on.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    Connected(RelayId),
+    Disconnected(RelayId),
+    Delivered(Box<Delivery>),
+    /// The relay has just joined [`Pool::caught_up`](crate::Pool::caught_up), after its feed opened or skipped.
+    CaughtUp {
+        stream: StreamId,
+        relay: RelayId,
+    },
+    /// [`Pool::synced_since`](crate::Pool::synced_since) has a newer answer for this relay.
+    Synced(RelayId),
+    /// The relay's part in a query has ended. [`Pool::query_status`](crate::Pool::query_status) says how.
+    Answered {
+        query: QueryId,
+        relay: RelayId,
+    },
+    /// Part of the stream on this relay will not be read: it is beyond the stream's backlog, or a relay without feeds
+    /// has more in one second than it can list.
+    Incomplete {
+        stream: StreamId,
+        relay: RelayId,
+    },
+    /// The stream has had too much junk from this relay, and pauses there until its budget allows more.
+    Flooded {
+        stream: StreamId,
+        relay: RelayId,
+    },
+    /// The relay no longer has envelopes that it once offered us, so it may need a refill.
+    Lost(RelayId),
+    Accepted {
+        id: NostrId,
+        relay: RelayId,
+    },
+    /// The relay will never take this envelope, and is not offered it again.
+    Rejected {
+        id: NostrId,
+        relay: RelayId,
+        reason: String,
+    },
+    /// The relay refused an envelope for now. It will be offered again.
+    Throttled(RelayId),
+}
+
+/// What an envelope was asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Stream(StreamId),
+    Query(QueryId),
+}
+
+/// An envelope that matches its source's filter, and that is new to that query or to all the streams.
+///
+/// The pool computed the id itself. It checked no signature, unless a query asked it to.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Delivery {
+    pub id: NostrId,
+    pub envelope: Envelope,
+    /// Some relay offered it as it arrived there, and not out of its past.
+    pub live: bool,
+    pub receipt: Receipt,
+}
+
+/// Give this to [`Pool::report_junk`](crate::Pool::report_junk) if the envelope turns out useless.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Receipt {
+    pub source: Source,
+    pub relay: RelayId,
+    pub(crate) id: NostrId,
+    pub(crate) bytes: usize,
+    /// The primary that it was counted against, for coming late.
+    pub(crate) late_for: Option<RelayId>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RelayStatus {
+    pub relay: RelayId,
+    pub url: String,
+    pub connected: bool,
+    pub feeds: bool,
+    pub primary: bool,
+    pub round_trip: Option<Duration>,
+    /// Envelopes that came late while it was the primary.
+    pub late: u32,
+    /// Envelopes that it named and did not serve, or served in a form that we could not read.
+    pub unserved: u64,
+    /// The last reason that it gave for refusing something.
+    pub refusal: Option<String>,
+}

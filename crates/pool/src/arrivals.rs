@@ -1,0 +1,131 @@
+//! Which ids have arrived, and which have only been announced. All streams share one of these, and each query has its own.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use foldhash::fast::FixedState;
+use folkmoot_feeds::ShortId;
+use rand::Rng;
+
+use crate::context::Context;
+use crate::{RelayId, RelaySet};
+
+#[derive(Debug)]
+pub struct Arrivals {
+    /// With the relays that have sent or announced each.
+    arrived: Recent<RelaySet>,
+    /// Kept apart, so that invented ids cannot push out the real ones.
+    missing: Recent<Missing>,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Missing {
+    /// When a feed first announced it. Ids that were only listed have no such time.
+    pub announced: Option<Duration>,
+    pub asked: Option<Duration>,
+}
+
+/// What we knew of an id when a relay sent or announced it.
+#[derive(Debug, Clone, Copy)]
+pub enum Known {
+    Missing(Missing),
+    Arrived,
+    /// It has arrived, and this relay has named it before, or it was junk.
+    Repeated,
+}
+
+impl Arrivals {
+    pub fn new(context: &mut Context) -> Self {
+        // Relays choose the ids, so they must not be able to predict the hashes.
+        let hasher = FixedState::with_seed(context.rng.random());
+        Self {
+            arrived: Recent::new(context.config.remembered_ids, hasher.clone()),
+            missing: Recent::new(context.config.max_wants, hasher),
+        }
+    }
+
+    pub fn has(&self, id: &ShortId) -> bool {
+        self.arrived.get(id).is_some()
+    }
+
+    /// When some relay was last asked for it.
+    pub fn asked(&self, id: &ShortId) -> Option<Duration> {
+        self.missing.get(id)?.asked
+    }
+
+    /// A relay announced the id on a feed at `live`, or else listed it.
+    pub fn name(&mut self, id: ShortId, relay: RelayId, live: Option<Duration>) -> Known {
+        self.again(&id, relay).unwrap_or_else(|| {
+            let missing = self.missing.entry(id);
+            missing.announced = missing.announced.or(live);
+            Known::Missing(*missing)
+        })
+    }
+
+    pub fn ask(&mut self, id: ShortId, now: Duration) {
+        self.missing.entry(id).asked = Some(now);
+    }
+
+    /// A relay sent the envelope.
+    pub fn receive(&mut self, id: ShortId, relay: RelayId) -> Known {
+        self.again(&id, relay).unwrap_or_else(|| {
+            let missing = self.missing.remove(&id).unwrap_or_default();
+            *self.arrived.entry(id) = relay.into();
+            Known::Missing(missing)
+        })
+    }
+
+    fn again(&mut self, id: &ShortId, relay: RelayId) -> Option<Known> {
+        let named_by = self.arrived.get_mut(id)?;
+        Some(if named_by.insert(relay) { Known::Arrived } else { Known::Repeated })
+    }
+
+    /// We have the envelope from somewhere else.
+    pub fn insert(&mut self, id: ShortId) {
+        self.arrived.entry(id);
+    }
+
+    /// The caller had to drop the envelope, and wants it again.
+    pub fn forget(&mut self, id: &ShortId) {
+        self.arrived.remove(id);
+    }
+
+    /// Every further copy counts as a repeat, so that each relay pays for passing it on.
+    pub fn condemn(&mut self, id: ShortId) {
+        *self.arrived.entry(id) = RelaySet::ALL;
+    }
+}
+
+/// Remembers at least the newest `size` ids, and at most twice as many.
+#[derive(Debug)]
+struct Recent<V> {
+    new: HashMap<ShortId, V, FixedState>,
+    old: HashMap<ShortId, V, FixedState>,
+    size: usize,
+}
+
+impl<V: Default> Recent<V> {
+    fn new(size: usize, hasher: FixedState) -> Self {
+        Self { new: HashMap::with_hasher(hasher.clone()), old: HashMap::with_hasher(hasher), size }
+    }
+
+    fn get(&self, id: &ShortId) -> Option<&V> {
+        self.new.get(id).or_else(|| self.old.get(id))
+    }
+
+    fn get_mut(&mut self, id: &ShortId) -> Option<&mut V> {
+        self.new.get_mut(id).or_else(|| self.old.get_mut(id))
+    }
+
+    fn remove(&mut self, id: &ShortId) -> Option<V> {
+        self.new.remove(id).or_else(|| self.old.remove(id))
+    }
+
+    fn entry(&mut self, id: ShortId) -> &mut V {
+        if self.new.len() >= self.size {
+            std::mem::swap(&mut self.new, &mut self.old);
+            self.new.clear();
+        }
+        self.new.entry(id).or_insert_with(|| self.old.remove(&id).unwrap_or_default())
+    }
+}

@@ -1,0 +1,86 @@
+//! Every value that can be tuned, each with its reason.
+
+use std::time::Duration;
+
+use crate::{Allowance, Backoff};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Config {
+    /// Between attempts to connect. The longest wait leaves time to adopt a rotation within 10 s.
+    pub reconnect: Backoff,
+    /// After a relay refuses a feed or a request.
+    pub refused: Backoff,
+    /// A connection is given up after this long without a byte, while we wait for it to open or to answer a sync.
+    pub silence: Duration,
+    /// The longest time between syncs. It finds dead connections, and stops relays from closing idle ones.
+    pub keepalive: Duration,
+    /// For bytes that answer nothing we asked. Beyond it we disconnect, and stay away until it is paid off.
+    pub waste: Allowance,
+
+    /// How long the primary may gather envelopes. A socket write costs as much as a dozen deliveries.
+    pub whole_interval: Duration,
+    /// How long the other relays may gather ids of chat. It bounds what a lying primary can delay.
+    pub chat_ids_interval: Duration,
+    /// The same for control events, which are announced almost at once.
+    pub control_ids_interval: Duration,
+    /// Chat with this much content is only announced, so that it cannot hold up small messages.
+    pub large_bytes: u32,
+    /// An id is late after the primary's interval, this, and half a round trip.
+    pub late_after: Duration,
+    /// Another relay is asked for an id after this and a round trip.
+    pub ask_elsewhere_after: Duration,
+    /// An id that has been late for this long is fetched at the priority of gaps, so that new chat goes first.
+    pub stale_after: Duration,
+    /// The primary is replaced once this many more envelopes came late under it than under some other relay.
+    pub primary_margin: u32,
+    /// Envelopes in one fetch. Few, so that a relay which stalls holds up few.
+    pub fetch_size: usize,
+    /// Ids in one page of a list.
+    pub page_size: u32,
+    /// Missing ids kept for one stream and relay. More are forgotten, and listed again later.
+    pub max_wants: usize,
+    /// At least this many of the newest ids are remembered. A forgotten one may cost a second download.
+    pub remembered_ids: usize,
+
+    /// Bytes of one priority, and of the more urgent ones, that may await a relay's `OK`.
+    pub publish_bytes: usize,
+    /// After a relay refuses an envelope for now.
+    pub throttled: Backoff,
+    /// A relay that leaves an envelope without an `OK` for this long gets it again on a new connection.
+    pub publish_timeout: Duration,
+
+    /// On a relay without feeds, how far an envelope's date may be from its arrival.
+    pub clock_slack: Duration,
+    /// On such a relay, how long a replaced subscription stays open. Some push live events only on a tick.
+    pub overlap: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let (ms, secs) = (Duration::from_millis, Duration::from_secs);
+        Self {
+            reconnect: Backoff { first: ms(100), longest: secs(4) },
+            refused: Backoff { first: ms(200), longest: secs(30) },
+            silence: secs(15),
+            keepalive: secs(30),
+            waste: Allowance { bytes_per_second: 1_024, burst_bytes: 1 << 20 },
+            whole_interval: ms(20),
+            chat_ids_interval: ms(250),
+            control_ids_interval: ms(50),
+            large_bytes: 4_096,
+            late_after: ms(30),
+            ask_elsewhere_after: ms(250),
+            stale_after: secs(2),
+            primary_margin: 32,
+            fetch_size: 4,
+            page_size: 128,
+            max_wants: 8_192,
+            remembered_ids: 57_000,
+            publish_bytes: 64 << 10,
+            throttled: Backoff { first: ms(200), longest: secs(5) },
+            publish_timeout: secs(45),
+            clock_slack: secs(60),
+            overlap: secs(1),
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! An open connection: its feeds and its unanswered requests, of which there is at most one for each priority.
+//!
+//! The rest of the pool speaks the feeds extension. For a relay without it, `stock` translates to and from NIP-01.
+
+use std::sync::Arc;
+
+use folkmoot_feeds::limits::MAX_PAGE;
+use folkmoot_feeds::{Priority, Request, ShortId};
+
+use crate::context::Context;
+use crate::stock::Stock;
+use crate::stream::{Page, Queue};
+use crate::{Connection, Frame, Output, QueryId, RelayInfo, Source, StreamId};
+
+/// What a request was for.
+#[derive(Debug)]
+pub enum Purpose {
+    StreamFetch(StreamId, Queue),
+    StreamPage(StreamId, Page),
+    QueryFetch(QueryId),
+    QueryPage(QueryId),
+}
+
+impl Purpose {
+    pub fn source(&self) -> Source {
+        match *self {
+            Self::StreamFetch(stream, _) | Self::StreamPage(stream, _) => Source::Stream(stream),
+            Self::QueryFetch(query) | Self::QueryPage(query) => Source::Query(query),
+        }
+    }
+}
+
+/// A request that ends only with its answer or its connection. It never times out, so a slow relay gets no more work.
+#[derive(Debug)]
+pub struct Pending {
+    number: u32,
+    pub purpose: Purpose,
+    /// What has come so far: the ids, and how many ids and whole envelopes together.
+    pub ids: Vec<ShortId>,
+    pub count: u32,
+}
+
+impl Pending {
+    /// Returns whether they fit in a page.
+    pub fn add_ids(&mut self, ids: &[ShortId]) -> bool {
+        let fits = self.ids.len() + ids.len() <= MAX_PAGE as usize;
+        if fits {
+            self.ids.extend(ids);
+            self.count = self.count.saturating_add(ids.len() as u32);
+        }
+        fits
+    }
+}
+
+#[derive(Debug)]
+pub struct Channel {
+    connection: Connection,
+    /// `None` if the relay has feeds.
+    stock: Option<Stock>,
+    next_number: u32,
+    feeds: Vec<(u32, StreamId)>,
+    pending: [Option<Pending>; Priority::ALL.len()],
+    /// Records that will go out in one message.
+    unsent: Vec<u8>,
+}
+
+impl Channel {
+    pub fn new(connection: Connection, info: RelayInfo) -> Self {
+        Self {
+            connection,
+            stock: (!info.feeds).then(|| Stock::new(connection, info.max_limit)),
+            next_number: 0,
+            feeds: Vec::new(),
+            pending: Default::default(),
+            unsent: Vec::new(),
+        }
+    }
+
+    pub fn connection(&self) -> Connection {
+        self.connection
+    }
+
+    pub fn has_feeds(&self) -> bool {
+        self.stock.is_none()
+    }
+
+    pub fn stock(&mut self) -> Option<&mut Stock> {
+        self.stock.as_mut()
+    }
+
+    /// The number that the next request will have.
+    pub fn next_number(&self) -> u32 {
+        self.next_number
+    }
+
+    pub fn take_number(&mut self) -> u32 {
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        number
+    }
+
+    /// A stream keeps its number for as long as the connection lasts.
+    pub fn feed_number(&mut self, stream: StreamId) -> u32 {
+        if let Some(&(number, _)) = self.feeds.iter().find(|(_, other)| *other == stream) {
+            return number;
+        }
+        let number = self.take_number();
+        self.feeds.push((number, stream));
+        number
+    }
+
+    pub fn stream_of(&self, feed: u32) -> Option<StreamId> {
+        self.feeds.iter().find(|(number, _)| *number == feed).map(|&(_, stream)| stream)
+    }
+
+    pub fn close_feed(&mut self, stream: StreamId, context: &mut Context) {
+        if let Some(place) = self.feeds.iter().position(|(_, other)| *other == stream) {
+            let (feed, _) = self.feeds.remove(place);
+            self.send(Request::Close { feed }, context);
+        }
+    }
+
+    pub fn is_free(&self, priority: Priority) -> bool {
+        self.pending[priority as usize].is_none()
+    }
+
+    pub fn is_asking(&self, query: QueryId) -> bool {
+        self.pending
+            .iter()
+            .flatten()
+            .any(|pending| pending.purpose.source() == Source::Query(query))
+    }
+
+    /// Sends the request that `make` makes from its number. The priority must be free.
+    pub fn ask(
+        &mut self,
+        priority: Priority,
+        purpose: Purpose,
+        make: impl FnOnce(u32) -> Request,
+        context: &mut Context,
+    ) {
+        let number = self.take_number();
+        self.pending[priority as usize] =
+            Some(Pending { number, purpose, ids: Vec::new(), count: 0 });
+        self.send(make(number), context);
+    }
+
+    pub fn pending(&mut self, number: u32) -> Option<&mut Pending> {
+        self.pending.iter_mut().flatten().find(|pending| pending.number == number)
+    }
+
+    pub fn end(&mut self, number: u32) -> Option<Pending> {
+        self.pending.iter_mut().find_map(|slot| slot.take_if(|pending| pending.number == number))
+    }
+
+    pub fn send(&mut self, request: Request, context: &mut Context) {
+        match &mut self.stock {
+            Some(stock) => stock.send(request, context),
+            None => folkmoot_feeds::encode(&request, &mut self.unsent),
+        }
+    }
+
+    pub fn send_text(&self, text: Arc<str>, context: &mut Context) {
+        let (connection, frame) = (self.connection, Frame::Text(text));
+        context.outputs.push_back(Output::Send { connection, frame });
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        if let Some(stock) = &mut self.stock {
+            stock.flush(context);
+        } else if !self.unsent.is_empty() {
+            let frame = Frame::Binary(std::mem::take(&mut self.unsent));
+            context.outputs.push_back(Output::Send { connection: self.connection, frame });
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! A pool of untrusted Nostr relays, used as one.
+//!
+//! The caller *listens* to streams, *queries* the past and *publishes* envelopes. The pool downloads each envelope about
+//! once, and gets it as long as one relay in reach holds it and is honest. It never answers slowness by asking for more: each
+//! relay has at most one unanswered request for each priority. journal/positions-and-feeds.md has the reasons.
+//!
+//! The pool does no I/O and reads no clock. Give it input with the `handle_*` methods, take what happened from
+//! [`Pool::poll_event`], call [`Pool::flush`], and carry out what [`Pool::poll_output`] gives. Call `flush` again at
+//! [`Pool::poll_timeout`].
+
+mod api;
+mod arrivals;
+mod budget;
+mod config;
+mod connection;
+mod context;
+mod pool;
+mod primary;
+mod publish;
+mod query;
+mod relay;
+mod relay_set;
+mod stock;
+mod stream;
+mod wants;
+
+pub use api::{
+    Connection, Delivery, Event, Frame, Now, Output, Receipt, RelayInfo, RelayStatus, Source,
+};
+pub use budget::{Allowance, Backoff};
+pub use config::Config;
+pub use pool::{Pool, UsageError};
+pub use query::{Depth, Query, QueryId, QueryStatus, Retrieval};
+pub use relay_set::{RelayId, RelaySet};
+pub use stream::{Backlog, Bookmark, Class, Stream, StreamId};

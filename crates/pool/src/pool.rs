@@ -1,0 +1,394 @@
+//! The pool's public face.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use folkmoot_feeds::limits::{MAX_CONNECTION_VALUES, MAX_FEEDS, MAX_FILTER_VALUES};
+use folkmoot_feeds::{Envelope, Filter, NostrId, Priority, ShortId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use tracing::trace;
+
+use crate::arrivals::Arrivals;
+use crate::context::{Context, Timers};
+use crate::primary::Primary;
+use crate::publish::{Publication, Turn};
+use crate::query::Running;
+use crate::relay::{Reading, Relay};
+use crate::stream::{Subscription, covers};
+use crate::{
+    Bookmark, Config, Connection, Depth, Event, Now, Output, Query, QueryId, QueryStatus, Receipt,
+    RelayId, RelayInfo, RelaySet, RelayStatus, Source, Stream, StreamId,
+};
+
+/// The caller asked for something that no relay would serve.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum UsageError {
+    #[error("a pool can have at most {} relays", RelayId::COUNT)]
+    TooManyRelays,
+    #[error("a filter needs an address, and can have at most {MAX_FILTER_VALUES} values")]
+    FilterSize,
+    #[error(
+        "a pool can have at most {MAX_FEEDS} streams, with {MAX_CONNECTION_VALUES} values in all"
+    )]
+    TooManyStreams,
+    #[error("an envelope without its signature cannot be published")]
+    Unsigned,
+}
+
+#[derive(Debug)]
+pub struct Pool {
+    context: Context,
+    relays: BTreeMap<RelayId, Relay>,
+    reading: Reading,
+    /// Counts connections, queries and publications.
+    serial: u64,
+}
+
+impl Pool {
+    /// The same seed and input give the same output. Use a random one: it also keys the hash tables.
+    pub fn new(config: Config, seed: [u8; 32]) -> Self {
+        let mut context = Context {
+            config,
+            now: Duration::ZERO,
+            unix_ms: 0,
+            round_trip: Duration::ZERO,
+            rng: ChaCha20Rng::from_seed(seed),
+            timers: Timers::default(),
+            events: VecDeque::new(),
+            outputs: VecDeque::new(),
+        };
+        let reading = Reading {
+            streams: BTreeMap::new(),
+            arrivals: Arrivals::new(&mut context),
+            queries: BTreeMap::new(),
+            primary: Primary::new(&mut context.rng),
+            sync_from: Duration::ZERO,
+        };
+        Self { context, relays: BTreeMap::new(), reading, serial: 0 }
+    }
+
+    /// Adding a URL a second time gives the same relay, so that it can never be counted twice.
+    pub fn add_relay(&mut self, url: &str) -> Result<RelayId, UsageError> {
+        if let Some(known) = self.select(|relay| relay.url == url).iter().next() {
+            return Ok(known);
+        }
+        let id = (RelaySet::ALL - self.relays()).iter().next().ok_or(UsageError::TooManyRelays)?;
+        let mut relay = Relay::new(id, url.to_owned());
+        let subscribe = |&stream| (stream, Subscription::new(stream, id, None));
+        relay.subscriptions = self.reading.streams.keys().map(subscribe).collect();
+        self.relays.insert(id, relay);
+        Ok(id)
+    }
+
+    pub fn remove_relay(&mut self, id: RelayId) {
+        if let Some(mut relay) = self.relays.remove(&id) {
+            relay.hang_up("it was removed", &mut self.reading, &mut self.context);
+            self.reading.queries.values_mut().for_each(|query| query.remove_relay(id));
+        }
+    }
+
+    /// Cuts short the waits before connecting again, such as when the network is known to be back.
+    pub fn reconnect_now(&mut self) {
+        self.relays.values_mut().for_each(Relay::reconnect_now);
+    }
+
+    /// Drops every connection, to make them afresh. After a sleep they are probably dead.
+    pub fn restart_connections(&mut self) {
+        for relay in self.relays.values_mut() {
+            relay.hang_up("the caller asked", &mut self.reading, &mut self.context);
+            relay.reconnect_now();
+        }
+    }
+
+    /// Starts a stream, or changes one. Whatever its filter gains is read from the stream's backlog on.
+    pub fn listen(&mut self, id: StreamId, stream: Stream) -> Result<(), UsageError> {
+        check(&stream.filter)?;
+        let others = self.reading.streams.iter().filter(|(other, _)| **other != id);
+        let values: usize = others.clone().map(|(_, other)| other.filter.values()).sum();
+        if others.count() >= MAX_FEEDS || values + stream.filter.values() > MAX_CONNECTION_VALUES {
+            return Err(UsageError::TooManyStreams);
+        }
+        let old = self.reading.streams.get(&id);
+        let widened = old.is_none_or(|old| !covers(&old.filter, &stream.filter));
+        let narrowed = old.is_some_and(|old| !covers(&stream.filter, &old.filter));
+        for (&relay_id, relay) in &mut self.relays {
+            let new = || Subscription::new(id, relay_id, None);
+            let subscription = relay.subscriptions.entry(id).or_insert_with(new);
+            if narrowed {
+                subscription.narrowed(&stream, &self.reading.arrivals);
+            }
+            if widened && stream.class.is_synced() {
+                relay.forget_syncs();
+            }
+        }
+        self.reading.streams.insert(id, stream);
+        Ok(())
+    }
+
+    /// Starts a stream where an earlier run left it. Its filter may have changed since.
+    pub fn resume(
+        &mut self,
+        id: StreamId,
+        stream: Stream,
+        mut bookmark: Bookmark,
+    ) -> Result<(), UsageError> {
+        self.unlisten(id);
+        self.listen(id, stream)?;
+        for (&relay_id, relay) in &mut self.relays {
+            let progress = bookmark.0.remove(&relay.url);
+            relay.subscriptions.insert(id, Subscription::new(id, relay_id, progress));
+        }
+        Ok(())
+    }
+
+    pub fn unlisten(&mut self, id: StreamId) {
+        self.reading.streams.remove(&id);
+        self.relays.values_mut().for_each(|relay| relay.unsubscribe(id, &mut self.context));
+    }
+
+    /// It covers every envelope that has been delivered, so take them all from [`Self::poll_event`] first.
+    pub fn bookmark(&self, id: StreamId) -> Bookmark {
+        let progress = |relay: &Relay| {
+            let subscription = relay.subscriptions.get(&id)?;
+            let progress =
+                subscription.bookmark(self.reading.streams.get(&id)?, &self.reading.arrivals)?;
+            Some((relay.url.clone(), progress))
+        };
+        Bookmark(self.relays.values().filter_map(progress).collect())
+    }
+
+    /// Has a stream deliver again those of `dropped` that are dated from `since` on, within its backlog.
+    pub fn redeliver(&mut self, id: StreamId, dropped: &[ShortId], since: u64) {
+        let Some(stream) = self.reading.streams.get(&id) else { return };
+        dropped.iter().for_each(|id| self.reading.arrivals.forget(id));
+        for relay in self.relays.values_mut() {
+            relay.subscriptions.entry(id).and_modify(|each| each.relist(since, stream));
+        }
+    }
+
+    /// Charges a delivery that yielded nothing to its stream's budget on the relay that sent it.
+    pub fn report_junk(&mut self, receipt: Receipt) {
+        let Source::Stream(id) = receipt.source else { return };
+        trace!(stream = ?id, relay = ?receipt.relay, envelope = ?receipt.id, "an envelope was junk");
+        self.reading.arrivals.condemn(receipt.id.short());
+        receipt.late_for.into_iter().for_each(|relay| self.reading.primary.forgive(relay));
+        let relay = self.relays.get_mut(&receipt.relay);
+        if let Some(subscription) = relay.and_then(|relay| relay.subscriptions.get_mut(&id)) {
+            subscription.charge_junk(receipt.bytes, &self.reading.streams[&id], &self.context);
+        }
+    }
+
+    /// Asks every relay whether it has a control event that we lack. [`Self::synced_since`] has the answers.
+    pub fn sync(&mut self, now: Now) {
+        self.context.advance(now);
+        self.reading.sync_from = self.context.now;
+    }
+
+    pub fn query(&mut self, query: Query) -> Result<QueryId, UsageError> {
+        check(&query.filter)?;
+        self.serial += 1;
+        let id = QueryId(self.serial);
+        self.reading.queries.insert(id, Running::new(id, query, &mut self.context));
+        Ok(id)
+    }
+
+    /// `None` once it has been cancelled.
+    pub fn query_status(&self, id: QueryId) -> Option<QueryStatus> {
+        self.reading.queries.get(&id).map(Running::status)
+    }
+
+    /// Reads each relay further back, from where it stopped. Those that have more no longer count as having answered.
+    pub fn deepen(&mut self, id: QueryId, depth: Depth) {
+        self.reading.queries.entry(id).and_modify(|query| query.deepen(depth));
+    }
+
+    /// A paused query sends no requests, so that a caller who cannot keep up is sent no more.
+    pub fn set_paused(&mut self, id: QueryId, paused: bool) {
+        self.reading.queries.entry(id).and_modify(|query| query.paused = paused);
+    }
+
+    /// Every query must be cancelled in the end, also one that all the relays have answered.
+    pub fn cancel(&mut self, id: QueryId) {
+        self.reading.queries.remove(&id);
+    }
+
+    /// Offers an envelope to each of `relays`, until it accepts or rejects it or [`Self::withdraw`] is called. Our own
+    /// streams will not deliver it. Publishing it again can raise its priority, and sends no second copy to a relay that has
+    /// yet to answer for the first.
+    pub fn publish(
+        &mut self,
+        envelope: &Envelope,
+        priority: Priority,
+        relays: RelaySet,
+    ) -> Result<NostrId, UsageError> {
+        let (id, json) = (envelope.id(), envelope.to_json().ok_or(UsageError::Unsigned)?);
+        self.serial += 1;
+        let publication = Publication {
+            turn: Turn { priority, serial: self.serial },
+            frame: format!("[\"EVENT\",{json}]").into(),
+            ephemeral: envelope.ephemeral,
+        };
+        for (_, relay) in self.relays.iter_mut().filter(|(id, _)| relays.contains(**id)) {
+            relay.publisher.offer(id, publication.clone());
+        }
+        // A copy for a relay that lacks it is someone else's envelope, which our streams may still owe us.
+        if priority != Priority::Refill {
+            self.reading.arrivals.insert(id.short());
+        }
+        Ok(id)
+    }
+
+    /// Sends no more copies. The answers to those already sent are still reported.
+    pub fn withdraw(&mut self, id: &NostrId) {
+        for relay in self.relays.values_mut() {
+            relay.publisher.withdraw(id);
+        }
+    }
+
+    fn select(&self, test: impl Fn(&Relay) -> bool) -> RelaySet {
+        self.relays.iter().filter(|(_, relay)| test(relay)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn relays(&self) -> RelaySet {
+        self.select(|_| true)
+    }
+
+    pub fn connected(&self) -> RelaySet {
+        self.select(Relay::is_open)
+    }
+
+    pub fn connecting(&self) -> RelaySet {
+        self.select(Relay::is_connecting)
+    }
+
+    /// The relays from which we have every control event that they held at `time`, within the streams' backlogs.
+    pub fn synced_since(&self, time: Duration) -> RelaySet {
+        self.select(|relay| relay.synced_at() >= Some(time))
+    }
+
+    /// When the newest sync was sent that counts for this relay, on its present connection.
+    pub fn synced_at(&self, relay: RelayId) -> Option<Duration> {
+        self.relays.get(&relay)?.synced_at()
+    }
+
+    /// The relays that are sending a stream, with its present filter.
+    pub fn listening(&self, id: StreamId) -> RelaySet {
+        let Some(stream) = self.reading.streams.get(&id) else { return RelaySet::default() };
+        self.select(|relay| relay.subscriptions[&id].is_listening(stream))
+    }
+
+    /// Those of them that have no gap left to list, and have named nothing that we lack.
+    pub fn caught_up(&self, id: StreamId) -> RelaySet {
+        let Some(stream) = self.reading.streams.get(&id) else { return RelaySet::default() };
+        self.select(|relay| relay.subscriptions[&id].is_caught_up(stream, &self.reading.arrivals))
+    }
+
+    /// The relays that have yet to answer for an envelope.
+    pub fn owing(&self, id: &NostrId) -> RelaySet {
+        self.select(|relay| relay.publisher.owes(id))
+    }
+
+    /// The relays that have yet to answer for any envelope.
+    pub fn publishing(&self) -> RelaySet {
+        self.select(|relay| !relay.publisher.is_idle())
+    }
+
+    /// The relays in reach that have the feeds extension.
+    pub fn with_feeds(&self) -> RelaySet {
+        self.select(Relay::has_feeds)
+    }
+
+    /// The median over the relays in reach.
+    pub fn round_trip(&self) -> Duration {
+        self.context.round_trip
+    }
+
+    pub fn status(&self) -> Vec<RelayStatus> {
+        self.relays.values().map(|relay| relay.status(&self.reading.primary)).collect()
+    }
+
+    /// Runs `handle` on the relay that has this connection, unless the connection is an old one.
+    fn with(
+        &mut self,
+        now: Now,
+        connection: Connection,
+        handle: impl FnOnce(&mut Relay, &mut Reading, &mut Context),
+    ) {
+        self.context.advance(now);
+        if let Some(relay) =
+            self.relays.values_mut().find(|relay| relay.connection() == Some(connection))
+        {
+            handle(relay, &mut self.reading, &mut self.context);
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: Now, connection: Connection, info: RelayInfo) {
+        self.with(now, connection, |relay, _, context| relay.connected(info, context));
+    }
+
+    pub fn handle_disconnected(&mut self, now: Now, connection: Connection) {
+        self.with(now, connection, |relay, reading, context| {
+            relay.disconnected("the connection ended", reading, context)
+        });
+    }
+
+    pub fn handle_text(&mut self, now: Now, connection: Connection, frame: &str) {
+        self.with(now, connection, |relay, reading, context| {
+            relay.receive_text(frame, reading, context)
+        });
+    }
+
+    pub fn handle_binary(&mut self, now: Now, connection: Connection, message: &[u8]) {
+        self.with(now, connection, |relay, reading, context| {
+            relay.receive_binary(message, reading, context)
+        });
+    }
+
+    /// Counts bytes that were not a message, such as pings and pongs, against the relay.
+    pub fn handle_waste(&mut self, now: Now, connection: Connection, bytes: usize) {
+        self.with(now, connection, |relay, reading, context| relay.waste(bytes, reading, context));
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.context.events.pop_front()
+    }
+
+    /// Acts on all that has happened. Give the pool all the input at hand first, and report junk, so that it asks for
+    /// nothing that has already come. It may add events as well as outputs.
+    pub fn flush(&mut self, now: Now) {
+        self.context.advance(now);
+        self.context.timers = Timers::default();
+        for relay in self.relays.values_mut() {
+            relay.keep_connected(&mut self.serial, &mut self.reading, &mut self.context);
+        }
+        let mut round_trips: Vec<_> = self.relays.values().filter_map(Relay::round_trip).collect();
+        round_trips.sort_unstable();
+        self.context.round_trip =
+            round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        self.reading.primary.choose(self.with_feeds(), &self.context);
+
+        // The first relay in turn gets the fetch for an id that several have named, so the first is a random one.
+        let first = self.context.rng.random_range(0..self.relays.len().max(1));
+        for relay in self.relays.values_mut().skip(first) {
+            relay.flush(&mut self.reading, &mut self.context);
+        }
+        for relay in self.relays.values_mut().take(first) {
+            relay.flush(&mut self.reading, &mut self.context);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.context.outputs.pop_front()
+    }
+
+    /// When to flush again if nothing happens, as a [`Now::elapsed`]. It is as of the last flush.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        self.context.timers.earliest()
+    }
+}
+
+fn check(filter: &Filter) -> Result<(), UsageError> {
+    let fits = !filter.addresses.is_empty() && filter.values() <= MAX_FILTER_VALUES;
+    fits.then_some(()).ok_or(UsageError::FilterSize)
+}

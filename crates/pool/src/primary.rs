@@ -1,0 +1,80 @@
+//! Choosing the relay that sends envelopes whole. The only score is how many envelopes came late while a relay was the
+//! primary, so nothing that a relay announces or claims can win it the place.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tracing::debug;
+
+use crate::context::Context;
+use crate::{RelayId, RelaySet};
+
+#[derive(Debug)]
+pub struct Primary {
+    current: Option<RelayId>,
+    /// From when the current one has had our request for whole envelopes.
+    responsible_from: Duration,
+    scores: [Score; RelayId::COUNT],
+    /// The part of each score that stands for lost connections.
+    penalties: [u32; RelayId::COUNT],
+}
+
+/// The lowest is the best.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Score {
+    late: u32,
+    /// Random, so that readers spread over the relays.
+    tie_break: u32,
+}
+
+impl Primary {
+    pub fn new(rng: &mut impl Rng) -> Self {
+        let scores = std::array::from_fn(|_| Score { late: 0, tie_break: rng.random() });
+        Self { current: None, responsible_from: Duration::ZERO, scores, penalties: [0; _] }
+    }
+
+    pub fn current(&self) -> Option<RelayId> {
+        self.current
+    }
+
+    /// How many envelopes came late while this relay was the primary.
+    pub fn late(&self, relay: RelayId) -> u32 {
+        self.scores[relay.index()].late.saturating_sub(self.penalties[relay.index()])
+    }
+
+    /// Counts a late envelope against the primary, if that relay was there to deliver it. Returns that relay.
+    pub fn count_late(&mut self, announced: Duration) -> Option<RelayId> {
+        let relay = self.current.filter(|_| announced >= self.responsible_from)?;
+        self.scores[relay.index()].late = self.scores[relay.index()].late.saturating_add(1);
+        Some(relay)
+    }
+
+    /// A late envelope was junk, which an honest primary may never have had.
+    pub fn forgive(&mut self, relay: RelayId) {
+        self.scores[relay.index()].late = self.scores[relay.index()].late.saturating_sub(1);
+    }
+
+    /// `candidates` are the connected relays that have feeds.
+    pub fn choose(&mut self, candidates: RelaySet, context: &Context) {
+        let margin = context.config.primary_margin;
+        if let Some(lost) = self.current.take_if(|current| !candidates.contains(*current)) {
+            // Otherwise a relay could stay the favourite by hanging up before it is found out.
+            for count in [&mut self.scores[lost.index()].late, &mut self.penalties[lost.index()]] {
+                *count = count.saturating_add(margin);
+            }
+        }
+        let score = |relay: RelayId| self.scores[relay.index()];
+        let Some(best) = candidates.iter().min_by_key(|&relay| score(relay)) else { return };
+        // While no relay is known to be worse, the order of connecting must not decide, or the nearest would get everyone.
+        let stays = |current: RelayId| {
+            current == best || (1..margin).contains(&(score(current).late - score(best).late))
+        };
+        if !self.current.is_some_and(stays) {
+            let late = self.current.map(|current| score(current).late);
+            debug!(from = ?self.current, ?late, to = ?best, "changing the primary relay");
+            self.current = Some(best);
+            self.responsible_from =
+                context.now + context.round_trip + context.config.chat_ids_interval;
+        }
+    }
+}

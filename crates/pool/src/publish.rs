@@ -1,0 +1,170 @@
+//! Publishing to one relay: the most urgent envelope first, as fast as that relay takes them.
+//!
+//! Relays limit events and do not say how. We do not estimate the rate. After a refusal we pause, and then offer whatever
+//! is most urgent by then.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_feeds::{NostrId, Priority};
+use tracing::debug;
+
+use crate::connection::Channel;
+use crate::context::{Context, Timer};
+use crate::{Event, RelayId};
+
+/// Envelopes that may await a relay's `OK`. After a refusal it is one, and it grows by one with each that is accepted.
+const MAX_WINDOW: usize = 256;
+
+/// The pause doubles after this many refusals in a row. A relay that takes an event a second never gets that far.
+const REFUSALS_PER_DOUBLING: u32 = 10;
+
+/// Sorts in the order of sending.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn {
+    pub priority: Priority,
+    pub serial: u64,
+}
+
+#[derive(Debug, Clone)]
+pub struct Publication {
+    pub turn: Turn,
+    /// `["EVENT",{...}]`, shared by all the relays.
+    pub frame: Arc<str>,
+    /// Some relays pass these on without an `OK`.
+    pub ephemeral: bool,
+}
+
+#[derive(Debug)]
+struct Sent {
+    at: Duration,
+    priority: Priority,
+    bytes: usize,
+}
+
+#[derive(Debug)]
+pub struct Publisher {
+    relay: RelayId,
+    /// Everything that the relay has yet to accept or reject.
+    publications: BTreeMap<NostrId, Publication>,
+    /// Those of them that are not in `sent`.
+    queue: BTreeSet<(Turn, NostrId)>,
+    /// Awaiting an `OK`, even if withdrawn since.
+    sent: BTreeMap<NostrId, Sent>,
+    window: usize,
+    refusals: u32,
+    paused_until: Duration,
+}
+
+impl Publisher {
+    pub fn new(relay: RelayId) -> Self {
+        Self {
+            relay,
+            publications: BTreeMap::new(),
+            queue: BTreeSet::new(),
+            sent: BTreeMap::new(),
+            window: MAX_WINDOW,
+            refusals: 0,
+            paused_until: Duration::ZERO,
+        }
+    }
+
+    /// Whether the relay has yet to answer for this envelope.
+    pub fn owes(&self, id: &NostrId) -> bool {
+        self.publications.contains_key(id) || self.sent.contains_key(id)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.publications.is_empty() && self.sent.is_empty()
+    }
+
+    /// An envelope that is offered twice keeps the earlier of its two turns.
+    pub fn offer(&mut self, id: NostrId, mut publication: Publication) {
+        if let Some(earlier) = self.withdraw(&id) {
+            publication.turn = publication.turn.min(earlier.turn);
+        }
+        if !self.sent.contains_key(&id) {
+            self.queue.insert((publication.turn, id));
+        }
+        self.publications.insert(id, publication);
+    }
+
+    pub fn withdraw(&mut self, id: &NostrId) -> Option<Publication> {
+        let publication = self.publications.remove(id)?;
+        self.queue.remove(&(publication.turn, *id));
+        Some(publication)
+    }
+
+    pub fn disconnected(&mut self) {
+        self.sent.clear();
+        self.publications.retain(|_, publication| !publication.ephemeral);
+        self.queue = self.publications.iter().map(|(&id, each)| (each.turn, id)).collect();
+    }
+
+    /// When the oldest envelope that awaits an `OK` was sent.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.sent.values().map(|sent| sent.at).min()
+    }
+
+    pub fn flush(&mut self, channel: &mut Channel, context: &mut Context) {
+        while let Some(&(Turn { priority, .. }, id)) = self.queue.first() {
+            if self.paused_until > context.now {
+                return context.timers.set(Timer::Throttled, self.paused_until);
+            }
+            // Less urgent envelopes do not count, so a rotation never waits for a refill to be acknowledged.
+            let ahead = self.sent.values().filter(|sent| sent.priority <= priority);
+            let ahead_bytes: usize = ahead.map(|sent| sent.bytes).sum();
+            if self.sent.len() >= self.window || ahead_bytes >= context.config.publish_bytes {
+                return;
+            }
+            self.queue.pop_first();
+            let Publication { frame, ephemeral, .. } = self.publications[&id].clone();
+            if ephemeral {
+                self.publications.remove(&id);
+            } else {
+                self.sent.insert(id, Sent { at: context.now, priority, bytes: frame.len() });
+            }
+            channel.send_text(frame, context);
+        }
+    }
+
+    /// Takes in an `OK`. Returns whether we were waiting for it.
+    pub fn answered(
+        &mut self,
+        id: NostrId,
+        accepted: bool,
+        reason: &str,
+        context: &mut Context,
+    ) -> bool {
+        let relay = self.relay;
+        let Some(sent) = self.sent.remove(&id) else { return false };
+        if accepted || reason.starts_with("duplicate:") {
+            self.withdraw(&id);
+            (self.window, self.refusals) = (MAX_WINDOW.min(self.window + 1), 0);
+            context.events.push_back(Event::Accepted { id, relay });
+        } else if reason.starts_with("rate-limited:") || reason.starts_with("error:") {
+            self.queue.extend(self.publications.get(&id).map(|publication| (publication.turn, id)));
+            // Envelopes that were sent together are refused together, which is one refusal.
+            if sent.at >= self.paused_until {
+                let doublings = self.refusals / REFUSALS_PER_DOUBLING;
+                let pause = context.config.throttled.wait(doublings, &mut context.rng);
+                debug!(
+                    ?relay,
+                    reason,
+                    ?pause,
+                    queued = self.queue.len(),
+                    "pausing sends to a relay"
+                );
+                (self.window, self.paused_until) = (1, context.now + pause);
+                self.refusals = self.refusals.saturating_add(1);
+                context.events.push_back(Event::Throttled(relay));
+            }
+        } else {
+            debug!(?relay, ?id, reason, "a relay rejected an envelope");
+            self.withdraw(&id);
+            context.events.push_back(Event::Rejected { id, relay, reason: reason.to_owned() });
+        }
+        true
+    }
+}

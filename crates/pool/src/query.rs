@@ -1,0 +1,260 @@
+//! Queries: one question about the past, put to several relays. Each relay is paged by date, and each envelope is
+//! downloaded once.
+
+use std::collections::BTreeMap;
+
+use folkmoot_feeds::{Cursor, DateCursor, Filter, Form, Priority, Range, Request, ShortId};
+
+use crate::arrivals::{Arrivals, Known};
+use crate::budget::Retry;
+use crate::connection::{Channel, Purpose};
+use crate::context::{Context, Timer};
+use crate::stock::LAST_ID;
+use crate::wants::{Want, Wants};
+use crate::{Event, RelayId, RelaySet};
+
+/// A relay's part fails at this many refusals in a row.
+const MAX_REFUSALS: u32 = 3;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct QueryId(pub(crate) u64);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Query {
+    pub filter: Filter,
+    pub priority: Priority,
+    pub relays: RelaySet,
+    pub depth: Depth,
+    pub retrieval: Retrieval,
+}
+
+/// How far back each relay is read. Both conditions must be met, unless the relay has no more.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Depth {
+    /// At least this many of the newest matches.
+    pub count: u32,
+    /// Everything dated after this Unix second.
+    pub after: Option<u64>,
+}
+
+impl Depth {
+    pub const fn newest(count: u32) -> Self {
+        Self { count, after: None }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Retrieval {
+    /// Every relay lists ids, and each envelope is fetched from one of them.
+    Once,
+    /// The same, with signatures, which are checked. The envelopes are then fit to publish again.
+    Authentic,
+    /// Every relay sends envelopes whole. For a few small ones, that saves a round trip.
+    Whole,
+    /// Nothing is delivered. The status says which relays claim to have a match.
+    Presence,
+}
+
+/// A query never times out. The caller decides which answers are enough, and then cancels it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct QueryStatus {
+    /// The relays that have listed what was asked, all of which has arrived.
+    pub answered: RelaySet,
+    /// The relays that refused, named what they did not serve, or had more in one second than they could list.
+    pub failed: RelaySet,
+    /// The relays that listed anything.
+    pub holders: RelaySet,
+    /// For each relay that answered and may have more, the newest second that it has not listed in full.
+    pub rest: BTreeMap<RelayId, u64>,
+}
+
+#[derive(Debug)]
+pub struct Running {
+    id: QueryId,
+    pub query: Query,
+    pub arrivals: Arrivals,
+    pub paused: bool,
+    parts: BTreeMap<RelayId, Part>,
+}
+
+/// One relay's part in a query.
+#[derive(Debug, Default)]
+struct Part {
+    state: State,
+    listing: Listing,
+    listed: u32,
+    has_matches: bool,
+    wants: Wants,
+    retry: Retry,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Reading,
+    /// The relay has left something out. It is read on, but will not count as having answered.
+    Flawed,
+    Answered,
+    Failed,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+enum Listing {
+    #[default]
+    Unbegun,
+    After(DateCursor),
+    Exhausted,
+}
+
+impl Part {
+    fn rest(&self) -> Option<u64> {
+        let Listing::After(cursor) = self.listing else { return None };
+        Some(cursor.created_at.saturating_sub((cursor.id == LAST_ID).into()))
+    }
+
+    /// Where the next page starts, if there is to be one.
+    fn next_page(&self, depth: Depth) -> Option<Range> {
+        let too_recent = depth.after.is_some_and(|after| self.rest() > Some(after));
+        match self.listing {
+            Listing::Unbegun => Some(Range::Dates { after: None }),
+            Listing::After(cursor) if self.listed < depth.count || too_recent => {
+                Some(Range::Dates { after: Some(cursor) })
+            }
+            Listing::After(_) | Listing::Exhausted => None,
+        }
+    }
+}
+
+impl Running {
+    pub fn new(id: QueryId, query: Query, context: &mut Context) -> Self {
+        Self { id, query, arrivals: Arrivals::new(context), paused: false, parts: BTreeMap::new() }
+    }
+
+    pub fn status(&self) -> QueryStatus {
+        let select = |test: fn(&Part) -> bool| {
+            self.parts.iter().filter(|(_, part)| test(part)).map(|(&relay, _)| relay).collect()
+        };
+        let answered = self.parts.iter().filter(|(_, part)| part.state == State::Answered);
+        QueryStatus {
+            answered: select(|part| part.state == State::Answered),
+            failed: select(|part| part.state == State::Failed),
+            holders: select(|part| part.has_matches),
+            rest: answered.filter_map(|(&relay, part)| Some((relay, part.rest()?))).collect(),
+        }
+    }
+
+    pub fn deepen(&mut self, depth: Depth) {
+        self.query.depth = depth;
+        for part in self.parts.values_mut() {
+            if part.state == State::Answered && part.next_page(depth).is_some() {
+                part.state = State::Reading;
+            }
+        }
+    }
+
+    /// An unfinished part starts afresh on the relay's next connection.
+    pub fn disconnected(&mut self, relay: RelayId) {
+        if let Some(part) = self.parts.get_mut(&relay)
+            && matches!(part.state, State::Reading | State::Flawed)
+        {
+            *part = Part { has_matches: part.has_matches, ..Part::default() };
+        }
+    }
+
+    /// Its number may go to another relay, which has not been asked.
+    pub fn remove_relay(&mut self, relay: RelayId) {
+        self.parts.remove(&relay);
+        self.query.relays = self.query.relays - relay.into();
+    }
+
+    pub fn flush(&mut self, relay: RelayId, channel: &mut Channel, context: &mut Context) {
+        let Query { priority, retrieval, depth, relays, .. } = self.query;
+        if !relays.contains(relay) || self.paused {
+            return;
+        }
+        let part = self.parts.entry(relay).or_default();
+        if matches!(part.state, State::Answered | State::Failed) || channel.is_asking(self.id) {
+            return;
+        }
+        let next_page = part.next_page(depth);
+        if next_page.is_none() && part.wants.missing(&self.arrivals).next().is_none() {
+            let state = if part.state == State::Flawed { State::Failed } else { State::Answered };
+            return self.end(relay, state, context);
+        } else if !channel.is_free(priority) {
+            return;
+        } else if part.retry.at > context.now {
+            return context.timers.set(Timer::Resume, part.retry.at);
+        }
+        part.wants.ask_new(&mut self.arrivals, context);
+        let next_page = next_page.filter(|_| part.wants.len() < context.config.max_wants / 2);
+        if part.wants.fetch().is_none() && next_page.is_none() {
+            part.wants.ask_again(&mut self.arrivals, context);
+        }
+        let signatures = retrieval == Retrieval::Authentic;
+        if let Some(ids) = part.wants.fetch() {
+            let fetch = |request| Request::Fetch { request, priority, signatures, ids };
+            channel.ask(priority, Purpose::QueryFetch(self.id), fetch, context);
+        } else if let Some(range) = next_page {
+            let whole_below = if retrieval == Retrieval::Whole { u32::MAX } else { 0 };
+            let (form, filter) = (Form { whole_below, signatures }, self.query.filter.clone());
+            // Past the count, each page is as large as all before it, so that a full second takes few.
+            let left = depth.count.checked_sub(part.listed).filter(|&left| left > 0);
+            let limit = left.unwrap_or(part.listed).clamp(1, context.config.page_size);
+            let list = |request| Request::List { request, priority, form, limit, range, filter };
+            channel.ask(priority, Purpose::QueryPage(self.id), list, context);
+        }
+    }
+
+    fn end(&mut self, relay: RelayId, state: State, context: &mut Context) {
+        self.parts
+            .entry(relay)
+            .and_modify(|part| (part.state, part.wants) = (state, Wants::default()));
+        context.events.push_back(Event::Answered { query: self.id, relay });
+    }
+
+    /// A page has ended. It had `count` envelopes, of which `ids` came as ids and the rest whole.
+    pub fn listed(
+        &mut self,
+        relay: RelayId,
+        rest: Option<Cursor>,
+        (ids, count): (&[ShortId], u32),
+        context: &mut Context,
+    ) {
+        let Some(part) = self.parts.get_mut(&relay) else { return };
+        part.listing = match rest {
+            None => Listing::Exhausted,
+            Some(Cursor::Date(cursor)) => Listing::After(cursor),
+            Some(Cursor::Offset(_)) => return self.refused(relay, context),
+        };
+        // Even an empty page counts, or a relay could page for ever.
+        (part.listed, part.retry) = (part.listed.saturating_add(count.max(1)), Retry::default());
+        part.has_matches |= count > 0;
+        for &id in ids.iter().filter(|_| self.query.retrieval != Retrieval::Presence) {
+            if let Known::Missing(_) = self.arrivals.name(id, relay, None) {
+                part.wants.push(Want { id, due: context.now, offsets: 0..0 });
+            }
+        }
+    }
+
+    pub fn fetched(&mut self, relay: RelayId) {
+        if let Some(part) = self.parts.get_mut(&relay) {
+            part.retry = Retry::default();
+            if part.wants.answered(&self.arrivals) > 0 {
+                part.state = State::Flawed;
+            }
+        }
+    }
+
+    pub fn truncated(&mut self, relay: RelayId) {
+        self.parts.entry(relay).and_modify(|part| part.state = State::Flawed);
+    }
+
+    pub fn refused(&mut self, relay: RelayId, context: &mut Context) {
+        let Some(part) = self.parts.get_mut(&relay) else { return };
+        part.wants.refused();
+        part.retry.failed(context.config.refused, context.now, &mut context.rng);
+        if part.retry.failures >= MAX_REFUSALS {
+            self.end(relay, State::Failed, context);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! One relay: connecting to it, keeping the connection alive, and giving each part of the pool its turn on it.
+
+mod receive;
+mod sync;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tracing::debug;
+
+use self::sync::Sync;
+use crate::arrivals::Arrivals;
+use crate::budget::{Budget, Retry};
+use crate::connection::Channel;
+use crate::context::{Context, Timer};
+use crate::primary::Primary;
+use crate::publish::Publisher;
+use crate::query::Running;
+use crate::stream::Subscription;
+use crate::{
+    Connection, Event, Output, QueryId, RelayId, RelayInfo, RelayStatus, Stream, StreamId,
+};
+
+/// What is being read, and what has come of it, from all the relays together.
+#[derive(Debug)]
+pub struct Reading {
+    pub streams: BTreeMap<StreamId, Stream>,
+    /// Of all the streams.
+    pub arrivals: Arrivals,
+    pub queries: BTreeMap<QueryId, Running>,
+    pub primary: Primary,
+    /// The caller wants an answer to a sync that was sent at this time or later.
+    pub sync_from: Duration,
+}
+
+#[derive(Debug)]
+enum State {
+    Waiting,
+    Connecting { connection: Connection, since: Duration },
+    Open(Box<Open>),
+}
+
+#[derive(Debug)]
+struct Open {
+    channel: Channel,
+    sync: Sync,
+    since: Duration,
+    last_heard: Duration,
+}
+
+#[derive(Debug)]
+pub struct Relay {
+    id: RelayId,
+    pub url: String,
+    state: State,
+    reconnect: Retry,
+    /// It outlasts connections, or a relay could start afresh by hanging up.
+    waste: Budget,
+    /// One for each stream.
+    pub subscriptions: BTreeMap<StreamId, Subscription>,
+    pub publisher: Publisher,
+    refusal: Option<String>,
+    unserved: u64,
+}
+
+impl Relay {
+    pub fn new(id: RelayId, url: String) -> Self {
+        Self {
+            id,
+            url,
+            state: State::Waiting,
+            reconnect: Retry::default(),
+            waste: Budget::default(),
+            subscriptions: BTreeMap::new(),
+            publisher: Publisher::new(id),
+            refusal: None,
+            unserved: 0,
+        }
+    }
+
+    fn open(&self) -> Option<&Open> {
+        match &self.state {
+            State::Open(open) => Some(open),
+            _ => None,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open().is_some()
+    }
+
+    pub fn is_connecting(&self) -> bool {
+        matches!(self.state, State::Connecting { .. })
+    }
+
+    pub fn has_feeds(&self) -> bool {
+        self.open().is_some_and(|open| open.channel.has_feeds())
+    }
+
+    pub fn connection(&self) -> Option<Connection> {
+        match &self.state {
+            State::Waiting => None,
+            State::Connecting { connection, .. } => Some(*connection),
+            State::Open(open) => Some(open.channel.connection()),
+        }
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.open()?.sync.round_trip()
+    }
+
+    /// When we sent the newest sync whose answer, and all that came before it, we now have.
+    pub fn synced_at(&self) -> Option<Duration> {
+        self.open()?.sync.synced_at()
+    }
+
+    pub fn status(&self, primary: &Primary) -> RelayStatus {
+        RelayStatus {
+            relay: self.id,
+            url: self.url.clone(),
+            connected: self.is_open(),
+            feeds: self.has_feeds(),
+            primary: primary.current() == Some(self.id),
+            late: primary.late(self.id),
+            unserved: self.unserved,
+            round_trip: self.round_trip(),
+            refusal: self.refusal.clone(),
+        }
+    }
+
+    /// Earlier syncs say nothing of what we now listen to.
+    pub fn forget_syncs(&mut self) {
+        if let State::Open(open) = &mut self.state {
+            open.sync.forget();
+        }
+    }
+
+    pub fn unsubscribe(&mut self, stream: StreamId, context: &mut Context) {
+        self.subscriptions.remove(&stream);
+        if let State::Open(open) = &mut self.state {
+            open.channel.close_feed(stream, context);
+        }
+    }
+
+    pub fn reconnect_now(&mut self) {
+        self.reconnect.at = Duration::ZERO;
+    }
+
+    pub fn connected(&mut self, info: RelayInfo, context: &mut Context) {
+        let State::Connecting { connection, .. } = self.state else { return };
+        debug!(relay = self.url, feeds = info.feeds, "connected");
+        let (channel, now) = (Channel::new(connection, info), context.now);
+        let open = Open { channel, sync: Sync::default(), since: now, last_heard: now };
+        self.state = State::Open(Box::new(open));
+        context.events.push_back(Event::Connected(self.id));
+    }
+
+    pub fn hang_up(&mut self, why: &str, reading: &mut Reading, context: &mut Context) {
+        if let Some(connection) = self.connection() {
+            context.outputs.push_back(Output::Disconnect(connection));
+            self.disconnected(why, reading, context);
+        }
+    }
+
+    pub fn disconnected(&mut self, why: &str, reading: &mut Reading, context: &mut Context) {
+        debug!(relay = self.url, why, "disconnected");
+        if let State::Open(open) = std::mem::replace(&mut self.state, State::Waiting) {
+            if context.now >= open.since + context.config.silence {
+                self.reconnect = Retry::default();
+            }
+            for (id, subscription) in &mut self.subscriptions {
+                subscription.disconnected(&reading.streams[id], &reading.arrivals);
+            }
+            reading.queries.values_mut().for_each(|query| query.disconnected(self.id));
+            self.publisher.disconnected();
+            context.events.push_back(Event::Disconnected(self.id));
+        }
+        self.reconnect.failed(context.config.reconnect, context.now, &mut context.rng);
+    }
+
+    /// Gives up on a connection that is dead, and starts one when it is time. `serial` counts connections.
+    pub fn keep_connected(
+        &mut self,
+        serial: &mut u64,
+        reading: &mut Reading,
+        context: &mut Context,
+    ) {
+        if let Some((_, why)) = self.deadline(context).filter(|(at, _)| *at <= context.now) {
+            self.hang_up(why, reading, context);
+        }
+        if let State::Waiting = self.state {
+            let at = self.reconnect.at.max(self.waste.available_at(context.config.waste));
+            if at > context.now {
+                return context.timers.set(Timer::Reconnect, at);
+            }
+            *serial += 1;
+            let connection = Connection(*serial);
+            self.state = State::Connecting { connection, since: context.now };
+            context.outputs.push_back(Output::Connect { connection, url: self.url.clone() });
+        }
+    }
+
+    /// When the connection is to be given up, and why.
+    fn deadline(&self, context: &Context) -> Option<(Duration, &'static str)> {
+        let config = &context.config;
+        match &self.state {
+            State::Waiting => None,
+            State::Connecting { since, .. } => Some((*since + config.silence, "it did not answer")),
+            State::Open(open) => {
+                let silent = open.sync.waiting_since().map(|asked| asked.max(open.last_heard));
+                let silent = silent.map(|since| (since + config.silence, "it has gone silent"));
+                let owing = self.publisher.waiting_since();
+                let owing = owing.map(|since| (since + config.publish_timeout, "it owes an OK"));
+                silent.into_iter().chain(owing).min()
+            }
+        }
+    }
+
+    pub fn flush(&mut self, reading: &mut Reading, context: &mut Context) {
+        if let State::Open(open) = &mut self.state {
+            let channel = &mut open.channel;
+            self.publisher.flush(channel, context);
+            // Someone is waiting for a query, so it goes before the streams' gaps of the same priority.
+            reading.queries.values_mut().for_each(|query| query.flush(self.id, channel, context));
+            let whole = reading.primary.current() == Some(self.id) || !channel.has_feeds();
+            for (id, subscription) in &mut self.subscriptions {
+                let stream = &reading.streams[id];
+                subscription.flush(stream, whole, &mut reading.arrivals, channel, context);
+            }
+            if open.sync.settle(&self.subscriptions, reading) {
+                context.events.push_back(Event::Synced(self.id));
+            }
+            open.sync.flush(&self.subscriptions, reading, channel, context);
+            channel.flush(context);
+        }
+        if let Some((at, _)) = self.deadline(context) {
+            context.timers.set(Timer::GiveUp, at);
+        }
+    }
+}

@@ -1,0 +1,322 @@
+//! Taking in what a relay sends.
+//!
+//! Every byte is accounted for. What an open feed or an unanswered request explains is useful, or else it is charged to that
+//! stream's budget for junk. The rest is waste, and a relay that sends too much of it is disconnected.
+
+use folkmoot_feeds::limits::REFILLED_AFTER;
+use folkmoot_feeds::{Cursor, Envelope, Reply, ShortId, decode};
+use tracing::{debug, trace};
+
+use super::{Open, Reading, Relay, State};
+use crate::arrivals::Known;
+use crate::connection::{Pending, Purpose};
+use crate::context::Context;
+use crate::stock::{Input, Text, shorten};
+use crate::stream::Subscription;
+use crate::{Delivery, Event, Receipt, RelayId, Retrieval, Source, Stream, StreamId};
+
+/// More than a record takes apart from its ids or content, and more than a NIP-01 frame that holds no event.
+const RECORD_BYTES: usize = 256;
+
+/// What is being received, with the parts of its relay that it may change.
+struct Receiver<'a> {
+    relay: RelayId,
+    open: &'a mut Open,
+    subscriptions: &'a mut std::collections::BTreeMap<StreamId, Subscription>,
+    refusal: &'a mut Option<String>,
+    unserved: &'a mut u64,
+    reading: &'a mut Reading,
+    context: &'a mut Context,
+}
+
+impl Relay {
+    pub fn receive_binary(&mut self, message: &[u8], reading: &mut Reading, context: &mut Context) {
+        let mut explained = 0;
+        let receiver = self.receiver(reading, context);
+        if let Some(mut receiver) = receiver.filter(|receiver| receiver.open.channel.has_feeds()) {
+            for record in decode::<Reply>(message) {
+                // The records after it are lost, and a later offset would claim that we had them.
+                let Ok(reply) = record else {
+                    return self.hang_up("it sent a malformed record", reading, context);
+                };
+                let bytes = size(&reply);
+                explained += if receiver.reply(reply, bytes) { bytes } else { 0 };
+            }
+        }
+        self.waste(message.len().saturating_sub(explained), reading, context);
+    }
+
+    pub fn receive_text(&mut self, frame: &str, reading: &mut Reading, context: &mut Context) {
+        let explained = match (Text::parse(frame), self.receiver(reading, context)) {
+            (None, _) | (_, None) => 0,
+            (Some(Text::Ok { id, accepted, reason }), _) => {
+                let awaited = self.publisher.answered(id, accepted, &reason, context);
+                self.refusal =
+                    Some(reason).filter(|_| awaited && !accepted).or(self.refusal.take());
+                if awaited { RECORD_BYTES } else { 0 }
+            }
+            (Some(text), Some(mut receiver)) => {
+                let most =
+                    if matches!(text, Text::Event { .. }) { frame.len() } else { RECORD_BYTES };
+                if receiver.text(text, frame.len()) { most } else { 0 }
+            }
+        };
+        self.waste(frame.len().saturating_sub(explained), reading, context);
+    }
+
+    fn receiver<'a>(
+        &'a mut self,
+        reading: &'a mut Reading,
+        context: &'a mut Context,
+    ) -> Option<Receiver<'a>> {
+        let State::Open(open) = &mut self.state else { return None };
+        open.last_heard = context.now;
+        let (subscriptions, refusal) = (&mut self.subscriptions, &mut self.refusal);
+        Some(Receiver {
+            relay: self.id,
+            open,
+            subscriptions,
+            refusal,
+            unserved: &mut self.unserved,
+            reading,
+            context,
+        })
+    }
+
+    pub fn waste(&mut self, bytes: usize, reading: &mut Reading, context: &mut Context) {
+        self.waste.charge(bytes, context.config.waste, context.now);
+        if self.waste.available_at(context.config.waste) > context.now {
+            self.hang_up("it sent too much that we did not ask for", reading, context);
+        }
+    }
+}
+
+/// The most bytes that a record can honestly explain.
+fn size(reply: &Reply) -> usize {
+    match reply {
+        Reply::Event { envelope, .. } => {
+            RECORD_BYTES + envelope.content.len() + size_of_val(&envelope.addresses[..])
+        }
+        // Twice, to pay for the `Reached` that follows.
+        Reply::Ids { ids, .. } => 2 * size_of_val(&ids[..]),
+        Reply::Reached { .. } | Reply::Skipped { .. } => 0,
+        _ => RECORD_BYTES,
+    }
+}
+
+/// Each method returns whether an open feed or an unanswered request explains its input.
+impl Receiver<'_> {
+    fn text(&mut self, text: Text<'_>, bytes: usize) -> bool {
+        let stock = self.open.channel.stock();
+        let inputs = stock.map(|stock| stock.receive(text, self.context)).unwrap_or_default();
+        inputs.into_iter().fold(false, |explained, input| {
+            explained
+                | match input {
+                    Input::Reply(reply) => self.reply(reply, bytes),
+                    Input::Unreadable { number } => {
+                        *self.unserved += 1;
+                        self.source(number).is_some_and(|source| self.junk(source, bytes))
+                    }
+                    Input::Truncated { request } => self.truncated(request),
+                    Input::Progress => true,
+                }
+        })
+    }
+
+    fn reply(&mut self, reply: Reply, bytes: usize) -> bool {
+        match reply {
+            Reply::Event { number, envelope } => self.event(number, envelope, bytes),
+            Reply::Ids { number, ids } => self.ids(number, &ids),
+            Reply::Opened { feed, position } => {
+                self.feed(feed).is_some_and(|(subscription, stream, context)| {
+                    subscription.opened(position, stream, context)
+                })
+            }
+            Reply::Reached { feed, offset } => {
+                self.feed(feed).map(|(subscription, ..)| subscription.reached(offset)).is_some()
+            }
+            Reply::Skipped { feed, offset } => {
+                self.feed(feed).map(|(each, stream, _)| each.skipped(offset, stream)).is_some()
+            }
+            Reply::End { request, rest } => {
+                self.open.channel.end(request).map(|pending| self.ended(pending, rest)).is_some()
+            }
+            Reply::Synced { request, offset } => {
+                self.open.sync.answered(request, offset, self.context.now)
+            }
+            Reply::Refused { number, reason } => self.refused(number, shorten(reason)),
+        }
+    }
+
+    fn feed(&mut self, feed: u32) -> Option<(&mut Subscription, &Stream, &mut Context)> {
+        let id = self.open.channel.stream_of(feed)?;
+        Some((self.subscriptions.get_mut(&id)?, self.reading.streams.get(&id)?, self.context))
+    }
+
+    fn source(&mut self, number: u32) -> Option<Source> {
+        let feed = self.open.channel.stream_of(number).map(Source::Stream);
+        feed.or_else(|| Some(self.open.channel.pending(number)?.purpose.source()))
+    }
+
+    /// A query has no budget for junk, so its junk is waste.
+    fn junk(&mut self, source: Source, bytes: usize) -> bool {
+        let Source::Stream(id) = source else { return false };
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
+        subscription.charge_junk(bytes, &self.reading.streams[&id], self.context);
+        !subscription.is_closed()
+    }
+
+    fn event(&mut self, number: u32, envelope: Envelope, bytes: usize) -> bool {
+        if let Some(id) = self.open.channel.stream_of(number) {
+            return self.stream_event(id, envelope, bytes, true);
+        }
+        let Some(pending) = self.open.channel.pending(number) else { return false };
+        pending.count = pending.count.saturating_add(1);
+        match pending.purpose.source() {
+            Source::Stream(id) => self.stream_event(id, envelope, bytes, false),
+            source @ Source::Query(id) => {
+                let Some(running) = self.reading.queries.get_mut(&id) else { return false };
+                let (id, retrieval) = (envelope.id(), running.query.retrieval);
+                let is_fit = || retrieval != Retrieval::Authentic || envelope.is_authentic();
+                if !running.query.filter.matches(&envelope) || !is_fit() {
+                    return false;
+                }
+                let known = running.arrivals.receive(id.short(), self.relay);
+                if matches!(known, Known::Missing(_)) && retrieval != Retrieval::Presence {
+                    let receipt = Receipt { source, relay: self.relay, id, bytes, late_for: None };
+                    self.deliver(Delivery { id, envelope, live: false, receipt });
+                }
+                !matches!(known, Known::Repeated)
+            }
+        }
+    }
+
+    fn stream_event(
+        &mut self,
+        id: StreamId,
+        mut envelope: Envelope,
+        bytes: usize,
+        fed: bool,
+    ) -> bool {
+        let source = Source::Stream(id);
+        let (Some(subscription), Some(stream)) =
+            (self.subscriptions.get(&id), self.reading.streams.get(&id))
+        else {
+            return false;
+        };
+        let filter = subscription.filter().filter(|_| fed).unwrap_or(&stream.filter);
+        if let Some(proof) = &mut envelope.write {
+            proof.key = proof.key.or(filter.only_write_key());
+        }
+        // Checked before the id is remembered. Or a relay could hide an envelope by sending it under the wrong stream.
+        if !filter.matches(&envelope) {
+            trace!(relay = ?self.relay, stream = ?id, "dropping an envelope that does not match its filter");
+            return self.junk(source, bytes);
+        }
+        let nostr_id = envelope.id();
+        let explained = !subscription.is_closed();
+        match self.reading.arrivals.receive(nostr_id.short(), self.relay) {
+            Known::Arrived => explained,
+            Known::Repeated => self.junk(source, bytes),
+            Known::Missing(missing) => {
+                let context = &*self.context;
+                let age = (context.unix_ms / 1000).saturating_sub(envelope.created_at);
+                let was_owed = age < REFILLED_AFTER.as_secs()
+                    && stream.primary_owes(envelope.content.len(), &context.config);
+                let is_late =
+                    |&announced: &_| was_owed && announced + stream.grace(context) < context.now;
+                let late_for = missing.announced.filter(is_late);
+                let late_for =
+                    late_for.and_then(|announced| self.reading.primary.count_late(announced));
+                let receipt = Receipt { source, relay: self.relay, id: nostr_id, bytes, late_for };
+                let live = fed || missing.announced.is_some();
+                self.deliver(Delivery { id: nostr_id, envelope, live, receipt });
+                explained
+            }
+        }
+    }
+
+    fn deliver(&mut self, delivery: Delivery) {
+        self.context.events.push_back(Event::Delivered(Box::new(delivery)));
+    }
+
+    fn ids(&mut self, number: u32, ids: &[ShortId]) -> bool {
+        let Some(id) = self.open.channel.stream_of(number) else {
+            return self.open.channel.pending(number).is_some_and(|pending| pending.add_ids(ids));
+        };
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return false };
+        let Reading { streams, arrivals, .. } = self.reading;
+        subscription.announced(ids, &streams[&id], arrivals, self.context);
+        !subscription.is_closed()
+    }
+
+    fn ended(&mut self, pending: Pending, rest: Option<Cursor>) {
+        let Reading { streams, arrivals, queries, .. } = self.reading;
+        let found = (&pending.ids[..], pending.count);
+        match &pending.purpose {
+            Purpose::StreamFetch(id, queue) => {
+                if let Some(subscription) = self.subscriptions.get_mut(id) {
+                    *self.unserved +=
+                        subscription.fetched(*queue, &streams[id], arrivals, self.context) as u64;
+                }
+            }
+            Purpose::StreamPage(id, page) => {
+                if let Some(subscription) = self.subscriptions.get_mut(id) {
+                    subscription.listed((page, rest), found, &streams[id], arrivals, self.context);
+                }
+            }
+            Purpose::QueryFetch(id) => {
+                if let Some(query) = queries.get_mut(id) {
+                    query.fetched(self.relay);
+                }
+            }
+            Purpose::QueryPage(id) => {
+                if let Some(query) = queries.get_mut(id) {
+                    query.listed(self.relay, rest, found, self.context);
+                }
+            }
+        }
+    }
+
+    fn truncated(&mut self, request: u32) -> bool {
+        let relay = self.relay;
+        match self.source(request) {
+            Some(Source::Stream(stream)) => {
+                self.context.events.push_back(Event::Incomplete { stream, relay })
+            }
+            Some(Source::Query(id)) => {
+                self.reading
+                    .queries
+                    .get_mut(&id)
+                    .into_iter()
+                    .for_each(|query| query.truncated(relay));
+            }
+            None => return false,
+        }
+        true
+    }
+
+    fn refused(&mut self, number: u32, reason: String) -> bool {
+        if let Some(pending) = self.open.channel.end(number) {
+            let queue = match pending.purpose {
+                Purpose::StreamFetch(_, queue) => Some(queue),
+                _ => None,
+            };
+            match pending.purpose.source() {
+                Source::Stream(id) => (self.subscriptions.get_mut(&id).into_iter())
+                    .for_each(|subscription| subscription.refused(queue, self.context)),
+                Source::Query(id) => (self.reading.queries.get_mut(&id).into_iter())
+                    .for_each(|query| query.refused(self.relay, self.context)),
+            }
+        } else if let Some((subscription, _, context)) =
+            self.feed(number).filter(|(each, ..)| !each.is_closed())
+        {
+            subscription.feed_refused(context);
+        } else if !self.open.sync.refused(number, self.context) {
+            return false;
+        }
+        debug!(relay = ?self.relay, reason, "a relay refused a feed or a request");
+        *self.refusal = Some(reason);
+        true
+    }
+}

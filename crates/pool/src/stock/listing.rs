@@ -1,0 +1,133 @@
+//! Paging backwards by date through a relay without feeds, with nothing skipped even when one second fills many pages.
+
+use std::ops::RangeInclusive;
+
+const ALL_BUCKETS: RangeInclusive<u8> = 0..=u8::MAX;
+
+/// The part of a NIP-01 filter that selects a page.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Slice {
+    pub since: u64,
+    pub until: Option<u64>,
+    pub buckets: Option<RangeInclusive<u8>>,
+    pub limit: usize,
+}
+
+#[derive(Debug, Clone)]
+pub struct Listing {
+    since: u64,
+    /// The seconds that are left: this one and those before it.
+    rest: Rest,
+    /// How many more events to list. The listing then goes on to the end of a second, so that the next can start cleanly.
+    wanted: usize,
+    /// Parts of one second that must be read by themselves.
+    crowded: Vec<(u64, RangeInclusive<u8>)>,
+    /// More events share a second and a bucket than fit in a page, which takes a deliberate flood.
+    pub truncated: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Rest {
+    Until(Option<u64>),
+    Exhausted,
+}
+
+impl Listing {
+    pub fn new(since: u64, until: Option<u64>, wanted: usize) -> Self {
+        Self { since, rest: Rest::Until(until), wanted, crowded: Vec::new(), truncated: false }
+    }
+
+    /// What to ask for next, from a relay whose pages hold `size`.
+    pub fn next(&self, size: usize) -> Option<Slice> {
+        if let Some((second, buckets)) = self.crowded.last() {
+            let buckets = Some(buckets.clone()).filter(|buckets| *buckets != ALL_BUCKETS);
+            return Some(Slice { since: *second, until: Some(*second), buckets, limit: size });
+        }
+        let Rest::Until(until) = self.rest else { return None };
+        let limit = self.wanted.min(size);
+        (limit > 0).then_some(Slice { since: self.since, until, buckets: None, limit })
+    }
+
+    /// Takes in the answer to `slice`: how many events it held, and the date of the oldest.
+    pub fn answered(&mut self, slice: &Slice, count: usize, oldest: u64) {
+        let full = count >= slice.limit;
+        if let Some((second, buckets)) = self.crowded.pop() {
+            let (first, last) = buckets.into_inner();
+            let middle = first.midpoint(last);
+            if full && first < last {
+                self.crowded.extend([(second, first..=middle), (second, middle + 1..=last)]);
+            }
+            self.truncated |= full && first == last;
+            return;
+        }
+        self.wanted = self.wanted.saturating_sub(count);
+        let oldest = oldest.min(slice.until.unwrap_or(u64::MAX));
+        self.rest = if !full {
+            Rest::Exhausted
+        } else if self.wanted > 0 && slice.until != Some(oldest) {
+            Rest::Until(Some(oldest))
+        } else {
+            self.crowded.push((oldest, ALL_BUCKETS));
+            if oldest > self.since { Rest::Until(Some(oldest - 1)) } else { Rest::Exhausted }
+        };
+    }
+
+    /// The second at which a further listing would start, if the relay may hold more.
+    pub fn rest(&self) -> Option<u64> {
+        match self.rest {
+            Rest::Until(until) => until,
+            Rest::Exhausted => None,
+        }
+    }
+
+    pub fn go_on_to_the_end(&mut self) {
+        self.wanted = usize::MAX;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Runs a listing against events given as (second, bucket), and returns the places of those seen.
+    fn run(listing: &mut Listing, events: &[(u64, u8)], size: usize) -> BTreeSet<usize> {
+        let mut seen = BTreeSet::new();
+        while let Some(slice) = listing.next(size) {
+            let dates = slice.since..=slice.until.unwrap_or(u64::MAX);
+            let buckets = slice.buckets.clone().unwrap_or(ALL_BUCKETS);
+            let mut found: Vec<_> = (0..events.len())
+                .filter(|&i| dates.contains(&events[i].0) && buckets.contains(&events[i].1))
+                .collect();
+            found.sort_by_key(|&i| std::cmp::Reverse(events[i].0));
+            found.truncate(slice.limit);
+            listing.answered(&slice, found.len(), found.last().map_or(0, |&i| events[i].0));
+            seen.extend(found);
+        }
+        seen
+    }
+
+    proptest! {
+        #[test]
+        fn successive_listings_skip_nothing(
+            events in prop::collection::vec((0..6_u64, any::<u8>()), 0..400),
+            size in 8..40_usize,
+            count in 1..60_usize,
+        ) {
+            let (mut seen, mut until) = (BTreeSet::new(), None);
+            loop {
+                let mut listing = Listing::new(0, until, count);
+                seen.extend(run(&mut listing, &events, size));
+                prop_assume!(!listing.truncated);
+                until = listing.rest();
+                if until.is_none() {
+                    break;
+                }
+            }
+            prop_assert_eq!(seen.len(), events.len());
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! Makes a relay that speaks only NIP-01 look like one with feeds, so that the rest of the pool has one way to read.
+//!
+//! Such a relay has no order of arrival, so an offset here is a time by our own clock, in Unix milliseconds. A range of
+//! offsets is listed by date, with some slack on both sides. It cannot send ids, so every envelope comes whole.
+
+mod frames;
+mod listing;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_feeds::{
+    Cursor, DateCursor, Envelope, Filter, Incarnation, Position, Range, Reply, Request, ShortId,
+    Start,
+};
+
+pub use self::frames::{Text, shorten};
+use self::listing::{Listing, Slice};
+use crate::context::{Context, Timer};
+use crate::{Connection, Frame, Output};
+
+/// No relay with feeds picks this one, so a position is not misread if the relay gains or loses them.
+const INCARNATION: Incarnation = Incarnation([0; 8]);
+
+/// In a cursor, this id means that its whole second has been listed.
+pub const LAST_ID: ShortId = ShortId([u8::MAX; 12]);
+
+/// Events to ask of a relay that states no limit, since a shorter page is taken for the last.
+const UNSTATED_PAGE: usize = 100;
+const LARGEST_PAGE: usize = 500;
+
+/// What a frame means to the pool.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every input is a reply")]
+pub enum Input {
+    Reply(Reply),
+    /// An event that is not an envelope. Anyone can publish one that matches our filter, so it is junk and not the relay's lie.
+    Unreadable {
+        number: u32,
+    },
+    /// A list has left out part of a second that holds more than a page.
+    Truncated {
+        request: u32,
+    },
+    /// An answer to one of several NIP-01 requests that make up a list.
+    Progress,
+}
+
+#[derive(Debug)]
+enum Subscription {
+    /// `from` is unset if the feed goes on from an open one.
+    Opening {
+        feed: u32,
+        from: Option<u64>,
+    },
+    Live {
+        feed: u32,
+    },
+    Replaced {
+        feed: u32,
+        close_at: Duration,
+    },
+    List(Box<List>),
+    Sync {
+        request: u32,
+        asked_ms: u64,
+    },
+}
+
+#[derive(Debug)]
+struct List {
+    request: u32,
+    range: Range,
+    filter: Filter,
+    listing: Listing,
+    /// The unanswered NIP-01 request, and the count and oldest date of what it has brought.
+    slice: Option<Slice>,
+    count: usize,
+    oldest: u64,
+}
+
+impl Subscription {
+    /// Of the feed or the request that it serves.
+    fn number(&self) -> u32 {
+        match self {
+            Self::Opening { feed, .. } | Self::Live { feed } | Self::Replaced { feed, .. } => *feed,
+            Self::List(list) => list.request,
+            Self::Sync { request, .. } => *request,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Stock {
+    connection: Connection,
+    page_size: usize,
+    next_id: u64,
+    subscriptions: BTreeMap<u64, Subscription>,
+}
+
+impl Stock {
+    pub fn new(connection: Connection, max_limit: Option<usize>) -> Self {
+        let page_size = max_limit.map_or(UNSTATED_PAGE, |limit| limit.clamp(1, LARGEST_PAGE));
+        Self { connection, page_size, next_id: 0, subscriptions: BTreeMap::new() }
+    }
+
+    pub fn send(&mut self, request: Request, context: &mut Context) {
+        match request {
+            Request::Open { feed, start, filter, .. } => {
+                let from = match start {
+                    Start::Continue => None,
+                    Start::At(position) if position.incarnation == INCARNATION => {
+                        Some(position.offset)
+                    }
+                    Start::At(_) | Start::Beginning => Some(0),
+                };
+                let frame = frames::live(self.next_id, &filter);
+                self.subscribe(Subscription::Opening { feed, from }, frame, context);
+            }
+            Request::Close { feed } => self.close(|each| each.number() == feed, context),
+            Request::List { request, limit, range, filter, .. } => {
+                let (since, until) = dates(range, context.config.clock_slack);
+                let until = until.into_iter().chain(filter.until).min();
+                let listing = Listing::new(since.max(filter.since), until, limit.max(1) as usize);
+                let list =
+                    List { request, range, filter, listing, slice: None, count: 0, oldest: 0 };
+                self.ask_for_slice(Box::new(list), context);
+            }
+            Request::Sync { request, .. } => {
+                let sync = Subscription::Sync { request, asked_ms: context.unix_ms };
+                self.subscribe(sync, frames::nothing(self.next_id), context);
+            }
+            // A relay is asked only for ids that it has sent, and this one sends none.
+            Request::Fetch { .. } => {}
+        }
+    }
+
+    fn subscribe(&mut self, subscription: Subscription, frame: String, context: &mut Context) {
+        self.subscriptions.insert(self.next_id, subscription);
+        self.next_id += 1;
+        self.write(frame, context);
+    }
+
+    fn write(&self, text: String, context: &mut Context) {
+        let (connection, frame) = (self.connection, Frame::Text(text.into()));
+        context.outputs.push_back(Output::Send { connection, frame });
+    }
+
+    fn close(&mut self, test: impl Fn(&Subscription) -> bool, context: &mut Context) {
+        let closed: Vec<_> = self.subscriptions.extract_if(.., |_, each| test(each)).collect();
+        closed.into_iter().for_each(|(id, _)| self.write(frames::close(id), context));
+    }
+
+    /// Gives the list back if it has no more to ask for.
+    fn ask_for_slice(&mut self, mut list: Box<List>, context: &mut Context) -> Option<Box<List>> {
+        let Some(slice) = list.listing.next(self.page_size) else { return Some(list) };
+        let frame = frames::stored(self.next_id, &list.filter, &slice);
+        (list.slice, list.count, list.oldest) = (Some(slice), 0, u64::MAX);
+        self.subscribe(Subscription::List(list), frame, context);
+        None
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        let close_at = |subscription: &Subscription| match subscription {
+            Subscription::Replaced { close_at, .. } => Some(*close_at),
+            _ => None,
+        };
+        let now = context.now;
+        self.close(|each| close_at(each).is_some_and(|at| at <= now), context);
+        if let Some(at) = self.subscriptions.values().filter_map(close_at).min() {
+            context.timers.set(Timer::Overlap, at);
+        }
+    }
+
+    pub fn receive(&mut self, text: Text<'_>, context: &mut Context) -> Vec<Input> {
+        match text {
+            Text::Event { subscription, json } => {
+                self.event(subscription, json).into_iter().collect()
+            }
+            Text::EndOfStored { subscription } => self.end_of_stored(subscription, context),
+            Text::Closed { subscription, reason } => match self.subscriptions.remove(&subscription)
+            {
+                None | Some(Subscription::Replaced { .. }) => Vec::new(),
+                Some(refused) => {
+                    let number = refused.number();
+                    self.close(|each| each.number() == number, context);
+                    vec![Input::Reply(Reply::Refused { number, reason })]
+                }
+            },
+            Text::Ok { .. } => Vec::new(),
+        }
+    }
+
+    fn event(&mut self, id: u64, json: &str) -> Option<Input> {
+        let subscription = self.subscriptions.get_mut(&id)?;
+        let (number, envelope) = (subscription.number(), Envelope::from_json(json).ok());
+        if let Subscription::List(list) = subscription {
+            let date = envelope.as_ref().map(|(_, envelope)| envelope.created_at);
+            let date = date.or_else(|| frames::claimed_date(json)).unwrap_or(u64::MAX);
+            (list.count, list.oldest) = (list.count + 1, list.oldest.min(date));
+        }
+        Some(match envelope {
+            Some((_, envelope)) => Input::Reply(Reply::Event { number, envelope }),
+            None => Input::Unreadable { number },
+        })
+    }
+
+    fn end_of_stored(&mut self, id: u64, context: &mut Context) -> Vec<Input> {
+        let Some(subscription) = self.subscriptions.remove(&id) else { return Vec::new() };
+        let replies = match subscription {
+            Subscription::Opening { feed, from } => self.opened(id, feed, from, context),
+            Subscription::Sync { request, asked_ms: offset } => {
+                self.write(frames::close(id), context);
+                let reached = self.subscriptions.range(..id).filter_map(|(_, each)| match each {
+                    Subscription::Live { feed } => Some(Reply::Reached { feed: *feed, offset }),
+                    _ => None,
+                });
+                // Every gap is older than the answer, whatever our clock says.
+                reached.chain([Reply::Synced { request, offset: u64::MAX }]).collect()
+            }
+            Subscription::List(list) => {
+                self.write(frames::close(id), context);
+                return self.slice_ended(list, context);
+            }
+            Subscription::Live { .. } | Subscription::Replaced { .. } => {
+                self.subscriptions.insert(id, subscription);
+                Vec::new()
+            }
+        };
+        replies.into_iter().map(Input::Reply).collect()
+    }
+
+    fn opened(&mut self, id: u64, feed: u32, from: Option<u64>, context: &Context) -> Vec<Reply> {
+        for old in self.subscriptions.values_mut() {
+            if matches!(old, Subscription::Live { feed: other } if *other == feed) {
+                *old =
+                    Subscription::Replaced { feed, close_at: context.now + context.config.overlap };
+            }
+        }
+        self.subscriptions.insert(id, Subscription::Live { feed });
+        let now = context.unix_ms;
+        let opened = |offset| Reply::Opened {
+            feed,
+            position: Position { incarnation: INCARNATION, offset },
+        };
+        match from {
+            None => vec![opened(now)],
+            // However short the absence was, it is a gap.
+            Some(from) => vec![opened(from.min(now)), Reply::Skipped { feed, offset: now + 1 }],
+        }
+    }
+
+    fn slice_ended(&mut self, mut list: Box<List>, context: &mut Context) -> Vec<Input> {
+        if let Some(slice) = list.slice.take() {
+            list.listing.answered(&slice, list.count, list.oldest);
+        }
+        let slack_ms = context.config.clock_slack.as_millis() as u64;
+        let offset = |second: u64| second.saturating_mul(1000).saturating_sub(slack_ms);
+        // No offset can say "the rest is within the slack before the range", so that rest is read now.
+        if let Range::Offsets { from, .. } = list.range
+            && list.listing.rest().is_some_and(|rest| offset(rest) <= from)
+        {
+            list.listing.go_on_to_the_end();
+        }
+        let Some(list) = self.ask_for_slice(list, context) else { return vec![Input::Progress] };
+        let rest = list.listing.rest().map(|second| match list.range {
+            Range::Offsets { .. } => Cursor::Offset(offset(second)),
+            Range::Dates { .. } => Cursor::Date(DateCursor { created_at: second + 1, id: LAST_ID }),
+        });
+        let request = list.request;
+        let truncated = list.listing.truncated.then_some(Input::Truncated { request });
+        truncated.into_iter().chain([Input::Reply(Reply::End { request, rest })]).collect()
+    }
+}
+
+/// The first and the last second to list for a range.
+fn dates(range: Range, slack: Duration) -> (u64, Option<u64>) {
+    let slack_ms = slack.as_millis() as u64;
+    match range {
+        Range::Offsets { from, to } => {
+            (from.saturating_sub(slack_ms) / 1000, Some(to.saturating_add(slack_ms) / 1000))
+        }
+        Range::Dates { after } => {
+            let until =
+                |after: DateCursor| after.created_at.saturating_sub((after.id == LAST_ID).into());
+            (0, after.map(until))
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Streams: everything that matches a filter, from some point on, from every relay.
+
+mod filters;
+mod progress;
+mod subscription;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_feeds::limits::MAX_INTERVAL;
+use folkmoot_feeds::{Address, Filter, Form, Priority};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::filters::covers;
+pub(crate) use self::progress::{Page, Progress};
+pub(crate) use self::subscription::{Queue, Subscription};
+use crate::context::Context;
+use crate::{Allowance, Config};
+
+/// The caller's name for a stream. Among streams of one class, the lowest is fetched for first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(pub u32);
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Stream {
+    pub filter: Arc<Filter>,
+    pub class: Class,
+    pub backlog: Backlog,
+    /// For each relay. When it is used up, the stream pauses on that relay, and later reads what it missed.
+    pub junk: Allowance,
+    /// Lets relays gather envelopes for this long, for a reader who is not looking. A sync cuts the wait short.
+    pub batch: Option<Duration>,
+}
+
+/// What a stream carries, which decides its priorities and how it is read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    /// Taken whole from every relay at once.
+    Rotations,
+    /// Key material that is pushed ahead of its rotation.
+    Keys,
+    /// Control events. A sync waits for these streams, and for no others.
+    Control,
+    Chat,
+    /// Requests to the staff.
+    Requests,
+}
+
+/// How much of what we did not get live is wanted.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Backlog {
+    /// Where we have no position, only envelopes dated from this Unix second on. Other addresses have no such bound.
+    pub since: BTreeMap<Address, u64>,
+    /// Only the newest so many of each gap.
+    pub most: u32,
+}
+
+/// How one relay is asked to send a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Mode {
+    priority: Priority,
+    form: Form,
+    interval: Duration,
+}
+
+impl Class {
+    pub(crate) fn is_synced(self) -> bool {
+        self == Self::Control
+    }
+
+    /// Whether members depend on it to agree who is in. Its envelopes keep their signatures, so that they can be passed on.
+    fn is_urgent(self) -> bool {
+        matches!(self, Self::Rotations | Self::Keys | Self::Control)
+    }
+
+    /// The priority of fetching what is late, or what is in a gap.
+    fn priority(self, queue: Queue) -> Priority {
+        match (self, queue) {
+            (Self::Rotations | Self::Keys, _) => Priority::Rotation,
+            (Self::Control, _) => Priority::Control,
+            (Self::Chat, Queue::Late) => Priority::LateChat,
+            (Self::Chat, Queue::Gap) => Priority::History,
+            (Self::Requests, _) => Priority::Admission,
+        }
+    }
+}
+
+impl Stream {
+    /// `whole` is set for the primary, and for relays that cannot send ids.
+    fn mode(&self, whole: bool, config: &Config) -> Mode {
+        let (priority, interval) = match (self.class, whole) {
+            (Class::Rotations, _) => (Priority::Rotation, Duration::ZERO),
+            (Class::Keys, true) => (Priority::Rotation, Duration::ZERO),
+            (Class::Keys, false) => (Priority::Rotation, config.control_ids_interval),
+            (Class::Control, true) => (Priority::Control, config.whole_interval),
+            (Class::Control, false) => (Priority::Control, config.control_ids_interval),
+            (Class::Chat, true) => (Priority::Chat, config.whole_interval),
+            (Class::Chat, false) => (Priority::ChatIds, config.chat_ids_interval),
+            (Class::Requests, true) => (Priority::Admission, config.whole_interval),
+            (Class::Requests, false) => (Priority::Admission, config.chat_ids_interval),
+        };
+        let whole_below = match (self.class, whole) {
+            (Class::Keys | Class::Control, true) => u32::MAX,
+            (Class::Rotations, _) | (_, true) => config.large_bytes,
+            (_, false) => 0,
+        };
+        let form = Form { whole_below, signatures: self.class.is_urgent() };
+        Mode { priority, form, interval: self.batch.unwrap_or(interval).min(MAX_INTERVAL) }
+    }
+
+    /// How long the primary has to deliver what another relay has announced.
+    pub(crate) fn grace(&self, context: &Context) -> Duration {
+        let config = &context.config;
+        self.mode(true, config).interval + config.late_after + context.round_trip / 2
+    }
+
+    /// Whether the primary alone is asked to send an envelope with this much content.
+    pub(crate) fn primary_owes(&self, content_bytes: usize, config: &Config) -> bool {
+        self.class != Class::Rotations
+            && content_bytes < self.mode(true, config).form.whole_below as usize
+    }
+}
+
+/// How far a stream has been read on each relay. Store it in the same transaction as the envelopes that it covers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark(pub(crate) BTreeMap<String, Progress>);
+
+impl Bookmark {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        folkmoot_feeds::encode(self, &mut bytes);
+        bytes
+    }
+
+    /// `None` if the bytes are damaged. The stream then starts from its backlog.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        folkmoot_feeds::decode(bytes).next()?.ok()
+    }
+}

@@ -1,0 +1,274 @@
+//! How far one stream has been read on one relay: a position, and the gaps before it.
+//!
+//! The rule that everything here keeps: each envelope below the position that matches the filter has been named to us, or
+//! lies in a gap whose filter matches it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use folkmoot_feeds::{Filter, Position};
+use serde::{Deserialize, Serialize};
+
+use super::Backlog;
+use super::filters::{added, covers, within};
+
+/// A relay can skip as often as it likes. Beyond this many gaps, the oldest are merged.
+const MAX_GAPS: usize = 64;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    filter: Arc<Filter>,
+    position: Position,
+    /// Ordered by their ends.
+    gaps: Vec<Gap>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Gap {
+    offsets: Range<u64>,
+    filter: Arc<Filter>,
+    /// How many more of its envelopes are wanted. A gap that has run out is kept, in case the filter narrows.
+    wanted: u32,
+}
+
+/// A request for the newest part of a gap.
+#[derive(Debug, Clone)]
+pub struct Page {
+    pub offsets: Range<u64>,
+    pub filter: Arc<Filter>,
+    pub limit: u32,
+}
+
+impl Progress {
+    /// For a feed that has just opened with nothing read before it.
+    pub fn new(filter: Arc<Filter>, position: Position, backlog: &Backlog) -> Self {
+        let mut progress = Self { filter, position, gaps: Vec::new() };
+        progress.reopen(0..position.offset, backlog);
+        progress
+    }
+
+    pub fn filter(&self) -> &Arc<Filter> {
+        &self.filter
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The feed has opened again, perhaps with another filter, and perhaps further back because the relay lost envelopes.
+    pub fn opened(&mut self, filter: Arc<Filter>, position: Position, backlog: &Backlog) {
+        let old = std::mem::replace(&mut self.filter, filter.clone());
+        self.position = position;
+        self.gaps.retain_mut(|gap| {
+            gap.offsets.end = gap.offsets.end.min(position.offset);
+            let Some(rest) = within(&gap.filter, &filter) else { return false };
+            if rest != *gap.filter {
+                // Someone who is no longer wanted may have filled the gap, to bury what lies under it.
+                (gap.filter, gap.wanted) = (rest.into(), backlog.most);
+            }
+            !gap.offsets.is_empty()
+        });
+        for part in added(&old, &filter) {
+            self.add_gap(0..position.offset, part.into(), backlog);
+        }
+    }
+
+    pub fn reached(&mut self, offset: u64) {
+        self.position.offset = self.position.offset.max(offset);
+    }
+
+    pub fn skipped(&mut self, offset: u64, backlog: &Backlog) {
+        let from = self.position.offset;
+        self.reached(offset);
+        self.reopen(from..offset, backlog);
+    }
+
+    /// These offsets must be listed, perhaps for a second time.
+    pub fn reopen(&mut self, offsets: Range<u64>, backlog: &Backlog) {
+        let offsets = offsets.start..offsets.end.min(self.position.offset);
+        self.add_gap(offsets, self.filter.clone(), backlog);
+    }
+
+    /// Everything dated from `since` on must be listed again.
+    pub fn relist(&mut self, since: u64, backlog: &Backlog) {
+        let filter = Filter { since: since.max(self.filter.since), ..Filter::clone(&self.filter) };
+        if self.position.offset > 0 {
+            self.insert(Gap {
+                offsets: 0..self.position.offset,
+                filter: filter.into(),
+                wanted: backlog.most,
+            });
+        }
+    }
+
+    fn add_gap(&mut self, offsets: Range<u64>, filter: Arc<Filter>, backlog: &Backlog) {
+        if offsets.is_empty() {
+            return;
+        } else if offsets.start > 0 {
+            return self.insert(Gap { offsets, filter, wanted: backlog.most });
+        }
+        // No position bounds it, so the dates must.
+        let mut by_date = BTreeMap::<_, BTreeSet<_>>::new();
+        for &address in &filter.addresses {
+            let since = backlog.since.get(&address).copied().unwrap_or(0).max(filter.since);
+            by_date.entry(since).or_default().insert(address);
+        }
+        for (since, addresses) in by_date {
+            let filter = Arc::new(Filter { since, addresses, ..Filter::clone(&filter) });
+            self.insert(Gap { offsets: offsets.clone(), filter, wanted: backlog.most });
+        }
+    }
+
+    fn insert(&mut self, gap: Gap) {
+        let place = self.gaps.partition_point(|other| other.offsets.end <= gap.offsets.end);
+        self.gaps.insert(place, gap);
+        if self.gaps.len() > MAX_GAPS {
+            let (oldest, next) = (self.gaps.remove(0), &mut self.gaps[0]);
+            next.offsets.start = next.offsets.start.min(oldest.offsets.start);
+            next.wanted = next.wanted.saturating_add(oldest.wanted);
+            let since = next.filter.since.min(oldest.filter.since);
+            next.filter = Filter { since, ..Filter::clone(&self.filter) }.into();
+        }
+    }
+
+    /// Whether anything below `offset` has yet to be listed.
+    pub fn has_gap_below(&self, offset: u64) -> bool {
+        self.gaps.iter().any(|gap| gap.wanted > 0 && gap.offsets.start < offset)
+    }
+
+    pub fn next_page(&self, size: u32) -> Option<Page> {
+        let gap = self.gaps.iter().rfind(|gap| gap.wanted > 0)?;
+        let (offsets, filter) = (gap.offsets.clone(), gap.filter.clone());
+        Some(Page { offsets, filter, limit: gap.wanted.min(size) })
+    }
+
+    /// The relay listed `count` envelopes of `page`, down to the offset `rest`. Gaps may have changed since it was asked.
+    /// Returns whether a gap has run out of backlog, so that its older part will not be read.
+    pub fn listed(&mut self, page: &Page, rest: u64, count: u32) -> bool {
+        let listed = rest.max(page.offsets.start)..page.offsets.end;
+        let is_touched = |gap: &mut Gap| {
+            gap.offsets.start.max(listed.start) < gap.offsets.end.min(listed.end)
+                && covers(&page.filter, &gap.filter)
+        };
+        let mut ran_out = false;
+        for gap in self.gaps.extract_if(.., is_touched).collect::<Vec<_>>() {
+            if listed.end < gap.offsets.end {
+                self.insert(Gap { offsets: listed.end..gap.offsets.end, ..gap.clone() });
+            }
+            if gap.offsets.start < listed.start {
+                let wanted = gap.wanted.saturating_sub(count);
+                ran_out |= wanted == 0 && gap.wanted > 0;
+                self.insert(Gap { offsets: gap.offsets.start..listed.start, wanted, ..gap });
+            }
+        }
+        ran_out
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkmoot_feeds::{Address, Envelope, Incarnation, Key, Signature, WriteKey, WriteProof};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const EVERYTHING: &Backlog = &Backlog { since: BTreeMap::new(), most: u32::MAX };
+
+    #[derive(Debug, Clone)]
+    enum Step {
+        Stream(u64),
+        Skip(u64),
+        Refilter(Filter),
+        Rewind(u64),
+        Ask,
+        Answer,
+    }
+
+    fn envelope() -> impl Strategy<Value = Envelope> {
+        (0..3_u8, 0..3_u8, 0..3_u8).prop_map(|(address, author, key)| Envelope {
+            ephemeral: false,
+            author: Key([author; 32]),
+            created_at: 0,
+            addresses: vec![Address([address; 16])],
+            write: Some(WriteProof {
+                key: Some(Key([key; 32])),
+                signature: Signature::new([0; 64]),
+            }),
+            bucket: 0,
+            content: Vec::new(),
+            signature: None,
+        })
+    }
+
+    fn filter() -> impl Strategy<Value = Filter> {
+        let some = |least| prop::collection::btree_set(0..3_u8, least..3);
+        (some(1), some(0), some(0)).prop_map(|(addresses, authors, keys)| Filter {
+            authors: authors.into_iter().map(|author| Key([author; 32])).collect(),
+            write_keys: keys.into_iter().map(|key| (Key([key; 32]), WriteKey::Open)).collect(),
+            ..Filter::at(addresses.into_iter().map(|address| Address([address; 16])))
+        })
+    }
+
+    fn step() -> impl Strategy<Value = Step> {
+        prop_oneof![
+            20 => (1..3_u64).prop_map(Step::Stream),
+            40 => (1..3_u64).prop_map(Step::Skip),
+            5 => filter().prop_map(Step::Refilter),
+            1 => (1..9_u64).prop_map(Step::Rewind),
+            4 => Just(Step::Ask),
+            4 => Just(Step::Answer),
+        ]
+    }
+
+    /// Lists a page as an honest relay would.
+    fn answer(progress: &mut Progress, page: &Page, log: &[Envelope], named: &mut BTreeSet<u64>) {
+        let matches =
+            page.offsets.clone().rev().filter(|&at| page.filter.matches(&log[at as usize]));
+        let found: Vec<u64> = matches.take(page.limit as usize).collect();
+        let rest = if found.len() == page.limit as usize { found[found.len() - 1] } else { 0 };
+        progress.listed(page, rest, found.len() as u32);
+        named.extend(found);
+    }
+
+    proptest! {
+        #[test]
+        fn whatever_happens_to_a_feed_listing_its_gaps_names_every_match(
+            log in prop::collection::vec(envelope(), 600),
+            first in filter(),
+            steps in prop::collection::vec(step(), 0..300),
+        ) {
+            let at = |offset| Position { incarnation: Incarnation([0; 8]), offset };
+            let mut progress = Progress::new(first.into(), at(0), EVERYTHING);
+            let (mut named, mut asked) = (BTreeSet::new(), None);
+            for step in steps {
+                let (from, filter) = (progress.position.offset, progress.filter.clone());
+                match step {
+                    Step::Stream(count) => {
+                        named.extend((from..from + count).filter(|&at| filter.matches(&log[at as usize])));
+                        progress.reached(from + count);
+                    }
+                    Step::Skip(count) => progress.skipped(from + count, EVERYTHING),
+                    Step::Refilter(filter) => progress.opened(filter.into(), at(from), EVERYTHING),
+                    Step::Rewind(count) => {
+                        let end = from.saturating_sub(count);
+                        named.retain(|&offset| offset < end);
+                        asked = None;
+                        progress.opened(filter, at(end), EVERYTHING);
+                    }
+                    Step::Ask => asked = asked.or(progress.next_page(2)),
+                    Step::Answer => {
+                        asked.take().inspect(|page| answer(&mut progress, page, &log, &mut named));
+                    }
+                }
+                prop_assert!(progress.gaps.len() <= MAX_GAPS);
+            }
+            while let Some(page) = progress.next_page(2) {
+                answer(&mut progress, &page, &log, &mut named);
+            }
+            for offset in 0..progress.position.offset {
+                prop_assert!(named.contains(&offset) || !progress.filter.matches(&log[offset as usize]));
+            }
+        }
+    }
+}

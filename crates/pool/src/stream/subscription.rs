@@ -1,0 +1,364 @@
+//! One stream on one relay: its feed, how far it has been read, and what that relay has named and we lack.
+
+use std::sync::Arc;
+
+use folkmoot_feeds::{Cursor, Filter, Form, Position, Range, Request, ShortId, Start};
+use tracing::debug;
+
+use super::{Mode, Page, Progress, Stream, StreamId};
+use crate::arrivals::{Arrivals, Known};
+use crate::budget::{Budget, Retry};
+use crate::connection::{Channel, Purpose};
+use crate::context::{Context, Timer};
+use crate::wants::{Want, Wants};
+use crate::{Event, RelayId};
+
+/// What is charged for a request and an answer that brought nothing.
+const EMPTY_ANSWER_BYTES: usize = 128;
+
+/// The two queues of missing ids, which may have different priorities.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Queue {
+    /// Announced a moment ago.
+    Late,
+    /// Listed from a gap, or late for seconds.
+    Gap,
+}
+
+#[derive(Debug)]
+enum Feed {
+    Closed,
+    Opening(Asked),
+    Open(Asked),
+}
+
+/// What a feed was opened with.
+#[derive(Debug)]
+struct Asked {
+    filter: Arc<Filter>,
+    mode: Mode,
+    start: Start,
+    /// The first request that was sent after it. Only that sync, or a later one, covers the feed.
+    next_request: u32,
+}
+
+#[derive(Debug)]
+pub struct Subscription {
+    stream: StreamId,
+    relay: RelayId,
+    feed: Feed,
+    progress: Option<Progress>,
+    late: Wants,
+    gap: Wants,
+    junk: Budget,
+    /// The feed has opened or skipped since we last reported that it had caught up.
+    behind: bool,
+    retry: Retry,
+}
+
+impl Subscription {
+    pub fn new(stream: StreamId, relay: RelayId, progress: Option<Progress>) -> Self {
+        Self {
+            stream,
+            relay,
+            feed: Feed::Closed,
+            progress,
+            late: Wants::default(),
+            gap: Wants::default(),
+            junk: Budget::default(),
+            behind: true,
+            retry: Retry::default(),
+        }
+    }
+
+    /// The filter under which the relay is sending. It follows the stream's a round trip later.
+    pub fn filter(&self) -> Option<&Arc<Filter>> {
+        self.progress.as_ref().map(Progress::filter)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        matches!(self.feed, Feed::Closed)
+    }
+
+    /// Whether the relay has confirmed a feed with the stream's present filter.
+    pub fn is_listening(&self, stream: &Stream) -> bool {
+        matches!(&self.feed, Feed::Open(asked) if asked.filter == stream.filter)
+    }
+
+    /// Whether a feed with the stream's present filter was asked for before this request.
+    pub fn precedes(&self, request: u32, stream: &Stream) -> bool {
+        matches!(&self.feed, Feed::Opening(asked) | Feed::Open(asked)
+            if asked.next_request <= request && asked.filter == stream.filter)
+    }
+
+    /// Whether everything wanted below `offset` has arrived, from this relay or another.
+    pub fn has_all_below(&self, offset: u64, arrivals: &Arrivals) -> bool {
+        self.progress.as_ref().is_some_and(|progress| !progress.has_gap_below(offset))
+            && self.missing(arrivals).all(|want| want.offsets.start >= offset)
+    }
+
+    pub fn is_caught_up(&self, stream: &Stream, arrivals: &Arrivals) -> bool {
+        self.is_listening(stream) && self.has_all_below(u64::MAX, arrivals)
+    }
+
+    fn missing<'a>(&'a self, arrivals: &'a Arrivals) -> impl Iterator<Item = &'a Want> {
+        self.late.missing(arrivals).chain(self.gap.missing(arrivals))
+    }
+
+    /// The progress, with a gap over whatever was named and has not arrived.
+    pub fn bookmark(&self, stream: &Stream, arrivals: &Arrivals) -> Option<Progress> {
+        let mut progress = self.progress.clone()?;
+        let ranges = self.missing(arrivals).map(|want| want.offsets.clone());
+        if let Some(all) = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) {
+            progress.reopen(all, &stream.backlog);
+        }
+        Some(progress)
+    }
+
+    /// Forgets the missing ids, and keeps where to list them again.
+    fn forget_wants(&mut self, stream: &Stream, arrivals: &Arrivals) {
+        self.progress = self.bookmark(stream, arrivals);
+        (self.late, self.gap) = Default::default();
+    }
+
+    pub fn disconnected(&mut self, stream: &Stream, arrivals: &Arrivals) {
+        self.forget_wants(stream, arrivals);
+        (self.feed, self.retry) = (Feed::Closed, Retry::default());
+    }
+
+    /// The stream's filter has shut someone out, who may have used up the budget and filled the queues.
+    pub fn narrowed(&mut self, stream: &Stream, arrivals: &Arrivals) {
+        self.forget_wants(stream, arrivals);
+        self.junk = Budget::default();
+    }
+
+    pub fn relist(&mut self, since: u64, stream: &Stream) {
+        self.behind = true;
+        self.progress.iter_mut().for_each(|progress| progress.relist(since, &stream.backlog));
+    }
+
+    pub fn charge_junk(&mut self, bytes: usize, stream: &Stream, context: &Context) {
+        self.junk.charge(bytes, stream.junk, context.now);
+    }
+
+    /// Opens, replaces or closes the feed, and asks for what is missing.
+    pub fn flush(
+        &mut self,
+        stream: &Stream,
+        whole: bool,
+        arrivals: &mut Arrivals,
+        channel: &mut Channel,
+        context: &mut Context,
+    ) {
+        let cutoff = context.now.saturating_sub(context.config.stale_after);
+        self.late.age(cutoff, &mut self.gap, arrivals);
+        if self.behind && self.is_caught_up(stream, arrivals) {
+            self.behind = false;
+            context.events.push_back(Event::CaughtUp { stream: self.stream, relay: self.relay });
+        }
+        let junk_allowed_at = self.junk.available_at(stream.junk);
+        if junk_allowed_at > context.now && matches!(self.feed, Feed::Open(_)) {
+            debug!(stream = ?self.stream, relay = ?self.relay, "pausing a stream that has had too much junk");
+            let feed = channel.feed_number(self.stream);
+            channel.send(Request::Close { feed }, context);
+            self.feed = Feed::Closed;
+            context.events.push_back(Event::Flooded { stream: self.stream, relay: self.relay });
+        }
+        let resume_at = junk_allowed_at.max(self.retry.at);
+        if resume_at > context.now {
+            return context.timers.set(Timer::Resume, resume_at);
+        }
+        self.open(stream, stream.mode(whole, &context.config), channel, context);
+        // Until the relay has resolved our position, our offsets may belong to a history that it has lost.
+        if matches!(self.feed, Feed::Open(_) | Feed::Opening(Asked { start: Start::Continue, .. }))
+        {
+            self.request(Queue::Late, stream, arrivals, channel, context);
+            self.request(Queue::Gap, stream, arrivals, channel, context);
+        }
+    }
+
+    fn open(&mut self, stream: &Stream, mode: Mode, channel: &mut Channel, context: &mut Context) {
+        let start = match (&self.feed, &self.progress) {
+            (Feed::Opening(_), _) => return,
+            (Feed::Open(asked), _) if asked.mode == mode && asked.filter == stream.filter => return,
+            (Feed::Open(_), _) => Start::Continue,
+            (Feed::Closed, Some(progress)) => Start::At(progress.position()),
+            // From the present. What came before is a gap, which the backlog bounds.
+            (Feed::Closed, None) => Start::Continue,
+        };
+        let request = Request::Open {
+            feed: channel.feed_number(self.stream),
+            priority: mode.priority,
+            form: mode.form,
+            interval_ms: mode.interval.as_millis() as u32,
+            start,
+            filter: Filter::clone(&stream.filter),
+        };
+        channel.send(request, context);
+        let (filter, next_request) = (stream.filter.clone(), channel.next_number());
+        self.feed = Feed::Opening(Asked { filter, mode, start, next_request });
+    }
+
+    fn request(
+        &mut self,
+        queue: Queue,
+        stream: &Stream,
+        arrivals: &mut Arrivals,
+        channel: &mut Channel,
+        context: &mut Context,
+    ) {
+        let priority = stream.class.priority(queue);
+        if !channel.is_free(priority) {
+            return;
+        }
+        let has_room = queue == Queue::Gap && self.gap.len() < context.config.max_wants / 2;
+        let progress = self.progress.as_ref().filter(|_| has_room);
+        let page = progress.and_then(|progress| progress.next_page(context.config.page_size));
+        let wants = self.wants(queue);
+        // A ban must not wait behind a flood. But chat that was asked for elsewhere is probably just slow, and asking
+        // for it twice would waste a full line.
+        if stream.class.is_urgent() {
+            wants.ask_again(arrivals, context);
+        }
+        wants.ask_new(arrivals, context);
+        if wants.fetch().is_none() && page.is_none() {
+            wants.ask_again(arrivals, context);
+        }
+        if let Some(ids) = wants.fetch() {
+            let signatures = stream.class.is_urgent();
+            let fetch = |request| Request::Fetch { request, priority, signatures, ids };
+            channel.ask(priority, Purpose::StreamFetch(self.stream, queue), fetch, context);
+        } else if let Some(page) = page {
+            let range = Range::Offsets { from: page.offsets.start, to: page.offsets.end };
+            let (form, limit, filter) = (Form::IDS, page.limit, Filter::clone(&page.filter));
+            let list = |request| Request::List { request, priority, form, limit, range, filter };
+            channel.ask(priority, Purpose::StreamPage(self.stream, page), list, context);
+        }
+    }
+
+    fn wants(&mut self, queue: Queue) -> &mut Wants {
+        match queue {
+            Queue::Late => &mut self.late,
+            Queue::Gap => &mut self.gap,
+        }
+    }
+
+    /// Returns whether we were waiting for it.
+    pub fn opened(&mut self, position: Position, stream: &Stream, context: &mut Context) -> bool {
+        let asked = match std::mem::replace(&mut self.feed, Feed::Closed) {
+            Feed::Opening(asked) => asked,
+            other => {
+                self.feed = other;
+                return false;
+            }
+        };
+        if matches!(asked.start, Start::At(ours) if position.offset < ours.offset) {
+            debug!(relay = ?self.relay, ?position, "a relay has lost envelopes");
+            context.events.push_back(Event::Lost(self.relay));
+        }
+        match &mut self.progress {
+            Some(progress) => progress.opened(asked.filter.clone(), position, &stream.backlog),
+            None => {
+                self.progress =
+                    Some(Progress::new(asked.filter.clone(), position, &stream.backlog));
+            }
+        }
+        (self.feed, self.behind) = (Feed::Open(asked), true);
+        true
+    }
+
+    pub fn reached(&mut self, offset: u64) {
+        self.progress.iter_mut().for_each(|progress| progress.reached(offset));
+    }
+
+    pub fn skipped(&mut self, offset: u64, stream: &Stream) {
+        debug!(stream = ?self.stream, relay = ?self.relay, offset, "a relay skipped to the present");
+        self.behind = true;
+        self.progress.iter_mut().for_each(|progress| progress.skipped(offset, &stream.backlog));
+    }
+
+    /// The feed has announced ids.
+    pub fn announced(
+        &mut self,
+        ids: &[ShortId],
+        stream: &Stream,
+        arrivals: &mut Arrivals,
+        context: &Context,
+    ) {
+        let Some(progress) = &self.progress else { return };
+        let offsets = progress.position().offset..u64::MAX;
+        let due = context.now + stream.grace(context);
+        for &id in ids {
+            match arrivals.name(id, self.relay, Some(context.now)) {
+                Known::Missing(_) => self.late.push(Want { id, due, offsets: offsets.clone() }),
+                Known::Arrived => {}
+                Known::Repeated => self.charge_junk(size_of::<ShortId>(), stream, context),
+            }
+        }
+        // The relay announces far more than anyone delivers.
+        if self.late.len() + self.gap.len() > context.config.max_wants {
+            let missing = self.missing(arrivals).count();
+            self.charge_junk(missing * size_of::<ShortId>(), stream, context);
+            self.forget_wants(stream, arrivals);
+        }
+    }
+
+    /// A page of a gap has ended. It had `count` envelopes, of which `ids` came as ids and the rest whole.
+    pub fn listed(
+        &mut self,
+        (page, rest): (&Page, Option<Cursor>),
+        (ids, count): (&[ShortId], u32),
+        stream: &Stream,
+        arrivals: &mut Arrivals,
+        context: &mut Context,
+    ) {
+        let rest = match rest {
+            None => page.offsets.start,
+            Some(Cursor::Offset(rest)) if rest < page.offsets.end => rest.max(page.offsets.start),
+            Some(_) => return self.refused(None, context),
+        };
+        self.retry = Retry::default();
+        let (due, offsets) = (context.now, rest..page.offsets.end);
+        for &id in ids {
+            match arrivals.name(id, self.relay, None) {
+                Known::Missing(_) => self.gap.push(Want { id, due, offsets: offsets.clone() }),
+                Known::Arrived => {}
+                Known::Repeated => self.charge_junk(size_of::<ShortId>(), stream, context),
+            }
+        }
+        if count < page.limit {
+            self.charge_junk(EMPTY_ANSWER_BYTES, stream, context);
+        }
+        if self.progress.as_mut().is_some_and(|progress| progress.listed(page, rest, count)) {
+            context.events.push_back(Event::Incomplete { stream: self.stream, relay: self.relay });
+        }
+    }
+
+    /// Returns how many ids the relay named and then did not serve.
+    pub fn fetched(
+        &mut self,
+        queue: Queue,
+        stream: &Stream,
+        arrivals: &Arrivals,
+        context: &Context,
+    ) -> usize {
+        self.retry = Retry::default();
+        let unserved = self.wants(queue).answered(arrivals);
+        if unserved > 0 {
+            debug!(stream = ?self.stream, relay = ?self.relay, unserved, "a relay did not serve what it named");
+            self.charge_junk(unserved * EMPTY_ANSWER_BYTES, stream, context);
+        }
+        unserved
+    }
+
+    /// A page was refused, or else the fetch for `queue`.
+    pub fn refused(&mut self, queue: Option<Queue>, context: &mut Context) {
+        queue.into_iter().for_each(|queue| self.wants(queue).refused());
+        self.retry.failed(context.config.refused, context.now, &mut context.rng);
+    }
+
+    pub fn feed_refused(&mut self, context: &mut Context) {
+        self.feed = Feed::Closed;
+        self.refused(None, context);
+    }
+}
