@@ -3,9 +3,10 @@
 //! Every client has each relay show the current rotation once a connection, and passes it on if it cannot. The first
 //! stewards in line also check for the rest of the log, and copy everything to a relay that has lost it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
@@ -13,7 +14,7 @@ use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
 use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Found, Lane, Links, Search, SearchId};
+use crate::net::{Found, Purpose, Rejection, RelayId, RelaySet, Search, SearchId};
 use crate::rotation_reach::RotationReach;
 use crate::{Event, Outcome, Refusal, Task};
 
@@ -52,26 +53,27 @@ enum Copying {
 
 #[derive(Debug, Default)]
 pub struct Audit {
-    proofs: Vec<Proof>,
+    proofs: BTreeMap<RelayId, Proof>,
     pub reach: RotationReach,
-    records: Vec<Record>,
+    records: BTreeMap<RelayId, Record>,
     /// A search for the genesis, and one for each of some recent events.
     audit: Vec<SearchId>,
     found: Vec<Found>,
-    audited: (Duration, Links),
-    copying: Option<(SearchId, Links, Copying)>,
+    audited: (Duration, RelaySet),
+    copying: Option<(SearchId, RelaySet, Copying)>,
     /// Refills that the member asked for, and whether the first has begun.
     demands: VecDeque<(Task, Vec<String>)>,
     demand_begun: bool,
 }
 
-pub fn look_for(core: &mut Core, id: EventId, links: Links) -> SearchId {
-    let search = Search::new(Lane::Unread, vec![core.at(Place::Event(id))]).counting().on(links);
+pub fn look_for(core: &mut Core, id: EventId, links: RelaySet) -> SearchId {
+    let search =
+        Search::new(Purpose::Control, vec![core.at(Place::Event(id))]).counting().on(links);
     core.net.search(search, &core.io)
 }
 
 fn whole_log(core: &Core) -> Search {
-    Search::new(Lane::Copy, vec![core.at(Place::Control), core.at(Place::Archive)])
+    Search::new(Purpose::Copy, vec![core.at(Place::Control), core.at(Place::Archive)])
         .by(core.authors.clone())
 }
 
@@ -93,21 +95,19 @@ impl Audit {
         let Some((task, relays)) = self.demands.front().filter(|_| self.copying.is_none()) else {
             return;
         };
-        let listed = core.address.relays.iter().enumerate();
-        let targets: Links =
-            listed.filter(|(_, url)| relays.contains(url)).map(|(link, _)| link).collect();
+        let targets = core.net.with_urls(relays);
         if !self.demand_begun {
-            let in_reach = core.settled && targets.without(core.net.open()).is_empty();
+            let in_reach = core.settled && (targets - core.net.open()).is_empty();
             if in_reach && core.net.is_decided(&mut core.io) {
-                (self.demand_begun, core.net.copies_needed) = (true, Some(targets.count() / 2 + 1));
+                (self.demand_begun, core.net.copies().needed) = (true, Some(targets.len() / 2 + 1));
                 self.start_copying(core, whole_log(core), targets, Copying::Log { chat: true });
             }
         } else if !core.net.is_copying() {
-            let is_full = |(link, record): &(usize, &Record)| {
-                targets.has(*link) && !record.unfinished && !record.refused
+            let is_full = |(link, record): &(&RelayId, &Record)| {
+                targets.contains(**link) && !record.unfinished && !record.refused
             };
-            let full = self.records.iter().enumerate().filter(is_full).count();
-            let result = match core.net.copies_needed.take() <= Some(full) {
+            let full = self.records.iter().filter(is_full).count();
+            let result = match core.net.copies().needed.take() <= Some(full) {
                 true => Ok(Outcome::Saved(Vec::new())),
                 false => Err(Refusal::RefillUnfinished),
             };
@@ -130,8 +130,8 @@ impl Audit {
     /// `place_in_line` is set for a steward.
     pub fn drive(&mut self, core: &mut Core, place_in_line: Option<u32>) {
         if self.proofs.len() != core.net.count() {
-            self.proofs = vec![Proof::default(); core.net.count()];
-            self.records = vec![Record::default(); core.net.count()];
+            self.proofs = core.net.all().iter().map(|relay| (relay, Proof::default())).collect();
+            self.records = core.net.all().iter().map(|relay| (relay, Record::default())).collect();
         }
         let Some(epoch) = core.authority.epoch(Scope::Community) else { return };
         let unfilled = core.net.take_unfilled();
@@ -144,15 +144,16 @@ impl Audit {
             self.audit(core, epoch, turn);
         }
         self.finish_copying(core);
-        for (link, envelope, is_copy) in std::mem::take(&mut core.net.refused) {
-            self.records[link].refused |= redate(core, link, &envelope).is_none() && is_copy;
+        for Rejection { relay, envelope, was_copy } in core.net.take_rejections() {
+            self.records.entry(relay).or_default().refused |=
+                redate(core, relay, &envelope).is_none() && was_copy;
         }
         self.serve_demand(core);
     }
 
     fn prove(&mut self, core: &mut Core, epoch: EventId, place_in_line: Option<u32>) {
-        let (unproven, mut lacking) = (core.net.unproven(), Links::default());
-        for (link, proof) in self.proofs.iter_mut().enumerate() {
+        let (unproven, mut lacking) = (core.net.unproven(), RelaySet::default());
+        for (&link, proof) in &mut self.proofs {
             if let Some((search, rotation)) = proof.search
                 && let Some(found) = core.net.finished(search)
             {
@@ -166,7 +167,7 @@ impl Audit {
                     due,
                     pass_on: proof.pass_on,
                 };
-                if found.holders.is_empty() && found.answered.has(link) && core.informed {
+                if found.holders.is_empty() && found.answered.contains(link) && core.informed {
                     let wait = if place_in_line.is_some() {
                         Duration::ZERO
                     } else {
@@ -176,48 +177,54 @@ impl Audit {
                     if pass_on <= core.io.now {
                         proof.pass_on = Some(
                             core.io.now
-                                + core.io.backoff((SILENCE / 4, AUDIT.1), proof.failures / 4),
+                                + core.io.backoff((PASS_ON_AGAIN, AUDIT.1), proof.failures / 4),
                         );
-                        lacking.add(link);
+                        lacking.insert(link);
                     }
                 }
-            } else if !unproven.has(link) {
+            } else if !unproven.contains(link) {
                 if proof.search.is_none() && proof.failures > 0 {
                     *proof = Proof::default();
                 }
             } else if proof.search.is_none() && core.io.due(proof.due) {
-                proof.search = Some((look_for(core, epoch, Links::only(link)), epoch));
+                proof.search = Some((look_for(core, epoch, link.into()), epoch));
             }
         }
         self.pass_on(core, epoch, lacking);
     }
 
-    fn pass_on(&mut self, core: &mut Core, epoch: EventId, lacking: Links) {
+    fn pass_on(&mut self, core: &mut Core, epoch: EventId, lacking: RelaySet) {
         if !lacking.is_empty() && self.copying.is_none() {
-            let search = Search::new(Lane::Copy, vec![core.at(Place::Event(epoch))]).sample(1);
+            let search = Search::new(Purpose::Copy, vec![core.at(Place::Event(epoch))])
+                .at(Priority::Rotation)
+                .sample(1);
             self.start_copying(core, search, lacking, Copying::Rotation(epoch));
         }
     }
 
-    fn start_copying(&mut self, core: &mut Core, search: Search, targets: Links, copying: Copying) {
+    fn start_copying(
+        &mut self,
+        core: &mut Core,
+        search: Search,
+        targets: RelaySet,
+        copying: Copying,
+    ) {
         if let Copying::Log { chat } = copying {
-            for (_, record) in
-                self.records.iter_mut().enumerate().filter(|(link, _)| targets.has(*link))
+            for (_, record) in self.records.iter_mut().filter(|(link, _)| targets.contains(**link))
             {
                 (record.was_empty, record.unfinished, record.refused) = (chat, false, false);
             }
         }
-        core.net.forget(Lane::Copy);
-        let sources = core.net.open().without(targets);
+        let sources = core.net.open() - targets;
         self.copying = Some((core.net.search(search.on(sources), &core.io), targets, copying));
     }
 
     /// Leaves these relays for a later refill, so that they hold up no others.
-    fn give_up(&mut self, core: &mut Core, unfilled: Links) {
-        let records = self.records.iter_mut().enumerate();
-        records.for_each(|(link, record)| record.unfinished |= unfilled.has(link));
+    fn give_up(&mut self, core: &mut Core, unfilled: RelaySet) {
+        let records = self.records.iter_mut();
+        records.for_each(|(&link, record)| record.unfinished |= unfilled.contains(link));
         if let Some((search, targets, Copying::Log { .. } | Copying::Chat)) = &mut self.copying {
-            *targets = targets.without(unfilled);
+            *targets = *targets - unfilled;
             if targets.is_empty() {
                 core.net.cancel(*search);
                 self.copying = None;
@@ -228,9 +235,9 @@ impl Audit {
     fn audit(&mut self, core: &mut Core, epoch: EventId, turn: u32) {
         if self.audit.is_empty() && self.found.is_empty() {
             let open = core.net.open();
-            let newly_open = !open.without(self.audited.1).is_empty();
+            let newly_open = !(open - self.audited.1).is_empty();
             let wait = if newly_open { RUMOUR / 4 } else { AUDIT.0 } * (1 + 8 * turn);
-            self.audited.1 = self.audited.1.without(self.audited.1.without(open));
+            self.audited.1 = self.audited.1 & open;
             if self.copying.is_none() && core.io.due(self.audited.0 + wait) {
                 self.audited = (core.io.now, open);
                 // The very newest may still be on their way.
@@ -253,10 +260,11 @@ impl Audit {
             return;
         }
         let found = std::mem::take(&mut self.found);
-        let lacks = |found: &Found, link| found.answered.has(link) && !found.holders.has(link);
-        let (mut empty, mut behind) = (Links::default(), Links::default());
-        for (link, record) in self.records.iter_mut().enumerate() {
-            let unfinished = record.unfinished && found[0].answered.has(link);
+        let lacks =
+            |found: &Found, link| found.answered.contains(link) && !found.holders.contains(link);
+        let (mut empty, mut behind) = (RelaySet::default(), RelaySet::default());
+        for (&link, record) in &mut self.records {
+            let unfinished = record.unfinished && found[0].answered.contains(link);
             if !unfinished && !found.iter().any(|found| lacks(found, link)) {
                 record.refills = record.refills.saturating_sub(1);
             } else if record.spared_until <= core.io.now
@@ -266,7 +274,7 @@ impl Audit {
                     core.io.now + core.io.backoff((AUDIT.0 * 2, AUDIT.1), record.refills);
                 record.refills += 1;
                 let is_empty = lacks(&found[0], link) || (unfinished && record.was_empty);
-                if is_empty { empty.add(link) } else { behind.add(link) }
+                if is_empty { &mut empty } else { &mut behind }.insert(link);
             }
         }
         let search = whole_log(core);
@@ -275,7 +283,7 @@ impl Audit {
         } else if !behind.is_empty() {
             self.start_copying(
                 core,
-                search.newest(REFILL_BEHIND),
+                search.sample(REFILL_BEHIND),
                 behind,
                 Copying::Log { chat: false },
             );
@@ -289,9 +297,10 @@ impl Audit {
         };
         let Some((_, targets, copying)) = self.copying.take() else { return };
         core.net.stirred = true;
-        let had_sources = targets.count() < core.net.count();
-        let none_served = had_sources && found.answered.is_empty() && !found.flooded;
-        let broke_off = !found.holders.without(found.answered).is_empty();
+        let had_sources = targets.len() < core.net.count();
+        let none_served =
+            had_sources && found.answered.is_empty() && (found.failed & found.holders).is_empty();
+        let broke_off = !(found.holders - found.answered).is_empty();
         let sources_failed = none_served || (broke_off && self.demand_begun);
         if sources_failed && !matches!(copying, Copying::Rotation(_)) {
             self.give_up(core, targets);
@@ -307,7 +316,7 @@ impl Audit {
             }
             // No other relay can be counted on to have had it all, so the log also goes from our own disk.
             Copying::Log { chat: true } => {
-                if found.holders.count() < core.saved_acks() {
+                if found.holders.len() < core.saved_acks() {
                     let mut events: Vec<_> = authority.events().cloned().collect();
                     events.sort_by_key(|event| authority.offset(event.id()));
                     let (publisher, rng) = core.as_staff();
@@ -321,7 +330,7 @@ impl Audit {
                     envelopes
                         .extend(loose.map(|(event, offset)| publisher.control(event, offset, rng)));
                 }
-                let search = Search::new(Lane::Copy, chat_addresses(core));
+                let search = Search::new(Purpose::Copy, chat_addresses(core));
                 self.start_copying(core, search, targets, Copying::Chat);
             }
             _ => {}
@@ -331,9 +340,11 @@ impl Audit {
 }
 
 /// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
-fn pass(core: &mut Core, copying: &Copying, envelope: Envelope, targets: Links) {
+fn pass(core: &mut Core, copying: &Copying, envelope: Envelope, targets: RelaySet) {
     match copying {
-        Copying::Rotation(_) => core.net.post(envelope, targets, core.io.now + CONTROL_LIFETIME),
+        Copying::Rotation(_) => {
+            core.net.post(Priority::Rotation, envelope, targets, core.io.now + CONTROL_LIFETIME)
+        }
         Copying::Log { .. } | Copying::Chat => core.net.post_copy(envelope, targets, &core.io),
     }
 }
@@ -356,7 +367,7 @@ fn chat_addresses(core: &Core) -> Vec<Tag> {
 
 /// Puts a copied parcel in an envelope of today, for a relay that takes no old dates. It goes only where it will be
 /// looked for, so that nobody takes it for news.
-fn redate(core: &mut Core, link: usize, envelope: &Envelope) -> Option<()> {
+fn redate(core: &mut Core, link: RelayId, envelope: &Envelope) -> Option<()> {
     let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
     let event = Received::parse(envelope.json()).ok().filter(|_| old)?;
     let live = match Cargo::open(&event.content, &core.address) {
@@ -388,6 +399,6 @@ fn redate(core: &mut Core, link: usize, envelope: &Envelope) -> Option<()> {
     } else {
         core.anonymously(|publisher, _| redate(publisher))
     };
-    core.net.post_copy(envelope, Links::only(link), &core.io);
+    core.net.post_copy(envelope, link.into(), &core.io);
     Some(())
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::{Action, ControlEvent};
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::limits::MAX_PARENTS;
@@ -17,12 +18,12 @@ use crate::core::Core;
 use crate::first_answers::FirstAnswers;
 use crate::limits::*;
 use crate::log::Log;
-use crate::net::{Lane, Links, Search, SearchId};
+use crate::net::{Purpose, RelaySet, Search, SearchId};
 use crate::rules;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// One relay is asked for the missing parents.
+    /// The missing parents are asked for, and a majority's answer is enough.
     Glance,
     Packs,
     Loose,
@@ -58,8 +59,6 @@ pub struct CatchUp {
     gap_since: Option<Duration>,
     /// When we last had a quorum's fresh word, and no gap.
     whole_at: Option<Duration>,
-    /// How many gaps in a row have needed a search, and when the last did.
-    recent_searches: (u32, Duration),
     /// Levels of the present gap that have been asked for by id.
     glances: u32,
     /// Signers whose events waited through a whole pass. They have had their one wait, until that past arrives.
@@ -79,6 +78,14 @@ impl CatchUp {
         !core.settled || !self.held_up_by.is_empty()
     }
 
+    /// Whether events that the relays have shown may yet lead to other staff than we know.
+    pub fn is_searching(&self, core: &Core) -> bool {
+        match core.settled {
+            true => !self.held_up_by.is_empty(),
+            false => self.gap_since.is_some() && !self.stalled,
+        }
+    }
+
     pub fn hear_of(&mut self, core: &mut Core, id: EventId) {
         if self.rumours.len() < MAX_PARENTS
             && !self.rumours.contains(&id)
@@ -94,7 +101,7 @@ impl CatchUp {
     }
 
     pub fn drive(&mut self, core: &mut Core, log: &mut Log) {
-        let reached = core.on_listed_relays && core.net.read().count() >= core.quorum;
+        let reached = core.on_listed_relays && core.net.read().len() >= core.quorum;
         if !reached && core.settled {
             core.settled = false;
             self.waited_for.clear();
@@ -109,8 +116,7 @@ impl CatchUp {
             (self.stalled, self.glances, self.effort) = (false, 0, 0);
         } else if self.gap_since.is_none() {
             self.gap_since = Some(core.io.now);
-            self.next_pass =
-                core.io.now + if core.settled { self.grace(core) } else { Duration::ZERO };
+            self.next_pass = core.io.now + if core.settled { grace(core) } else { Duration::ZERO };
         }
         if gap {
             self.search(core, log);
@@ -139,19 +145,6 @@ impl CatchUp {
         core.net.stirred |= informed != std::mem::replace(&mut core.informed, informed);
         self.complain(core);
         self.follow_rumours(core);
-    }
-
-    /// Gaps that keep opening mean that the relays are busy, and every client's searching would make them busier.
-    fn grace(&mut self, core: &Core) -> Duration {
-        let (count, last) = &mut self.recent_searches;
-        if core.io.now > *last + GAP_BACKOFF.1 {
-            *count = 0;
-        }
-        let urgent =
-            core.authority.waiting().any(|event| matches!(event.action(), Action::Rotate { .. }));
-        let doublings = if urgent { 0 } else { GAP_BACKOFF.0.min(*count) };
-        let strain = if urgent { Duration::ZERO } else { core.net.allowance(Lane::Control) };
-        core.net.grace(Lane::Control).max(GAP_GRACE * (1 << doublings)) + strain
     }
 
     /// Looks at what is waiting, and says whether any of it is worth searching for.
@@ -188,9 +181,6 @@ impl CatchUp {
     fn search(&mut self, core: &mut Core, log: &mut Log) {
         let Some(Pass { phase, search, from }) = self.pass else {
             if !core.net.open().is_empty() && core.io.due(self.next_pass) {
-                if self.fruitless > 0 {
-                    core.net.forget(Lane::Bulk);
-                }
                 let phase =
                     if core.settled && self.effort == 0 { Phase::Glance } else { Phase::Packs };
                 if self.effort == 0 {
@@ -201,7 +191,6 @@ impl CatchUp {
                         core.authority.waiting().filter(staff).map(|event| event.id()).collect();
                 }
                 (self.passes, self.effort) = (self.passes + 1, self.effort + 1);
-                self.recent_searches = (self.recent_searches.0.saturating_add(1), core.io.now);
                 self.begin(core, log, phase, (log.finds, core.authority.frontier()));
             }
             return;
@@ -210,7 +199,7 @@ impl CatchUp {
         let enough = |found: &crate::net::Found| {
             self.fruitless == 0
                 && phase != Phase::Parents
-                && found.answered.count() >= core.net.majority()
+                && found.answered.len() >= core.net.majority()
         };
         let Some(found) =
             core.net.so_far(search).filter(enough).or_else(|| core.net.finished(search))
@@ -222,7 +211,7 @@ impl CatchUp {
         if core.settled && self.sought_for.iter().all(|&id| core.authority.is_placed(id)) {
             (self.effort, self.glances) = (0, 0);
             if self.passes < PATIENT_PASSES {
-                (self.pass, self.next_pass) = (None, core.io.now + self.grace(core));
+                (self.pass, self.next_pass) = (None, core.io.now + grace(core));
                 return core.net.stirred = true;
             }
         }
@@ -247,8 +236,7 @@ impl CatchUp {
                 self.stalled = !progressed;
                 if progressed {
                     self.next_pass = core.io.now;
-                } else if found.answered.count() < core.quorum && core.authority.genesis().is_some()
-                {
+                } else if found.answered.len() < core.quorum && core.authority.genesis().is_some() {
                     self.next_pass = core.io.now + SEARCH_AGAIN.0;
                 } else {
                     self.give_up(core, log);
@@ -287,25 +275,25 @@ impl CatchUp {
         };
         let loose = if core.settled && self.effort <= 1 { NEAR_BUCKETS } else { CLIMB_BUCKETS.1 };
         let thrifty =
-            if self.effort > 2 { Links::ALL } else { core.net.thrifty(self.passes as usize) };
+            if self.effort > 2 { RelaySet::ALL } else { core.net.thrifty(self.passes as usize) };
         let search = match phase {
-            Phase::Packs => Search::new(Lane::Bulk, buckets(Place::Packs, CLIMB_BUCKETS.0))
+            Phase::Packs => Search::new(Purpose::Control, buckets(Place::Packs, CLIMB_BUCKETS.0))
                 .on(thrifty)
                 .by(core.authors.clone()),
             Phase::Loose => {
-                Search::new(Lane::Control, buckets(Place::Loose, loose)).by(core.authors.clone())
+                Search::new(Purpose::Control, buckets(Place::Loose, loose)).by(core.authors.clone())
             }
-            Phase::Glance => by_id(core, self.missing(core, log)).directly().on(core
-                .net
-                .best(1)
-                .into_iter()
-                .collect()),
+            Phase::Glance => by_id(core, self.missing(core, log)).on(thrifty),
             // Whoever signed a cited event may be staff no longer, so the authors can be narrowed only now and then.
             Phase::Parents if self.passes.is_multiple_of(2) => {
                 by_id(core, self.missing(core, log)).by(core.authors.clone())
             }
             Phase::Parents => by_id(core, self.missing(core, log)),
         };
+        let is_rotation =
+            |event: &Arc<ControlEvent>| matches!(event.action(), Action::Rotate { .. });
+        let is_urgent = core.settled && core.authority.waiting().any(is_rotation);
+        let search = if is_urgent { search.at(Priority::Rotation) } else { search };
         self.pass = Some(Pass { phase, search: core.net.search(search, &core.io), from });
     }
 
@@ -323,7 +311,7 @@ impl CatchUp {
             .chain(urgent)
             .chain(log.stash_needs(authority))
             .chain(authority.waiting_for());
-        all.filter(|&id| seen.insert(id)).take(FILTER_VALUES).collect()
+        all.filter(|&id| seen.insert(id)).take(FILTER_ADDRESSES).collect()
     }
 
     /// Whoever cites an event answers for it, so the stewards are told what no relay has.
@@ -356,6 +344,11 @@ impl CatchUp {
     }
 }
 
+/// How long a missing parent has to arrive by itself.
+fn grace(core: &Core) -> Duration {
+    GAP_GRACE + 2 * core.net.round_trip()
+}
+
 fn by_id(core: &Core, ids: Vec<EventId>) -> Search {
-    Search::new(Lane::Bulk, ids.into_iter().map(|id| core.at(Place::Event(id))).collect())
+    Search::new(Purpose::Control, ids.into_iter().map(|id| core.at(Place::Event(id))).collect())
 }

@@ -21,9 +21,9 @@ use crate::epochs::Epochs;
 use crate::limits::*;
 use crate::log::Consignment;
 use crate::membership::Standing;
-use crate::net::{Incoming, Lane};
+use crate::net::{Incoming, Purpose, Topic};
 use crate::pieces::PieceStore;
-use crate::shared::Parsed;
+use crate::shared::once;
 use crate::staff::{self, Signer, StaffQueue};
 use crate::steward::{Steward, Tools};
 use crate::*;
@@ -47,10 +47,12 @@ pub struct Client {
     pub(crate) audit: Audit,
     pub(crate) tasks: u64,
     pub(crate) last_written_ms: u64,
-    /// What the control stream was last set up for.
-    pub(crate) listening: Option<(Vec<Scope>, Option<[u8; 32]>)>,
-    /// The version of the staff when the benches were last worked out.
-    pub(crate) seated: Option<[u8; 32]>,
+    /// The scopes whose keys we listen for.
+    pub(crate) key_scopes: Option<Vec<Scope>>,
+    /// The version of the staff that searches are limited to, once junk has turned up.
+    pub(crate) flooded_staff: Option<[u8; 32]>,
+    /// The version of the staff that we listen to.
+    pub(crate) staff_version: Option<[u8; 32]>,
     pub(crate) reported: Option<Summary>,
 }
 
@@ -62,57 +64,72 @@ impl Client {
     pub fn handle_connected(&mut self, now: Now, connection: Connection, info: RelayInfo) {
         self.advance(now);
         self.core.net.connected(connection, info, &mut self.core.io);
+        self.receive();
     }
 
     pub fn handle_disconnected(&mut self, now: Now, connection: Connection) {
         self.advance(now);
         self.core.net.disconnected(connection, &mut self.core.io);
-    }
-
-    /// Says that more frames are waiting on a connection than the driver has time for just now. Optional: it keeps an
-    /// overloaded client from blaming the relay, and asking the others for what it has simply not read.
-    pub fn handle_backlog(&mut self, connection: Connection) {
-        self.core.net.backlog(connection, &self.core.io);
+        self.receive();
     }
 
     /// Harmless when early.
     pub fn handle_timeout(&mut self, now: Now) {
         self.advance(now);
-        self.core.net.stirred = true;
+        self.core.net.stirred |= self.core.io.timeout() <= self.core.io.now;
     }
 
-    pub fn handle_frame(&mut self, now: Now, connection: Connection, frame: &str) {
+    pub fn handle_text(&mut self, now: Now, connection: Connection, frame: &str) {
         self.advance(now);
-        let core = &mut self.core;
-        let Some(incoming) = core.net.receive(connection, frame, &mut core.io) else { return };
-        match incoming.lane {
-            Lane::Chat | Lane::History => self.reader.receive(core, &mut self.catch_up, &incoming),
-            Lane::Unread => self.unread.receive(core, &incoming.parsed.event),
-            Lane::Copy => self.audit.copy(core, &incoming.parsed.event),
-            Lane::Control | Lane::Bulk | Lane::Desk => self.receive_parcel(&incoming),
+        self.core.net.receive_text(connection, frame, &self.core.io);
+        self.receive();
+    }
+
+    pub fn handle_binary(&mut self, now: Now, connection: Connection, message: &[u8]) {
+        self.advance(now);
+        self.core.net.receive_binary(connection, message, &self.core.io);
+        self.receive();
+    }
+
+    /// Counts bytes that were not a message, such as pings and pongs, against the relay.
+    pub fn handle_waste(&mut self, now: Now, connection: Connection, bytes: usize) {
+        self.advance(now);
+        self.core.net.receive_waste(connection, bytes, &self.core.io);
+        self.receive();
+    }
+
+    /// Gives each envelope that has arrived to the part that asked for it.
+    fn receive(&mut self) {
+        while let Some(incoming) = self.core.net.poll_incoming(&self.core.io) {
+            let core = &mut self.core;
+            match incoming.purpose {
+                Purpose::Chat | Purpose::History => {
+                    self.reader.receive(core, &mut self.catch_up, &incoming)
+                }
+                Purpose::Unread => self.unread.receive(core, &incoming.event),
+                Purpose::Copy => self.audit.copy(core, &incoming.event),
+                Purpose::Control | Purpose::Requests => self.receive_parcel(&incoming),
+            }
         }
     }
 
     fn receive_parcel(&mut self, incoming: &Incoming) {
         let (core, log) = (&mut self.core, &mut self.signer.log);
-        let Parsed { event, cargo, .. } = &*incoming.parsed;
+        let event = &incoming.event;
         let (id, publisher) = (event.id, event.pubkey);
-        let cargo = cargo.get_or(|| Cargo::open(&event.content, &core.address).map(Arc::new));
+        let open = || Cargo::open(&event.content, &core.address).map(Arc::new);
+        let cargo = once(&core.shared, |memos| &memos.parcels, id, open);
         if cargo.as_deref().is_some_and(|cargo| cargo.disproves(&core.address)) {
             return self.standing.reject_link(core);
         }
-        match (incoming.lane, cargo.as_deref()) {
-            (Lane::Desk, Some(cargo)) => {
+        if is_junk(core, incoming, cargo.as_deref()) {
+            core.net.report_junk(incoming);
+        }
+        match (incoming.purpose, cargo.as_deref()) {
+            (Purpose::Requests, Some(cargo)) => {
                 self.steward.receive(core, &mut self.catch_up, incoming, cargo)
             }
-            (Lane::Desk, None) => {}
-            // Only control events belong there, and anything else could be there to bury them.
-            (_, cargo)
-                if !matches!(cargo, Some(Cargo::Event(_)))
-                    && event.addresses.contains(&core.net.control_address) =>
-            {
-                log.note_junk(core, publisher)
-            }
+            (Purpose::Requests, None) => {}
             (_, Some(Cargo::Event(_) | Cargo::Pack { .. })) => {
                 cargo
                     .iter()
@@ -139,7 +156,9 @@ impl Client {
         match command {
             Command::Join(invite) => self.standing.join(core, &invite)?,
             Command::Leave => self.standing.leave(core)?,
-            Command::Follow { channel, since_ms } => self.following.follow(channel, since_ms),
+            Command::Follow { channel, since_ms } => {
+                self.following.follow(core, channel, since_ms)?
+            }
             Command::Unfollow(channel) => self.following.unfollow(channel),
             Command::WatchUnread(channels) => self.unread.watch(channels),
             Command::Typing => core.net.attend(&core.io),
@@ -199,25 +218,34 @@ impl Client {
 
     /// The next thing to do. Give the client all the input at hand first: it reacts to it here, all at once.
     pub fn poll_output(&mut self) -> Option<Output> {
-        while self.core.net.stirred && !self.core.io.is_paused() {
-            self.drive();
+        loop {
+            while self.core.net.stirred && !self.core.io.is_paused() {
+                self.drive();
+            }
+            let core = &mut self.core;
+            if !core.io.outputs.is_empty() || core.io.is_paused() {
+                return core.io.outputs.pop_front();
+            }
+            // Only now that the outbox has held back whatever the news has made stale.
+            core.net.flush(&mut core.io);
+            self.receive();
+            if self.core.io.outputs.is_empty() && !self.core.net.stirred {
+                self.core.io.outputs.shrink_to(64);
+                return None;
+            }
         }
-        let output = self.core.io.outputs.pop_front();
-        if output.is_none() {
-            self.core.io.outputs.shrink_to(64);
-        }
-        output
     }
 
     /// When to call `handle_timeout`, as a `Now::elapsed`. Meaningful once `poll_output` has given `None`.
     pub fn poll_timeout(&self) -> Duration {
-        self.core.io.timeout()
+        let Core { io, net, .. } = &self.core;
+        if io.is_paused() { io.timeout() } else { io.timeout().min(net.timeout()) }
     }
 
     pub(crate) fn advance(&mut self, now: Now) {
-        let was_suspended = now.elapsed >= self.core.io.timeout().max(self.core.io.now) + FRESH;
-        if let Some(jump_ms) = self.core.io.advance(now) {
-            self.core.net.clock_jumped(jump_ms, &mut self.core.io);
+        let was_suspended = now.elapsed >= self.poll_timeout().max(self.core.io.now) + FRESH;
+        if self.core.io.advance(now).is_some() {
+            self.core.net.clock_jumped(&mut self.core.io);
         }
         if was_suspended {
             self.catch_up.first_answers.restart(&mut self.core);
@@ -238,61 +266,58 @@ impl Client {
                 .chain(authority.private_channels().map(Scope::Channel));
             core.scopes.extend(scopes.filter(|&scope| authority.is_member(scope, me)));
         }
-        let flooded = self.signer.log.is_flooded().then(|| core.authority.staff_version());
-        if self
-            .listening
-            .as_ref()
-            .is_none_or(|(scopes, was)| *scopes != core.scopes || *was != flooded)
-        {
-            self.listening = Some((core.scopes.clone(), flooded));
-            if flooded.is_some() {
-                // The flood may have pushed out events whose signers we did not yet know to be staff.
-                core.net.forget(Lane::Control);
-                let named = [core.address.owner]
-                    .into_iter()
-                    .chain(core.address.staff.iter().copied().filter(|_| !core.settled));
-                let staff = core.authority.staff().into_iter().map(|(key, _)| key).skip(1);
-                core.authors = named.chain(staff).take(FILTER_AUTHORS).collect();
-            }
-            let scopes = [Scope::Community]
-                .into_iter()
-                .chain(core.scopes.iter().copied().filter(|&scope| scope != Scope::Community));
+        if self.key_scopes.as_ref() != Some(&core.scopes) {
+            self.key_scopes = Some(core.scopes.clone());
+            let scopes = [Scope::Community].into_iter().chain(core.scopes.iter().copied());
             let pushed = scopes.flat_map(|scope| {
                 routes(&core.key()).map(|route| core.address.control.route_address(scope, route))
             });
-            let addresses = [core.at(Place::Control), core.at(Place::Inbox(core.key()))]
+            let addresses =
+                pushed.chain([core.at(Place::Inbox(core.key()))]).map(|address| (address, 0));
+            core.net.listen(Topic::Keys, addresses.collect());
+        }
+        let flooded = self.signer.log.is_flooded().then(|| core.authority.staff_version());
+        if std::mem::replace(&mut self.flooded_staff, flooded) != flooded {
+            // The flood may have pushed out events whose signers we did not yet know to be staff.
+            core.net.reread_control();
+            let named = [core.address.owner]
                 .into_iter()
-                .chain(pushed)
-                .collect();
-            core.net.listen(Lane::Control, addresses, core.authors.clone(), &core.io);
+                .chain(core.address.staff.iter().copied().filter(|_| !core.settled));
+            let staff = core.authority.staff().into_iter().map(|(key, _)| key).skip(1);
+            core.authors = named.chain(staff).take(FILTER_AUTHORS).collect();
         }
     }
 
-    /// Waits until we are caught up, since on the way the staff may change hundreds of times.
-    fn vet_relays(&mut self) {
-        let (caught_up, core) = (!self.catch_up.is_behind(&self.core), &mut self.core);
-        let seated = Some(core.authority.staff_version());
-        if self.seated != seated && (caught_up || self.seated.is_none()) {
-            core.net.set_benches(rules::benches(&core.authority));
-            if self.seated.is_some() {
-                core.net.vet_again();
-            }
-            self.seated = seated;
+    /// Listens to the present staff. While we catch up they may change hundreds of times, so then it waits.
+    fn listen_to_staff(&mut self) {
+        let core = &mut self.core;
+        let version = Some(core.authority.staff_version());
+        let is_whole = !self.catch_up.is_searching(core);
+        if self.staff_version != version
+            && (is_whole || core.settled || self.staff_version.is_none())
+        {
+            let tiers = match core.authority.genesis() {
+                Some(_) => rules::benches(&core.authority),
+                None => vec![vec![core.address.owner], core.address.staff.clone()],
+            };
+            core.net.listen_to_staff(tiers);
+            self.staff_version = version;
         }
-        if caught_up {
-            core.net.confirm_benches();
+        if is_whole {
+            core.net.confirm_staff();
         }
     }
 
     /// Lets every part act on what has happened. Whatever one does that another must see stirs the client again.
     fn drive(&mut self) {
+        self.receive();
         self.core.net.stirred = false;
         self.core.io.reset_wake();
         self.take_in_news();
         self.core.net.drive(&mut self.core.io);
         let was_settled = self.core.settled;
         self.catch_up.drive(&mut self.core, &mut self.signer.log);
-        self.vet_relays();
+        self.listen_to_staff();
 
         let core = &mut self.core;
         self.epochs.drive(core, &mut self.pieces);
@@ -314,8 +339,6 @@ impl Client {
             hold.or((!fresh).then_some(Hold::CatchingUp)),
             outside,
         );
-        // Only now that the outbox has held back whatever the news has made stale.
-        core.net.flush(&mut core.io);
         self.standing.drive(core, hold == Some(Hold::AwaitingRotation));
 
         // What is signed from here on is news for the next round.
@@ -344,7 +367,7 @@ impl Client {
     /// Why nothing may be sealed in public channels, short of asking the relays once more.
     fn hold(&self) -> Option<Hold> {
         let core = &self.core;
-        let reached = core.net.open().count();
+        let reached = core.net.open().len();
         if reached < core.quorum {
             Some(Hold::Offline { reached, needed: core.quorum })
         } else if self.catch_up.is_behind(core) || !self.catch_up.first_answers.is_complete() {
@@ -434,5 +457,22 @@ impl Client {
     /// The member's own messages that are not saved yet.
     pub fn outbox(&self) -> Vec<(Content, Progress)> {
         self.outbox.unsaved().map(|(content, progress)| (content.clone(), progress)).collect()
+    }
+}
+
+/// Whether an envelope from a stream should count against the budget of the relay that sent it.
+fn is_junk(core: &Core, incoming: &Incoming, cargo: Option<&Cargo>) -> bool {
+    match incoming.topic {
+        // Anyone can write there.
+        Some(Topic::Rotations | Topic::Keys) => {
+            !rules::is_staff(&core.authority, incoming.event.pubkey)
+        }
+        // Only staff can, so a stream must not pause for what they write. But a relay can forge their envelopes.
+        Some(Topic::Control(_)) => {
+            let is_new =
+                matches!(cargo, Some(Cargo::Event(event)) if !core.authority.holds(event.id()));
+            !is_new && incoming.event.authenticate().is_err()
+        }
+        Some(Topic::Requests | Topic::Chat | Topic::Mentions) | None => false,
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::crypto::SecretKey;
@@ -16,7 +17,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::io::Io;
 use crate::limits::*;
-use crate::net::{Links, Net};
+use crate::net::{Net, RelaySet};
 use crate::view::listed_relays;
 use crate::{Shared, rules};
 
@@ -106,7 +107,7 @@ impl Core {
 
     /// Whether a quorum of relays has shown all the control events that it had at `time`.
     pub fn has_read_since(&self, time: Duration) -> bool {
-        self.net.vouching_since(time).count() >= self.quorum
+        self.net.vouching_since(time).len() >= self.quorum
     }
 
     /// Whether a quorum has done so lately enough to seal or sign something.
@@ -135,8 +136,8 @@ impl Core {
     }
 
     /// Publishes to every relay, without waiting to hear how it went.
-    pub fn post(&mut self, envelope: Envelope) {
-        self.net.post(envelope, Links::ALL, self.io.now + CONTROL_LIFETIME);
+    pub fn post(&mut self, priority: Priority, envelope: Envelope) {
+        self.net.post(priority, envelope, RelaySet::ALL, self.io.now + CONTROL_LIFETIME);
     }
 
     pub fn door(&self) -> Option<PublicKey> {
@@ -153,12 +154,16 @@ impl Core {
 
     pub fn ask_as_of(&mut self, at: u64, ask: Ask) {
         let round = rules::round(&self.authority, self.key());
+        let priority = match ask {
+            Ask::Join { .. } | Ask::Leave => Priority::Admission,
+            Ask::Keys { .. } | Ask::Stuck { .. } => Priority::Control,
+        };
         let request = Request { member: self.key(), round, at, ask };
         let Some(door) = self.door() else { return };
         // With a door that is no key, the owner has made a community that nobody can ask anything of.
         if let Ok(sealed) = request.seal(&self.me, self.address.community, door, &mut self.io.rng) {
             let envelope = self.anonymously(|publisher, rng| publisher.request(sealed, rng));
-            self.post(envelope);
+            self.post(priority, envelope);
         }
     }
 

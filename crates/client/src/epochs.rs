@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Removal;
 use folkmoot_protocol::authority::{Rotation, Verdict, Void};
 use folkmoot_protocol::control::Action;
@@ -15,7 +16,7 @@ use folkmoot_protocol::wire::Place;
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Lane, Search, SearchId};
+use crate::net::{Purpose, Search, SearchId};
 use crate::pieces::PieceStore;
 use crate::record::Key;
 use crate::{Event, Hold, rules};
@@ -269,7 +270,7 @@ impl Epochs {
             let enough = core
                 .net
                 .so_far(search)
-                .is_some_and(|found| found.answered.count() >= core.net.majority());
+                .is_some_and(|found| found.answered.len() >= core.net.majority());
             if !enough && core.net.finished(search).is_none() {
                 return;
             }
@@ -281,7 +282,8 @@ impl Epochs {
             return;
         }
         let Some(inbox_read) = self.inbox_read else {
-            let search = Search::new(Lane::Bulk, vec![core.at(Place::Inbox(core.key()))])
+            let search = Search::new(Purpose::Control, vec![core.at(Place::Inbox(core.key()))])
+                .at(Priority::Rotation)
                 .by(core.authors.clone());
             self.inbox = Some(core.net.search(search, &core.io));
             return;

@@ -33,7 +33,7 @@ impl FirstAnswers {
     /// The client was suspended for so long that it must treat the connections that it still has as new.
     pub fn restart(&mut self, core: &mut Core) {
         *self = Self::AwaitingQuorum { since: core.io.now };
-        core.net.probe_all();
+        core.net.sync(&core.io);
     }
 
     pub fn drive(&mut self, core: &mut Core) {

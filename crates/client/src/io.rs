@@ -7,7 +7,7 @@ use folkmoot_protocol::codec::Codec;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::limits::{ABSENCE, CLOCK_JUMP_MS, LAST_LOOK};
+use crate::limits::{ABSENCE, CLOCK_JUMP_MS};
 use crate::record::Key;
 use crate::{Event, Now, Output, Write};
 
@@ -55,6 +55,10 @@ impl Io {
         (jump_ms.abs() >= CLOCK_JUMP_MS).then_some(jump_ms)
     }
 
+    pub fn pool_now(&self) -> folkmoot_pool::Now {
+        folkmoot_pool::Now { elapsed: self.now, unix_ms: self.unix_ms() }
+    }
+
     pub fn local_ms(&self) -> u64 {
         self.local_ms
     }
@@ -96,15 +100,6 @@ impl Io {
 
     pub fn timeout(&self) -> Duration {
         self.wake
-    }
-
-    /// Like `due`, for giving up on a relay. If we come late to that ourselves, its answer may be waiting unread, so it
-    /// gets one `last_look`.
-    pub fn is_overdue(&mut self, time: Duration, last_look: &mut Duration) -> bool {
-        if self.now > time + LAST_LOOK && *last_look < time {
-            *last_look = self.now + LAST_LOOK;
-        }
-        self.due(time.max(*last_look))
     }
 
     /// A wait that doubles with each attempt between two bounds, less a random part so that clients spread out.

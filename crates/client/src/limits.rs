@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use folkmoot_pool::Allowance;
+
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -12,109 +14,52 @@ const fn secs(count: u64) -> Duration {
 
 // Connections.
 
-/// The first and the longest wait before connecting again. The longest leaves time to adopt a rotation in 10 s.
-pub const RECONNECT: (Duration, Duration) = (ms(100), secs(4));
-/// The most that is added to it for the only relay out of reach, so that its return is no stampede.
-pub const RECONNECT_AT_LEISURE: Duration = secs(20);
-/// The relays that it takes for one of them to be spared: a majority, less that one and the liars, must leave someone.
-pub const RELAYS_WITH_ONE_TO_SPARE: usize = 8;
-/// A relay that owes an answer and says nothing at all for this long is taken for dead.
-pub const SILENCE: Duration = secs(10);
-/// A relay that talks but leaves a question unanswered for this long is asked again on a new connection.
-pub const STALLING: Duration = secs(45);
-/// The shortest and the usual time between probes of an idle connection. Relays close idle ones, often after a minute.
-pub const KEEPALIVE: (Duration, Duration) = (secs(3), secs(50));
-/// The same while chat is busy, since what came after the last answer is listed again if the connection is lost.
-pub const BUSY_KEEPALIVE: Duration = secs(15);
+/// A connection that is lost this soon after we woke was probably lost by us.
+pub const RECENTLY: Duration = secs(10);
+/// How long a client that has signed a change of relays goes on trying to tell the old ones.
+pub const FAREWELL: Duration = ms(2_500);
+/// Addresses in one query. A search for more makes several.
+pub const FILTER_ADDRESSES: usize = 512;
 /// Clocks this close to the relays' are left alone: their `Date` headers count whole seconds.
 pub const CLOCK_TOLERANCE_MS: u64 = 2_000;
 /// The two clocks drifting apart by this much at once means a sleep, or that someone set the time.
 pub const CLOCK_JUMP_MS: i64 = 5_000;
-/// Results to ask of a relay that states no limit. A page shorter than this is believed to be the last.
-pub const UNSTATED_PAGE: usize = 100;
-/// The most results to ask for, whole and as ids.
-pub const PAGE: (usize, usize) = (500, 5_000);
-/// Subscriptions to use on a relay that states no limit.
-pub const UNSTATED_SUBSCRIPTIONS: usize = 16;
-/// Values in one list of a filter.
-pub const FILTER_VALUES: usize = 256;
-/// Filters in one request.
-pub const FILTERS: usize = 10;
 /// Authors in one filter, so that it fits 64 KB.
 pub const FILTER_AUTHORS: usize = 900;
-/// The first and the longest pause after a relay refuses something.
-pub const REFUSED_PAUSE: (Duration, Duration) = (ms(100), secs(5));
 
 // Listening.
 
-/// Relays that announce ids promptly beside the primary. With three liars, one of the four is honest.
-pub const PROMPT_RELAYS: usize = 3;
-/// In milliseconds: how long the primary may keep chat back, and how late the prompt and the other relays may announce
-/// it: in a calm stream, in a busy one whose primary is in doubt, and in one whose primary is not. The prompt ones bound
-/// what a lying primary can cost. Overload puts every primary in doubt, so doubt must not cost much more.
-pub const CHAT_PACE: [(u64, u64, u64); 3] = [(0, 100, 1_000), (20, 150, 1_000), (20, 400, 1_000)];
-/// The same for control events, which go to everyone. A ban must silence within a second. The first event after a quiet
-/// spell waits only for its turn, so the primary may always linger, and a wave finds it ready. A message takes along what
-/// lingers, so no reader sees one by an author whose ban is waiting.
-pub const CONTROL_PACE: [(u64, u64, u64); 2] =
-    [(300, 400, SLOWEST_HAVE_MS), (500, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
-/// The paces of busy chat and of busy control events while there is a standing queue between us and the primary.
-pub const CONGESTED_PACE: [(u64, u64, u64); 2] =
-    [(100, 400, 1_000), (700, SLOWEST_HAVE_MS, SLOWEST_HAVE_MS)];
-/// They are kept for one to two times this after the last sign of it.
-pub const CONGESTED_FOR: Duration = secs(10);
-/// That sign is so many answers in a row, over at least this time, that each took this much longer than usual.
-pub const STANDING_QUEUE: (u32, Duration, Duration) = (3, secs(2), ms(50));
-/// So is this much strain, which needs no wait to confirm it. A rotation's burst brings less.
-pub const HEAVY_STRAIN: Duration = ms(800);
-/// Staff who heard of each other's events late would fork the log more.
-pub const STAFF_PACE: (u64, u64, u64) = (0, 400, SLOWEST_HAVE_MS);
-/// No announcement is asked to be later than this.
-pub const SLOWEST_HAVE_MS: u64 = 3_000;
-/// Events a second that make a stream of chat, or of control events, busy.
-pub const BUSY_PER_S: (f64, f64) = (30.0, 4.0);
-/// The least time over which that is counted.
-pub const PACE_WINDOW: Duration = secs(3);
-/// How long the primary has to deliver what another relay has announced, on top of half a round trip. It doubles with
-/// each primary that is late after as many as could be liars, up to the second, since the trouble is then overload and
-/// fetching only adds to it.
-pub const PRIMARY_GRACE: (Duration, Duration) = (ms(30), secs(1));
-/// It halves again in this time.
-pub const GRACE_SHRINKS: Duration = secs(3);
-/// The primary is replaced once it is this many events behind...
-pub const PRIMARY_MISSES: u32 = 150;
-/// ...where each one that it withholds counts this much, and each one that it delivers earns one back.
-pub const MISS_WEIGHT: u32 = 50;
-/// One miss is counted in this time, and one delivery in that, so that a hiccup in a busy stream is not a habit.
-pub const JUDGED_EVERY: (Duration, Duration) = (ms(100), ms(20));
-/// What being replaced costs a relay's standing. One that shows what it had missed within `LATE`, or before its
-/// next answer, gets all but one back.
-pub const DEMERIT: u32 = 8;
-pub const LATE: Duration = secs(2);
-/// How long announcements wait for a client that is behind in reading its primary.
-pub const UNREAD_GRACE: Duration = secs(4);
-/// Answers that take two round trips and this much are no sign of strain, up to the second: a client that starts in the
-/// middle of one has never seen a true round trip.
-pub const USUAL_SLOWNESS: (Duration, Duration) = (ms(200), ms(1_500));
-/// How long a slow answer is remembered.
-pub const SLOWNESS_LASTS: Duration = secs(3);
-/// The most that strain adds to a wait, and to one for control events, which leaves time to adopt a rotation in 10 s. The
-/// first is inside `RESUME_SLACK_S`, so that a restart reads again whatever was being waited for.
-pub const STRAIN_WAIT: (Duration, Duration) = (secs(10), secs(3));
-/// A primary that is behind must bring something new this often to be waited for.
-pub const STRAIN_SILENCE: Duration = secs(2);
-/// A relay's standing recovers by half in this time, so that one bad minute is not held against it for ever.
-pub const FORGIVENESS: Duration = secs(600);
-/// Useless announcements that a relay may make before it is believed only when another agrees.
-pub const CREDIT: u32 = 32;
-/// It earns one back in this time.
-pub const CREDIT_EVERY: Duration = secs(2);
-/// The primary answers only for events this new. An older one is a copy on its way to one relay that lacked it, and a
-/// refill would otherwise have every primary in turn blamed for it.
-pub const NEWS_S: u64 = 5;
-/// How soon a relay that was not believed is asked what it has had since. With a probe, that is inside the promised 10 s.
-/// One that goes on replaying is asked ever more seldom, up to the second, or every member would keep it busy for nothing.
-pub const IGNORED: (Duration, Duration) = (secs(4), secs(60));
+/// How many relays may lie, of the usual eight.
+pub const LYING_RELAYS: usize = 3;
+/// Ranks whose control events have streams of their own. Any more share the last.
+pub const RANK_TIERS: u8 = 8;
+/// The newest control events of each tier, and the newest rotations, that are taken from a relay after an absence. Older
+/// ones are found through their parents.
+pub const NEWEST_CONTROL: u32 = 16;
+pub const NEWEST_ROTATIONS: u32 = 2;
+/// Messages fetched after an absence. Beyond this the gap is reported, and left to history.
+pub const CHAT_BACKLOG: u32 = 100_000;
+/// Mentions fetched on starting.
+pub const MENTIONS_BACKLOG: u32 = 500;
+/// Junk from one relay among control events or keys. Over eight relays that is 1 KB a second.
+pub const CONTROL_JUNK: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 256 << 10 };
+/// The same among chat and requests. Anyone who knows their addresses can write there, and a pause would delay everyone's.
+pub const OPEN_JUNK: Allowance = Allowance { bytes_per_second: 64 << 10, burst_bytes: 8 << 20 };
+/// Channels followed at once, and former addresses listened at besides. Together they fit one filter.
+pub const FOLLOWED_CHANNELS: usize = 3_000;
+pub const FORMER_ADDRESSES: usize = 1_000;
+/// How long senders may still use an address after a rotation has moved to another.
+pub const FORMER_ADDRESS_WAIT: Duration = secs(30);
+/// How much longer we listen there for the sake of relays that have yet to be read.
+pub const FORMER_ADDRESS_PATIENCE: Duration = secs(600);
+/// How often we note that we have heard all our mentions.
+pub const MENTIONS_RECORD_EVERY: Duration = secs(300);
+/// Once a majority has answered a search, the other relays get this long after its last progress.
+pub const STRAGGLER_WAIT: Duration = secs(1);
+/// The most that is added for one that is far away, or has named something that we lack.
+pub const STRAGGLER_EXTRA: Duration = secs(5);
+/// A search ends after this long with no progress, or this long after a majority answered.
+pub const SEARCH_PATIENCE: Duration = secs(30);
 /// An event this much older than now is no news. Senders seal afresh long before.
 pub const STALE_S: u64 = 120;
 /// How far back to look after a lost connection: an envelope's lifetime, and the error of two corrected clocks.
@@ -123,40 +68,8 @@ pub const RESUME_SLACK_S: u64 = 15;
 pub const UNCORRECTED_SLACK_S: u64 = 300;
 /// How much further back a restart reads for the sake of relays that were out of reach. They may be gone for good.
 pub const ABSENT_RELAYS: Duration = secs(3_600);
-/// Messages fetched after a lost connection. Beyond this the gap is reported, and left to history.
-pub const RESUME_EVENTS: usize = 100_000;
-/// Control events asked of each relay on connecting, and by each probe. Older ones are found through their parents.
-pub const NEWEST_CONTROL: (usize, usize) = (32, 2);
-/// Ranks whose newest control events are asked for apart. Any more share the last of these questions.
-pub const BENCHES: usize = 8;
-/// Announcements set aside while the primary has its chance: what seven relays say in the longest wait.
-pub const GRACED_IDS: usize = 150_000;
-/// Announced events waiting to be fetched, from one relay.
-pub const WANTS_PER_RELAY: usize = 30_000;
-/// Ids remembered in each of so many generations, for chat and for the rest. A forgotten one costs a download, so those of
-/// chat outnumber `RESUME_EVENTS` and what comes in the minutes that a slow relay takes to list them. That is 3.5 MB.
-pub const SEEN: [(usize, usize); 2] = [(57_000, 6), (3_500, 2)];
-/// Older generations that are kept while a relay has yet to list what came in their time.
-pub const SEEN_AROUND_GAPS: usize = 3;
-/// The newest of those, which are looked for most: a second or two of busy chat.
-pub const SEEN_JUST_NOW: usize = 2_048;
-/// Large events in one fetch, so that a catch-up spreads over the relays.
-pub const BULK_FETCH: usize = 6;
-/// The least wait for a fetch before asking another relay, for small events and for large.
-pub const FETCH_PATIENCE: (Duration, Duration) = (ms(100), ms(1_000));
-/// For how long a relay that keeps serving is left a fetch: of the log, of keys or of anything live, and of the rest. Three
-/// liars in turn must leave time to adopt a rotation in 10 s.
-pub const FETCH_DEADLINE: (Duration, Duration) = (ms(800), secs(5));
-/// Messages of a backlog that are fetched at once: a quarter of a second of a phone's line.
-pub const BACKLOG_IN_FLIGHT: usize = 1_000;
-/// A client that is this late in noticing a relay's silence reads on for as long again, before it asks elsewhere.
-pub const LAST_LOOK: Duration = ms(30);
 /// One that is this late for its own timer has not been running, and cannot tell which relays were slow meanwhile.
 pub const ABSENCE: Duration = ms(250);
-/// How long a search waits for the other relays once a majority has answered: if they are silent, and at most.
-pub const STRAGGLERS: (Duration, Duration) = (ms(1_000), secs(30));
-/// How long it waits for them after the first has answered, majority or not.
-pub const LONGEST_SEARCH: Duration = secs(60);
 
 // Sending.
 
@@ -168,8 +81,6 @@ pub const FRESH: Duration = secs(8);
 pub const SLOWER_RELAYS_WAIT: Duration = secs(2);
 /// A client that may send probes a relay that it has not heard from in this long.
 pub const REFRESH: Duration = secs(5);
-/// One that has not answered for this long is about to stop counting, so no other is spared on its account.
-pub const STEADY: Duration = secs(7);
 /// How long after typing or sending a client keeps itself ready to send.
 pub const ATTENTIVE: Duration = secs(60);
 /// An envelope of chat goes out within this time or is sealed afresh, so that its date says when it arrived.
@@ -185,11 +96,6 @@ pub const CONTROL_RETRY: Duration = secs(20);
 /// Times that a saved message is sealed again for relays that are talking to us but do not take it. Attempts that fail
 /// because relays went out of reach are not counted.
 pub const RESEALS_AFTER_SAVED: u32 = 3;
-/// Events and bytes awaiting one relay's acknowledgement.
-pub const WINDOW: (usize, usize) = (256, 1 << 20);
-/// With this many bytes awaiting it, a relay is sent no copies. Whatever comes next queues behind them, and with three liars to
-/// refill that is 0.15 s of a home connection. One relay 50 ms away can still have all of that connection.
-pub const LEISURE_BYTES: usize = 128 << 10;
 /// Unsaved messages.
 pub const OUTBOX: usize = 100_000;
 /// Messages on their way at once, at most. More would outlive their envelopes in a queue.
@@ -198,10 +104,7 @@ pub const OUTBOX_IN_FLIGHT: usize = 256;
 // The control log.
 
 /// How long a missing parent has to arrive by itself.
-pub const GAP_GRACE: Duration = ms(60);
-/// How many times that doubles while gaps keep needing searches, and how long a quiet spell sets it back. At its
-/// longest a ban still silences within a second.
-pub const GAP_BACKOFF: (u32, Duration) = (3, secs(10));
+pub const GAP_GRACE: Duration = ms(120);
 /// Further levels of a gap that a client which was caught up asks one relay for, before it asks them all.
 pub const GLANCES: u32 = 3;
 /// Buckets of loose events that it then asks for first. Each costs every relay a look-up.
@@ -229,8 +132,6 @@ pub const PIECES: (usize, Duration) = (6 << 20, secs(30));
 /// The newest bytes of it are kept for good, since cohorts may be dealt long before their rotation: those of some 2,500
 /// comings and goings among 40,000 members. Any that are gone by then cost a round trip.
 pub const PIECES_KEPT: usize = 96 << 10;
-/// A relay that lacks more pieces than this is passed over for the next, so many times, before all are asked to list them.
-pub const PIECE_DETOURS: (usize, usize) = (8, PROMPT_RELAYS);
 /// Earlier epochs opened at once, so that their pieces fit.
 pub const EPOCHS_AT_ONCE: usize = 64;
 /// Losing epochs that a member opens at a time to learn their addresses, and void ones that it opens at all.
@@ -263,16 +164,12 @@ pub const HISTORY_TRIES: u32 = 4;
 pub const HISTORY_KEY_WAIT: Duration = secs(5);
 /// How long it waits for a gap in the log that is still being closed.
 pub const HISTORY_LOG_WAIT: Duration = secs(30);
-/// Mentions fetched on starting, and how often we note that we have heard them all.
-pub const MENTIONS: (usize, Duration) = (500, secs(300));
-/// How long the last addresses are still followed after a rotation moves to new ones.
-pub const OLD_ADDRESSES: Duration = secs(30);
-/// How many of them are listened at together, so that quick rotations cannot swell a subscription. The rest are searched.
-pub const OLD_ADDRESSES_LISTENED: usize = 8;
 /// The time between looks for activity in channels that are not followed.
 pub const UNREAD_EVERY: Duration = secs(10);
+/// Former addresses of a channel that such a look includes.
+pub const UNREAD_FORMER_ADDRESSES: usize = 8;
 /// Events in each answer of such a look.
-pub const UNREAD_SAMPLE: usize = 32;
+pub const UNREAD_SAMPLE: u32 = 32;
 /// Posts remembered for slow mode.
 pub const SLOW_MODE_POSTS: usize = 20_000;
 
@@ -306,6 +203,8 @@ pub const COMPLAINTS: (usize, usize) = (16, 128);
 pub const HANDOVER: usize = 400;
 /// How much of a member's allowance a request for keys uses up, and each epoch in it.
 pub const KEY_REQUEST: (Duration, Duration) = (secs(1), ms(20));
+/// How long a steward keeps a request for keys that it cannot answer yet.
+pub const KEY_REQUEST_KEPT: Duration = secs(10);
 /// How much of it may be used at once: enough to ask for a full list of epochs as often as a client does.
 pub const KEY_REQUEST_BURST: Duration = secs(60);
 /// Removals that follow one another share a rotation in this time. It leaves 7 s of the 45 in which they should be locked
@@ -321,8 +220,9 @@ pub const ROTATION_GATHER: Duration = ms(150);
 pub const LEAVE_ROTATION: Duration = secs(600);
 /// The time between batches of admissions, and of leaves. Every batch goes to every member.
 pub const DESK_BATCH: (Duration, Duration) = (ms(1_500), secs(8));
-/// How far back a steward reads the desk, in seconds and requests. Those who wait longer ask again.
-pub const DESK_BACKLOG: (u64, usize) = (7 * 24 * 3600, 2_000);
+/// How far back a steward reads requests, in time and in number. Those who wait longer ask again.
+pub const REQUESTS_KEPT: Duration = secs(7 * 24 * 3600);
+pub const REQUESTS_BACKLOG: u32 = 2_000;
 /// Requests that a steward keeps.
 pub const DESK_REQUESTS: usize = 20_000;
 /// How long a rotation waits for the last epoch's cohorts before building without them.
@@ -346,9 +246,12 @@ pub const PACK_AT: (usize, usize) = (128, 40_000);
 pub const MERGE_AFTER: Duration = secs(5);
 /// The usual and the longest time between checks that a relay holds the log.
 pub const AUDIT: (Duration, Duration) = (secs(15), secs(600));
-/// How long a copy may wait for its relay before the refill is given up: usually, and while a refill that the
-/// member asked for cannot succeed without that relay, which may take under an event a second.
-pub const COPY_LIFETIME: (Duration, Duration) = (secs(60), secs(3_600));
+/// How long a copy may wait for its relay before the refill is given up.
+pub const COPY_LIFETIME: Duration = secs(60);
+/// The same while a refill that the member asked for cannot succeed without that relay, which may take under an event a second.
+pub const REQUESTED_COPY_LIFETIME: Duration = secs(3_600);
+/// The least time before a member offers the rotation again to a relay that still lacks it.
+pub const PASS_ON_AGAIN: Duration = ms(2_500);
 /// Copied events awaiting the acknowledgement of a relay that is being refilled.
 pub const REFILL_WINDOW: usize = 1_000;
 
@@ -374,4 +277,4 @@ pub const LONGEST_ROTATION_CHECK: Duration = secs(600);
 /// Stretches the members' random delays before that check, so that about twenty ask each second in any community.
 pub const ROTATION_CHECK_SPREAD: u32 = 10;
 /// The newest events copied to a relay that has the start of the log and not its end.
-pub const REFILL_BEHIND: usize = 2_000;
+pub const REFILL_BEHIND: u32 = 2_000;

@@ -12,7 +12,6 @@ use folkmoot_protocol::wire::NostrId;
 use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::Lane;
 use crate::shared::once;
 use crate::{Event, Output, Shared, Write, rules};
 
@@ -201,10 +200,7 @@ impl Log {
         // changes. That recovers the events of signers whose grants we have yet to see.
         self.junk = JUNK;
         if signers.iter().any(|&signer| rules::is_staff(&core.authority, signer)) {
-            core.net.forget(Lane::Control);
-            core.net.vet_again();
-            // The regular probes fetch them. Probing at once could drop and fetch them in a tight loop.
-            core.net.attend(&core.io);
+            core.net.reread_control();
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec_enum;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::SecretKey;
@@ -195,7 +196,7 @@ fn show_newest(core: &mut Core) {
         .collect();
     for event in &newest {
         let envelope = core.anonymously(|publisher, rng| publisher.control_quietly(event, rng));
-        core.post(envelope);
+        core.post(Priority::Control, envelope);
     }
     core.ask(Ask::Stuck { events: newest.iter().map(|event| event.id()).collect() });
 }

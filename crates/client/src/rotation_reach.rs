@@ -11,7 +11,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use crate::audit::look_for;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Links, SearchId};
+use crate::net::{RelaySet, SearchId};
 use crate::{Reach, rules};
 
 #[derive(Debug, Clone, Copy)]
@@ -26,9 +26,9 @@ struct Tracked {
     rotation: EventId,
     learned_at: Duration,
     /// The relays that have listed it when asked.
-    shown: Links,
+    shown: RelaySet,
     /// The relays that have acknowledged our copy. Each either holds it or is a liar.
-    acknowledged: Links,
+    acknowledged: RelaySet,
     check: Check,
     checks: u32,
 }
@@ -37,9 +37,9 @@ struct Tracked {
 pub struct RotationReach(BTreeMap<Scope, Tracked>);
 
 impl RotationReach {
-    pub fn note_shown(&mut self, rotation: EventId, relays: Links) {
+    pub fn note_shown(&mut self, rotation: EventId, relays: RelaySet) {
         for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
-            tracked.shown = tracked.shown.with(relays);
+            tracked.shown = tracked.shown | relays;
         }
     }
 
@@ -47,18 +47,18 @@ impl RotationReach {
     pub fn status(&self, core: &Core) -> BTreeMap<Scope, Reach> {
         let reach = |(&scope, tracked): (&Scope, &Tracked)| {
             let is_current = core.authority.epoch(scope) == Some(tracked.rotation);
-            let holders = tracked.shown.with(tracked.acknowledged).count();
+            let holders = (tracked.shown | tracked.acknowledged).len();
             (scope, Reach::new(if is_current { holders } else { 0 }, core.net.count(), core.quorum))
         };
         self.0.iter().map(reach).collect()
     }
 
     /// Gives the rotations to pass on, each with the relays that lack it.
-    pub fn drive(&mut self, core: &mut Core) -> Vec<(EventId, Links)> {
+    pub fn drive(&mut self, core: &mut Core) -> Vec<(EventId, RelaySet)> {
         self.follow_epochs(core);
-        for (rotation, relay) in std::mem::take(&mut core.net.rotation_acks) {
+        for (rotation, relay) in core.net.take_rotation_acks() {
             for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
-                tracked.acknowledged.add(relay);
+                tracked.acknowledged.insert(relay);
             }
         }
         self.0.iter_mut().filter_map(|(&scope, tracked)| tracked.drive(core, scope)).collect()
@@ -85,7 +85,7 @@ impl RotationReach {
                 true => Check::Due(core.io.now + first_wait(core)),
                 false => Check::Finished,
             };
-            let (learned_at, none) = (core.io.now, Links::default());
+            let (learned_at, none) = (core.io.now, RelaySet::default());
             let tracked =
                 Tracked { rotation, learned_at, shown: none, acknowledged: none, check, checks: 0 };
             self.0.insert(scope, tracked);
@@ -94,13 +94,16 @@ impl RotationReach {
 }
 
 impl Tracked {
-    fn drive(&mut self, core: &mut Core, scope: Scope) -> Option<(EventId, Links)> {
+    fn drive(&mut self, core: &mut Core, scope: Scope) -> Option<(EventId, RelaySet)> {
         match self.check {
             Check::Due(time) if core.io.due(time) => {
                 // A new connection is already being asked for the community's rotation.
-                let asked =
-                    if scope == Scope::Community { core.net.unproven() } else { Links::default() };
-                let doubtful = core.net.open().without(self.shown).without(asked);
+                let asked = if scope == Scope::Community {
+                    core.net.unproven()
+                } else {
+                    RelaySet::default()
+                };
+                let doubtful = core.net.open() - self.shown - asked;
                 self.check = match doubtful.is_empty() {
                     true => self.next_check(core),
                     false => Check::Asking(look_for(core, self.rotation, doubtful)),
@@ -109,9 +112,9 @@ impl Tracked {
             }
             Check::Asking(search) => {
                 let found = core.net.finished(search)?;
-                self.shown = self.shown.with(found.holders);
+                self.shown = self.shown | found.holders;
                 self.check = self.next_check(core);
-                let lacking = found.answered.without(found.holders);
+                let lacking = found.answered - found.holders;
                 let is_overdue = found.began >= self.learned_at + ROTATION_ARRIVES;
                 is_overdue.then_some((self.rotation, lacking))
             }
@@ -120,7 +123,7 @@ impl Tracked {
     }
 
     fn next_check(&mut self, core: &mut Core) -> Check {
-        if self.shown.count() == core.net.count() {
+        if self.shown.len() == core.net.count() {
             return Check::Finished;
         }
         self.checks += 1;

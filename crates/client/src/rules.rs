@@ -7,7 +7,7 @@ use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use folkmoot_protocol::message::{Body, Content};
 
-use crate::limits::{BENCHES, FILTER_AUTHORS};
+use crate::limits::{FILTER_AUTHORS, RANK_TIERS};
 use crate::{Hidden, Refusal};
 
 pub fn number(authority: &Authority, field: Field) -> u64 {
@@ -141,7 +141,7 @@ pub fn was_kicked(authority: &Authority, member: MemberKey) -> bool {
 pub fn benches(authority: &Authority) -> Vec<Vec<MemberKey>> {
     let mut benches: Vec<Vec<MemberKey>> = Vec::new();
     for rank in authority.staff().chunk_by(|a, b| a.1 == b.1) {
-        if benches.len() < BENCHES {
+        if benches.len() < RANK_TIERS.into() {
             benches.push(Vec::new());
         }
         if let Some(bench) = benches.last_mut() {

@@ -1,19 +1,18 @@
 //! Work that many clients of one community would all do alike, done once.
 
 use std::hash::{BuildHasher, Hash};
-use std::sync::{Arc, OnceLock, RwLock};
+use std::sync::{Arc, RwLock};
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::crypto::Signature;
 use folkmoot_protocol::ids::EventId;
-use folkmoot_protocol::message::{KeyRef, Message};
-use folkmoot_protocol::wire::{EnvelopeError, NostrId, Received};
+use folkmoot_protocol::message::Message;
+use folkmoot_protocol::wire::NostrId;
 
 use crate::cargo::Cargo;
 use crate::io::Recent;
 use crate::log::Step;
-use crate::net::Lane;
 
 const SHARDS: usize = 256;
 
@@ -24,28 +23,19 @@ type Folded = (Arc<Authority>, Arc<Step>);
 #[derive(Debug, Clone)]
 pub struct Shared {
     common: Arc<Memos>,
-    /// The newest envelopes of chat.
-    chat: Arc<Memo<NostrId, Arc<Parsed>>>,
+    /// The newest messages.
+    chat: Arc<Memo<NostrId, Option<Arc<Message>>>>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Memos {
-    parcels: Memo<NostrId, Arc<Parsed>>,
+    pub parcels: Memo<NostrId, Option<Arc<Cargo>>>,
     pub verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
     /// What an envelope does to a fold that holds certain events.
     pub steps: Memo<([u8; 32], NostrId), Folded>,
     /// The same for packs, which every newcomer needs again, and which single events would soon crowd out.
     pub packs: Memo<([u8; 32], NostrId), Folded>,
-    pub messages: Memo<NostrId, Option<Arc<Message>>>,
-}
-
-/// An event from a relay, with whatever has been made of it so far.
-#[derive(Debug)]
-pub(crate) struct Parsed {
-    pub event: Received,
-    pub cargo: Once<Option<Arc<Cargo>>>,
-    pub key: Once<Option<KeyRef>>,
-    pub message: Once<Option<Arc<Message>>>,
+    messages: Memo<NostrId, Option<Arc<Message>>>,
 }
 
 impl Default for Shared {
@@ -102,19 +92,6 @@ impl<K: Eq + Hash, V: Clone> Memo<K, V> {
     }
 }
 
-/// The same for a single result.
-#[derive(Debug)]
-pub(crate) struct Once<T>(OnceLock<T>);
-
-impl<T> Once<T> {
-    pub fn get_or(&self, work: impl FnOnce() -> T) -> &T {
-        self.0.get().unwrap_or_else(|| {
-            let value = work();
-            self.0.get_or_init(|| value)
-        })
-    }
-}
-
 /// Does `work`, unless another client that shares with this one has done it.
 pub(crate) fn once<K: Eq + Hash, V: Clone>(
     shared: &Option<Shared>,
@@ -126,25 +103,15 @@ pub(crate) fn once<K: Eq + Hash, V: Clone>(
     memo.get(&key).unwrap_or_else(|| memo.offer(key, work()))
 }
 
-/// Parses an event that claims to be `id`, unless another client has been sent the very same bytes.
-pub(crate) fn parse(
+/// Opens a chat envelope, unless another client on this thread, or failing that on any, has done so.
+pub(crate) fn message(
     shared: &Option<Shared>,
-    lane: Lane,
-    (id, json): (Option<NostrId>, &str),
-) -> Result<Arc<Parsed>, EnvelopeError> {
-    let memo = shared.as_ref().and_then(|shared| match lane {
-        Lane::Chat | Lane::History => Some(&*shared.chat),
-        Lane::Control | Lane::Desk | Lane::Bulk => Some(&shared.common.parcels),
-        Lane::Unread | Lane::Copy => None,
-    });
-    // Copies with one id may still differ in their signatures.
-    let is_same = |known: &Arc<Parsed>| known.event.json() == json;
-    if let Some(known) = memo.zip(id).and_then(|(memo, id)| memo.get(&id)).filter(is_same) {
-        return Ok(known);
-    }
-    let (cargo, key, message) =
-        (Once(OnceLock::new()), Once(OnceLock::new()), Once(OnceLock::new()));
-    let parsed = Arc::new(Parsed { event: Received::parse(json)?, cargo, key, message });
-    let first = memo.map(|memo| memo.offer(parsed.event.id, parsed.clone()));
-    Ok(first.filter(is_same).unwrap_or(parsed))
+    id: NostrId,
+    open: impl FnOnce() -> Option<Arc<Message>>,
+) -> Option<Arc<Message>> {
+    let Some(Shared { chat, .. }) = shared else { return open() };
+    chat.get(&id).unwrap_or_else(|| {
+        let common = once(shared, |memos| &memos.messages, id, open);
+        chat.offer(id, common.map(|message| Arc::new(Arc::unwrap_or_clone(message))))
+    })
 }

@@ -10,7 +10,7 @@ use folkmoot_protocol::ids::{ChannelId, CommunityId};
 use folkmoot_protocol::invite::{Address, check_relays};
 use folkmoot_protocol::keys::{self, Keyring};
 use folkmoot_protocol::request::Door;
-use folkmoot_protocol::wire::{ControlKey, Place};
+use folkmoot_protocol::wire::ControlKey;
 
 use crate::chat::Reader;
 use crate::core::{Core, News};
@@ -159,7 +159,7 @@ impl Client {
     }
 
     fn new(mut io: Io, setup: Setup, address: Address, authority: Arc<Authority>) -> Self {
-        let mut net = Net::new(address.control.address(Place::Control), setup.shared.clone());
+        let mut net = Net::new(&address.control, &mut io);
         net.set_relays(&address.relays, &mut io);
         let mut core = Core {
             quorum: net.majority(),
@@ -198,8 +198,9 @@ impl Client {
             audit: Default::default(),
             tasks: 0,
             last_written_ms: 0,
-            listening: None,
-            seated: None,
+            key_scopes: None,
+            flooded_staff: None,
+            staff_version: None,
             reported: None,
         };
         client.set_name(&setup.name);

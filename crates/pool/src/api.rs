@@ -22,13 +22,13 @@ pub struct Connection(pub u64);
 
 /// What a relay says about itself (NIP-11). The default suits one that says nothing.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct RelayInfo {
+pub struct Features {
     pub feeds: bool,
     /// The most events that it returns for one NIP-01 filter.
     pub max_limit: Option<usize>,
 }
 
-impl RelayInfo {
+impl Features {
     /// Reads a NIP-11 document, ignoring whatever is missing or malformed.
     pub fn from_nip11(json: &str) -> Self {
         let document: serde_json::Value = serde_json::from_str(json).unwrap_or_default();
@@ -48,12 +48,22 @@ pub enum Frame {
     Binary(Vec<u8>),
 }
 
+impl Frame {
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Text(text) => text.len(),
+            Self::Binary(message) => message.len(),
+        }
+    }
+}
+
 /// Something to do with a socket.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Output {
     /// Answer with `handle_connected` or `handle_disconnected`. The pool does the timing out and the backing off.
     Connect {
         connection: Connection,
+        relay: RelayId,
         url: String,
     },
     /// Needs no answer.

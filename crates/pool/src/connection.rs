@@ -10,7 +10,7 @@ use folkmoot_feeds::{Priority, Request, ShortId};
 use crate::context::Context;
 use crate::stock::Stock;
 use crate::stream::{Page, Queue};
-use crate::{Connection, Frame, Output, QueryId, RelayInfo, Source, StreamId};
+use crate::{Connection, Features, Frame, Output, QueryId, Source, StreamId};
 
 /// What a request was for.
 #[derive(Debug)]
@@ -65,7 +65,7 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(connection: Connection, info: RelayInfo) -> Self {
+    pub fn new(connection: Connection, info: Features) -> Self {
         Self {
             connection,
             stock: (!info.feeds).then(|| Stock::new(connection, info.max_limit)),

@@ -25,7 +25,7 @@ mod stream;
 mod wants;
 
 pub use api::{
-    Connection, Delivery, Event, Frame, Now, Output, Receipt, RelayInfo, RelayStatus, Source,
+    Connection, Delivery, Event, Features, Frame, Now, Output, Receipt, RelayStatus, Source,
 };
 pub use budget::{Allowance, Backoff};
 pub use config::Config;

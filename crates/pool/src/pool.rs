@@ -17,8 +17,8 @@ use crate::query::Running;
 use crate::relay::{Reading, Relay};
 use crate::stream::{Subscription, covers};
 use crate::{
-    Bookmark, Config, Connection, Depth, Event, Now, Output, Query, QueryId, QueryStatus, Receipt,
-    RelayId, RelayInfo, RelaySet, RelayStatus, Source, Stream, StreamId,
+    Bookmark, Config, Connection, Depth, Event, Features, Now, Output, Query, QueryId, QueryStatus,
+    Receipt, RelayId, RelaySet, RelayStatus, Source, Stream, StreamId,
 };
 
 /// The caller asked for something that no relay would serve.
@@ -239,9 +239,9 @@ impl Pool {
         Ok(id)
     }
 
-    /// Sends no more copies. The answers to those already sent are still reported.
-    pub fn withdraw(&mut self, id: &NostrId) {
-        for relay in self.relays.values_mut() {
+    /// Sends `relays` no more copies. The answers to those already sent are still reported.
+    pub fn withdraw(&mut self, id: &NostrId, relays: RelaySet) {
+        for (_, relay) in self.relays.iter_mut().filter(|(id, _)| relays.contains(**id)) {
             relay.publisher.withdraw(id);
         }
     }
@@ -323,7 +323,7 @@ impl Pool {
         }
     }
 
-    pub fn handle_connected(&mut self, now: Now, connection: Connection, info: RelayInfo) {
+    pub fn handle_connected(&mut self, now: Now, connection: Connection, info: Features) {
         self.with(now, connection, |relay, _, context| relay.connected(info, context));
     }
 

@@ -6,7 +6,7 @@ use rand::CryptoRng;
 
 use crate::authority::Authority;
 use crate::codec::Codec;
-use crate::control::{ControlEvent, Unverified};
+use crate::control::{Action, ControlEvent, Unverified};
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::{MemberKey, Scope};
 use crate::keys::{Piece, PieceName, Prefix};
@@ -37,6 +37,8 @@ impl Publisher<'_> {
     pub fn control(&self, event: &Unverified, offset: u64, rng: &mut impl CryptoRng) -> Envelope {
         let places =
             [Place::Control, Place::Event(event.id()), Place::Loose(offset / OFFSET_BUCKET_BYTES)];
+        let rotation = matches!(event.action(), Action::Rotate { .. }).then_some(Place::Rotations);
+        let places: Vec<_> = places.into_iter().chain(rotation).collect();
         self.parcel(&Parcel::Control(Box::new(event.clone())), &places, rng)
     }
 

@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::{fmt, io};
 
-use folkmoot_client::RelayInfo;
+use folkmoot_client::{Frame, RelayInfo};
 use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -183,15 +183,16 @@ impl Conversation {
     ) -> Result<(), String> {
         let mut notice = None;
         let exchange = async {
-            self.0.send(frame)?;
+            self.0.send(Frame::Text(frame))?;
             poll_fn(|cx| self.0.poll_flush(cx)).await?;
             loop {
-                let frame = poll_fn(|cx| self.0.poll_frame(cx)).await?;
-                if let Some(outcome) = FromRelay::parse(&frame).and_then(&mut settles) {
+                let inbound = poll_fn(|cx| self.0.poll_frame(cx)).await?;
+                let frame = inbound.text().unwrap_or_default();
+                if let Some(outcome) = FromRelay::parse(frame).and_then(&mut settles) {
                     return io::Result::Ok(outcome);
                 }
                 // Some relays explain a refusal only in a notice.
-                if let Ok(("NOTICE", text)) = serde_json::from_str::<(&str, String)>(&frame) {
+                if let Ok(("NOTICE", text)) = serde_json::from_str::<(&str, String)>(frame) {
                     notice = Some(quote(&text));
                 }
                 // A relay that floods us must not keep the timeout from being noticed.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use folkmoot_pool::{Connection, Features, Frame};
 use folkmoot_protocol::control::ControlEvent;
 
 use super::Event;
@@ -16,17 +17,10 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
-/// One attempt to connect to a relay. Never reused, so late news of an old connection does no harm.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Connection(pub u64);
-
-/// What a relay says about itself (NIP-11). The default suits one that says nothing.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+/// What a relay says about itself. The default suits one that says nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct RelayInfo {
-    pub max_limit: Option<usize>,
-    pub max_subscriptions: Option<usize>,
-    /// The most short ids in one answer, if the relay has the `have` extension.
-    pub max_have_limit: Option<usize>,
+    pub features: Features,
     /// The relay's clock at the moment of `handle_connected`, from an HTTP `Date` header.
     pub unix_ms: Option<u64>,
 }
@@ -34,19 +28,7 @@ pub struct RelayInfo {
 impl RelayInfo {
     /// Reads a NIP-11 document, ignoring whatever is missing or malformed.
     pub fn from_nip11(json: &str) -> Self {
-        let document: serde_json::Value = serde_json::from_str(json).unwrap_or_default();
-        let limit = |name: &str| {
-            document["limitation"][name].as_u64().and_then(|n| usize::try_from(n).ok())
-        };
-        let have = document["supported_extensions"]
-            .as_array()
-            .is_some_and(|all| all.iter().any(|name| name == "have"));
-        Self {
-            max_limit: limit("max_limit"),
-            max_subscriptions: limit("max_subscriptions"),
-            max_have_limit: limit("max_have_limit").filter(|_| have),
-            unix_ms: None,
-        }
+        Self { features: Features::from_nip11(json), unix_ms: None }
     }
 }
 
@@ -60,10 +42,9 @@ pub enum Output {
     },
     /// Needs no answer.
     Disconnect(Connection),
-    /// A text frame.
     Send {
         connection: Connection,
-        frame: Arc<str>,
+        frame: Frame,
     },
     /// To be committed in order. Frames need not wait for it.
     Store(Write),

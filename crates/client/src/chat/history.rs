@@ -10,7 +10,7 @@ use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
-use crate::net::{Found, Lane, Links, Search, SearchId};
+use crate::net::{Found, Purpose, RelaySet, Search, SearchId};
 use crate::{Event, Outcome, Refusal, Task};
 
 #[derive(Debug)]
@@ -84,7 +84,6 @@ impl History {
         });
         if !self.pages.iter().any(Page::has_begun) {
             reader.drop_history();
-            core.net.forget(Lane::History);
         }
     }
 }
@@ -98,7 +97,7 @@ impl Page {
         // It may be on the very relay that was last out of reach.
         core.net.summon_absent(&core.io);
         let search =
-            Search::new(Lane::History, self.tags.clone()).until(self.until).newest(self.count);
+            Search::new(Purpose::History, self.tags.clone()).until(self.until).page(self.count);
         self.stage = Stage::Searching(core.net.search(search, &core.io));
         self.tries += 1;
     }
@@ -116,8 +115,8 @@ impl Page {
                 Err(refusal) => return Some(Err(refusal)),
             };
             self.woken = core.net.interrupted(&core.io).unwrap_or_default();
-            if core.net.read_since(self.woken).count() < core.net.majority() {
-                core.net.probe_all();
+            if core.net.read_since(self.woken).len() < core.net.majority() {
+                core.net.sync(&core.io);
             }
             self.search(core);
         }
@@ -139,10 +138,10 @@ impl Page {
         // A rotation that we slept through may have moved the channel, and every relay would say that nothing is here.
         let heard = core.net.read_since(self.woken);
         let has_gap = !catch_up.held_up_by.is_empty();
-        let mut unheard = match heard.count() < core.net.majority() {
-            _ if has_gap => Links::ALL,
-            true => found.answered.without(heard),
-            false => Links::default(),
+        let mut unheard = match heard.len() < core.net.majority() {
+            _ if has_gap => RelaySet::ALL,
+            true => found.answered - heard,
+            false => RelaySet::default(),
         };
         let patience =
             if has_gap && !catch_up.stalled { HISTORY_LOG_WAIT } else { HISTORY_KEY_WAIT };
@@ -157,7 +156,7 @@ impl Page {
                 self.search(core);
                 return None;
             }
-            unheard = Links::ALL;
+            unheard = RelaySet::ALL;
         }
         Some(Ok(self.outcome(core, reader, (found, unheard), now_locked)))
     }
@@ -166,19 +165,19 @@ impl Page {
         &self,
         core: &Core,
         reader: &Reader,
-        (found, unheard): (Found, Links),
+        (found, unheard): (Found, RelaySet),
         locked: usize,
     ) -> Outcome {
         // A minority may be all that holds the rest, or may be lying to keep us paging. It must have had something to show.
         let next = found.next.filter(|&next| {
             let end = (self.channel, self.until.unwrap_or(u64::MAX));
             let newest = reader.history_seconds.range(..=end).next_back();
-            found.continuing.count() >= found.answered.without(found.continuing).count()
+            found.continuing.len() >= (found.answered - found.continuing).len()
                 || newest.is_some_and(|&newest| newest > (self.channel, next))
         });
         let believed =
-            if next.is_some() { found.answered } else { found.answered.without(found.continuing) };
-        let unanswered = core.net.count().saturating_sub(believed.without(unheard).count());
+            if next.is_some() { found.answered } else { found.answered - found.continuing };
+        let unanswered = core.net.count().saturating_sub((believed - unheard).len());
         // Without the key of an epoch that counts, we cannot even tell where its messages are.
         let scope = self.channel.scope();
         let keyless = core.scopes.contains(&scope)

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
@@ -16,7 +17,6 @@ use super::Following;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
-use crate::net::Lane;
 use crate::record::Key;
 use crate::{Arrival, Event, Hold, Progress, Refusal, rules};
 
@@ -333,7 +333,7 @@ impl Outbox {
             }
             // The first three to acknowledge may all be liars, so a message is let go only at a majority. Fewer will do
             // only where the community has chosen to talk with fewer in reach, and no more are.
-            let reach = core.net.open().count().max(core.quorum).min(core.net.majority());
+            let reach = core.net.open().len().max(core.quorum).min(core.net.majority());
             if saved
                 && (flight.prompt_acks >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED)
             {
@@ -350,7 +350,7 @@ impl Outbox {
                 }
             } else {
                 core.net.withdraw(&flight.envelope);
-                let had_its_chance = core.net.heard_after(flight.sealed).count() >= reach;
+                let had_its_chance = core.net.read_since(flight.sealed).len() >= reach;
                 flight.intent.reseals += u32::from(saved && had_its_chance);
                 flight.intent.timeouts += u32::from(expired && !saved);
                 again.push(flight.intent);
@@ -421,7 +421,7 @@ impl Outbox {
             date: sealing.sent_ms / 1000,
         };
         let envelope = publisher.message(&intent.content, &sealed, address);
-        let envelope = core.net.publish(Lane::Chat, envelope, &core.io);
+        let envelope = core.net.publish(Priority::Chat, envelope);
 
         if rules::slow_mode(&core.authority, &intent.content, core.io.unix_s()).is_some() {
             self.last_posts.insert(intent.content.channel, (intent.id, sealing.sent_ms));

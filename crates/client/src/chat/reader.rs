@@ -17,8 +17,8 @@ use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::io::Map;
 use crate::limits::*;
-use crate::net::{Incoming, Lane, Links};
-use crate::shared::{Parsed, once};
+use crate::net::{Incoming, Purpose, Topic};
+use crate::shared;
 use crate::{Arrival, Event, Hidden, rules};
 
 /// How a message reached us.
@@ -64,7 +64,7 @@ pub struct Reader {
     /// The date of the oldest envelope under each key that there was no room for, to fetch them again once we can, and
     /// how many bytes they came to.
     dropped: BTreeMap<(EpochRef, Option<EpochRef>), (u64, usize)>,
-    /// Which they were, unless they were too many to list. Forgetting all that we have had would fetch that again too.
+    /// Which they were. Any beyond this list are too old for the pool to remember.
     dropped_ids: Vec<ShortId>,
     /// Whether anything has happened that could open one of them.
     retry: bool,
@@ -111,23 +111,18 @@ impl Reader {
 
     pub fn receive(&mut self, core: &mut Core, catch_up: &mut CatchUp, incoming: &Incoming) {
         let way = match incoming {
-            Incoming { lane: Lane::History, .. } => Way::History,
+            Incoming { purpose: Purpose::History, .. } => Way::History,
             Incoming { live: true, .. } => Way::Live,
             Incoming { live: false, .. } => Way::Backlog,
         };
-        let Parsed { event, key, message, .. } = &*incoming.parsed;
-        let &Some(key) = key.get_or(|| KeyRef::of(&event.content, &core.address.control).ok())
-        else {
+        let event = &incoming.event;
+        let Ok(key) = KeyRef::of(&event.content, &core.address.control) else {
             return self.junk += 1;
         };
         // Until we have read the log, we cannot tell who has been silenced.
         if core.informed && (self.keys.contains_key(&key) || self.find_key(core, key).is_ok()) {
-            let opened = message.get_or(|| {
-                let opened = self.open(core, key, event.id, &event.content)?;
-                // Other threads use that one too (`Shared::for_one_thread`).
-                Some(Arc::new(Arc::unwrap_or_clone(opened)))
-            });
-            return self.take(core, catch_up, opened.clone(), way);
+            let opened = self.open(core, key, event.id, &event.content);
+            return self.take(core, catch_up, opened, way);
         }
         let envelope = Locked {
             id: event.id,
@@ -172,7 +167,7 @@ impl Reader {
             // A backlog comes after what is live, so the first need not be the oldest.
             let chat = envelopes.iter().filter(|envelope| envelope.way != Way::History);
             let oldest = chat.clone().map(|envelope| envelope.date).min();
-            let room = RESUME_EVENTS - self.dropped_ids.len();
+            let room = CHAT_BACKLOG as usize - self.dropped_ids.len();
             self.dropped_ids.extend(chat.take(room).map(|envelope| envelope.id.short()));
             // A key that names no rotation may only be one that we are late to hear of.
             if let Some((key, oldest)) = victim.zip(oldest) {
@@ -216,7 +211,7 @@ impl Reader {
             // Under any other key, those outside a private channel could post in it.
             (message.content.channel.scope() == *scope).then(|| Arc::new(message))
         };
-        once(&core.shared, |memos| &memos.messages, id, open)
+        shared::message(&core.shared, id, open)
     }
 
     fn take(
@@ -326,7 +321,7 @@ impl Reader {
         // The primary may be keeping a rotation from us, and the others are in no hurry to announce it.
         if self.unknown_key.0.is_some_and(|due| core.io.due(due)) {
             self.unknown_key = (None, self.unknown_key.1 + 2);
-            core.net.probe_all();
+            core.net.sync(&core.io);
         }
         if core.news.revised {
             let counts = |held: &Held, removal: &EventId| {
@@ -373,16 +368,7 @@ impl Reader {
         for ((community, channel), (date, _)) in self.dropped.clone() {
             if self.find_key(core, KeyRef { community, channel }).is_ok() {
                 self.dropped.remove(&(community, channel));
-                match std::mem::take(&mut self.dropped_ids) {
-                    ids if ids.len() < RESUME_EVENTS => core.net.forget_these(Lane::Chat, &ids),
-                    _ => core.net.forget(Lane::Chat),
-                }
-                core.net.rewind(
-                    Lane::Chat,
-                    core.io.unix_s().saturating_sub(date),
-                    Links::ALL,
-                    &core.io,
-                );
+                core.net.redeliver(Topic::Chat, &std::mem::take(&mut self.dropped_ids), date);
             }
         }
         for (community, channel) in self.locked.keys().copied().collect::<Vec<_>>() {

@@ -14,7 +14,7 @@ use super::Following;
 use crate::Event;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Lane, Search, SearchId};
+use crate::net::{Purpose, Search, SearchId};
 
 #[derive(Debug, Default)]
 pub struct Unread {
@@ -56,7 +56,7 @@ impl Unread {
 
     /// The Unix second up to which an honest relay has been asked.
     fn looked_until(&self) -> u64 {
-        let looked = self.looks.front().filter(|_| self.looks.len() > PROMPT_RELAYS);
+        let looked = self.looks.front().filter(|_| self.looks.len() > LYING_RELAYS);
         looked.map_or(0, |date| date.saturating_sub(RESUME_SLACK_S))
     }
 
@@ -84,7 +84,7 @@ impl Unread {
             self.search = None;
             if self.open.is_empty() || self.open.len() == asked {
                 self.looks.push_back(core.io.unix_s());
-                self.looks.drain(..self.looks.len().saturating_sub(PROMPT_RELAYS + 1));
+                self.looks.drain(..self.looks.len().saturating_sub(LYING_RELAYS + 1));
                 (self.due, self.turn) = (core.io.now + UNREAD_EVERY, self.turn + 1);
                 core.io.wake_at(self.due);
                 return;
@@ -104,13 +104,12 @@ impl Unread {
             .min()
             .map_or(0, |ms| ms / 1000);
         let since = oldest_read.max(self.looked_until());
-        let search = Search::new(Lane::Unread, self.open.keys().copied().collect())
+        let search = Search::new(Purpose::Unread, self.open.keys().copied().collect())
             .since(since)
             .sample(UNREAD_SAMPLE);
-        core.net.forget(Lane::Unread);
-        let search = core
-            .net
-            .search(search.directly().on(core.net.best(self.turn).into_iter().collect()), &core.io);
+        let open = core.net.open();
+        let relay = open.iter().nth(self.turn % open.len().max(1));
+        let search = core.net.search(search.on(relay.into_iter().collect()), &core.io);
         self.search = Some((search, self.open.len()));
     }
 }
@@ -118,9 +117,9 @@ impl Unread {
 /// The newest address secrets that `scope` has moved on from, each with the Unix second until which it may have been used.
 fn left_addresses(core: &Core, scope: Scope) -> Vec<(Secret, u64)> {
     let all = core.keyring.addresses(&core.authority, scope);
-    let left = all.windows(2).rev().take(OLD_ADDRESSES_LISTENED).filter_map(|pair| {
+    let left = all.windows(2).rev().take(UNREAD_FORMER_ADDRESSES).filter_map(|pair| {
         let moved = core.authority.event(pair[1].0)?.at();
-        Some((pair[0].1.clone(), moved.saturating_add(OLD_ADDRESSES.as_secs())))
+        Some((pair[0].1.clone(), moved.saturating_add(FORMER_ADDRESS_WAIT.as_secs())))
     });
     left.collect()
 }

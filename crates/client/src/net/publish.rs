@@ -1,314 +1,303 @@
-//! Publishing: every envelope goes to every relay, as fast as each will take it.
+//! What we have published: who has acknowledged each envelope, and for how long it stays on offer.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use folkmoot_feeds::{self as feeds, Priority};
+use folkmoot_pool::{Pool, RelayId, RelaySet};
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{Envelope, NostrId};
+use tracing::warn;
 
-use super::link::Links;
-use super::{Lane, Net};
+use super::Net;
 use crate::io::Io;
 use crate::limits::*;
 
 #[derive(Debug)]
-pub struct Publication {
+struct Publication {
     envelope: Envelope,
-    /// The relays that have yet to take it.
-    targets: Links,
-    acks: Links,
-    refused: Links,
+    priority: Priority,
+    kind: Kind,
+    /// The relays that have yet to accept or reject it.
+    lacking: RelaySet,
+    acks: RelaySet,
     /// When to stop offering it. `None` while someone is waiting for its acknowledgements.
     expires: Option<Duration>,
-    purpose: Purpose,
-    /// The rotation in the envelope, if its acknowledgements are to be reported.
-    rotation: Option<EventId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    News,
-    /// News that some relays pass on without a word of answer.
-    Ephemeral,
+enum Kind {
+    Ordinary,
+    /// Its acknowledgements are reported, since they say how far a ban has taken effect.
+    Rotation(EventId),
     /// Part of a refill.
     Copy,
-    /// Saved already, and only offered to the relays that missed it.
-    Spare,
+    /// No more copies are sent, but those that have gone may still be acknowledged.
+    Halted,
 }
 
-impl Purpose {
-    /// Which of a link's queues it waits in. The second has the line only when nothing else wants it.
-    fn queue(self) -> usize {
-        usize::from(matches!(self, Self::Copy | Self::Spare))
+/// An envelope that a relay will never take.
+#[derive(Debug)]
+pub struct Rejection {
+    pub relay: RelayId,
+    pub envelope: Envelope,
+    pub was_copy: bool,
+}
+
+/// How a refill stands.
+#[derive(Debug, Default)]
+pub struct Copies {
+    /// During a refill that the member asked for, how many relays each copy must reach.
+    pub needed: Option<usize>,
+    /// The relays for which a copy has expired.
+    unfilled: RelaySet,
+    count: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Publications {
+    all: BTreeMap<feeds::NostrId, Publication>,
+    expiries: BTreeSet<(Duration, feeds::NostrId)>,
+    copies: Copies,
+    rejections: Vec<Rejection>,
+    rotation_acks: Vec<(EventId, RelayId)>,
+    /// When each relay last refused an envelope for now.
+    throttled: BTreeMap<RelayId, Duration>,
+}
+
+impl Publication {
+    fn offer(&self, pool: &mut Pool, relays: RelaySet) {
+        if let Err(error) = pool.publish(self.envelope.compact(), self.priority, relays) {
+            warn!(%error, "cannot publish an envelope");
+        }
+    }
+}
+
+impl Publications {
+    pub fn copies(&self) -> usize {
+        self.copies.count
+    }
+
+    fn remove(&mut self, id: &feeds::NostrId) -> Option<Publication> {
+        let publication = self.all.remove(id)?;
+        self.copies.count -= usize::from(publication.kind == Kind::Copy);
+        publication.expires.inspect(|&expires| {
+            self.expiries.remove(&(expires, *id));
+        });
+        Some(publication)
+    }
+
+    fn set_expiry(&mut self, id: feeds::NostrId, expires: Duration) {
+        let Some(publication) = self.all.get_mut(&id) else { return };
+        publication.expires.replace(expires).inspect(|&earlier| {
+            self.expiries.remove(&(earlier, id));
+        });
+        self.expiries.insert((expires, id));
+        if publication.lacking.is_empty() {
+            self.remove(&id);
+        }
+    }
+
+    /// Forgets an envelope that every relay has answered for, unless someone is waiting for its acknowledgements.
+    fn answered(&mut self, id: feeds::NostrId, relay: RelayId) {
+        let Some(publication) = self.all.get_mut(&id) else { return };
+        publication.lacking = publication.lacking - relay.into();
+        if publication.lacking.is_empty() && publication.expires.is_some() {
+            self.remove(&id);
+        }
+    }
+
+    pub fn accepted(&mut self, id: feeds::NostrId, relay: RelayId, now: Duration) {
+        let Some(publication) = self.all.get_mut(&id) else { return };
+        publication.acks.insert(relay);
+        match (publication.kind, publication.expires) {
+            (Kind::Rotation(rotation), _) => self.rotation_acks.push((rotation, relay)),
+            // The rest may be liars, and are not waited for so long.
+            (Kind::Copy, Some(expires)) if self.copies.needed == Some(publication.acks.len()) => {
+                self.set_expiry(id, expires.min(now + COPY_LIFETIME));
+            }
+            _ => {}
+        }
+        self.answered(id, relay);
+    }
+
+    pub fn rejected(&mut self, id: feeds::NostrId, relay: RelayId) {
+        if let Some(publication) =
+            self.all.get(&id).filter(|_| self.rejections.len() < REFILL_WINDOW)
+        {
+            let (envelope, was_copy) =
+                (publication.envelope.clone(), publication.kind == Kind::Copy);
+            self.rejections.push(Rejection { relay, envelope, was_copy });
+        }
+        self.answered(id, relay);
+    }
+
+    pub fn throttled(&mut self, relay: RelayId, now: Duration) {
+        self.throttled.insert(relay, now);
+    }
+
+    pub fn expire(&mut self, pool: &mut Pool, io: &mut Io) {
+        while let Some(&(_, id)) = self.expiries.first().filter(|(expires, _)| io.due(*expires)) {
+            pool.withdraw(&id, RelaySet::ALL);
+            if let Some(copy) = self.remove(&id).filter(|each| each.kind == Kind::Copy) {
+                self.copies.unfilled = self.copies.unfilled | copy.lacking;
+            }
+        }
+    }
+
+    /// Starts every publication afresh, on a new list of relays.
+    pub fn retarget(&mut self, pool: &mut Pool) {
+        let copies = self.all.iter().filter(|(_, each)| each.kind == Kind::Copy);
+        for id in copies.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.remove(&id);
+        }
+        (self.copies, self.rejections, self.rotation_acks, self.throttled) = Default::default();
+        let mut all: Vec<_> =
+            self.all.values_mut().filter(|each| each.kind != Kind::Halted).collect();
+        all.sort_by_key(|each| each.envelope.created_at);
+        for publication in all {
+            (publication.lacking, publication.acks) = (pool.relays(), RelaySet::default());
+            publication.offer(pool, RelaySet::ALL);
+        }
     }
 }
 
 impl Net {
-    /// Publishes to every relay, until `release`.
-    pub fn publish(&mut self, lane: Lane, envelope: Envelope, io: &Io) -> NostrId {
-        self.ignore(lane, envelope.id, io);
-        self.offer(envelope, Purpose::News, Links::ALL, None)
+    /// Publishes to every relay, until `release` or `withdraw`.
+    pub fn publish(&mut self, priority: Priority, envelope: Envelope) -> NostrId {
+        self.offer(envelope, priority, Kind::Ordinary, RelaySet::ALL)
     }
 
-    /// Publishes to `links` without waiting to hear how it went.
-    pub fn post(&mut self, envelope: Envelope, links: Links, expires: Duration) {
-        self.offer(envelope, Purpose::News, links, Some(expires));
+    /// The same, with its acknowledgements reported by `take_rotation_acks`.
+    pub fn publish_rotation(&mut self, rotation: EventId, envelope: Envelope) -> NostrId {
+        self.offer(envelope, Priority::Rotation, Kind::Rotation(rotation), RelaySet::ALL)
     }
 
-    pub fn post_ephemeral(&mut self, envelope: Envelope, expires: Duration) {
-        self.offer(envelope, Purpose::Ephemeral, Links::ALL, Some(expires));
+    /// Publishes to `relays` without waiting to hear how it went.
+    pub fn post(
+        &mut self,
+        priority: Priority,
+        envelope: Envelope,
+        relays: RelaySet,
+        expires: Duration,
+    ) {
+        let id = self.offer(envelope, priority, Kind::Ordinary, relays);
+        self.release(id, expires);
     }
 
-    pub fn post_copy(&mut self, envelope: Envelope, links: Links, io: &Io) {
-        let needed = self.copies_needed.is_some_and(|needed| links.count() >= needed);
-        let lifetime = if needed { COPY_LIFETIME.1 } else { COPY_LIFETIME.0 };
-        self.offer(envelope, Purpose::Copy, links, Some(io.now + lifetime));
-    }
-
-    /// Has the acknowledgements of an envelope that is being published appear in `rotation_acks`.
-    pub fn report_rotation_acks(&mut self, envelope: NostrId, rotation: EventId) {
-        self.publications.entry(envelope).and_modify(|each| each.rotation = Some(rotation));
-    }
-
-    pub fn is_copying(&self) -> bool {
-        self.publications.values().any(|each| each.purpose == Purpose::Copy)
-    }
-
-    /// The relays for which a copy has expired since this was last asked. They are sent none of the rest.
-    pub fn take_unfilled(&mut self) -> Links {
-        let unfilled = std::mem::take(&mut self.unfilled);
-        if !unfilled.is_empty() {
-            self.publications.retain(|_, each| {
-                if each.purpose == Purpose::Copy {
-                    each.targets = each.targets.without(unfilled);
-                }
-                each.purpose != Purpose::Copy || !each.targets.is_empty()
-            });
+    pub fn post_copy(&mut self, envelope: Envelope, relays: RelaySet, io: &Io) {
+        let needed = self.publications.copies.needed.is_some_and(|needed| relays.len() >= needed);
+        let lifetime = if needed { REQUESTED_COPY_LIFETIME } else { COPY_LIFETIME };
+        let id = self.offer(envelope, Priority::Refill, Kind::Copy, relays).into();
+        // One of our own may be on its way already, and someone may be waiting for it.
+        if self.publications.all.get(&id).is_some_and(|each| each.kind == Kind::Copy) {
+            self.publications.set_expiry(id, io.now + lifetime);
         }
-        unfilled
-    }
-
-    /// Whether a refill should wait before it fetches more.
-    pub(super) fn has_copies_enough(&self) -> bool {
-        let mut copies = self.publications.values().filter(|each| each.purpose == Purpose::Copy);
-        self.publications.len() > REFILL_WINDOW && copies.nth(REFILL_WINDOW).is_some()
     }
 
     fn offer(
         &mut self,
         envelope: Envelope,
-        purpose: Purpose,
-        links: Links,
-        expires: Option<Duration>,
+        priority: Priority,
+        kind: Kind,
+        relays: RelaySet,
     ) -> NostrId {
-        let (id, none) = (envelope.id, Links::default());
-        let publication = self.publications.entry(id).or_insert(Publication {
-            envelope,
-            targets: none,
-            acks: none,
-            refused: none,
-            expires,
-            purpose,
-            rotation: None,
+        let (id, none, Publications { all, copies, .. }) =
+            (envelope.id, RelaySet::default(), &mut self.publications);
+        let publication = all.entry(id.into()).or_insert_with(|| {
+            copies.count += usize::from(kind == Kind::Copy);
+            Publication { envelope, priority, kind, lacking: none, acks: none, expires: None }
         });
-        if publication.purpose == Purpose::Copy {
-            publication.expires = publication.expires.max(expires);
-        }
-        for (index, link) in self.links.iter_mut().enumerate() {
-            if links.has(index) && !publication.targets.has(index) {
-                publication.targets.add(index);
-                if link.is_open() {
-                    link.unsent[purpose.queue()].push_back(id);
-                }
-            }
-        }
-        if let Some(expires) = expires {
-            self.expiries.insert((expires, id));
-        }
+        publication.priority = publication.priority.min(priority);
+        publication.lacking = publication.lacking | (relays & self.pool.relays());
+        publication.offer(&mut self.pool, relays);
         self.stirred = true;
         id
     }
 
+    /// Has an envelope that is being published go out at this priority, if that is more urgent than its own.
+    pub fn hurry(&mut self, id: &NostrId, priority: Priority) {
+        let publication = self.publications.all.get_mut(&(*id).into());
+        if let Some(publication) = publication.filter(|each| priority < each.priority) {
+            publication.priority = priority;
+            publication.offer(&mut self.pool, publication.lacking);
+        }
+    }
+
     /// How many different relays have acknowledged.
     pub fn acks(&self, id: &NostrId) -> usize {
-        self.publications.get(id).map_or(0, |publication| publication.acks.count())
+        self.publications.all.get(&(*id).into()).map_or(0, |publication| publication.acks.len())
     }
 
     /// Whether every relay in reach has answered, one way or the other.
     pub fn is_answered(&self, id: &NostrId) -> bool {
-        let open = self.links_where(|link| link.is_open());
-        self.publications
-            .get(id)
-            .is_none_or(|publication| publication.targets == publication.targets.without(open))
+        (self.pool.owing(&(*id).into()) & self.open()).is_empty()
     }
 
     /// Goes on offering an envelope to the relays that lack it until `expires`, and then forgets it.
     pub fn release(&mut self, id: NostrId, expires: Duration) {
-        if let Some(publication) = self.publications.get_mut(&id) {
-            publication.expires = Some(expires);
-            if publication.targets.is_empty() {
-                self.publications.remove(&id);
-            } else {
-                self.expiries.insert((expires, id));
-            }
-        }
+        self.publications.set_expiry(id.into(), expires);
     }
 
     /// The same, but behind everything else.
     pub fn release_at_leisure(&mut self, id: NostrId, expires: Duration) {
-        self.publications.entry(id).and_modify(|publication| publication.purpose = Purpose::Spare);
+        if let Some(publication) = self.publications.all.get_mut(&id.into()) {
+            publication.priority = Priority::Refill;
+            self.pool.withdraw(&id.into(), RelaySet::ALL);
+            publication.offer(&mut self.pool, publication.lacking);
+        }
         self.release(id, expires);
     }
 
     /// Sends no more copies of an envelope, but still counts the acknowledgements of those that have gone.
     pub fn halt(&mut self, id: &NostrId) {
-        if let Some(publication) = self.publications.get_mut(id) {
-            let sent =
-                self.links.iter().enumerate().filter(|(_, link)| link.in_flight.contains_key(id));
-            publication.targets = sent.map(|(index, _)| index).collect();
-            publication.refused = Links::ALL;
-        }
+        self.pool.withdraw(&(*id).into(), RelaySet::ALL);
+        self.publications.all.entry((*id).into()).and_modify(|each| each.kind = Kind::Halted);
     }
 
     pub fn withdraw(&mut self, id: &NostrId) {
-        self.publications.remove(id);
+        self.pool.withdraw(&(*id).into(), RelaySet::ALL);
+        self.publications.remove(&(*id).into());
     }
 
     /// Whether anything is on its way to a relay that is connected.
     pub fn is_publishing(&self) -> bool {
-        self.links.iter().any(|link| {
-            !link.in_flight.is_empty() || link.unsent.iter().any(|queue| !queue.is_empty())
-        })
+        !(self.pool.publishing() & self.open()).is_empty()
     }
 
-    pub(super) fn republish(&mut self, index: usize) {
-        let lacking = self
-            .publications
-            .iter()
-            .filter(|(_, each)| each.targets.has(index) && !each.refused.has(index));
-        let mut lacking: Vec<_> = lacking
-            .map(|(id, each)| (each.envelope.created_at, *id, each.purpose.queue()))
-            .collect();
-        lacking.sort_unstable();
-        let unsent = &mut self.links[index].unsent;
-        *unsent = Default::default();
-        lacking.into_iter().for_each(|(_, id, queue)| unsent[queue].push_back(id));
+    /// Whether most relays have refused an envelope for now, since `time`.
+    pub fn is_throttled_since(&self, time: Duration) -> bool {
+        self.publications.throttled.values().filter(|&&at| at >= time).count() >= self.majority()
     }
 
-    /// Starts every publication afresh, on a new list of relays.
-    pub(super) fn retarget_publications(&mut self) {
-        let all = self.links_where(|_| true);
-        self.publications.retain(|_, publication| publication.purpose != Purpose::Copy);
-        (self.unfilled, self.copies_needed) = Default::default();
-        for publication in
-            self.publications.values_mut().filter(|publication| publication.refused != Links::ALL)
-        {
-            (publication.targets, publication.acks, publication.refused) =
-                (all, Links::default(), Links::default());
-        }
+    pub fn is_copying(&self) -> bool {
+        self.publications.copies.count > 0
     }
 
-    pub(super) fn acknowledged(
-        &mut self,
-        index: usize,
-        id: NostrId,
-        accepted: bool,
-        reason: &str,
-        io: &mut Io,
-    ) {
-        let grace = self.grace(Lane::Control);
-        let link = &mut self.links[index];
-        let Some((sent, size)) = link.in_flight.remove(&id) else { return };
-        link.in_flight_bytes -= size;
-        let accepted = accepted || reason.starts_with("duplicate:");
-        if accepted {
-            link.accepted(sent, io);
-            // By now the relay has announced, and we have heeded, whatever it held this long before it got this.
-            let lag = if link.announces() {
-                Duration::from_millis(SLOWEST_HAVE_MS) + grace
-            } else {
-                Duration::ZERO
-            };
-            let heeded = link.listening[Lane::Control as usize].ignored.is_none();
-            if link.fresh.is_some() && link.wanted == 0 && heeded {
-                link.fresh = link.fresh.max(sent.checked_sub(lag));
-            }
-        }
-        self.stirred = true;
-        let Some(publication) = self.publications.get_mut(&id) else { return };
-        if accepted {
-            publication.acks.add(index);
-            self.rotation_acks.extend(publication.rotation.map(|rotation| (rotation, index)));
-            // The rest may be liars, and are not waited for so long.
-            let soon = io.now + COPY_LIFETIME.0;
-            if publication.purpose == Purpose::Copy
-                && self.copies_needed == Some(publication.acks.count())
-                && publication.expires > Some(soon)
-            {
-                publication.expires = Some(soon);
-                self.expiries.insert((soon, id));
-            }
-        } else if reason.starts_with("rate-limited:") || reason.starts_with("error:") {
-            link.throttled(reason, io);
-            if !publication.refused.has(index) {
-                link.unsent[publication.purpose.queue()].push_front(id);
-                return;
-            }
-        } else {
-            link.note_refusal(reason);
-            publication.refused.add(index);
-            if self.refused.len() < REFILL_WINDOW {
-                let is_copy = publication.purpose == Purpose::Copy;
-                self.refused.push((index, publication.envelope.clone(), is_copy));
-            }
-        }
-        publication.targets = publication.targets.without(Links::only(index));
-        if publication.targets.is_empty() && publication.expires.is_some() {
-            self.publications.remove(&id);
-        }
+    pub fn copies(&mut self) -> &mut Copies {
+        &mut self.publications.copies
     }
 
-    pub fn flush(&mut self, io: &mut Io) {
-        while let Some(&(expires, id)) = self.expiries.first() {
-            if self.publications.contains_key(&id) && !io.due(expires) {
-                break;
-            }
-            self.expiries.pop_first();
-            let Some(expired) = self.publications.get(&id).filter(|each| each.expires.is_some())
-            else {
-                continue;
-            };
-            if expired.purpose == Purpose::Copy {
-                // It has been offered again since.
-                if expired.expires > Some(expires) {
-                    continue;
-                }
-                (self.unfilled, self.stirred) = (self.unfilled.with(expired.targets), true);
-            }
-            self.publications.remove(&id);
-        }
-        for (index, link) in self.links.iter_mut().enumerate() {
-            while let Some(queue) = link.unsent.iter().position(|queue| !queue.is_empty()) {
-                let id = link.unsent[queue][0];
-                let wanted = self
-                    .publications
-                    .get(&id)
-                    .filter(|each| each.targets.has(index) && !each.refused.has(index));
-                if let Some(publication) = wanted.filter(|_| !link.in_flight.contains_key(&id)) {
-                    if link.in_flight.len() >= link.window
-                        || link.in_flight_bytes >= [WINDOW.1, LEISURE_BYTES][queue]
-                        || !io.due(link.throttled_until)
-                    {
-                        break;
-                    }
-                    let frame = publication.envelope.frame.clone();
-                    if publication.purpose != Purpose::Ephemeral || link.announces() {
-                        link.in_flight.insert(id, (io.now, frame.len()));
-                        link.in_flight_bytes += frame.len();
-                    }
-                    link.send(frame, io);
-                }
-                link.unsent[queue].pop_front();
+    /// The relays for which a copy has expired since this was last asked. They are sent none of the rest.
+    pub fn take_unfilled(&mut self) -> RelaySet {
+        let unfilled = std::mem::take(&mut self.publications.copies.unfilled);
+        for relay in unfilled.iter() {
+            let copies = self.publications.all.iter().filter(|(_, each)| each.kind == Kind::Copy);
+            for id in copies.map(|(&id, _)| id).collect::<Vec<_>>() {
+                self.pool.withdraw(&id, relay.into());
+                self.publications.answered(id, relay);
             }
         }
+        unfilled
+    }
+
+    /// For whoever can put them in new envelopes.
+    pub fn take_rejections(&mut self) -> Vec<Rejection> {
+        std::mem::take(&mut self.publications.rejections)
+    }
+
+    /// Rotations that we have published, each with a relay that has just acknowledged it.
+    pub fn take_rotation_acks(&mut self) -> Vec<(EventId, RelayId)> {
+        std::mem::take(&mut self.publications.rotation_acks)
     }
 }

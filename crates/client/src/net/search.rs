@@ -1,451 +1,322 @@
-//! Searches: one question put to several relays, each paged to its end, with every event downloaded once.
+//! Searches: queries of the pool, with a rule for when they have waited long enough.
+//!
+//! A search ends when every relay in reach has answered. Once a majority has, the others get only a little longer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_feeds::{Filter, Priority};
+use folkmoot_pool::{Depth, Pool, Query, QueryId, QueryStatus, RelaySet, Retrieval};
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{Filter, ShortId, Tag};
+use folkmoot_protocol::wire::Tag;
+use tracing::warn;
 
-use super::fetch::Cause;
-use super::link::{Asker, Links, Subscription};
-use super::listing::{Extent, Listing, Page};
-use super::stream::filters;
-use super::{Lane, Net};
+use super::{Net, Purpose};
 use crate::io::Io;
 use crate::limits::*;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SearchId(u64);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Method {
-    /// Lists ids where the relay can, and fetches those that are new.
-    Frugal,
-    /// Asks for whole events, which saves a round trip.
-    Direct,
-    /// Only counts.
-    Count,
-}
-
-/// What to look for. The events themselves arrive through their lane.
+/// What to look for. The envelopes themselves go to the part of the client that the purpose names.
 #[derive(Debug, Clone)]
 pub struct Search {
-    lane: Lane,
+    purpose: Purpose,
+    priority: Priority,
     addresses: Vec<Tag>,
     authors: Vec<MemberKey>,
-    since: Option<u64>,
+    since: u64,
     until: Option<u64>,
-    extent: Extent,
-    links: Links,
-    method: Method,
-    patient: bool,
+    count: u32,
+    /// Whether it must end at a second from which another search can go on.
+    is_page: bool,
+    relays: RelaySet,
+    retrieval: Retrieval,
+    /// Whether someone will ask how it ended.
+    is_awaited: bool,
 }
 
 impl Search {
     /// Everything at `addresses`, on every relay.
-    pub fn new(lane: Lane, addresses: Vec<Tag>) -> Self {
+    pub fn new(purpose: Purpose, addresses: Vec<Tag>) -> Self {
+        let (priority, retrieval) = match purpose {
+            Purpose::Control => (Priority::Control, Retrieval::Once),
+            Purpose::Copy => (Priority::Refill, Retrieval::Authentic),
+            Purpose::Unread => (Priority::History, Retrieval::Whole),
+            Purpose::Requests | Purpose::Chat | Purpose::History => {
+                (Priority::History, Retrieval::Once)
+            }
+        };
         Self {
-            lane,
+            purpose,
+            priority,
             addresses,
             authors: Vec::new(),
-            since: None,
+            since: 0,
             until: None,
-            extent: Extent::Newest(usize::MAX),
-            links: Links::ALL,
-            method: Method::Frugal,
-            patient: false,
+            count: u32::MAX,
+            is_page: false,
+            relays: RelaySet::ALL,
+            retrieval,
+            is_awaited: true,
         }
+    }
+
+    pub fn at(self, priority: Priority) -> Self {
+        Self { priority, ..self }
     }
 
     pub fn by(self, authors: Vec<MemberKey>) -> Self {
         Self { authors, ..self }
     }
 
-    pub fn since(self, second: u64) -> Self {
-        Self { since: Some(second), ..self }
+    pub fn since(self, since: u64) -> Self {
+        Self { since, ..self }
     }
 
-    pub fn until(self, second: Option<u64>) -> Self {
-        Self { until: second, ..self }
+    pub fn until(self, until: Option<u64>) -> Self {
+        Self { until, ..self }
     }
 
-    pub fn newest(self, count: usize) -> Self {
-        Self { extent: Extent::Newest(count.max(1)), ..self }
+    /// About the newest `count` of each relay, and then down to a second that all of them reach.
+    pub fn page(self, count: usize) -> Self {
+        Self { is_page: true, ..self.sample(count.try_into().unwrap_or(u32::MAX)) }
     }
 
-    pub fn sample(self, count: usize) -> Self {
-        Self { extent: Extent::Sample(count), ..self }
+    /// The newest `count` of each relay, wherever they end.
+    pub fn sample(self, count: u32) -> Self {
+        Self { count: count.max(1), ..self }
     }
 
-    pub fn on(self, links: Links) -> Self {
-        Self { links, ..self }
-    }
-
-    pub fn directly(self) -> Self {
-        Self { method: Method::Direct, ..self }
+    pub fn on(self, relays: RelaySet) -> Self {
+        Self { relays, ..self }
     }
 
     /// Finds only which relays hold anything.
     pub fn counting(self) -> Self {
-        Self { method: Method::Count, extent: Extent::Sample(1), ..self }
-    }
-
-    /// Waits for a slow relay for as long as it stays connected.
-    pub fn patiently(self) -> Self {
-        Self { patient: true, ..self }
+        Self { retrieval: Retrieval::Presence, ..self.sample(1) }
     }
 }
 
 /// How a search ended.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Found {
     pub began: Duration,
     /// The relays that answered in full.
-    pub answered: Links,
+    pub answered: RelaySet,
+    /// The relays that refused, or that could not show all that they had.
+    pub failed: RelaySet,
     /// The relays that listed anything.
-    pub holders: Links,
-    /// Some second held more than could be read.
-    pub flooded: bool,
-    /// The second at which to go on, if there may be more.
+    pub holders: RelaySet,
+    /// For a page, the second at which to go on, if there may be more.
     pub next: Option<u64>,
     /// The relays that say there is more.
-    pub continuing: Links,
-}
-
-/// One relay's part in a search, for one slice of the addresses.
-#[derive(Debug)]
-struct Part {
-    link: usize,
-    slice: usize,
-    listing: Listing,
-    asked: Option<Asked>,
-    /// Listed and not yet fetched.
-    awaited: Vec<ShortId>,
-    refusals: u32,
-    failed: bool,
+    pub continuing: RelaySet,
 }
 
 #[derive(Debug)]
-struct Asked {
-    subscription: Subscription,
-    page: Page,
-    count: usize,
-    oldest: u64,
-    ids: Vec<ShortId>,
-}
-
-#[derive(Debug)]
-pub struct Running {
+struct Running {
     search: Search,
-    parts: Vec<Part>,
+    /// One for each slice of the addresses.
+    queries: Vec<QueryId>,
     began: Duration,
+    /// When it last brought an envelope or an answer.
     progress: Duration,
-    last_look: Duration,
-    /// When the first relay had answered, and when a majority had.
-    first: Option<Duration>,
-    majority: Option<Duration>,
-    /// The second down to which every relay is read, once chosen.
-    cut: Option<Option<u64>>,
-    continuing: Links,
-    found: Option<Found>,
+    /// When a majority had answered.
+    majority_at: Option<Duration>,
+    /// For a page, the second down to which every relay is being read, once that is chosen.
+    cut: Option<u64>,
+    /// The relays that we no longer wait for.
+    given_up: RelaySet,
 }
 
-impl Part {
-    fn is_listed(&self) -> bool {
-        self.failed || (self.asked.is_none() && self.listing.next(1).is_none())
+#[derive(Debug, Default)]
+pub struct Searches {
+    running: BTreeMap<SearchId, Running>,
+    ended: BTreeMap<SearchId, Found>,
+    count: u64,
+}
+
+impl Searches {
+    fn of(&mut self, query: QueryId) -> Option<&mut Running> {
+        self.running.values_mut().find(|running| running.queries.contains(&query))
+    }
+
+    pub fn purpose(&mut self, query: QueryId) -> Option<Purpose> {
+        self.of(query).map(|running| running.search.purpose)
+    }
+
+    pub fn progressed(&mut self, query: QueryId, now: Duration) {
+        self.of(query).into_iter().for_each(|running| running.progress = now);
+    }
+
+    pub fn clear(&mut self, pool: &mut Pool) {
+        let all = std::mem::take(&mut self.running).into_values();
+        all.flat_map(|running| running.queries).for_each(|query| pool.cancel(query));
+        self.ended.clear();
     }
 }
 
 impl Running {
-    fn asked(&mut self, link: usize, subscription: Subscription) -> Option<&mut Part> {
-        let asked = |part: &&mut Part| {
-            part.asked.as_ref().is_some_and(|asked| asked.subscription == subscription)
-        };
-        self.parts.iter_mut().filter(|part| part.link == link).find(asked)
+    /// Of all the slices together.
+    fn status(&self, pool: &Pool) -> QueryStatus {
+        let mut all =
+            QueryStatus { answered: self.search.relays & pool.relays(), ..QueryStatus::default() };
+        for slice in self.queries.iter().filter_map(|&query| pool.query_status(query)) {
+            all.answered = all.answered & slice.answered;
+            (all.failed, all.holders) = (all.failed | slice.failed, all.holders | slice.holders);
+            for (relay, rest) in slice.rest {
+                all.rest.entry(relay).and_modify(|other| *other = rest.max(*other)).or_insert(rest);
+            }
+        }
+        all.rest.retain(|&relay, _| all.answered.contains(relay));
+        all
     }
 
-    pub fn link_lost(&mut self, link: usize) {
-        for part in self.parts.iter_mut().filter(|part| part.link == link) {
-            part.failed |= !part.is_listed() || !part.awaited.is_empty();
-            part.asked = None;
+    fn found(&self, status: &QueryStatus) -> Found {
+        Found {
+            began: self.began,
+            answered: status.answered,
+            failed: status.failed,
+            holders: status.holders,
+            next: self.cut,
+            continuing: status.rest.keys().copied().collect(),
         }
     }
 
-    /// Chooses where the next search will start, and has the relays that stopped short of it read on. The middle one
-    /// of their stopping places is one that a few liars cannot pick.
-    fn choose_cut(&mut self) -> Option<u64> {
-        let slices = self.parts.iter().map(|part| part.slice + 1).max().unwrap_or(0);
-        let middle = |slice| {
-            let parts = self
-                .parts
-                .iter()
-                .filter(|part| part.slice == slice && !part.failed && part.is_listed());
-            let mut rests: Vec<u64> = parts.filter_map(|part| part.listing.rest()).collect();
-            rests.sort_unstable();
-            rests.get(rests.len() / 2).copied()
+    /// When to stop waiting for the relays that have yet to answer.
+    fn deadline(
+        &mut self,
+        status: &QueryStatus,
+        waiting: RelaySet,
+        pool: &Pool,
+        io: &Io,
+    ) -> Duration {
+        let quiet_since = self.progress.max(io.resumed.unwrap_or_default());
+        if status.answered.len() > (self.search.relays & pool.relays()).len() / 2 {
+            self.majority_at.get_or_insert(io.now);
+        }
+        let Some(majority_at) = self.majority_at.filter(|_| self.search.purpose != Purpose::Copy)
+        else {
+            return quiet_since + SEARCH_PATIENCE;
         };
-        let cut = (0..slices).filter_map(middle).max()?;
-        let continuing = self.parts.iter().filter(|part| part.listing.rest().is_some());
-        self.continuing = continuing.map(|part| part.link).collect();
-        self.parts.iter_mut().for_each(|part| part.listing.extend_past(cut));
-        Some(cut)
+        // A relay that is far away, or has named something that we lack, is worth a longer wait.
+        let relays = pool.status().into_iter().filter(|relay| waiting.contains(relay.relay));
+        let slowest = relays.filter_map(|relay| relay.round_trip).max().unwrap_or_default();
+        let has_more = !(waiting & status.holders).is_empty();
+        let extra = if has_more { STRAGGLER_EXTRA } else { (2 * slowest).min(STRAGGLER_EXTRA) };
+        (quiet_since.max(majority_at) + STRAGGLER_WAIT + extra).min(majority_at + SEARCH_PATIENCE)
     }
 
-    fn outcome(&self) -> Found {
-        let unanswered = |part: &&Part| {
-            let short = part.listing.rest() > self.cut.flatten();
-            part.failed
-                || part.listing.truncated
-                || short
-                || !part.is_listed()
-                || !part.awaited.is_empty()
-        };
-        let all: Links = self.parts.iter().map(|part| part.link).collect();
-        Found {
-            began: self.began,
-            answered: all
-                .without(self.parts.iter().filter(unanswered).map(|part| part.link).collect()),
-            holders: self
-                .parts
-                .iter()
-                .filter(|part| part.listing.listed > 0)
-                .map(|part| part.link)
-                .collect(),
-            flooded: self.parts.iter().any(|part| part.listing.truncated),
-            next: self.cut.flatten(),
-            continuing: self.continuing,
+    /// Chooses where the next page will start, and has the relays that stopped short of it read on. The middle one of
+    /// their stopping places is one that a few liars cannot pick. Returns whether there is more to wait for.
+    fn choose_cut(&mut self, status: &QueryStatus, pool: &mut Pool) -> bool {
+        let mut rests: Vec<u64> = status.rest.values().copied().collect();
+        rests.sort_unstable();
+        let middle =
+            rests.get(rests.len() / 2).filter(|_| self.search.is_page && self.cut.is_none());
+        let Some(&middle) = middle else { return false };
+        let cut = self.search.until.map_or(middle, |until| middle.min(until.saturating_sub(1)));
+        let depth = Depth { count: self.search.count, after: Some(cut) };
+        self.queries.iter().for_each(|&query| pool.deepen(query, depth));
+        (self.cut, self.majority_at) = (Some(cut), None);
+        true
+    }
+
+    fn drive(&mut self, pool: &mut Pool, in_reach: RelaySet, io: &mut Io) -> Option<Found> {
+        loop {
+            let status = self.status(pool);
+            let waiting =
+                (self.search.relays & in_reach) - status.answered - status.failed - self.given_up;
+            if !waiting.is_empty() {
+                let deadline = self.deadline(&status, waiting, pool, io);
+                if !io.due(deadline) {
+                    return None;
+                }
+                self.given_up = self.given_up | waiting;
+            }
+            if !self.choose_cut(&status, pool) {
+                return Some(self.found(&status));
+            }
+            self.progress = io.now;
         }
     }
 }
 
 impl Net {
     pub fn search(&mut self, search: Search, io: &Io) -> SearchId {
-        let listing = Listing::new(search.since, search.until, search.extent);
-        let slices = search.addresses.len().div_ceil(FILTER_VALUES);
-        let parts = (0..self.links.len())
-            .filter(|&link| search.links.has(link))
-            .flat_map(|link| (0..slices).map(move |slice| (link, slice)))
-            .map(|(link, slice)| {
-                let listing = listing.clone();
-                Part {
-                    link,
-                    slice,
-                    listing,
-                    asked: None,
-                    awaited: Vec::new(),
-                    refusals: 0,
-                    failed: false,
-                }
-            })
-            .collect();
-        self.serial += 1;
-        let running = Running {
-            search,
-            parts,
-            began: io.now,
-            progress: io.now,
-            last_look: Duration::ZERO,
-            first: None,
-            majority: None,
-            cut: None,
-            continuing: Links::default(),
-            found: None,
-        };
-        self.searches.insert(SearchId(self.serial), running);
+        let mut queries = Vec::new();
+        for slice in search.addresses.chunks(FILTER_ADDRESSES) {
+            let filter = Filter {
+                authors: search.authors.iter().map(|&key| key.into()).collect(),
+                since: search.since,
+                until: search.until,
+                ..Filter::at(slice.iter().map(|&tag| tag.into()))
+            };
+            let Search { priority, relays, retrieval, count, .. } = search;
+            match self.pool.query(Query {
+                filter,
+                priority,
+                relays,
+                depth: Depth::newest(count),
+                retrieval,
+            }) {
+                Ok(query) => queries.push(query),
+                Err(error) => warn!(%error, purpose = ?search.purpose, "cannot search"),
+            }
+        }
+        self.searches.count += 1;
+        let id = SearchId(self.searches.count);
+        let (began, progress, given_up) = (io.now, io.now, RelaySet::default());
+        let running =
+            Running { search, queries, began, progress, majority_at: None, cut: None, given_up };
+        self.searches.running.insert(id, running);
         self.stirred = true;
-        SearchId(self.serial)
+        id
     }
 
-    /// Hands over the end of a search, once.
+    /// For a caller who wants only the envelopes, and will not ask how it ended.
+    pub fn search_unattended(&mut self, search: Search, io: &Io) {
+        self.search(Search { is_awaited: false, ..search }, io);
+    }
+
+    /// Hands over the end of a search, once. One that a change of relays cut off has found nothing.
     pub fn finished(&mut self, id: SearchId) -> Option<Found> {
-        let nothing = Links::default();
-        let Some(running) = self.searches.get(&id) else {
-            // The relay list has changed under it.
-            return Some(Found {
-                began: Duration::ZERO,
-                answered: nothing,
-                holders: nothing,
-                flooded: false,
-                next: None,
-                continuing: nothing,
-            });
-        };
-        let found = running.found?;
-        self.searches.remove(&id);
-        Some(found)
+        let is_running = self.searches.running.contains_key(&id);
+        (!is_running).then(|| self.searches.ended.remove(&id).unwrap_or_default())
     }
 
     /// What a search has found so far.
     pub fn so_far(&self, id: SearchId) -> Option<Found> {
-        self.searches.get(&id).map(Running::outcome)
+        let running = self.searches.running.get(&id);
+        let found = running.map(|running| running.found(&running.status(&self.pool)));
+        found.or_else(|| self.searches.ended.get(&id).copied())
     }
 
     pub fn cancel(&mut self, id: SearchId) {
-        self.searches.remove(&id);
-    }
-
-    /// Counts results toward a page. `ids` is empty if the event came whole. Says whether the page had room.
-    pub(super) fn listed(
-        &mut self,
-        (id, link, subscription): (SearchId, usize, Subscription),
-        ids: &[ShortId],
-        oldest: u64,
-        now: Duration,
-    ) -> bool {
-        let Some(running) = self.searches.get_mut(&id) else { return false };
-        running.progress = now;
-        let asked = running.asked(link, subscription).and_then(|part| part.asked.as_mut());
-        let Some(asked) = asked.filter(|asked| asked.count < asked.page.limit) else {
-            return false;
-        };
-        asked.count += ids.len().max(1);
-        asked.oldest = asked.oldest.min(oldest);
-        asked.ids.extend(ids.iter().take(asked.page.limit));
-        true
-    }
-
-    /// A page has ended. `answered` is false if the relay refused it.
-    pub(super) fn page_ended(
-        &mut self,
-        (id, link, subscription): (SearchId, usize, Subscription),
-        answered: bool,
-        io: &mut Io,
-    ) {
-        let Some(running) = self.searches.get_mut(&id) else { return };
-        let Search { lane, method, .. } = running.search;
-        running.progress = io.now;
-        let Some(part) = running.asked(link, subscription) else { return };
-        let Some(Asked { page, count, oldest, mut ids, .. }) = part.asked.take() else { return };
-        if !answered {
-            part.refusals += 1;
-            part.failed = part.refusals > 3;
-            return;
-        }
-        part.listing.answered(&page, count, oldest);
-        let slice = part.slice;
-        if method == Method::Frugal {
-            // Oldest first, which is the order in which they are of use.
-            ids.reverse();
-            ids.retain(|&short| self.announced(link, (lane, short), (Cause::Search, 0), io));
-            let parts =
-                self.searches.get_mut(&id).into_iter().flat_map(|running| &mut running.parts);
-            parts
-                .filter(|part| (part.link, part.slice) == (link, slice))
-                .for_each(|part| part.awaited.append(&mut ids));
-        }
+        self.searches.ended.remove(&id);
+        let running = self.searches.running.remove(&id).into_iter();
+        running.flat_map(|running| running.queries).for_each(|query| self.pool.cancel(query));
     }
 
     pub(super) fn drive_searches(&mut self, io: &mut Io) {
-        let mut searches = std::mem::take(&mut self.searches);
-        for (&id, running) in searches.iter_mut().filter(|(_, running)| running.found.is_none()) {
-            self.ask_pages(id, running, io);
-            if !self.has_ended(running, io) {
-                continue;
-            }
-            if running.cut.is_none() {
-                running.cut = Some(running.choose_cut());
-                if running.cut.flatten().is_some() && self.ask_pages(id, running, io) {
-                    (running.first, running.majority) = (None, None);
-                    io.wake_at(io.now + STRAGGLERS.0);
-                    continue;
-                }
-            }
-            running.found = Some(running.outcome());
-            self.stirred = true;
-        }
-        self.searches = searches;
-    }
-
-    /// Says whether anything was asked.
-    fn ask_pages(&mut self, id: SearchId, running: &mut Running, io: &mut Io) -> bool {
-        let Running { search, parts, progress, .. } = running;
-        let mut any = false;
-        for part in parts.iter_mut().filter(|part| !part.failed) {
-            let before = part.awaited.len();
-            while part
-                .awaited
-                .last()
-                .is_some_and(|&short| !self.wants.awaits(&(search.lane, short)))
+        let in_reach = self.in_reach();
+        let mut ended = Vec::new();
+        for (&id, running) in &mut self.searches.running {
+            // A refill fetches no faster than its relay takes the copies.
+            if running.search.purpose == Purpose::Copy
+                && running.search.priority == Priority::Refill
             {
-                part.awaited.pop();
+                let paused = self.publications.copies() >= REFILL_WINDOW;
+                running.queries.iter().for_each(|&query| self.pool.set_paused(query, paused));
+                running.progress = if paused { io.now } else { running.progress };
             }
-            if part.awaited.len() < before || (before > 0 && self.last_fetched > *progress) {
-                *progress = io.now.min(self.last_fetched.max(*progress));
-            }
-            let backed_up = search.lane == Lane::Copy && self.has_copies_enough();
-            let doubted = self.is_doubted(part.link, io.now);
-            let link = &mut self.links[part.link];
-            let as_ids = search.method != Method::Direct && link.announces();
-            let size = link.page(as_ids && search.lane != Lane::Copy);
-            let Some(page) = part.listing.next(size).filter(|_| part.asked.is_none()) else {
-                continue;
-            };
-            // Only a relay that lists what it will not serve can keep a listing going for ever.
-            if part.listing.listed > 0 && doubted && search.lane != Lane::Copy {
-                part.failed = !search.patient;
-                io.wake_at(io.now + CREDIT_EVERY);
-                continue;
-            }
-            let full = part.awaited.len() >= size || link.wanted + size > WANTS_PER_RELAY;
-            if backed_up || full || !link.can_ask(1, io) {
-                continue;
-            }
-            let base = Filter {
-                authors: search.authors.clone(),
-                buckets: page.buckets.clone(),
-                since: page.since,
-                until: page.until,
-                limit: Some(page.limit),
-                have: as_ids.then_some(SLOWEST_HAVE_MS),
-                ..Filter::default()
-            };
-            let addresses =
-                search.addresses.chunks(FILTER_VALUES).nth(part.slice).unwrap_or_default();
-            let subscription =
-                link.ask(Asker::Search(id), search.lane, false, &filters(&base, addresses), io);
-            part.asked =
-                Some(Asked { subscription, page, count: 0, oldest: u64::MAX, ids: Vec::new() });
-            (*progress, any) = (io.now, true);
+            let found = running.drive(&mut self.pool, in_reach, io);
+            ended.extend(found.map(|found| (id, found, running.search.is_awaited)));
         }
-        any
-    }
-
-    fn has_ended(&self, running: &mut Running, io: &mut Io) -> bool {
-        let busy = |part: &&Part| !part.failed && (!part.is_listed() || !part.awaited.is_empty());
-        let busy: Links = running.parts.iter().filter(busy).map(|part| part.link).collect();
-        let asked: Links = running.parts.iter().map(|part| part.link).collect();
-        let expected = self.links_where(|link| link.is_expected());
-        if busy == busy.without(expected) {
-            // With no relay in reach there is nothing to conclude.
-            return busy.is_empty() || busy != asked || asked.count() < self.links.len();
+        for (id, found, is_awaited) in ended {
+            self.cancel(id);
+            self.searches.ended.extend(is_awaited.then_some((id, found)));
         }
-        // It is not the relays that have stopped, but we who wait for those that are being refilled.
-        if running.search.lane == Lane::Copy && self.has_copies_enough() {
-            running.progress = io.now;
-        }
-        if running.search.patient {
-            return false;
-        }
-        // Without a majority to wait from, a liar could drip results for ever. A refill takes as long as it takes.
-        if busy != asked && running.search.lane != Lane::Copy {
-            let first = *running.first.get_or_insert(io.now);
-            if io.due(first + LONGEST_SEARCH) {
-                return true;
-            }
-        }
-        let round_trip = self.round_trip();
-        let progress = running.progress + self.allowance(running.search.lane);
-        // Old relays are dropped on the strength of this, and the last to finish may be the only one with the history.
-        let thorough = running.search.lane == Lane::Copy && self.copies_needed.is_some();
-        if thorough || asked.without(busy).count() <= asked.count() / 2 {
-            let quick = asked.count() == 1 && running.search.method == Method::Direct;
-            let patience = match quick {
-                true => (FETCH_PATIENCE.0 + round_trip * 4).max(self.grace(Lane::Chat) * 2),
-                false => SILENCE / 2,
-            };
-            return io.is_overdue(progress + patience, &mut running.last_look);
-        }
-        let majority = *running.majority.get_or_insert(io.now);
-        let end = (progress + STRAGGLERS.0 + round_trip * 2).min(majority + STRAGGLERS.1);
-        io.is_overdue(end, &mut running.last_look)
     }
 }

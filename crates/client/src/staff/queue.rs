@@ -245,7 +245,7 @@ fn carry_out(
     if ending {
         // Whatever the target did that was saved before now must be in the ending's past, or it would be voided.
         let began = *job.began.get_or_insert_with(|| {
-            core.net.probe_all();
+            core.net.sync(&core.io);
             core.io.now
         });
         core.has_read_since(began).then_some(()).ok_or(Wait)?;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::{Action, ControlEvent, Draft};
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::limits::MAX_PARENTS;
@@ -12,7 +13,6 @@ use crate::Refusal;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::Log;
-use crate::net::Lane;
 use crate::record::Key;
 
 #[derive(Debug)]
@@ -119,13 +119,27 @@ impl Signer {
                 let offset = core.authority.offset(event.id()).unwrap_or(0);
                 let (publisher, rng) = core.as_staff();
                 let envelope = publisher.control(event, offset, rng);
-                let envelope = core.net.publish(Lane::Control, envelope, &core.io);
-                if let Action::Rotate { .. } = event.action() {
-                    core.net.report_rotation_acks(envelope, event.id());
-                }
+                let envelope = match event.action() {
+                    Action::Rotate { .. } => core.net.publish_rotation(event.id(), envelope),
+                    action => core.net.publish(priority(action), envelope),
+                };
                 *sent = Some((envelope, core.io.now + CONTROL_RETRY));
             }
             true
         });
+        // Each of our events has the earlier ones in its past, and is of no use without them.
+        let mut urgent = Priority::Refill;
+        for Unsaved { event, sent } in self.unsaved.iter().rev() {
+            urgent = urgent.min(priority(event.action()));
+            sent.iter().for_each(|(envelope, _)| core.net.hurry(envelope, urgent));
+        }
+    }
+}
+
+fn priority(action: &Action) -> Priority {
+    match action {
+        Action::Rotate { .. } => Priority::Rotation,
+        Action::Admit { .. } => Priority::Admission,
+        _ => Priority::Control,
     }
 }

@@ -40,8 +40,8 @@ impl Citations {
         if let Some((search, id)) = self.checking {
             let Some(found) = core.net.finished(search) else { return };
             self.checking = None;
-            let unsaved = found.holders.count() < core.net.majority()
-                && !found.answered.without(found.holders).is_empty()
+            let unsaved = found.holders.len() < core.net.majority()
+                && !(found.answered - found.holders).is_empty()
                 && self.published.insert(id);
             if let Some(event) = core.authority.event(id).filter(|_| unsaved).cloned() {
                 publish_again(core, &event, None);

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::control::{Action, Unverified};
@@ -15,7 +16,6 @@ use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Parcel, Place};
 
 use crate::core::Core;
 use crate::limits::{CONTROL_LIFETIME, CONTROL_RETRY};
-use crate::net::Lane;
 use crate::record::Key;
 use crate::rules;
 
@@ -123,7 +123,7 @@ impl Copies {
             if bytes > BATCH_BYTES && !envelopes.is_empty() {
                 break;
             }
-            envelopes.push(core.net.publish(Lane::Bulk, envelope, &core.io));
+            envelopes.push(core.net.publish(Priority::Refill, envelope));
         }
         self.batch = Some(Batch { envelopes, retry_at: core.io.now + CONTROL_RETRY });
     }

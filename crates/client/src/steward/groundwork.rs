@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::keys::{Forest, Groundwork, Piece, Prefix, Roster, ScopeRoster};
 use folkmoot_protocol::limits::SMALL_ROSTER;
@@ -10,7 +11,6 @@ use folkmoot_protocol::wire::NostrId;
 use super::Tools;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::Lane;
 
 #[derive(Debug, Default)]
 pub struct Layer {
@@ -151,5 +151,5 @@ fn publish(
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.piece(&piece, Some((scope, route)), rng);
     tools.pieces.insert(core, core.key(), piece);
-    core.net.publish(Lane::Control, envelope, &core.io)
+    core.net.publish(Priority::Rotation, envelope)
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys;
@@ -61,7 +62,7 @@ impl Handover {
         // Several requests may be read at once. The allowance bounds what they add up to.
         let asked = self.asked.entry(member).or_default();
         asked.epochs.extend(epochs);
-        (asked.times, asked.until) = (asked.times.max(times), core.io.now + SILENCE);
+        (asked.times, asked.until) = (asked.times.max(times), core.io.now + KEY_REQUEST_KEPT);
         self.news = true;
     }
 
@@ -216,7 +217,7 @@ fn deliver(
         {
             let (publisher, rng) = core.as_staff();
             let envelope = publisher.delivery(member, payload, rng);
-            core.post(envelope);
+            core.post(Priority::Admission, envelope);
         }
     }
     all_served

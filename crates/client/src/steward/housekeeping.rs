@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Permissions, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
@@ -14,7 +15,6 @@ use super::copies::Copies;
 use super::presence::Presence;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::Lane;
 use crate::rules;
 
 #[derive(Debug)]
@@ -50,7 +50,7 @@ impl Housekeeping {
 
     pub fn asked_for(&mut self, core: &Core, events: Vec<EventId>) {
         for id in events.into_iter().filter(|&id| core.authority.is_placed(id)) {
-            if self.asked_for.len() < FILTER_VALUES {
+            if self.asked_for.len() < FILTER_ADDRESSES {
                 self.asked_for.entry(id).or_insert((core.io.now, false));
             }
         }
@@ -158,7 +158,7 @@ impl Housekeeping {
         let envelopes = publisher.packs(&authority.unpacked(), &authority, rng);
         let envelopes = envelopes
             .into_iter()
-            .map(|envelope| core.net.publish(Lane::Bulk, envelope, &core.io))
+            .map(|envelope| core.net.publish(Priority::History, envelope))
             .collect();
         self.packing =
             Some(Packing { parents, envelopes, expires: core.io.now + CONTROL_LIFETIME });
@@ -171,5 +171,5 @@ pub fn publish_again(core: &mut Core, event: &Unverified, pushed: Option<Place<'
         [Place::Event(event.id()), Place::Loose(bucket)].into_iter().chain(pushed).collect();
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.parcel(&Parcel::Control(Box::new(event.clone())), &places, rng);
-    core.post(envelope);
+    core.post(Priority::Control, envelope);
 }

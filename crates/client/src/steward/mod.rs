@@ -34,7 +34,7 @@ use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
-use crate::net::{Incoming, Lane, Links};
+use crate::net::{Incoming, Purpose, Search, Topic};
 use crate::pieces::PieceStore;
 use crate::staff::Signer;
 use crate::{Applicant, Refusal, Setting, rules};
@@ -104,7 +104,7 @@ impl Steward {
     pub fn is_busy(&self, core: &Core) -> bool {
         let reading_desk = self.door.is_some()
             && core.settled
-            && core.net.hearing(Lane::Desk).count() < core.quorum;
+            && core.net.hearing(Topic::Requests).len() < core.quorum;
         reading_desk
             || self.rotors.values().any(Rotor::is_busy)
             || self.handover.is_busy()
@@ -134,7 +134,7 @@ impl Steward {
     }
 
     fn has_read_desk(&self, core: &Core) -> bool {
-        self.door.is_none() || core.net.hearing(Lane::Desk).count() >= core.quorum
+        self.door.is_none() || core.net.hearing(Topic::Requests).len() >= core.quorum
     }
 
     /// The edits that decline the requests of `members`. `None` while the desk is still being read.
@@ -262,19 +262,24 @@ impl Steward {
             self.citations.abandon(core);
             self.copies.abandon(core);
             *self = Self::new(core, self.unattended);
-            core.net.listen(Lane::Desk, Vec::new(), Vec::new(), &core.io);
+            core.net.listen(Topic::Requests, BTreeMap::new());
         }
-        if is_staff && !self.is_staff {
-            core.net.listen(Lane::Desk, vec![core.at(Place::Desk)], Vec::new(), &core.io);
-        }
-        self.is_staff = is_staff;
         if is_staff && self.door.is_none() {
             self.door = find_door(core);
-            if self.door.is_some() {
-                core.net.forget(Lane::Desk);
-                core.net.rewind(Lane::Desk, DESK_BACKLOG.0, Links::ALL, &core.io);
+            let since = core.io.unix_s().saturating_sub(REQUESTS_KEPT.as_secs());
+            let requests = BTreeMap::from([(core.at(Place::Desk), since)]);
+            core.net.listen(Topic::Requests, requests);
+            // Without the key, the requests so far were of no use to us.
+            if self.is_staff && self.door.is_some() {
+                core.net.search_unattended(
+                    Search::new(Purpose::Requests, vec![core.at(Place::Desk)])
+                        .since(since)
+                        .sample(REQUESTS_BACKLOG),
+                    &core.io,
+                );
             }
         }
+        self.is_staff = is_staff;
     }
 }
 

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::Permissions;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{MemberKey, Scope};
@@ -11,7 +12,7 @@ use folkmoot_protocol::wire::{Parcel, Place};
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Incoming, Lane};
+use crate::net::{Incoming, RelaySet, Topic};
 use crate::rules;
 
 type Device = (MemberKey, [u8; 8]);
@@ -109,12 +110,11 @@ impl Presence {
         device: [u8; 8],
         claim_ms: u32,
     ) {
-        let other = (incoming.parsed.event.pubkey, device);
-        let recent =
-            incoming.parsed.event.created_at.saturating_add(RESUME_SLACK_S) >= core.io.unix_s();
+        let other = (incoming.event.pubkey, device);
+        let recent = incoming.event.created_at.saturating_add(RESUME_SLACK_S) >= core.io.unix_s();
         let believed = recent
             && rules::is_staff(&core.authority, other.0)
-            && incoming.parsed.event.authenticate().is_ok();
+            && incoming.event.authenticate().is_ok();
         if !believed || other == (core.key(), self.device) {
             return;
         }
@@ -153,7 +153,7 @@ impl Presence {
         }
         let since = match self.listening_since {
             Some(since) => since,
-            None if core.net.subscribed(Lane::Desk).count() >= core.quorum => {
+            None if core.net.subscribed(Topic::Requests).len() >= core.quorum => {
                 say(core, ROLL_CALL, 0);
                 *self.listening_since.insert(core.io.now)
             }
@@ -179,6 +179,5 @@ const ROLL_CALL: [u8; 8] = [0; 8];
 fn say(core: &mut Core, device: [u8; 8], claim_ms: u32) {
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.parcel(&Parcel::Presence { device, claim_ms }, &[Place::Desk], rng);
-    core.net.ignore(Lane::Desk, envelope.id, &core.io);
-    core.net.post_ephemeral(envelope, core.io.now + PRESENCE / 2);
+    core.net.post(Priority::Control, envelope, RelaySet::ALL, core.io.now + PRESENCE / 2);
 }

@@ -183,7 +183,7 @@ impl Rotor {
                         ROTATING_CLAIM.0
                             + if self.loading { FOREST_PATIENCE } else { Duration::ZERO },
                     );
-                    core.net.probe_all();
+                    core.net.sync(&core.io);
                     self.stage = Stage::Preparing { since: core.io.now, claimed_in_full: false };
                 } else {
                     let is_ours = unattended && turn == Some(0) && !self.loading;

@@ -17,9 +17,7 @@ use crate::primary::Primary;
 use crate::publish::Publisher;
 use crate::query::Running;
 use crate::stream::Subscription;
-use crate::{
-    Connection, Event, Output, QueryId, RelayId, RelayInfo, RelayStatus, Stream, StreamId,
-};
+use crate::{Connection, Event, Features, Output, QueryId, RelayId, RelayStatus, Stream, StreamId};
 
 /// What is being read, and what has come of it, from all the relays together.
 #[derive(Debug)]
@@ -146,7 +144,7 @@ impl Relay {
         self.reconnect.at = Duration::ZERO;
     }
 
-    pub fn connected(&mut self, info: RelayInfo, context: &mut Context) {
+    pub fn connected(&mut self, info: Features, context: &mut Context) {
         let State::Connecting { connection, .. } = self.state else { return };
         debug!(relay = self.url, feeds = info.feeds, "connected");
         let (channel, now) = (Channel::new(connection, info), context.now);
@@ -196,7 +194,11 @@ impl Relay {
             *serial += 1;
             let connection = Connection(*serial);
             self.state = State::Connecting { connection, since: context.now };
-            context.outputs.push_back(Output::Connect { connection, url: self.url.clone() });
+            context.outputs.push_back(Output::Connect {
+                connection,
+                relay: self.id,
+                url: self.url.clone(),
+            });
         }
     }
 

@@ -1,6 +1,5 @@
 //! What crosses a relay: Nostr events with opaque tags and padded ciphertext, and the frames that carry them.
 
-mod compact;
 mod envelope;
 mod frame;
 mod parcel;

@@ -17,6 +17,8 @@ pub const OFFSET_BUCKET_BYTES: u64 = 16 * 1024;
 pub enum Place<'a> {
     /// Every control event, as it happens.
     Control,
+    /// Every rotation, which is at the control address too.
+    Rotations,
     /// One control event.
     Event(EventId),
     /// The control events whose offsets fall in a bucket.
@@ -81,6 +83,7 @@ impl ControlKey {
             Place::Inbox(member) => (6, &member.0),
             Place::Desk => (7, &[]),
             Place::Archive => (8, &[]),
+            Place::Rotations => (9, &[]),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
-use folkmoot_client::{Client, Connection, RelayInfo};
+use folkmoot_client::{Client, Connection, Frame, RelayInfo};
 use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
 
-use super::{Clock, Transport};
+use super::{Clock, Inbound, Transport};
 use crate::limits::TURN;
 
 /// Wakes the driver, and remembers which links asked. It is one word, so that a wake-up touches no idle link's memory.
@@ -82,16 +82,19 @@ impl<T: Transport> Link<T> {
         for taken in 1..=TURN {
             let State::Open(transport) = &mut self.state else { break };
             match transport.poll_frame(cx) {
-                Poll::Ready(Ok(frame)) => client.handle_frame(now, self.connection, &frame),
-                Poll::Ready(Err(error)) => self.state = State::Failed(error),
-                Poll::Pending if tokio::task::coop::has_budget_remaining() => break,
-                Poll::Pending => {
-                    client.handle_backlog(self.connection);
-                    break;
+                Poll::Ready(Ok(Inbound::Text(text))) => {
+                    client.handle_text(now, self.connection, &text)
                 }
+                Poll::Ready(Ok(Inbound::Binary(message))) => {
+                    client.handle_binary(now, self.connection, &message)
+                }
+                Poll::Ready(Ok(Inbound::Control(bytes))) => {
+                    client.handle_waste(now, self.connection, bytes)
+                }
+                Poll::Ready(Err(error)) => self.state = State::Failed(error),
+                Poll::Pending => break,
             }
             if taken == TURN {
-                client.handle_backlog(self.connection);
                 self.waker.wake_by_ref();
             }
         }
@@ -101,7 +104,7 @@ impl<T: Transport> Link<T> {
         false
     }
 
-    pub fn send(&mut self, frame: Arc<str>) {
+    pub fn send(&mut self, frame: Frame) {
         if let State::Open(transport) = &mut self.state {
             transport.send(frame).unwrap_or_else(|error| self.fail(error));
         }

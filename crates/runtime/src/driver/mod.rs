@@ -14,6 +14,6 @@ mod websocket;
 pub use dial::WebSockets;
 pub use handle::{Handle, Stopped};
 pub use memory::Memory;
-pub use ports::{Clock, Connector, Frame, Sink, Storage, SystemClock, Transport};
+pub use ports::{Clock, Connector, Inbound, Sink, Storage, SystemClock, Transport};
 pub use run::Driver;
 pub use websocket::WebSocket;

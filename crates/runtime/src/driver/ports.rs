@@ -1,25 +1,47 @@
 //! What a driver needs from the world.
 
 use std::io;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use folkmoot_client::{Arrival, Client, Event, Now, RelayInfo, Write};
+use folkmoot_client::{Arrival, Client, Event, Frame, Now, RelayInfo, Write};
 use futures_util::future::BoxFuture;
 use tokio::time::Instant;
 
-/// A text frame. It dereferences to `str`, and clones cheaply.
-pub type Frame = tungstenite::Utf8Bytes;
+/// What a relay has sent. It clones cheaply.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Inbound {
+    Text(tungstenite::Utf8Bytes),
+    Binary(bytes::Bytes),
+    /// A ping or a pong that cost about this many bytes.
+    Control(usize),
+}
+
+impl Inbound {
+    pub fn text(&self) -> Option<&str> {
+        match self {
+            Self::Text(text) => Some(text),
+            Self::Binary(_) | Self::Control(_) => None,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Text(text) => text.len(),
+            Self::Binary(message) => message.len(),
+            Self::Control(bytes) => *bytes,
+        }
+    }
+}
 
 /// An open connection to a relay. Any error ends it, and dropping it closes it.
 ///
 /// Each transport is polled with a waker of its own, and only after that waker was woken or a frame was sent.
 pub trait Transport: Send + Unpin + 'static {
-    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Frame>>;
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Inbound>>;
 
     /// Queues a frame without waiting.
-    fn send(&mut self, frame: Arc<str>) -> io::Result<()>;
+    fn send(&mut self, frame: Frame) -> io::Result<()>;
 
     /// Called after a batch of sends, and then at each wake until it is ready.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;

@@ -7,15 +7,19 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
+use folkmoot_client::Frame;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tungstenite::Message;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
+use tungstenite::{Message, Utf8Bytes};
 
-use super::{Frame, Transport};
+use super::{Inbound, Transport};
 use crate::limits::{
     MAX_FRAME_BYTES, MAX_UNSENT_BYTES, READ_BYTES, SOCKET_BUFFER_BYTES, WRITE_BATCH_BYTES,
 };
+
+/// What a ping or a pong is charged beyond its payload. Handling one costs far more than its two bytes.
+const CONTROL_FRAME_BYTES: usize = 64;
 
 /// TCP, with or without TLS.
 pub(super) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -87,35 +91,39 @@ impl WebSocket {
 }
 
 impl Transport for WebSocket {
-    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Frame>> {
-        loop {
-            let Poll::Ready(message) = self.step(cx, |protocol, stream| protocol.read(stream))?
-            else {
-                // Pongs are queued while reading.
-                if self.unflushed > 0 {
-                    ready!(self.poll_flush(cx))?;
-                }
-                self.shrink();
-                return Poll::Pending;
-            };
-            let size = message.len();
-            self.unparsed =
-                self.unparsed.saturating_sub(FrameHeader::default().len(size as u64) + size);
-            self.grown |= size > SOCKET_BUFFER_BYTES;
-            match message {
-                Message::Text(frame) => return Poll::Ready(Ok(frame)),
-                Message::Close(_) => return Poll::Ready(Err(ErrorKind::ConnectionAborted.into())),
-                Message::Ping(_) => self.unflushed += 1,
-                _ => {}
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Inbound>> {
+        let Poll::Ready(message) = self.step(cx, |protocol, stream| protocol.read(stream))? else {
+            // Pongs are queued while reading.
+            if self.unflushed > 0 {
+                ready!(self.poll_flush(cx))?;
             }
+            self.shrink();
+            return Poll::Pending;
+        };
+        let size = message.len();
+        self.unparsed =
+            self.unparsed.saturating_sub(FrameHeader::default().len(size as u64) + size);
+        self.grown |= size > SOCKET_BUFFER_BYTES;
+        match message {
+            Message::Text(text) => return Poll::Ready(Ok(Inbound::Text(text))),
+            Message::Binary(message) => return Poll::Ready(Ok(Inbound::Binary(message))),
+            Message::Close(_) => return Poll::Ready(Err(ErrorKind::ConnectionAborted.into())),
+            Message::Ping(_) => self.unflushed += 1,
+            Message::Pong(_) | Message::Frame(_) => {}
         }
+        Poll::Ready(Ok(Inbound::Control(CONTROL_FRAME_BYTES + size)))
     }
 
-    fn send(&mut self, frame: Arc<str>) -> io::Result<()> {
-        self.unflushed += frame.len().max(1);
+    fn send(&mut self, frame: Frame) -> io::Result<()> {
+        let message = match frame {
+            Frame::Text(text) => {
+                let text = Utf8Bytes::try_from(Bytes::from_owner(Arc::<[u8]>::from(text)));
+                Message::Text(text.map_err(io::Error::other)?)
+            }
+            Frame::Binary(message) => Message::Binary(message.into()),
+        };
+        self.unflushed += message.len().max(1);
         self.grown |= self.unflushed > SOCKET_BUFFER_BYTES;
-        let text = Frame::try_from(Bytes::from_owner(Arc::<[u8]>::from(frame)));
-        let message = Message::Text(text.map_err(io::Error::other)?);
         // A frame that the socket cannot take yet stays queued, and the flush that follows brings the real waker.
         let cx = &mut Context::from_waker(Waker::noop());
         let _queued = self.step(cx, |protocol, stream| protocol.write(stream, message))?;

@@ -1,0 +1,194 @@
+//! The streams that a client listens to.
+//!
+//! Control events have one stream for each tier of rank, filtered by author. So a stranger cannot write where we read them,
+//! and no member of staff can bury their own removal, which comes by a senior's stream.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_feeds::{Address, Filter};
+use folkmoot_pool::{Backlog, Class, RelayId, RelaySet, Stream, StreamId};
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::wire::{ControlKey, Place, ShortId, Tag};
+use tracing::warn;
+
+use super::{Net, Purpose, Search};
+use crate::io::Io;
+use crate::limits::*;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Topic {
+    /// From anyone, so that a member can pass a rotation on.
+    Rotations,
+    /// Key pieces on this member's routes, and its inbox.
+    Keys,
+    /// Join requests and the like, and the stewards' presence.
+    Requests,
+    Chat,
+    Mentions,
+    /// The control events of one tier of rank. The most senior is 0.
+    Control(u8),
+}
+
+impl Topic {
+    const FIXED: [Self; 5] =
+        [Self::Rotations, Self::Keys, Self::Requests, Self::Chat, Self::Mentions];
+
+    fn id(self) -> StreamId {
+        let place = match self {
+            Self::Control(tier) => Self::FIXED.len() + usize::from(tier),
+            fixed => Self::FIXED.iter().take_while(|&&other| other != fixed).count(),
+        };
+        StreamId(place as u32)
+    }
+
+    pub(super) fn of(StreamId(place): StreamId) -> Option<Self> {
+        let tier = || u8::try_from(place as usize - Self::FIXED.len()).ok().map(Self::Control);
+        Self::FIXED.get(place as usize).copied().or_else(tier)
+    }
+
+    pub(super) fn purpose(self) -> Purpose {
+        match self {
+            Self::Rotations | Self::Keys | Self::Control(_) => Purpose::Control,
+            Self::Requests => Purpose::Requests,
+            Self::Chat | Self::Mentions => Purpose::Chat,
+        }
+    }
+
+    fn stream(self, filter: Filter, since: BTreeMap<Address, u64>) -> Stream {
+        let (class, most, junk) = match self {
+            Self::Rotations => (Class::Rotations, NEWEST_ROTATIONS, CONTROL_JUNK),
+            // What was pushed while we were away is fetched by name, if it is needed.
+            Self::Keys => (Class::Keys, 0, CONTROL_JUNK),
+            Self::Control(_) => (Class::Control, NEWEST_CONTROL, CONTROL_JUNK),
+            Self::Requests => (Class::Requests, REQUESTS_BACKLOG, OPEN_JUNK),
+            Self::Chat => (Class::Chat, CHAT_BACKLOG, OPEN_JUNK),
+            Self::Mentions => (Class::Chat, MENTIONS_BACKLOG, OPEN_JUNK),
+        };
+        Stream { filter: filter.into(), class, backlog: Backlog { since, most }, junk, batch: None }
+    }
+}
+
+#[derive(Debug)]
+pub struct Streams {
+    control_address: Tag,
+    rotations_address: Tag,
+    /// The staff by rank, seniors first.
+    tiers: Vec<Vec<MemberKey>>,
+    chat_addresses: BTreeSet<Tag>,
+    /// Some chat was too far back to be read.
+    chat_incomplete: bool,
+    /// When the newest control events may next be read again, and whether they should be.
+    next_reread: Duration,
+    reread_wanted: bool,
+}
+
+impl Streams {
+    pub fn new(control: &ControlKey) -> Self {
+        Self {
+            control_address: control.address(Place::Control),
+            rotations_address: control.address(Place::Rotations),
+            tiers: Vec::new(),
+            chat_addresses: BTreeSet::new(),
+            chat_incomplete: false,
+            next_reread: Duration::ZERO,
+            reread_wanted: false,
+        }
+    }
+
+    pub fn note_incomplete(&mut self, stream: StreamId) {
+        self.chat_incomplete |= matches!(Topic::of(stream), Some(Topic::Chat | Topic::Mentions));
+    }
+}
+
+impl Net {
+    fn set_stream(&mut self, topic: Topic, filter: Filter, since: BTreeMap<Address, u64>) {
+        if filter.addresses.is_empty() {
+            self.pool.unlisten(topic.id());
+        } else if let Err(error) = self.pool.listen(topic.id(), topic.stream(filter, since)) {
+            warn!(?topic, %error, "cannot listen");
+        }
+    }
+
+    pub(super) fn listen_to_rotations(&mut self) {
+        let filter = Filter::at([self.streams.rotations_address.into()]);
+        self.set_stream(Topic::Rotations, filter, BTreeMap::new());
+    }
+
+    pub fn listen_to_staff(&mut self, tiers: Vec<Vec<MemberKey>>) {
+        for tier in 0..RANK_TIERS {
+            let staff = tiers.get(usize::from(tier)).into_iter().flatten();
+            let authors: BTreeSet<_> = staff.map(|&key| key.into()).collect();
+            let address = (!authors.is_empty()).then(|| self.streams.control_address.into());
+            self.set_stream(
+                Topic::Control(tier),
+                Filter { authors, ..Filter::at(address) },
+                BTreeMap::new(),
+            );
+        }
+        self.streams.tiers = tiers;
+    }
+
+    /// Each address comes with the Unix second from which its envelopes are owed.
+    pub fn listen(&mut self, topic: Topic, addresses: BTreeMap<Tag, u64>) {
+        if topic == Topic::Chat {
+            if addresses.keys().any(|address| !self.streams.chat_addresses.contains(address)) {
+                self.relays.values_mut().for_each(|relay| relay.chat_heard = None);
+            }
+            self.streams.chat_addresses = addresses.keys().copied().collect();
+        }
+        let since: BTreeMap<_, _> =
+            addresses.into_iter().map(|(tag, since)| (tag.into(), since)).collect();
+        self.set_stream(topic, Filter::at(since.keys().copied()), since);
+    }
+
+    /// The relays that are sending a stream.
+    pub fn subscribed(&self, topic: Topic) -> RelaySet {
+        self.pool.listening(topic.id())
+    }
+
+    /// Those of them from which we also have all that came before.
+    pub fn hearing(&self, topic: Topic) -> RelaySet {
+        self.pool.caught_up(topic.id())
+    }
+
+    pub(super) fn caught_up(&mut self, stream: StreamId, relay: RelayId, io: &Io) {
+        if stream == Topic::Chat.id() {
+            self.relays.entry(relay).and_modify(|relay| relay.chat_heard = Some(io.now));
+        }
+    }
+
+    /// How long ago `count` relays are last known to have told us of all the chat that we follow.
+    pub fn chat_heard_ago(&self, count: usize, now: Duration) -> Option<Duration> {
+        let mut heard: Vec<_> = self.relays.values().filter_map(|relay| relay.chat_heard).collect();
+        heard.sort_unstable();
+        heard.into_iter().nth_back(count.saturating_sub(1)).map(|at| now - at)
+    }
+
+    /// Whether some chat has been left unread since this was last asked.
+    pub fn take_chat_incomplete(&mut self) -> bool {
+        std::mem::take(&mut self.streams.chat_incomplete)
+    }
+
+    /// Fetches again the envelopes of a stream that we had to drop. None of them is dated before `since`.
+    pub fn redeliver(&mut self, topic: Topic, dropped: &[ShortId], since: u64) {
+        let dropped: Vec<_> = dropped.iter().map(|&id| id.into()).collect();
+        self.pool.redeliver(topic.id(), &dropped, since);
+    }
+
+    /// Fetches again the newest control events of each tier, because the fold had no room for some.
+    pub fn reread_control(&mut self) {
+        (self.streams.reread_wanted, self.stirred) = (true, true);
+    }
+
+    /// Not at every request, or a flood could have us drop and fetch them in a tight loop.
+    pub(super) fn reread_control_if_due(&mut self, io: &mut Io) {
+        if self.streams.reread_wanted && io.due(self.streams.next_reread) {
+            (self.streams.reread_wanted, self.streams.next_reread) = (false, io.now + REFRESH);
+            for tier in self.streams.tiers.clone() {
+                let search = Search::new(Purpose::Control, vec![self.streams.control_address]);
+                self.search_unattended(search.by(tier).sample(NEWEST_CONTROL), io);
+            }
+        }
+    }
+}
