@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_client::Frame;
 use folkmoot_protocol::wire::{Filter, FromRelay, req_frame};
 use folkmoot_runtime::driver::{Connector, Transport};
 use tokio::sync::mpsc;
@@ -18,12 +19,13 @@ pub async fn query(
     filters: &[Filter],
 ) -> io::Result<Vec<String>> {
     let (mut relay, _) = connector.connect(url).await?;
-    relay.send(req_frame(0, filters).into())?;
+    relay.send(Frame::Text(req_frame(0, filters).into()))?;
     poll_fn(|cx| relay.poll_flush(cx)).await?;
     let mut events = Vec::new();
     loop {
         let frame = poll_fn(|cx| relay.poll_frame(cx)).await?;
-        let Some(FromRelay::Event { json, .. }) = FromRelay::parse(&frame) else {
+        let Some(text) = frame.text() else { continue };
+        let Some(FromRelay::Event { json, .. }) = FromRelay::parse(text) else {
             return Ok(events);
         };
         events.push(json.to_owned());
@@ -38,7 +40,7 @@ pub async fn shout(connector: impl Connector, url: String, mut frames: mpsc::Rec
                 while relay.poll_frame(cx)?.is_ready() {}
                 while let std::task::Poll::Ready(frame) = frames.poll_recv(cx) {
                     let Some(frame) = frame else { return relay.poll_flush(cx) };
-                    relay.send(frame)?;
+                    relay.send(Frame::Text(frame))?;
                 }
                 let _flushed = relay.poll_flush(cx)?;
                 std::task::Poll::Pending

@@ -4,7 +4,7 @@
 use std::sync::{Arc, LazyLock};
 
 use folkmoot_check::{Promise, Reach, Report, SECOND, Time};
-use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
+use folkmoot_client::{Command, Event, Frame, Hold, Progress, StaffCommand};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent};
 use folkmoot_protocol::crypto::SecretKey;
@@ -91,7 +91,7 @@ fn shift(tape: &mut Tape, by: Time, chosen: impl Fn(&Entry) -> bool) {
 
 fn publish(tape: &mut Tape, signer: &SecretKey, content: &[u8]) {
     let envelope = Envelope::new(signer, KIND, 0, &[Tag([0; 16])], content);
-    add(tape, SECOND, SENDER, Observation::Sent(0, envelope.frame));
+    add(tape, SECOND, SENDER, Observation::Sent(0, Frame::Text(envelope.frame)));
 }
 
 fn throwaway() -> SecretKey {
@@ -189,7 +189,7 @@ fn a_steward_that_hands_a_banned_account_the_next_key() {
             0,
             rng,
         );
-        add(tape, 60 * SECOND, 0, Observation::Sent(0, envelope.frame));
+        add(tape, 60 * SECOND, 0, Observation::Sent(0, Frame::Text(envelope.frame)));
     });
 }
 
@@ -341,7 +341,7 @@ fn a_frame_that_gives_its_sender_away() {
     caught(Promise::RelayPrivacy, |tape| publish(tape, &throwaway(), name));
     caught(Promise::RelayPrivacy, |tape| {
         let frame = format!(r##"["REQ","1",{{"#p":["{}"]}}]"##, identity.public());
-        add(tape, SECOND, SENDER, Observation::Sent(0, frame.into()));
+        add(tape, SECOND, SENDER, Observation::Sent(0, Frame::Text(frame.into())));
     });
 }
 

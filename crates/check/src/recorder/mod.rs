@@ -10,7 +10,9 @@ mod traffic;
 
 use std::sync::Arc;
 
-use folkmoot_client::{Accepted, Command, Event, Outcome, Refusal, StaffCommand, Status, Write};
+use folkmoot_client::{
+    Accepted, Command, Event, Frame, Outcome, Refusal, StaffCommand, Status, Write,
+};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
@@ -136,8 +138,8 @@ impl Recorder {
         self.disk.write(write);
     }
 
-    pub fn sent(&mut self, now: Time, _relay: usize, frame: &str) {
-        self.traffic.sent(now, &self.stage, frame);
+    pub fn sent(&mut self, now: Time, relay: usize, frame: &Frame) {
+        self.traffic.sent(now, &self.stage, relay, frame);
         let context = sending::Context {
             now,
             stage: &self.stage,
@@ -148,11 +150,16 @@ impl Recorder {
     }
 
     /// Before the client handles the frame.
-    pub fn received(&mut self, now: Time, relay: usize, frame: &str) {
-        self.traffic.received(now, &self.stage, frame);
+    pub fn received_text(&mut self, now: Time, relay: usize, frame: &str) {
+        self.traffic.received_text(now, &self.stage, frame);
         if frame.as_bytes().iter().take(8).any(|&byte| byte == b'K') {
             self.sending.answered(now, &self.stage, relay, frame);
         }
+    }
+
+    /// Before the client handles the message, which holds records of the feeds extension.
+    pub fn received_binary(&mut self, now: Time, relay: usize, message: &[u8]) {
+        self.traffic.received_binary(now, &self.stage, relay, message);
     }
 
     /// A fetch of a channel's `newest` messages, or of all of them, has ended.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use folkmoot_client::{Accepted, Progress, Refusal};
+use folkmoot_client::{Accepted, Frame, Progress, Refusal};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::MessageId;
@@ -162,8 +162,14 @@ impl Sending {
         }
     }
 
-    pub fn sent(&mut self, context: &Context<'_>, frame: &str, tally: &mut Tally) {
-        let json = frame.strip_prefix("[\"EVENT\",").and_then(|rest| rest.strip_suffix(']'));
+    pub fn sent(&mut self, context: &Context<'_>, frame: &Frame, tally: &mut Tally) {
+        let (bytes, json) = match frame {
+            Frame::Text(text) => (
+                text.as_bytes(),
+                text.strip_prefix("[\"EVENT\",").and_then(|rest| rest.strip_suffix(']')),
+            ),
+            Frame::Binary(message) => (&message[..], None),
+        };
         let id = json.and_then(|json| json.strip_prefix("{\"id\":\"")?.get(..16));
         let id = id.and_then(|hex| Short::from_str_radix(hex, 16).ok());
         if id.is_some_and(|id| self.envelopes.contains_key(&id)) {
@@ -177,7 +183,7 @@ impl Sending {
                 });
                 self.published(context, json)
             }
-            None => self.telltales.in_bytes(frame.as_bytes()),
+            None => self.telltales.in_bytes(bytes),
         };
         tally.check(Promise::RelayPrivacy, leak.is_none(), || {
             format!("account {me} showed a relay {} at {at} s", leak.unwrap_or_default())

@@ -1,7 +1,9 @@
 //! How many bytes a client moves, and how many of them are chat.
 
-use base64_simd::{Out, STANDARD};
+use base64_simd::STANDARD;
 use foldhash::HashSet;
+use folkmoot_client::Frame;
+use folkmoot_feeds::{Address, Reply, Request, decode, encode};
 use folkmoot_protocol::message::{EpochRef, KeyRef};
 use folkmoot_protocol::wire::{FromRelay, Place};
 use serde::{Deserialize, Serialize};
@@ -13,10 +15,10 @@ pub struct Bytes {
     pub received: u64,
     /// Both ways, in the timed part.
     pub timed: u64,
-    /// Frames with chat envelopes, and how many there were. Only an independent client counts them.
+    /// Frames and records with chat envelopes, and how many there were. Only an independent client counts them.
     pub chat: u64,
     pub chat_frames: u64,
-    /// Lists of ids, but for those of the control log.
+    /// Records of ids and of positions, but for those of the control log.
     pub announcements: u64,
     /// Messages, not bytes.
     pub shown: u64,
@@ -27,8 +29,9 @@ pub struct Traffic {
     pub bytes: Bytes,
     /// Telling chat from the rest costs a hash a frame.
     sorts: bool,
-    control_address: String,
-    control_subscriptions: HashSet<u64>,
+    control_address: Address,
+    /// The feeds and lists of the control log, by relay and number.
+    control_numbers: HashSet<(usize, u32)>,
     epochs: HashSet<EpochRef>,
 }
 
@@ -37,63 +40,81 @@ impl Traffic {
         Self {
             bytes: Bytes::default(),
             sorts: stage.account(account).independent,
-            control_address: stage.script().address.control.address(Place::Control).to_string(),
-            control_subscriptions: HashSet::default(),
+            control_address: Address(stage.script().address.control.address(Place::Control).0),
+            control_numbers: HashSet::default(),
             epochs: HashSet::default(),
         }
     }
 
-    fn count(&mut self, now: Time, stage: &Stage, frame: &str) {
+    fn count(&mut self, now: Time, stage: &Stage, bytes: usize) {
         if (0..stage.script().duration).contains(&now) {
-            self.bytes.timed += frame.len() as u64;
+            self.bytes.timed += bytes as u64;
         }
     }
 
-    pub fn sent(&mut self, now: Time, stage: &Stage, frame: &str) {
-        self.count(now, stage, frame);
-        let request = frame.strip_prefix("[\"REQ\",\"").filter(|_| self.sorts);
-        if let Some((name, filters)) = request.and_then(|rest| rest.split_once('"'))
-            && let Ok(name) = name.parse()
-        {
-            match filters.contains("\"authors\"") || filters.contains(&self.control_address) {
-                true => self.control_subscriptions.insert(name),
-                false => self.control_subscriptions.remove(&name),
-            };
-        }
-    }
-
-    pub fn received(&mut self, now: Time, stage: &Stage, frame: &str) {
-        self.count(now, stage, frame);
-        let size = frame.len() as u64;
-        self.bytes.received += size;
-        match self.sorts.then(|| FromRelay::parse(frame)).flatten() {
-            Some(FromRelay::Event { json, .. }) if self.is_chat(stage, json) => {
-                self.bytes.chat += size;
-                self.bytes.chat_frames += 1;
-            }
-            Some(FromRelay::Have { subscription, .. })
-                if !self.control_subscriptions.contains(&subscription) =>
+    pub fn sent(&mut self, now: Time, stage: &Stage, relay: usize, frame: &Frame) {
+        self.count(now, stage, frame.size());
+        let (Frame::Binary(message), true) = (frame, self.sorts) else { return };
+        for request in decode(message).map_while(Result::ok) {
+            if let Request::Open { feed: number, filter, .. }
+            | Request::List { request: number, filter, .. } = request
             {
-                self.bytes.announcements += size;
+                match !filter.authors.is_empty() || filter.addresses.contains(&self.control_address)
+                {
+                    true => self.control_numbers.insert((relay, number)),
+                    false => self.control_numbers.remove(&(relay, number)),
+                };
             }
-            _ => {}
+        }
+    }
+
+    pub fn received_text(&mut self, now: Time, stage: &Stage, frame: &str) {
+        self.count(now, stage, frame.len());
+        self.bytes.received += frame.len() as u64;
+        if self.sorts
+            && let Some(FromRelay::Event { json, .. }) = FromRelay::parse(frame)
+            && let Some((_, rest)) = json.split_once("\"content\":\"")
+            && let Some(Ok(content)) =
+                rest.split('"').next().map(|text| STANDARD.decode_to_vec(text))
+        {
+            self.count_envelope(stage, &content, frame.len());
+        }
+    }
+
+    pub fn received_binary(&mut self, now: Time, stage: &Stage, relay: usize, message: &[u8]) {
+        self.count(now, stage, message.len());
+        self.bytes.received += message.len() as u64;
+        if !self.sorts {
+            return;
+        }
+        let mut record = Vec::new();
+        for reply in decode::<Reply>(message).map_while(Result::ok) {
+            record.clear();
+            encode(&reply, &mut record);
+            match reply {
+                Reply::Event { envelope, .. } => {
+                    self.count_envelope(stage, &envelope.content, record.len())
+                }
+                Reply::Ids { number, .. }
+                | Reply::Reached { feed: number, .. }
+                | Reply::Skipped { feed: number, .. }
+                    if !self.control_numbers.contains(&(relay, number)) =>
+                {
+                    self.bytes.announcements += record.len() as u64;
+                }
+                _ => {}
+            }
         }
     }
 
     /// Chat is whatever does not open as a parcel. Its first bytes name its epoch, which spares trying more than once.
-    fn is_chat(&mut self, stage: &Stage, json: &str) -> bool {
+    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) {
         let control = &stage.script().address.control;
-        let Some((_, content)) = json.split_once("\"content\":\"") else { return false };
-        let mut head = [0; 48];
-        let head = content
-            .get(..64)
-            .and_then(|text| STANDARD.decode(text.as_bytes(), Out::from_slice(&mut head)).ok());
-        let Some(key) = head.and_then(|head| KeyRef::of(head, control).ok()) else { return false };
-        if self.epochs.contains(&key.community) {
-            return true;
+        let Ok(key) = KeyRef::of(content, control) else { return };
+        if self.epochs.contains(&key.community) || control.open(content).is_err() {
+            self.epochs.insert(key.community);
+            self.bytes.chat += bytes as u64;
+            self.bytes.chat_frames += 1;
         }
-        let whole = content.split('"').next().and_then(|text| STANDARD.decode_to_vec(text).ok());
-        whole.is_some_and(|whole| control.open(&whole).is_err())
-            && self.epochs.insert(key.community)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 
+use folkmoot_client::Frame;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::wire::{ControlKey, Envelope, FromRelay, KIND, Tag, req_frame};
 use folkmoot_relay::{Config, Limits, Relay};
@@ -51,12 +52,12 @@ impl Peer {
     }
 
     async fn say(&mut self, frame: &str) {
-        self.0.send(frame.into()).unwrap();
+        self.0.send(Frame::Text(frame.into())).unwrap();
         poll_fn(|cx| self.0.poll_flush(cx)).await.unwrap();
     }
 
     async fn hear(&mut self) -> String {
-        poll_fn(|cx| self.0.poll_frame(cx)).await.unwrap().to_string()
+        poll_fn(|cx| self.0.poll_frame(cx)).await.unwrap().text().unwrap_or_default().to_owned()
     }
 
     async fn publish(&mut self, events: &[Envelope]) {
@@ -143,7 +144,7 @@ async fn a_black_hole_answers_no_handshake_until_it_ends() {
 async fn a_wrong_date_leaves_the_rest_of_the_relays_document_alone() {
     behind(vec![lie(Trick::WrongDate { ahead_s: 3600 }, 600)], async |front, _| {
         let (_, info) = WebSockets::default().connect(front).await.unwrap();
-        assert!(info.max_have_limit.is_some());
+        assert!(info.features.feeds);
         assert!((info.unix_ms.unwrap() / 1000).abs_diff(unix_now().as_secs() + 3600) < 60);
     })
     .await;

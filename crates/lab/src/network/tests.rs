@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Context, Poll, Waker};
 
+use folkmoot_client::Frame;
 use folkmoot_protocol::ids::PublicKey;
-use folkmoot_runtime::driver::{Frame, Transport};
+use folkmoot_runtime::driver::{Inbound, Transport};
 use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
@@ -18,7 +19,7 @@ const LONG: Duration = Duration::from_secs(100);
 struct Echoes;
 
 #[derive(Debug, Default)]
-struct Echo(VecDeque<Frame>, Option<Waker>);
+struct Echo(VecDeque<Inbound>, Option<Waker>);
 
 impl Connector for Echoes {
     type Transport = Echo;
@@ -29,13 +30,16 @@ impl Connector for Echoes {
 }
 
 impl Transport for Echo {
-    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Frame>> {
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Inbound>> {
         self.1 = Some(cx.waker().clone());
         self.0.pop_front().map_or(Poll::Pending, |frame| Poll::Ready(Ok(frame)))
     }
 
-    fn send(&mut self, frame: Arc<str>) -> io::Result<()> {
-        self.0.push_back((*frame).into());
+    fn send(&mut self, frame: Frame) -> io::Result<()> {
+        self.0.push_back(match frame {
+            Frame::Text(text) => Inbound::Text((*text).into()),
+            Frame::Binary(message) => Inbound::Binary(message.into()),
+        });
         self.1.take().into_iter().for_each(Waker::wake);
         Ok(())
     }
@@ -57,7 +61,7 @@ async fn connect(access: &Access<Echoes>, relay: &str) -> Shaped<Echo> {
     access.connect(relay).await.unwrap().0
 }
 
-async fn hear(link: &mut Shaped<Echo>) -> io::Result<Frame> {
+async fn hear(link: &mut Shaped<Echo>) -> io::Result<Inbound> {
     poll_fn(|cx| {
         let _flushed = link.poll_flush(cx)?;
         link.poll_frame(cx)
@@ -68,10 +72,20 @@ async fn hear(link: &mut Shaped<Echo>) -> io::Result<Frame> {
 /// How many milliseconds it takes for so many frames to come back, which they must do in order.
 async fn echo(link: &mut Shaped<Echo>, frames: usize, bytes: usize) -> u128 {
     let began = Instant::now();
-    let text = |n| format!("{n:bytes$}");
-    (0..frames).for_each(|n| link.send(text(n).into()).unwrap());
+    // Text and binary take turns, since the line must carry both alike.
+    let text = |n: usize| format!("{n:bytes$}");
     for n in 0..frames {
-        assert_eq!(hear(link).await.unwrap(), text(n));
+        let frame =
+            if n % 2 == 0 { Frame::Text(text(n).into()) } else { Frame::Binary(text(n).into()) };
+        link.send(frame).unwrap();
+    }
+    for n in 0..frames {
+        let sent = if n % 2 == 0 {
+            Inbound::Text(text(n).into())
+        } else {
+            Inbound::Binary(text(n).into())
+        };
+        assert_eq!(hear(link).await.unwrap(), sent);
     }
     began.elapsed().as_millis()
 }
@@ -139,10 +153,10 @@ async fn a_member_that_stops_reading_still_sends() {
     let access = access("");
     let mut link = connect(&access, "0").await;
     access.stop_reading(true);
-    link.send("hello".into()).unwrap();
+    link.send(Frame::Text("hello".into())).unwrap();
     assert!(timeout(LONG, hear(&mut link)).await.is_err());
     access.stop_reading(false);
-    assert_eq!(hear(&mut link).await.unwrap(), "hello");
+    assert_eq!(hear(&mut link).await.unwrap().text(), Some("hello"));
 }
 
 #[tokio::test(start_paused = true)]

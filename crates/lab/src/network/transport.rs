@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use folkmoot_runtime::driver::{Frame, Transport};
+use folkmoot_client::Frame;
+use folkmoot_runtime::driver::{Inbound, Transport};
 use futures_util::task::AtomicWaker;
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -66,8 +67,8 @@ pub struct Shaped<T> {
     /// How often the line had been cut when this connection was made.
     cuts: u64,
     waker: Arc<AtomicWaker>,
-    down: Flight<io::Result<Frame>>,
-    up: Flight<Arc<str>>,
+    down: Flight<io::Result<Inbound>>,
+    up: Flight<Frame>,
     /// When to read from `inner` again. `None` once it has failed.
     read_at: Option<Instant>,
 }
@@ -99,7 +100,7 @@ impl<T> Shaped<T> {
 }
 
 impl<T: Transport> Transport for Shaped<T> {
-    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Frame>> {
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Inbound>> {
         ready!(self.poll_connected(cx))?;
         if self.line.deaf.load(Ordering::Relaxed) {
             return Poll::Pending;
@@ -111,7 +112,7 @@ impl<T: Transport> Transport for Shaped<T> {
             }
             let reading = self.read_at.is_some_and(|at| at <= now);
             if reading && let Poll::Ready(frame) = self.inner.poll_frame(cx) {
-                let bytes = frame.as_ref().map_or(0, |frame| frame.len());
+                let bytes = frame.as_ref().map_or(0, Inbound::size);
                 let passage =
                     self.line.carry(Way::Down, self.relay, bytes, now, self.down.last_arrives);
                 self.read_at = frame.is_ok().then(|| passage.sent - BOOKING);
@@ -129,9 +130,14 @@ impl<T: Transport> Transport for Shaped<T> {
         }
     }
 
-    fn send(&mut self, frame: Arc<str>) -> io::Result<()> {
-        let passage =
-            self.line.carry(Way::Up, self.relay, frame.len(), Instant::now(), self.up.last_arrives);
+    fn send(&mut self, frame: Frame) -> io::Result<()> {
+        let passage = self.line.carry(
+            Way::Up,
+            self.relay,
+            frame.size(),
+            Instant::now(),
+            self.up.last_arrives,
+        );
         self.up.push(passage.arrives, frame);
         Ok(())
     }

@@ -11,6 +11,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use folkmoot_client::Frame;
 use folkmoot_protocol::wire::FromRelay;
 use folkmoot_runtime::driver::{Connector, Transport, WebSockets};
 
@@ -121,7 +122,7 @@ pub async fn publish(events: &Path, url: &str) -> anyhow::Result<()> {
     let (mut lines, mut unanswered) = (BufReader::new(File::open(events)?).lines(), 0);
     loop {
         for event in lines.by_ref().take(IN_FLIGHT - unanswered) {
-            relay.send(format!("[\"EVENT\",{}]", event?).into())?;
+            relay.send(Frame::Text(format!("[\"EVENT\",{}]", event?).into()))?;
             unanswered += 1;
         }
         if unanswered == 0 {
@@ -129,7 +130,8 @@ pub async fn publish(events: &Path, url: &str) -> anyhow::Result<()> {
         }
         poll_fn(|cx| relay.poll_flush(cx)).await?;
         let frame = tokio::time::timeout(ANSWER_PATIENCE, poll_fn(|cx| relay.poll_frame(cx))).await;
-        match FromRelay::parse(&frame.with_context(|| format!("{url} stopped answering"))??) {
+        let frame = frame.with_context(|| format!("{url} stopped answering"))??;
+        match frame.text().and_then(FromRelay::parse) {
             Some(FromRelay::Ok { accepted: false, reason, .. })
                 if !reason.starts_with("duplicate") =>
             {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use folkmoot_check::{Script, Start, text};
-use folkmoot_client::{Client, Command, InviteTerms, Setting, StaffCommand};
+use folkmoot_client::{Client, Command, Frame, InviteTerms, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Admission, Draft, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
@@ -104,8 +104,8 @@ impl World {
         for (relay, link) in
             links.into_iter().flat_map(BTreeMap::into_values).filter(|(relay, _)| aim.hits(*relay))
         {
-            self.network.send(self.now, link, Some(envelope.frame.clone()));
-            self.observe(account, Observation::Sent(relay, envelope.frame.clone()));
+            self.network.send(self.now, link, Some(Frame::Text(envelope.frame.clone())));
+            self.observe(account, Observation::Sent(relay, Frame::Text(envelope.frame.clone())));
         }
     }
 

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use folkmoot_check::Time;
-use folkmoot_client::{Connection, RelayInfo};
+use folkmoot_client::{Connection, Frame, RelayInfo};
+use folkmoot_feeds::{Incarnation, decode, encode};
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::ControlKey;
 use rand::Rng;
@@ -15,14 +15,14 @@ use rand_chacha::ChaCha8Rng;
 
 use super::START_UNIX_MS;
 use super::plot::{Plot, RelayPlot};
-use super::relay::{Relay, Reply, Wait};
+use super::relay::{Outgoing, Relay};
 use crate::liar::{Liar, Lie, Session, To};
 
 /// What reaches a client.
 #[derive(Debug)]
 pub enum Packet {
     Opened(RelayInfo),
-    Frame(Arc<str>),
+    Frame(Frame),
     Closed,
 }
 
@@ -42,11 +42,10 @@ struct Link {
     /// Gone once either end has closed.
     session: Option<Session>,
     /// What is on its way, in order, and when it is due. Nothing is the handshake.
-    up: VecDeque<(Time, Option<Arc<str>>)>,
+    up: VecDeque<(Time, Option<Frame>)>,
     down: VecDeque<(Time, Packet)>,
-    /// What the relay is sitting on, and until when.
-    aside: BTreeSet<(Time, String)>,
-    in_line: Vec<(Time, String)>,
+    /// The relay's, when the link was made. The link does not outlive it.
+    incarnation: Option<Incarnation>,
 }
 
 #[derive(Debug)]
@@ -109,13 +108,14 @@ impl Network {
     ) -> usize {
         let session =
             Some(Session::new(&self.liars[relay], unix(now), Some(key), self.rng.random()));
-        let (up, down, aside, in_line) = Default::default();
-        self.links.push(Link { account, relay, connection, session, up, down, aside, in_line });
+        let (up, down) = Default::default();
+        let incarnation = self.relays[relay].incarnation();
+        self.links.push(Link { account, relay, connection, session, up, down, incarnation });
         self.send(now, self.links.len() - 1, None);
         self.links.len() - 1
     }
 
-    pub fn send(&mut self, now: Time, link: usize, frame: Option<Arc<str>>) {
+    pub fn send(&mut self, now: Time, link: usize, frame: Option<Frame>) {
         let due = self.due(now, link);
         self.links[link].up.push_back((due, frame));
     }
@@ -133,8 +133,8 @@ impl Network {
 
     /// Whatever is on its way is lost.
     pub fn hang_up(&mut self, link: usize) {
-        let Link { relay, session, up, down, aside, in_line, .. } = &mut self.links[link];
-        (*session, *up, *down, *aside, *in_line) = Default::default();
+        let Link { relay, session, up, down, .. } = &mut self.links[link];
+        (*session, *up, *down) = Default::default();
         self.relays[*relay].disconnect(link);
     }
 
@@ -145,6 +145,9 @@ impl Network {
 
     pub fn set_running(&mut self, now: Time, relay: usize, running: bool) {
         self.running[relay] = running;
+        if !running {
+            self.relays[relay].restart();
+        }
         self.stir(now);
     }
 
@@ -169,12 +172,15 @@ impl Network {
         awake: impl Fn(usize) -> bool,
     ) -> anyhow::Result<Option<Arrival>> {
         let Some((_, number)) = self.agenda.pop_first() else { return Ok(None) };
-        let Link { account, relay, connection, ref session, .. } = self.links[number];
+        let Link { account, relay, connection, ref session, incarnation, .. } = self.links[number];
         if let Some(session) = session {
             let cut = self.storm.as_ref().filter(|(reach, _)| reach[account] >> relay & 1 == 0);
             if cut.is_some_and(|(_, silent)| *silent) {
                 return Ok(None);
-            } else if cut.is_some() || !self.running[relay] {
+            } else if cut.is_some()
+                || !self.running[relay]
+                || incarnation != self.relays[relay].incarnation()
+            {
                 self.hang_up(number);
                 self.answer(now, number, Packet::Closed);
             } else if let Some(until) = session.silent_until(&mut self.liars[relay], unix(now)) {
@@ -203,77 +209,67 @@ impl Network {
                 }
             }
         }
-        while let Some((_, frame)) =
-            self.links[number].aside.extract_if(.., |(due, _)| *due <= now).next()
-        {
-            self.links[number].in_line.push((now, frame));
+        while let Some(replies) = self.relays[relay].poll(unix(now), number) {
+            let mut message = Vec::new();
+            replies.iter().for_each(|reply| encode(reply, &mut message));
+            self.pass(now, number, Some((To::Client, Frame::Binary(message))))?;
         }
-        self.write(now, number)?;
+        self.expect_records(now, number);
         self.pass(now, number, None)
     }
 
-    /// Sends all that is in line, if any of it is due.
-    fn write(&mut self, now: Time, number: usize) -> anyhow::Result<()> {
-        if self.links[number].in_line.iter().any(|(due, _)| *due <= now) {
-            for (_, frame) in std::mem::take(&mut self.links[number].in_line) {
-                self.pass(now, number, Some((To::Client, frame.into())))?;
-            }
-        }
-        Ok(())
+    /// Looks at a link again when its relay will have records for it.
+    fn expect_records(&mut self, now: Time, number: usize) {
+        let due = self.relays[self.links[number].relay].due(number);
+        self.agenda.extend(due.map(|due| (time(due.max(unix(now))), number)));
     }
 
     /// Shows a frame to the liar, and passes on whatever comes out of it.
-    fn pass(
-        &mut self,
-        now: Time,
-        number: usize,
-        frame: Option<(To, Arc<str>)>,
-    ) -> anyhow::Result<()> {
+    fn pass(&mut self, now: Time, number: usize, frame: Option<(To, Frame)>) -> anyhow::Result<()> {
         let Link { relay, session: Some(ref mut session), .. } = self.links[number] else {
             return Ok(());
         };
         let liar = &mut self.liars[relay];
-        let passing = frame.filter(|(to, frame)| match to {
-            To::Relay => session.handle_client_frame(liar, unix(now), frame),
-            To::Client => {
-                !session.reads_answers() || session.handle_relay_frame(liar, unix(now), frame)
-            }
+        let passing = frame.filter(|(to, frame)| match (to, frame) {
+            (To::Relay, Frame::Text(text)) => session.handle_client_frame(liar, unix(now), text),
+            (To::Client, Frame::Text(text)) => session.handle_relay_frame(liar, unix(now), text),
+            (_, Frame::Binary(_)) => true,
         });
         let released = std::iter::from_fn(|| session.poll_frame(liar, unix(now)));
         let frames: Vec<_> =
-            released.map(|(to, frame)| (to, frame.into())).chain(passing).collect();
+            released.map(|(to, frame)| (to, Frame::Text(frame.into()))).chain(passing).collect();
         self.agenda.extend(session.poll_timeout().map(|due| (time(due), number)));
         for (to, frame) in frames {
             match to {
                 To::Client => self.answer(now, number, Packet::Frame(frame)),
-                To::Relay => {
-                    let replies = self.relays[relay].handle(unix(now).as_secs(), number, &frame);
-                    for reply in replies.with_context(|| format!("a client sent {frame}"))? {
-                        self.reply(now, reply)?;
-                    }
-                }
+                To::Relay => self
+                    .request(now, number, &frame)
+                    .with_context(|| format!("a client sent {frame:?}"))?,
             }
         }
         Ok(())
     }
 
-    fn reply(&mut self, now: Time, Reply { link, frame, wait }: Reply) -> anyhow::Result<()> {
-        let (Wait::Aside(ms) | Wait::InLine(ms)) = wait;
-        let longest = ms as Time * 1000;
-        let waits = match wait {
-            _ if ms == 0 => 0,
-            // After a quiet spell a real relay does not linger at all, and in a lull it does so to the end.
-            Wait::InLine(_) if self.rng.random_bool(2.0 / 3.0) => {
-                longest * self.rng.random_range(0..2)
+    /// Gives the relay a frame that has come through its lies.
+    fn request(&mut self, now: Time, number: usize, frame: &Frame) -> anyhow::Result<()> {
+        let relay = self.links[number].relay;
+        match frame {
+            Frame::Text(text) => {
+                for Outgoing { link, frame } in
+                    self.relays[relay].handle_text(unix(now), number, text)?
+                {
+                    self.pass(now, link, Some((To::Client, Frame::Text(frame.into()))))?;
+                }
+                let readers: Vec<usize> = self.relays[relay].readers().collect();
+                readers.into_iter().for_each(|reader| self.expect_records(now, reader));
             }
-            _ => self.rng.random_range(0..longest),
-        };
-        let due = now + waits;
-        match wait {
-            Wait::Aside(_) => _ = self.links[link].aside.insert((due, frame)),
-            Wait::InLine(_) => self.links[link].in_line.push((due, frame)),
+            Frame::Binary(message) => {
+                for request in decode(message) {
+                    self.relays[relay].handle_request(unix(now), number, request?)?;
+                }
+                self.expect_records(now, number);
+            }
         }
-        self.agenda.extend((due > now || matches!(wait, Wait::Aside(_))).then_some((due, link)));
-        self.write(now, link)
+        Ok(())
     }
 }

@@ -91,7 +91,7 @@ pub enum Scene {
 
 #[derive(Debug, Clone)]
 pub struct RelayPlot {
-    pub announces: bool,
+    pub feeds: bool,
     pub page: usize,
     pub tricks: Vec<(Trick, Range<Time>)>,
 }
@@ -116,7 +116,7 @@ impl Plot {
     /// The community is founded, and nothing goes wrong.
     pub fn calm(relays: usize, healed: Time) -> Self {
         let mut plot = Self {
-            relays: vec![RelayPlot { announces: true, page: 500, tricks: Vec::new() }; relays],
+            relays: vec![RelayPlot { feeds: true, page: 500, tricks: Vec::new() }; relays],
             shaky: Vec::new(),
             delay: 200..1_000,
             scenes: Vec::new(),

@@ -1,10 +1,15 @@
-//! The simplest relay that could be right: a list of events, searched from end to end.
+//! The simplest relay that could be right: a list of events, searched from end to end. It speaks NIP-01,
+//! and may serve feeds as well.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use base64_simd::STANDARD;
-use folkmoot_client::RelayInfo;
+use anyhow::{Context, bail};
+use folkmoot_client::{Features, RelayInfo};
+use folkmoot_feeds::{Envelope, Incarnation, Reply, Request, model};
 use folkmoot_protocol::ids::PublicKey;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, NostrId};
 use serde::Deserialize;
@@ -17,7 +22,7 @@ const SUBSCRIPTIONS: usize = 32;
 /// How far ahead of the relay's clock an event may be dated, as is common.
 const FUTURE_S: u64 = 900;
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Clone, Deserialize)]
 struct Event {
     id: NostrId,
     pubkey: PublicKey,
@@ -28,7 +33,7 @@ struct Event {
     json: String,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Clone, Deserialize)]
 struct Filter {
     ids: Option<Vec<NostrId>>,
     kinds: Option<Vec<u16>>,
@@ -40,9 +45,8 @@ struct Filter {
     since: Option<u64>,
     until: Option<u64>,
     limit: Option<usize>,
-    have: Option<u64>,
-    linger: Option<u64>,
-    short_ids: Option<String>,
+    #[serde(rename = "#w")]
+    write_keys: Option<Vec<String>>,
 }
 
 impl Filter {
@@ -60,177 +64,197 @@ impl Filter {
             && allows(&self.authors, &event.pubkey)
             && tagged("z", &self.addresses)
             && tagged("y", &self.buckets)
-            && self.short_ids.as_ref().is_none_or(|ids| {
-                let own = STANDARD.encode_to_string(event.id.short().0);
-                ids.as_bytes().chunks(own.len()).any(|id| id == own.as_bytes())
-            })
+            && tagged("w", &self.write_keys)
     }
 }
 
-/// A frame for a connection.
+/// A NIP-01 frame for a connection.
 #[derive(Debug)]
-pub struct Reply {
+pub struct Outgoing {
     pub link: usize,
     pub frame: String,
-    pub wait: Wait,
 }
 
-/// For how many milliseconds the relay may sit on a frame.
-#[derive(Debug, Clone, Copy)]
-pub enum Wait {
-    /// Others may pass it.
-    Aside(u64),
-    /// Whatever is written next takes it along.
-    InLine(u64),
-}
-
-const AT_ONCE: Wait = Wait::InLine(0);
-
-#[derive(Debug)]
+/// Its times are Unix times. To make a backup, clone it. To restore one, [`restart`](Self::restart) the clone.
+#[derive(Debug, Clone)]
 pub struct Relay {
-    announces: bool,
     page: usize,
     /// Newest first.
     events: BTreeMap<(Reverse<u64>, NostrId), Event>,
     /// By connection and name.
     subscriptions: BTreeMap<(usize, String), Vec<Filter>>,
+    /// A stock relay has none.
+    feeds: Option<model::Relay>,
+    incarnation: Incarnation,
+    /// Shared with its backups, so that no two of them come back as the same incarnation.
+    starts: Arc<AtomicU64>,
 }
 
 impl Relay {
     pub fn new(plot: &RelayPlot) -> Self {
+        let incarnation = Incarnation([0; _]);
         Self {
-            announces: plot.announces,
             page: plot.page,
             events: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
+            feeds: plot.feeds.then(|| model::Relay::new(incarnation)),
+            incarnation,
+            starts: Arc::new(AtomicU64::new(1)),
         }
     }
 
     pub fn info(&self, unix_s: u64) -> RelayInfo {
-        RelayInfo {
-            max_limit: Some(self.page),
-            max_subscriptions: Some(SUBSCRIPTIONS),
-            max_have_limit: self.announces.then_some(10 * self.page),
-            unix_ms: Some(unix_s * 1000),
-        }
+        let features = Features { feeds: self.feeds.is_some(), max_limit: Some(self.page) };
+        RelayInfo { features, unix_ms: Some(unix_s * 1000) }
+    }
+
+    /// Only a relay with feeds has one. When it changes, the caller must close the relay's connections.
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.feeds.is_some().then_some(self.incarnation)
+    }
+
+    fn next_incarnation(&mut self) -> Incarnation {
+        self.incarnation = Incarnation(self.starts.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+        self.incarnation
     }
 
     pub fn events(&self) -> impl Iterator<Item = &str> {
         self.events.values().map(|event| event.json.as_str())
     }
 
-    pub fn wipe(&mut self) {
-        self.events.clear();
+    pub fn restart(&mut self) {
+        let incarnation = self.next_incarnation();
+        if let Some(feeds) = &mut self.feeds {
+            feeds.restart(incarnation);
+        }
     }
 
-    /// What a NIP-09 request can do to all that a key published.
+    pub fn wipe(&mut self) {
+        self.events.clear();
+        let incarnation = self.next_incarnation();
+        if let Some(feeds) = &mut self.feeds {
+            *feeds = model::Relay::new(incarnation);
+        }
+    }
+
+    /// What a NIP-09 request can do to all that a key published. An honest relay with feeds would ignore it.
     pub fn delete_by(&mut self, author: PublicKey) {
         self.events.retain(|_, event| event.pubkey != author);
+        if let Some(feeds) = &mut self.feeds {
+            feeds.retain(|envelope| envelope.author.0 != author.0);
+        }
     }
 
     pub fn disconnect(&mut self, link: usize) {
         self.subscriptions.retain(|(of, _), _| *of != link);
+        if let Some(feeds) = &mut self.feeds {
+            feeds.disconnect(link);
+        }
+    }
+
+    /// The answers come from [`Self::poll`].
+    pub fn handle_request(
+        &mut self,
+        now: Duration,
+        link: usize,
+        request: Request,
+    ) -> anyhow::Result<()> {
+        let feeds = self.feeds.as_mut().context("a stock relay was asked for feeds")?;
+        feeds.handle(link, request, now);
+        Ok(())
+    }
+
+    /// The links that have used feeds. A new event may give any of them something to [`poll`](Self::poll).
+    pub fn readers(&self) -> impl Iterator<Item = usize> {
+        self.feeds.iter().flat_map(model::Relay::clients)
+    }
+
+    /// When [`Self::poll`] will next have something for a link, if nothing more happens.
+    pub fn due(&self, link: usize) -> Option<Duration> {
+        self.feeds.as_ref()?.due(link)
+    }
+
+    /// The records of the next binary message for a link.
+    pub fn poll(&mut self, now: Duration, link: usize) -> Option<Vec<Reply>> {
+        self.feeds.as_mut()?.poll(link, now).map(|(_, replies)| replies)
     }
 
     /// Only a client with a bug sends what a relay cannot read.
-    pub fn handle(
+    pub fn handle_text(
         &mut self,
-        unix_s: u64,
+        now: Duration,
         link: usize,
         frame: &str,
-    ) -> serde_json::Result<Vec<Reply>> {
+    ) -> anyhow::Result<Vec<Outgoing>> {
         let parts: Vec<&RawValue> = serde_json::from_str(frame)?;
         let parts: Vec<&str> = parts.into_iter().map(RawValue::get).collect();
         match parts[..] {
             ["\"EVENT\"", json] => Ok(self.publish(
-                unix_s,
+                now,
                 link,
                 Event { json: json.into(), ..serde_json::from_str(json)? },
             )),
             ["\"REQ\"", name, ref filters @ ..] => {
                 let filters = filters.iter().map(|filter| serde_json::from_str(filter));
                 let frames = self.subscribe(link, name, filters.collect::<Result<_, _>>()?);
-                Ok(frames.into_iter().map(|frame| Reply { link, frame, wait: AT_ONCE }).collect())
+                Ok(frames.into_iter().map(|frame| Outgoing { link, frame }).collect())
             }
             ["\"CLOSE\"", name] => {
                 self.subscriptions.remove(&(link, name.into()));
                 Ok(Vec::new())
             }
-            _ => Err(serde::de::Error::custom("no such frame")),
+            _ => bail!("no such frame"),
         }
     }
 
-    fn publish(&mut self, unix_s: u64, link: usize, event: Event) -> Vec<Reply> {
+    fn publish(&mut self, now: Duration, link: usize, event: Event) -> Vec<Outgoing> {
         let (id, key) = (event.id, (Reverse(event.created_at), event.id));
-        let own = self.subscriptions.range((link, String::new())..(link + 1, String::new()));
-        let wait = own.filter_map(|(_, filters)| have(filters).min(linger(filters))).max();
-        let wait = Wait::InLine(wait.unwrap_or(0));
-        let answer = |verdict| Reply { link, frame: format!(r#"["OK","{id}",{verdict}]"#), wait };
-        if event.created_at > unix_s + FUTURE_S {
+        let answer = |verdict| Outgoing { link, frame: format!(r#"["OK","{id}",{verdict}]"#) };
+        if event.created_at > now.as_secs() + FUTURE_S {
             return vec![answer(r#"false,"invalid: created_at is too far in the future""#)];
         } else if self.events.contains_key(&key) {
             return vec![answer(r#"true,"duplicate: already have it""#)];
         }
-        let mut replies = vec![answer(r#"true,"""#)];
+        if let Some(feeds) = &mut self.feeds
+            && let Ok((_, envelope)) = Envelope::from_json(&event.json)
+            && feeds.accept(envelope, now, now.as_secs()).is_err()
+        {
+            return vec![answer(r#"false,"invalid: the write proof is wrong""#)];
+        }
+        let mut frames = vec![answer(r#"true,"""#)];
         for ((link, name), filters) in &self.subscriptions {
             if filters.iter().any(|filter| filter.matches(&event)) {
-                let have = have(filters).filter(|_| event.kind != EPHEMERAL_KIND);
-                let frames = frames(name, &[&event], have.is_some()).into_iter();
-                let wait = have.map_or(Wait::InLine(linger(filters).unwrap_or(0)), Wait::Aside);
-                replies.extend(frames.map(|frame| Reply { link: *link, frame, wait }));
+                frames.push(Outgoing { link: *link, frame: event.frame(name) });
             }
         }
         if event.kind != EPHEMERAL_KIND {
             self.events.insert(key, event);
         }
-        replies
+        frames
     }
 
-    fn subscribe(&mut self, link: usize, name: &str, mut filters: Vec<Filter>) -> Vec<String> {
+    fn subscribe(&mut self, link: usize, name: &str, filters: Vec<Filter>) -> Vec<String> {
         let key = (link, name.to_owned());
         self.subscriptions.remove(&key);
         let open = self.subscriptions.range((link, String::new())..(link + 1, String::new()));
         if open.count() >= SUBSCRIPTIONS {
             return vec![format!(r#"["CLOSED",{name},"error: too many subscriptions"]"#)];
         }
-        if !self.announces {
-            for filter in &mut filters {
-                (filter.have, filter.linger, filter.short_ids) = (None, None, None);
-            }
-        }
-        let as_ids = have(&filters).is_some();
-        let page = if as_ids { 10 * self.page } else { self.page };
         let mut found = BTreeMap::new();
         for filter in &filters {
             let matching = self.events.iter().filter(|(_, event)| filter.matches(event));
-            found.extend(matching.take(filter.limit.unwrap_or(page).min(page)));
+            found.extend(matching.take(filter.limit.unwrap_or(self.page).min(self.page)));
         }
-        let mut frames = frames(name, &found.into_values().collect::<Vec<_>>(), as_ids);
+        let mut frames: Vec<_> = found.into_values().map(|event| event.frame(name)).collect();
         frames.push(format!(r#"["EOSE",{name}]"#));
         self.subscriptions.insert(key, filters);
         frames
     }
 }
 
-fn have(filters: &[Filter]) -> Option<u64> {
-    filters.iter().filter_map(|filter| filter.have).min()
-}
-
-fn linger(filters: &[Filter]) -> Option<u64> {
-    filters.iter().filter_map(|filter| filter.linger).min()
-}
-
-/// `events` are newest first.
-fn frames(name: &str, events: &[&Event], as_ids: bool) -> Vec<String> {
-    match events.last().filter(|_| as_ids) {
-        Some(oldest) => {
-            let ids: Vec<u8> = events.iter().flat_map(|event| event.id.short().0).collect();
-            vec![format!(
-                r#"["HAVE",{name},"{}",{}]"#,
-                STANDARD.encode_to_string(ids),
-                oldest.created_at
-            )]
-        }
-        None => events.iter().map(|event| format!(r#"["EVENT",{name},{}]"#, event.json)).collect(),
+impl Event {
+    /// `name` is the subscription's, in its quotes.
+    fn frame(&self, name: &str) -> String {
+        format!(r#"["EVENT",{name},{}]"#, self.json)
     }
 }

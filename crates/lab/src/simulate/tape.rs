@@ -6,7 +6,8 @@ use std::sync::Arc;
 use folkmoot_check::{
     Archive, Evidence, Holdings, Reach, Record, Recorder, Report, Script, Stage, Start, Time, judge,
 };
-use folkmoot_client::{Accepted, Command, Event, Refusal, Status, Write};
+use folkmoot_client::{Accepted, Command, Event, Frame, Refusal, Status, Write};
+use folkmoot_feeds::{Reply, Request, decode};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::crypto::SecretKey;
@@ -26,8 +27,8 @@ pub enum Observation {
     Status(Status),
     Shown(Arc<Message>),
     Stored(Write),
-    Sent(usize, Arc<str>),
-    Received(usize, Arc<str>),
+    Sent(usize, Frame),
+    Received(usize, Frame),
     /// All of a channel or so many of its newest, as asked for at this time.
     Fetched(Time, u32, Option<usize>),
     Believes(Arc<Authority>),
@@ -71,7 +72,12 @@ impl Tape {
                 Observation::Shown(message) => recorder.shown(now, message),
                 Observation::Stored(write) => recorder.stored(write),
                 Observation::Sent(relay, frame) => recorder.sent(now, *relay, frame),
-                Observation::Received(relay, frame) => recorder.received(now, *relay, frame),
+                Observation::Received(relay, Frame::Text(text)) => {
+                    recorder.received_text(now, *relay, text)
+                }
+                Observation::Received(relay, Frame::Binary(message)) => {
+                    recorder.received_binary(now, *relay, message)
+                }
                 Observation::Fetched(asked_at, channel, newest) => {
                     recorder.fetched(*asked_at, now, *channel, *newest)
                 }
@@ -123,11 +129,24 @@ impl Tape {
                 }
                 Observation::Shown(message) => format!("shows {:?}", message.id),
                 Observation::Asked(Command::Send { .. }, Ok(id)) => format!("accepts {id:?}"),
-                Observation::Sent(relay, frame) if frames => {
-                    format!("-> {relay} {}", self.frame(frame))
+                Observation::Sent(relay, Frame::Text(text)) if frames => {
+                    format!("-> {relay} {}", self.frame(text))
                 }
-                Observation::Received(relay, frame) if frames => {
-                    format!("<- {relay} {}", self.frame(frame))
+                Observation::Sent(relay, Frame::Binary(message)) if frames => {
+                    format!(
+                        "-> {relay} {:?}",
+                        decode(message).map_while(Result::ok).collect::<Vec<Request>>()
+                    )
+                }
+                Observation::Received(relay, Frame::Text(text)) if frames => {
+                    format!("<- {relay} {}", self.frame(text))
+                }
+                Observation::Received(relay, Frame::Binary(message)) if frames => {
+                    let records = decode(message).map(|record| match record {
+                        Ok(reply) => self.record(&reply),
+                        Err(error) => error.to_string(),
+                    });
+                    format!("<- {relay} {}", records.collect::<Vec<_>>().join(", "))
                 }
                 _ => return None,
             };
@@ -180,29 +199,39 @@ impl Tape {
             Some(FromRelay::Event { subscription, json }) => {
                 (format!("EVENT {subscription}"), json)
             }
-            Some(FromRelay::Have { subscription, ids, .. }) => {
-                return format!("HAVE {subscription} {ids:?}");
-            }
             _ => (
                 "EVENT".into(),
                 frame.get("[\"EVENT\",".len()..frame.len() - 1).unwrap_or_default(),
             ),
         };
         let Ok(event) = Received::parse(json) else { return frame.into() };
+        format!(
+            "{head} {:.8} dated {}: {}",
+            event.id,
+            event.created_at,
+            self.payload(&event.content)
+        )
+    }
+
+    fn record(&self, reply: &Reply) -> String {
+        let Reply::Event { number, envelope } = reply else { return format!("{reply:?}") };
+        let payload = self.payload(&envelope.content);
+        format!("EVENT {number} {:?} dated {}: {payload}", envelope.id(), envelope.created_at)
+    }
+
+    fn payload(&self, content: &[u8]) -> String {
         let control = &self.script.address.control;
-        let cargo = match control.open(&event.content) {
+        match control.open(content) {
             Ok(Parcel::Control(event)) => self.control(&event),
             Ok(parcel) => format!("{parcel:?}").chars().take_while(|&c| c != '(').collect(),
             Err(_) => {
-                let epoch = KeyRef::of(&event.content, control)
-                    .map(|key| key.community)
-                    .unwrap_or_default();
+                let epoch =
+                    KeyRef::of(content, control).map(|key| key.community).unwrap_or_default();
                 format!(
                     "chat under {:08x}",
                     epoch.first_chunk().copied().map_or(0, u32::from_be_bytes)
                 )
             }
-        };
-        format!("{head} {:.8} dated {}: {cargo}", event.id, event.created_at)
+        }
     }
 }

@@ -20,7 +20,7 @@ impl Plot {
         let count = [3, 5, 8, 8][rng.random_range(0..4)];
         let mut plot = Self::calm(count, rng.random_range(30..100) * SECOND);
         for relay in &mut plot.relays {
-            relay.announces = rng.random_bool(0.7);
+            relay.feeds = rng.random_bool(0.7);
             relay.page = [5, 40, 500, 500][rng.random_range(0..4)];
         }
         plot.shaky = (0..count).collect();

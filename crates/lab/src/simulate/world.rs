@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use folkmoot_check::{Account, Reach, Script, Start, Time};
-use folkmoot_client::{Accepted, Client, Command, Event, Outcome, Output, Setup};
+use folkmoot_client::{Accepted, Client, Command, Event, Frame, Outcome, Output, Setup};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_runtime::driver::Storage;
@@ -200,7 +200,10 @@ impl World {
             let Some(Process { client, links, .. }) = self.members[account].awake() else { return };
             match packet {
                 Packet::Opened(info) => client.handle_connected(now, connection, info),
-                Packet::Frame(frame) => client.handle_frame(now, connection, &frame),
+                Packet::Frame(Frame::Text(text)) => client.handle_text(now, connection, &text),
+                Packet::Frame(Frame::Binary(message)) => {
+                    client.handle_binary(now, connection, &message)
+                }
                 Packet::Closed => {
                     links.remove(&connection);
                     client.handle_disconnected(now, connection);

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_client::Frame;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_enum;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
@@ -111,16 +112,17 @@ impl Cues {
     async fn exchange(&self, url: &str) -> io::Result<()> {
         let (mut relay, _) = WebSockets::default().connect(url).await?;
         let filter = Filter { addresses: vec![self.address], ..Filter::default() };
-        relay.send(req_frame(0, [&filter]).into())?;
+        relay.send(Frame::Text(req_frame(0, [&filter]).into()))?;
         let (mut known, mut sent) = (self.known.subscribe(), 0);
         loop {
             let unsent = known.borrow_and_update().given[sent..].to_vec();
             sent += unsent.len();
-            unsent.into_iter().try_for_each(|frame| relay.send(frame))?;
+            unsent.into_iter().try_for_each(|frame| relay.send(Frame::Text(frame)))?;
             poll_fn(|cx| relay.poll_flush(cx)).await?;
             tokio::select! {
                 frame = poll_fn(|cx| relay.poll_frame(cx)) => {
-                    self.read(&frame?).inspect(|&cue| self.known.send_modify(|known| known.add(cue)));
+                    let cue = frame?.text().and_then(|text| self.read(text));
+                    cue.inspect(|&cue| self.known.send_modify(|known| known.add(cue)));
                 }
                 _ = known.changed() => {}
             }

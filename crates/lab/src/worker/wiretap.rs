@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use folkmoot_client::RelayInfo;
+use folkmoot_client::{Frame, RelayInfo};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::wire::{FromRelay, NostrId, Parcel, Received};
-use folkmoot_runtime::driver::{Connector, Frame, Transport, WebSockets};
+use folkmoot_runtime::driver::{Connector, Inbound, Transport, WebSockets};
 use futures_util::future::BoxFuture;
 use tokio::time::Sleep;
 
@@ -79,7 +79,8 @@ impl Wiretap {
     }
 
     /// Whether this frame is the watched rotation, and half of the relays have it already.
-    fn holds_back(&self, frame: &str) -> Option<bool> {
+    fn holds_back(&self, frame: &Frame) -> Option<bool> {
+        let Frame::Text(frame) = frame else { return None };
         let mut trap = self.trap().filter(|trap| !matches!(**trap, Trap::Off))?;
         let event = Received::parse(frame.strip_prefix("[\"EVENT\",")?.strip_suffix(']')?).ok()?;
         if let Trap::Set { step } = *trap
@@ -132,19 +133,25 @@ pub struct Tapped {
     tap: Wiretap,
     /// While it runs, frames are held back.
     hold: Option<Pin<Box<Sleep>>>,
-    held: Vec<Arc<str>>,
+    held: Vec<Frame>,
     _counted: Arc<()>,
 }
 
 impl Transport for Tapped {
-    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Frame>> {
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Inbound>> {
         let frame = ready!(self.inner.poll_frame(cx))?;
-        self.tap.witness.note(|recorder, now| recorder.received(now, self.relay, &frame));
-        self.tap.overhear(&frame);
+        self.tap.witness.note(|recorder, now| match &frame {
+            Inbound::Text(text) => recorder.received_text(now, self.relay, text),
+            Inbound::Binary(message) => recorder.received_binary(now, self.relay, message),
+            Inbound::Control(_) => {}
+        });
+        if let Some(text) = frame.text() {
+            self.tap.overhear(text);
+        }
         Poll::Ready(Ok(frame))
     }
 
-    fn send(&mut self, frame: Arc<str>) -> io::Result<()> {
+    fn send(&mut self, frame: Frame) -> io::Result<()> {
         self.tap.witness.note(|recorder, now| recorder.sent(now, self.relay, &frame));
         if self.hold.is_none() && self.tap.holds_back(&frame) == Some(true) {
             self.hold = Some(Box::pin(tokio::time::sleep(HELD_FOR)));

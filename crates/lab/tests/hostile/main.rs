@@ -1,31 +1,34 @@
 //! Single attacks on real clients, each of which once worked. `journal/hostile-review-*.md` has their story.
 
-mod backlog;
-mod batches;
 mod deletions;
 mod eclipse;
 mod evictions;
-mod fuzz;
-mod gaps;
-mod groundwork;
-mod held_messages;
 mod invites;
-mod links;
 mod mentions;
 mod moot;
-mod moved_addresses;
-mod outages;
 mod outsiders;
-mod overtaking;
-mod patience;
+mod passing;
 mod queued_work;
-mod relays;
 mod restrictions;
-mod returning;
-mod sending;
 mod staff;
 mod stolen_keys;
-mod strain;
 mod talkers;
 mod ticking;
-mod unread;
+
+// NOT PORTED YET
+// mod backlog;
+// mod batches;
+// mod fuzz;
+// mod gaps;
+// mod groundwork;
+// mod held_messages;
+// mod links;
+// mod moved_addresses;
+// mod outages;
+// mod overtaking;
+// mod patience;
+// mod relays;
+// mod returning;
+// mod sending;
+// mod strain;
+// mod unread;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_client::{
-    Arrival, Client, Command, Connection, Event, InviteTerms, Membership, Now, Outcome, Output,
-    RelayInfo, Saved, Setting, Setup, StaffCommand, Write,
+    Arrival, Client, Command, Connection, Event, Frame, InviteTerms, Membership, Now, Outcome,
+    Output, RelayInfo, Saved, Setting, Setup, StaffCommand, Write,
 };
+use folkmoot_feeds::{Incarnation, Reply, decode, encode};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::{self, Secret, SecretKey};
@@ -20,6 +21,8 @@ use folkmoot_protocol::wire::Envelope;
 use moot_lab::simulate::{Relay, RelayPlot};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+
+pub use crate::passing::{Asked, Passing, Said};
 
 pub const OWNER: usize = 0;
 pub const ANN: usize = 1;
@@ -46,19 +49,23 @@ pub struct Member {
     pub received_bytes: usize,
     /// How long frames take to reach it.
     pub lag: Duration,
-    on_the_way: VecDeque<(Duration, Connection, String)>,
+    on_the_way: VecDeque<(Duration, Connection, Frame)>,
 }
 
-/// A frame on its way from a relay to a member, and the frame that brought it about.
-pub struct Passing<'a> {
-    pub relay: usize,
-    pub member: usize,
-    pub cause: &'a str,
-    pub frame: String,
+/// One attempt of a member to connect to a relay.
+struct Link {
+    member: usize,
+    connection: Connection,
+    relay: usize,
+    open: bool,
+    /// The relay's, when the link was made. The link does not outlive it.
+    incarnation: Option<Incarnation>,
+    /// The newest subscription, feed or request of each number.
+    requests: BTreeMap<u32, Asked>,
 }
 
 /// Gives the frames that arrive instead.
-type Tamper = Box<dyn FnMut(Passing<'_>) -> Vec<String>>;
+type Tamper = Box<dyn FnMut(Passing<'_>) -> Vec<Said>>;
 
 /// Changes what a relay says of itself.
 type Boast = Box<dyn FnMut(usize, &mut RelayInfo)>;
@@ -79,12 +86,11 @@ pub struct Moot {
     pub swallowing: Vec<usize>,
     /// How much longer the frames of some relays take to reach a member.
     pub relay_lag: BTreeMap<usize, Duration>,
-    /// Relays push live events as strfry does: on a tick, to the subscriptions that are open then.
+    /// Stock relays push live events as strfry does: on a tick, to the subscriptions that are open then.
     pub pushes_on_a_tick: bool,
     /// The frames that wait for that tick, with their links.
     unpushed: Vec<(usize, String)>,
-    /// The member, connection and relay of each link.
-    links: Vec<(usize, Connection, usize)>,
+    links: Vec<Link>,
     numbers: BTreeMap<(usize, Connection), usize>,
     elapsed: Duration,
 }
@@ -102,17 +108,30 @@ fn clocks(elapsed: Duration) -> Now {
     Now { elapsed, unix_ms: 1_800_000_000_000 + elapsed.as_millis() as u64 }
 }
 
+fn binary(reply: &Reply) -> Frame {
+    let mut message = Vec::new();
+    encode(reply, &mut message);
+    Frame::Binary(message)
+}
+
+fn hand_over(client: &mut Client, now: Now, connection: Connection, frame: &Frame) {
+    match frame {
+        Frame::Text(text) => client.handle_text(now, connection, text),
+        Frame::Binary(message) => client.handle_binary(now, connection, message),
+    }
+}
+
 impl Moot {
     /// Ann is an admin, Meg a moderator, and Xan and Yul members. All follow #general, and only the owner is a steward.
     pub fn new() -> Self {
         Self::on(3, false)
     }
 
-    /// The same on so many relays, with or without the `have` extension.
-    pub fn on(relays: usize, announces: bool) -> Self {
+    /// The same on so many relays, with or without feeds.
+    pub fn on(relays: usize, feeds: bool) -> Self {
         let urls = (0..relays).map(|relay| format!("ws://{relay}")).collect();
         let owner = Client::found(clocks(Duration::ZERO), setup(OWNER), "Moot", urls).unwrap();
-        let plot = RelayPlot { announces, page: 500, tricks: Vec::new() };
+        let plot = RelayPlot { feeds, page: 500, tricks: Vec::new() };
         let mut moot = Self {
             address: owner.address(),
             members: Vec::new(),
@@ -188,11 +207,9 @@ impl Moot {
     pub fn restart_with_records(&mut self, member: usize) {
         let mut log = Authority::new(self.address.community);
         self.members[member].log.iter().for_each(|event| _ = log.insert(event.clone()));
-        for (link, &(_, _, relay)) in
-            self.links.iter().enumerate().filter(|(_, link)| link.0 == member)
-        {
-            self.relays[relay].iter_mut().for_each(|relay| relay.disconnect(link));
-        }
+        self.links_where(|link| link.member == member)
+            .into_iter()
+            .for_each(|link| self.hang_up(link));
         self.members[member].on_the_way.clear();
         let records = self.members[member].records.clone().into_iter().collect();
         let saved = Saved { log: Arc::new(log), records };
@@ -353,47 +370,109 @@ impl Moot {
         let (key, date) = (self.secret_key(member), self.unix_s());
         let envelope =
             make(Publisher { control: &self.address.control, key: &key, date }, &mut self.rng);
-        (0..self.relays.len()).for_each(|relay| self.send(relay, ATTACKER, &envelope.frame));
+        (0..self.relays.len()).for_each(|relay| self.publish_to(relay, &envelope.frame));
     }
 
-    fn send(&mut self, relay: usize, link: usize, cause: &str) {
-        if let Some(name) = cause.strip_prefix("[\"CLOSE\",") {
+    /// Gives one relay an `EVENT` frame from a stranger, who does not hear the answer.
+    pub fn publish_to(&mut self, relay: usize, frame: &str) {
+        self.send_text(relay, ATTACKER, frame);
+    }
+
+    fn unix(&self) -> Duration {
+        Duration::from_millis(self.now().unix_ms)
+    }
+
+    fn send_text(&mut self, relay: usize, link: usize, text: &str) {
+        if let Some(name) = text.strip_prefix("[\"CLOSE\",") {
             let start = format!("[\"EVENT\",{},", name.trim_end_matches(']'));
             self.unpushed.retain(|(to, frame)| *to != link || !frame.starts_with(&start));
         }
-        let date = self.unix_s();
+        let asked = Asked::Text(text.into());
+        if let Some(number) = asked.number() {
+            self.links[link].requests.insert(number, asked.clone());
+        }
+        let now = self.unix();
         let Some(server) = &mut self.relays[relay] else { return };
-        let event = cause.strip_prefix(r#"["EVENT",{"id":""#);
+        let event = text.strip_prefix(r#"["EVENT",{"id":""#);
         if event.is_some() && self.swallowing.contains(&relay) {
             return;
         }
         if let Some(event) = event.filter(|_| self.discarding.contains(&relay)) {
             self.discarded += 1;
-            if let Some(&(member, connection, _)) = self.links.get(link) {
-                let ok = format!(r#"["OK","{}",true,""]"#, &event[..64]);
-                self.deliver(relay, member, connection, ok);
+            if link != ATTACKER {
+                self.deliver(link, vec![format!(r#"["OK","{}",true,""]"#, &event[..64]).into()]);
             }
             return;
         }
-        for reply in server.handle(date, link, cause).unwrap() {
-            let is_push = [cause, &reply.frame].iter().all(|frame| frame.starts_with("[\"EVENT"));
-            if self.pushes_on_a_tick && is_push {
-                self.unpushed.push((reply.link, reply.frame));
-            } else if let Some(&(member, connection, _)) = self.links.get(reply.link)
-                && self.members[member].running
+        for outgoing in server.handle_text(now, link, text).unwrap() {
+            let live = event.is_some() && outgoing.frame.starts_with("[\"EVENT");
+            if self.pushes_on_a_tick && live {
+                self.unpushed.push((outgoing.link, outgoing.frame));
+            } else if let Some(to) = self.links.get(outgoing.link)
+                && self.members[to.member].running
             {
-                for frame in (self.tamper)(Passing { relay, member, cause, frame: reply.frame }) {
-                    self.deliver(relay, member, connection, frame);
-                }
+                let (frame, member) = (Said::Text(outgoing.frame), to.member);
+                let cause = if live { &to.requests[&frame.number().unwrap()] } else { &asked };
+                let said = (self.tamper)(Passing { relay, member, cause, live, frame });
+                self.deliver(outgoing.link, said);
             }
+        }
+        if event.is_some() {
+            self.links_where(|link| link.relay == relay)
+                .into_iter()
+                .for_each(|link| self.serve_feeds(link));
         }
     }
 
-    fn deliver(&mut self, relay: usize, member: usize, connection: Connection, frame: String) {
+    fn send_binary(&mut self, link: usize, message: &[u8]) {
+        for request in decode::<folkmoot_feeds::Request>(message).map(Result::unwrap) {
+            let (now, asked) = (self.unix(), Asked::Record(request.clone()));
+            let Some(server) = &mut self.relays[self.links[link].relay] else { return };
+            if !matches!(request, folkmoot_feeds::Request::Close { .. }) {
+                self.links[link].requests.insert(asked.number().unwrap(), asked);
+            }
+            server.handle_request(now, link, request).unwrap();
+            self.serve_feeds(link);
+        }
+    }
+
+    /// Sends the records that are due on a link. Those for a member who is not running wait at the relay.
+    fn serve_feeds(&mut self, link: usize) {
+        let (now, Link { member, relay, .. }) = (self.unix(), &self.links[link]);
+        let (member, relay) = (*member, *relay);
+        while self.members[member].running
+            && let Some(Some(server)) = self.relays.get_mut(relay)
+            && let Some(replies) = server.poll(now, link)
+        {
+            let mut said = Vec::new();
+            for frame in replies.into_iter().map(Said::Record) {
+                let cause = &self.links[link].requests[&frame.number().unwrap()];
+                let live = matches!(cause, Asked::Record(folkmoot_feeds::Request::Open { .. }));
+                said.extend((self.tamper)(Passing { relay, member, cause, live, frame }));
+            }
+            self.deliver(link, said);
+        }
+    }
+
+    /// Records that follow each other travel in one message.
+    fn deliver(&mut self, link: usize, said: Vec<Said>) {
+        let mut frames = Vec::new();
+        for each in said {
+            match (each, frames.last_mut()) {
+                (Said::Text(text), _) => frames.push(Frame::Text(text.into())),
+                (Said::Record(reply), Some(Frame::Binary(message))) => encode(&reply, message),
+                (Said::Record(reply), _) => frames.push(binary(&reply)),
+            }
+        }
+        frames.into_iter().for_each(|frame| self.deliver_frame(link, frame));
+    }
+
+    fn deliver_frame(&mut self, link: usize, frame: Frame) {
+        let Link { member, connection, relay, .. } = self.links[link];
         let (now, member) = (self.now(), &mut self.members[member]);
-        member.received_bytes += frame.len();
+        member.received_bytes += frame.size();
         match member.lag + self.relay_lag.get(&relay).copied().unwrap_or_default() {
-            Duration::ZERO => member.client.handle_frame(now, connection, &frame),
+            Duration::ZERO => hand_over(&mut member.client, now, connection, &frame),
             lag => {
                 let due = now.elapsed + lag;
                 let place = member.on_the_way.partition_point(|(other, ..)| *other <= due);
@@ -402,35 +481,64 @@ impl Moot {
         }
     }
 
-    /// Has a relay say something unasked.
-    pub fn inject(&mut self, relay: usize, member: usize, frame: String) {
-        let link = self.links.iter().rfind(|link| (link.0, link.2) == (member, relay)).unwrap();
-        self.deliver(relay, member, link.1, frame);
+    fn newest_link(&self, relay: usize, member: usize) -> usize {
+        self.links.iter().rposition(|link| (link.member, link.relay) == (member, relay)).unwrap()
     }
 
-    /// Takes a relay down. Put it back in `relays` to bring it up again.
-    pub fn stop_relay(&mut self, relay: usize) -> Option<Relay> {
-        let (now, mut server) = (self.now(), self.relays[relay].take()?);
-        for (link, &(member, connection, _)) in
-            self.links.iter().enumerate().filter(|(_, link)| link.2 == relay)
-        {
+    /// Has a relay say something unasked.
+    pub fn inject(&mut self, relay: usize, member: usize, said: impl Into<Said>) {
+        self.deliver(self.newest_link(relay, member), vec![said.into()]);
+    }
+
+    /// The same for bytes that need not be records.
+    pub fn inject_frame(&mut self, relay: usize, member: usize, frame: Frame) {
+        self.deliver_frame(self.newest_link(relay, member), frame);
+    }
+
+    /// The newest subscription, feed or request of each number on a member's newest connection to a relay.
+    pub fn requests(&self, relay: usize, member: usize) -> impl Iterator<Item = &Asked> {
+        self.links[self.newest_link(relay, member)].requests.values()
+    }
+
+    /// The open links that `picks` picks.
+    fn links_where(&self, picks: impl Fn(&Link) -> bool) -> Vec<usize> {
+        (0..self.links.len())
+            .filter(|&link| self.links[link].open && picks(&self.links[link]))
+            .collect()
+    }
+
+    /// Closes a link, and tells only the relay.
+    fn hang_up(&mut self, link: usize) {
+        self.links[link].open = false;
+        if let Some(Some(server)) = self.relays.get_mut(self.links[link].relay) {
             server.disconnect(link);
-            self.members[member].client.handle_disconnected(now, connection);
         }
-        Some(server)
+    }
+
+    /// Closes links, and tells both ends.
+    fn cut(&mut self, links: Vec<usize>) {
+        for link in links {
+            self.hang_up(link);
+            let (now, Link { member, connection, .. }) = (self.now(), &self.links[link]);
+            self.members[*member].client.handle_disconnected(now, *connection);
+        }
+    }
+
+    /// Takes a relay down. Put it back in `relays` to bring it up again, as a new incarnation.
+    pub fn stop_relay(&mut self, relay: usize) -> Option<Relay> {
+        self.relays[relay].as_mut()?.restart();
+        self.cut(self.links_where(|link| link.relay == relay));
+        self.relays[relay].take()
     }
 
     /// How often a member has tried to connect to a relay.
     pub fn attempts(&self, member: usize, relay: usize) -> usize {
-        self.links.iter().filter(|link| (link.0, link.2) == (member, relay)).count()
+        self.links.iter().filter(|link| (link.member, link.relay) == (member, relay)).count()
     }
 
     /// Starts a member that was stopped, on new connections.
     pub fn wake(&mut self, member: usize) {
-        let now = self.now();
-        for &(_, connection, _) in self.links.iter().filter(|link| link.0 == member) {
-            self.members[member].client.handle_disconnected(now, connection);
-        }
+        self.cut(self.links_where(|link| link.member == member));
         self.members[member].running = true;
     }
 
@@ -445,10 +553,14 @@ impl Moot {
         self.elapsed += TICK;
         if self.now().unix_ms.is_multiple_of(PUSH_TICK_MS) {
             for (link, frame) in std::mem::take(&mut self.unpushed) {
-                let (member, connection, relay) = self.links[link];
-                self.deliver(relay, member, connection, frame);
+                self.deliver(link, vec![frame.into()]);
             }
         }
+        // A relay with feeds that a test has wiped or restored in place has restarted.
+        self.cut(self.links_where(|link| {
+            matches!(self.relays.get(link.relay), Some(Some(server)) if server.incarnation() != link.incarnation)
+        }));
+        self.links_where(|_| true).into_iter().for_each(|link| self.serve_feeds(link));
         for member in 0..self.members.len() {
             if self.members[member].running {
                 self.run(member);
@@ -461,7 +573,7 @@ impl Moot {
         let Member { client, on_the_way, .. } = &mut self.members[member];
         let arrived = on_the_way.partition_point(|(due, ..)| *due <= now.elapsed);
         for (_, connection, frame) in on_the_way.drain(..arrived) {
-            client.handle_frame(now, connection, &frame);
+            hand_over(client, now, connection, &frame);
         }
         // A client that was last told the time a tick ago may ask for a moment that has passed since, but only once.
         for _ in 0..2 {
@@ -480,7 +592,15 @@ impl Moot {
                 Output::Connect { connection, url } => {
                     let relay: usize = url["ws://".len()..].parse().unwrap();
                     self.numbers.insert((member, connection), self.links.len());
-                    self.links.push((member, connection, relay));
+                    let server = self.relays[relay].as_ref();
+                    self.links.push(Link {
+                        member,
+                        connection,
+                        relay,
+                        open: server.is_some(),
+                        incarnation: server.and_then(Relay::incarnation),
+                        requests: BTreeMap::new(),
+                    });
                     let client = &mut self.members[member].client;
                     match &self.relays[relay] {
                         Some(server) => {
@@ -493,7 +613,11 @@ impl Moot {
                 }
                 Output::Send { connection, frame } => {
                     let link = self.numbers[&(member, connection)];
-                    self.send(self.links[link].2, link, &frame);
+                    match frame {
+                        _ if !self.links[link].open => {}
+                        Frame::Text(text) => self.send_text(self.links[link].relay, link, &text),
+                        Frame::Binary(message) => self.send_binary(link, &message),
+                    }
                 }
                 Output::Store(Write::Control(event)) => self.members[member].log.push(event),
                 Output::Event(event) => self.members[member].events.push(event),
@@ -503,7 +627,7 @@ impl Moot {
                 Output::Store(Write::Delete { key }) => {
                     self.members[member].records.remove(&key);
                 }
-                Output::Disconnect(_) => {}
+                Output::Disconnect(connection) => self.hang_up(self.numbers[&(member, connection)]),
             }
         }
     }
