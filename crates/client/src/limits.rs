@@ -16,8 +16,6 @@ const fn secs(count: u64) -> Duration {
 
 /// A connection that is lost this soon after we woke was probably lost by us.
 pub const RECENTLY: Duration = secs(10);
-/// How long a client that has signed a change of relays goes on trying to tell the old ones.
-pub const FAREWELL: Duration = ms(2_500);
 /// Addresses in one query. A search for more makes several.
 pub const FILTER_ADDRESSES: usize = 512;
 /// Clocks this close to the relays' are left alone: their `Date` headers count whole seconds.

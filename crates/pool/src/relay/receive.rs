@@ -18,6 +18,9 @@ use crate::{Delivery, Event, Receipt, RelayId, Retrieval, Source, Stream, Stream
 /// More than a record takes apart from its ids or content, and more than a NIP-01 frame that holds no event.
 const RECORD_BYTES: usize = 256;
 
+/// A relay without feeds has to repeat itself, because its pages and subscriptions overlap. So its repeats cost it less.
+const STOCK_REPEAT_DISCOUNT: usize = 16;
+
 /// What is being received, with the parts of its relay that it may change.
 struct Receiver<'a> {
     relay: RelayId,
@@ -217,7 +220,8 @@ impl Receiver<'_> {
         let explained = !subscription.is_closed();
         match self.reading.arrivals.receive(nostr_id.short(), self.relay) {
             Known::Arrived => explained,
-            Known::Repeated => self.junk(source, bytes),
+            Known::Repeated if self.open.channel.has_feeds() => self.junk(source, bytes),
+            Known::Repeated => self.junk(source, bytes / STOCK_REPEAT_DISCOUNT),
             Known::Missing(missing) => {
                 let context = &*self.context;
                 let age = (context.unix_ms / 1000).saturating_sub(envelope.created_at);

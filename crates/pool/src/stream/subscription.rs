@@ -11,7 +11,7 @@ use crate::budget::{Budget, Retry};
 use crate::connection::{Channel, Purpose};
 use crate::context::{Context, Timer};
 use crate::wants::{Want, Wants};
-use crate::{Event, RelayId};
+use crate::{Allowance, Event, RelayId};
 
 /// What is charged for a request and an answer that brought nothing.
 const EMPTY_ANSWER_BYTES: usize = 128;
@@ -173,7 +173,12 @@ impl Subscription {
         if matches!(self.feed, Feed::Open(_) | Feed::Opening(Asked { start: Start::Continue, .. }))
         {
             self.request(Queue::Late, stream, arrivals, channel, context);
-            self.request(Queue::Gap, stream, arrivals, channel, context);
+            // Gaps may use only half of the budget, or old junk would keep the feed closed long after a flood.
+            let half = Allowance { burst_bytes: stream.junk.burst_bytes / 2, ..stream.junk };
+            match self.junk.available_at(half) {
+                at if at > context.now => context.timers.set(Timer::Resume, at),
+                _ => self.request(Queue::Gap, stream, arrivals, channel, context),
+            }
         }
     }
 

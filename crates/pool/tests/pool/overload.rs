@@ -1,0 +1,127 @@
+//! What a message costs, and what happens when the relays' lines cannot carry them all.
+
+use std::time::Duration;
+
+use folkmoot_feeds::{Envelope, Filter, NostrId, WriteKey};
+use folkmoot_pool::{Class, Stream};
+
+use crate::world::*;
+
+#[test]
+fn a_short_message_costs_under_580_bytes_from_eight_relays() {
+    let mut world = World::new(8, 1);
+    let filter = Filter {
+        write_keys: [((&keys(5)).into(), WriteKey::Open)].into(),
+        ..Filter::at([CHANNEL])
+    };
+    world.pool().listen(CHAT, Stream { filter: filter.into(), ..chat() }).unwrap();
+    world.run(secs(1));
+    let (before, write) = (world.reader().bytes, world.under_write_key(5).write);
+    for _ in 0..200 {
+        for _ in 0..3 {
+            let envelope = Envelope { write, ..world.envelope(CHANNEL) };
+            world.put(&envelope, 0..8);
+        }
+        world.run(TICK);
+    }
+    world.run(secs(1));
+    assert_eq!(world.reader().deliveries, 600);
+    assert!(
+        (world.reader().bytes - before) / 600 < 580,
+        "{}",
+        (world.reader().bytes - before) / 600
+    );
+}
+
+#[test]
+fn readers_spread_over_the_relays() {
+    let mut world = World::new(8, 80);
+    world.run(secs(1));
+    let is_primary = |reader: &&Reader, relay: usize| reader.pool.status()[relay].primary;
+    let readers_of =
+        |relay| world.readers.iter().filter(|reader| is_primary(reader, relay)).count();
+    assert!((0..8).all(|relay| (1..=20).contains(&readers_of(relay))));
+}
+
+#[test]
+fn large_messages_are_fetched_once_and_not_held_against_the_primary() {
+    let mut world = World::chatting(4);
+    let primary = world.primary();
+    for _ in 0..50 {
+        let mut large = world.envelope(CHANNEL);
+        large.content.resize(30_000, 0);
+        world.put(&large, 0..4);
+        world.run(ms(100));
+    }
+    world.run(secs(1));
+    assert_eq!((world.reader().deliveries, world.primary()), (50, primary));
+    assert!(world.reader().bytes < 51 * 30_000);
+}
+
+/// Says `per_second` messages a second, and gives when each was said.
+fn talk(world: &mut World, per_second: u32, time: Duration) -> Vec<(NostrId, Duration)> {
+    let (began, mut said) = (world.now, Vec::new());
+    while world.now < began + time {
+        while secs(said.len() as u64) / per_second <= world.now - began {
+            said.push((world.say(), world.now));
+        }
+        world.run(TICK);
+    }
+    said
+}
+
+#[test]
+fn a_burst_beyond_the_lines_drains_at_their_speed_and_holds_up_no_rotation() {
+    const READERS: usize = 48;
+    const CAPACITY: usize = 60;
+    const WIRE_BYTES: usize = MESSAGE_BYTES + 60;
+    let mut world = World::new(8, READERS);
+    for reader in &mut world.readers {
+        reader.pool.listen(CHAT, chat()).unwrap();
+        reader.pool.listen(SENIORS, stream(Class::Rotations, Filter::at([CONTROL]))).unwrap();
+    }
+    world
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.bytes_per_second = Some(CAPACITY * WIRE_BYTES * READERS / 8));
+    let mut said = talk(&mut world, 15, secs(3));
+    let burst_began = world.now;
+    said.extend(talk(&mut world, 2 * CAPACITY as u32, secs(15)));
+    let (rotation, rotated) = (world.envelope(CONTROL), world.now);
+    world.put(&rotation, 0..8);
+    said.extend(talk(&mut world, 2 * CAPACITY as u32, secs(5)));
+    said.extend(talk(&mut world, 15, secs(10)));
+    let recovered = talk(&mut world, 15, secs(10));
+    said.extend(talk(&mut world, 15, secs(40)));
+    world.run(secs(2));
+
+    let delays = |said: &[(NostrId, Duration)]| {
+        let each = world
+            .readers
+            .iter()
+            .flat_map(|reader| said.iter().map(|(id, at)| reader.delivered[id] - *at));
+        let mut delays: Vec<_> = each.collect();
+        delays.sort_unstable();
+        delays
+    };
+    assert!(delays(&[(rotation.id(), rotated)]).last() < Some(&secs(3)));
+    let recovered = delays(&recovered);
+    assert!(
+        recovered[recovered.len() * 99 / 100] < ms(500),
+        "{:?}",
+        recovered[recovered.len() * 99 / 100]
+    );
+    assert_eq!(delays(&said).len(), said.len() * READERS);
+
+    // From the burst's start until 95% of it has arrived, first copies fill most of the lines.
+    let burst = said.iter().filter(|(_, at)| (burst_began..burst_began + secs(20)).contains(at));
+    let mut arrivals: Vec<_> =
+        burst.flat_map(|(id, _)| world.readers.iter().map(|reader| reader.delivered[id])).collect();
+    arrivals.sort_unstable();
+    let drained = arrivals[arrivals.len() * 95 / 100];
+    let all = world.readers.iter().flat_map(|reader| reader.delivered.values());
+    let first_copies = all.filter(|at| (burst_began..drained).contains(at)).count();
+    let useful =
+        first_copies as f64 / (CAPACITY * READERS) as f64 / (drained - burst_began).as_secs_f64();
+    assert!(useful > 0.75, "{useful}");
+}

@@ -1,0 +1,464 @@
+//! Readers and relays, with a network between them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use folkmoot_feeds::{
+    Address, Envelope, Filter, Incarnation, NostrId, Priority, Reply, Request, WriteProof, decode,
+    encode, model,
+};
+use folkmoot_pool::*;
+use secp256k1::{Keypair, SECP256K1};
+use serde_json::{Value, json};
+
+use crate::stock_relay::{self, StockRelay};
+
+pub const TICK: Duration = ms(5);
+pub const ONE_WAY: Duration = ms(15);
+pub const STOCK_TICK_MS: u128 = 100;
+
+pub const CHANNEL: Address = Address([1; 16]);
+pub const OTHER_CHANNEL: Address = Address([2; 16]);
+pub const CONTROL: Address = Address([3; 16]);
+
+pub const CHAT: StreamId = StreamId(0);
+pub const SENIORS: StreamId = StreamId(1);
+pub const JUNIORS: StreamId = StreamId(2);
+
+/// The content of a 50-character message, once padded and sealed.
+pub const MESSAGE_BYTES: usize = 352;
+
+/// An envelope whose content starts with this is reported as junk.
+pub const JUNK: u8 = 0xff;
+pub const JUNK_ALLOWANCE: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 64 << 10 };
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub const fn secs(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub fn keys(number: u8) -> Keypair {
+    Keypair::from_seckey_slice(SECP256K1, &[number; 32]).unwrap()
+}
+
+pub fn stream(class: Class, filter: Filter) -> Stream {
+    let backlog = Backlog { since: BTreeMap::new(), most: 100_000 };
+    Stream { filter: filter.into(), class, backlog, junk: JUNK_ALLOWANCE, batch: None }
+}
+
+pub fn chat() -> Stream {
+    stream(Class::Chat, Filter::at([CHANNEL]))
+}
+
+pub fn control_by(authors: &[u8]) -> Stream {
+    let authors = authors.iter().map(|&author| (&keys(author)).into()).collect();
+    stream(Class::Control, Filter { authors, ..Filter::at([CONTROL]) })
+}
+
+pub struct Reader {
+    pub pool: Pool,
+    /// When each envelope was delivered.
+    pub delivered: BTreeMap<NostrId, Duration>,
+    pub deliveries: usize,
+    /// All but the deliveries.
+    pub events: Vec<Event>,
+    pub bytes: usize,
+    woken: bool,
+}
+
+/// Gives the records that a relay sends in place of one.
+pub type Tamper = Box<dyn FnMut(Reply) -> Vec<Reply>>;
+
+/// Gives the reason for refusing an envelope, or `Err` to leave it unanswered.
+pub type Gate = Box<dyn FnMut(Duration) -> Result<Option<&'static str>, ()>>;
+
+pub struct Relay {
+    pub model: model::Relay,
+    pub stock: Option<StockRelay>,
+    pub up: bool,
+    pub tamper: Tamper,
+    pub gate: Gate,
+    /// It takes in requests and never answers them.
+    pub stalls: bool,
+    pub bytes_per_second: Option<usize>,
+    /// What it was offered, and when.
+    pub offered: Vec<(Duration, NostrId)>,
+    pub requests: usize,
+    credit: isize,
+}
+
+struct Link {
+    reader: usize,
+    relay: usize,
+    connection: Connection,
+    open: bool,
+    unanswered: BTreeMap<u32, Priority>,
+    /// A turn that waits for room on the relay's line, and what this connection has paid for earlier ones.
+    next_turn: Option<(Priority, Vec<Reply>)>,
+    paid: usize,
+}
+
+enum Packet {
+    Connect,
+    Up(Frame),
+    Down(Frame),
+}
+
+pub struct World {
+    pub now: Duration,
+    pub readers: Vec<Reader>,
+    pub relays: Vec<Relay>,
+    links: Vec<Link>,
+    packets: VecDeque<(Duration, usize, Packet)>,
+    serial: u64,
+}
+
+impl World {
+    pub fn new(relays: usize, readers: usize) -> Self {
+        let relay = |number| Relay {
+            model: model::Relay::new(Incarnation([number as u8 + 1; 8])),
+            stock: None,
+            up: true,
+            tamper: Box::new(|reply| vec![reply]),
+            gate: Box::new(|_| Ok(None)),
+            stalls: false,
+            bytes_per_second: None,
+            offered: Vec::new(),
+            requests: 0,
+            credit: 0,
+        };
+        let relays = (0..relays).map(relay).collect();
+        let (links, packets) = Default::default();
+        let mut world =
+            Self { now: Duration::ZERO, readers: Vec::new(), relays, links, packets, serial: 0 };
+        (0..readers).for_each(|seed| world.add_reader(seed as u64));
+        world
+    }
+
+    /// One reader who has been listening to [`CHANNEL`] for a second.
+    pub fn chatting(relays: usize) -> Self {
+        let mut world = Self::new(relays, 1);
+        world.pool().listen(CHAT, chat()).unwrap();
+        world.run(secs(1));
+        world
+    }
+
+    pub fn stock(relays: usize) -> Self {
+        let mut world = Self::new(relays, 1);
+        world.relays.iter_mut().for_each(|relay| relay.stock = Some(StockRelay::default()));
+        world
+    }
+
+    pub fn add_reader(&mut self, seed: u64) {
+        let mut pool = Pool::new(
+            Config::default(),
+            std::array::from_fn(|index| seed.to_le_bytes()[index % 8]),
+        );
+        for relay in 0..self.relays.len() {
+            pool.add_relay(&relay.to_string()).unwrap();
+        }
+        let (delivered, events) = Default::default();
+        self.readers.push(Reader { pool, delivered, deliveries: 0, events, bytes: 0, woken: true });
+    }
+
+    /// The last reader's, which is flushed at the next tick.
+    pub fn pool(&mut self) -> &mut Pool {
+        let reader = self.readers.last_mut().unwrap();
+        reader.woken = true;
+        &mut reader.pool
+    }
+
+    pub fn reader(&self) -> &Reader {
+        self.readers.last().unwrap()
+    }
+
+    pub fn primary(&self) -> usize {
+        self.reader().pool.status().iter().position(|status| status.primary).unwrap()
+    }
+
+    pub fn has(&self, id: &NostrId) -> bool {
+        self.reader().delivered.contains_key(id)
+    }
+
+    pub fn clocks(&self) -> Now {
+        Now { elapsed: self.now, unix_ms: 1_800_000_000_000 + self.now.as_millis() as u64 }
+    }
+
+    pub fn unix_s(&self) -> u64 {
+        self.clocks().unix_ms / 1000
+    }
+
+    /// A new envelope of today's date. Its author is `keys(1)`, and it is not signed.
+    pub fn envelope(&mut self, address: Address) -> Envelope {
+        self.serial += 1;
+        let mut content = vec![0; MESSAGE_BYTES];
+        content[1..9].copy_from_slice(&self.serial.to_le_bytes());
+        Envelope {
+            ephemeral: false,
+            author: *AUTHOR,
+            created_at: self.unix_s(),
+            addresses: vec![address],
+            write: None,
+            bucket: self.serial as u8,
+            content,
+            signature: Some(folkmoot_feeds::Signature::new([0; 64])),
+        }
+    }
+
+    pub fn under_write_key(&mut self, key: u8) -> Envelope {
+        Envelope { write: Some(WriteProof::new(&keys(key), *AUTHOR)), ..self.envelope(CHANNEL) }
+    }
+
+    pub fn put(&mut self, envelope: &Envelope, relays: impl IntoIterator<Item = usize>) -> NostrId {
+        let (now, unix_s) = (self.now, self.unix_s());
+        for relay in relays {
+            match &mut self.relays[relay] {
+                Relay { stock: Some(stock), .. } => stock.store(envelope),
+                Relay { model, .. } => model.accept(envelope.clone(), now, unix_s).unwrap(),
+            }
+        }
+        envelope.id()
+    }
+
+    /// Puts a new message in [`CHANNEL`].
+    pub fn say_on(&mut self, relays: impl IntoIterator<Item = usize>) -> NostrId {
+        let envelope = self.envelope(CHANNEL);
+        self.put(&envelope, relays)
+    }
+
+    pub fn say(&mut self) -> NostrId {
+        self.say_on(0..self.relays.len())
+    }
+
+    /// Ends a relay's connections, and lets it take no more until it is `up` again.
+    pub fn cut(&mut self, relay: usize) {
+        self.relays[relay].up = false;
+        for link in 0..self.links.len() {
+            if self.links[link].relay == relay && self.links[link].open {
+                self.close(link);
+            }
+        }
+    }
+
+    pub fn restart(&mut self, relay: usize) {
+        self.serial += 1;
+        self.relays[relay].model.restart(Incarnation(self.serial.to_le_bytes()));
+        self.relays[relay].up = true;
+    }
+
+    fn close(&mut self, index: usize) {
+        let (now, link) = (self.clocks(), &mut self.links[index]);
+        link.open = false;
+        self.relays[link.relay].model.disconnect(index);
+        self.relays[link.relay].stock.iter_mut().for_each(|stock| stock.disconnect(index));
+        self.readers[link.reader].pool.handle_disconnected(now, link.connection);
+        self.readers[link.reader].woken = true;
+    }
+
+    /// Has a relay send the last reader something unasked.
+    pub fn inject(&mut self, relay: usize, frame: Frame) {
+        let is_it =
+            |link: &Link| link.open && (link.reader, link.relay) == (self.readers.len() - 1, relay);
+        if let Some(link) = self.links.iter().position(is_it) {
+            self.packets.push_back((self.now + ONE_WAY, link, Packet::Down(frame)));
+        }
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let until = self.now + time;
+        while self.now < until {
+            self.now += TICK;
+            while let Some((_, link, packet)) =
+                self.packets.pop_front_if(|(at, ..)| *at <= self.now)
+            {
+                if self.links[link].open {
+                    self.arrive(link, packet);
+                }
+            }
+            (0..self.relays.len()).for_each(|relay| self.write(relay));
+            (0..self.readers.len()).for_each(|reader| self.drive(reader));
+        }
+    }
+
+    fn arrive(&mut self, index: usize, packet: Packet) {
+        let (now, link) = (self.clocks(), &mut self.links[index]);
+        let (reader, relay) = (&mut self.readers[link.reader], &mut self.relays[link.relay]);
+        match packet {
+            Packet::Connect if !relay.up => self.close(index),
+            Packet::Connect => {
+                let features =
+                    Features { feeds: relay.stock.is_none(), max_limit: Some(stock_relay::PAGE) };
+                reader.pool.handle_connected(now, link.connection, features);
+                reader.woken = true;
+            }
+            Packet::Down(frame) => {
+                (reader.bytes, reader.woken) = (reader.bytes + frame.size(), true);
+                match frame {
+                    Frame::Text(text) => reader.pool.handle_text(now, link.connection, &text),
+                    Frame::Binary(message) => {
+                        reader.pool.handle_binary(now, link.connection, &message)
+                    }
+                }
+            }
+            Packet::Up(Frame::Binary(message)) => {
+                for request in decode::<Request>(&message).map(Result::unwrap) {
+                    if let Request::Fetch { request, priority, .. }
+                    | Request::List { request, priority, .. } = request
+                    {
+                        assert!(
+                            link.unanswered.values().all(|&other| other != priority),
+                            "two requests at {priority:?}"
+                        );
+                        link.unanswered.insert(request, priority);
+                        relay.requests += 1;
+                        if relay.stalls {
+                            continue;
+                        }
+                    }
+                    relay.model.handle(index, request, self.now);
+                }
+            }
+            Packet::Up(Frame::Text(text)) => {
+                let frames = self.answer_text(index, &serde_json::from_str(&text).unwrap());
+                let down = |frame: String| {
+                    (self.now + ONE_WAY, index, Packet::Down(Frame::Text(frame.into())))
+                };
+                self.packets.extend(frames.into_iter().map(down));
+            }
+        }
+    }
+
+    fn answer_text(&mut self, link: usize, frame: &Value) -> Vec<String> {
+        let index = self.links[link].relay;
+        let relay = &mut self.relays[index];
+        if frame[0] != "EVENT" {
+            return relay.stock.as_mut().unwrap().handle(link, frame);
+        }
+        let (id, envelope) = Envelope::from_json(&frame[1].to_string()).unwrap();
+        relay.offered.push((self.now, id));
+        let Ok(refusal) = (relay.gate)(self.now) else { return Vec::new() };
+        self.put(&envelope, refusal.is_none().then_some(index));
+        vec![json!(["OK", id.to_hex(), refusal.is_none(), refusal.unwrap_or_default()]).to_string()]
+    }
+
+    /// Shares the relay's line as docs/feeds.md says.
+    fn write(&mut self, index: usize) {
+        const LOW_PRIORITY_CHARGE: usize = 64;
+        let relay = &mut self.relays[index];
+        if let Some(stock) =
+            relay.stock.as_mut().filter(|_| self.now.as_millis().is_multiple_of(STOCK_TICK_MS))
+        {
+            let down = |(link, frame): (_, String)| {
+                (self.now + ONE_WAY, link, Packet::Down(Frame::Text(frame.into())))
+            };
+            self.packets.extend(stock.tick().into_iter().map(down));
+        }
+        let per_tick = relay.bytes_per_second.map(|rate| rate * TICK.as_millis() as usize / 1000);
+        relay.credit = per_tick.map_or(isize::MAX, |bytes| relay.credit.min(0) + bytes as isize);
+        let charge = |priority| if priority > Priority::Chat { LOW_PRIORITY_CHARGE } else { 1 };
+        let mut turns = BTreeSet::new();
+        let clients: Vec<_> = relay.model.clients().collect();
+        let least_paid = clients
+            .iter()
+            .filter(|&&link| self.links[link].next_turn.is_some())
+            .map(|&link| self.links[link].paid)
+            .min();
+        let queue = |link: &mut Link, number, model: &mut model::Relay, turns: &mut BTreeSet<_>| {
+            link.paid = link.paid.max(least_paid.unwrap_or(0));
+            link.next_turn = link.next_turn.take().or_else(|| model.poll(number, self.now));
+            turns.extend(link.next_turn.as_ref().map(|_| (link.paid, number)));
+        };
+        clients.into_iter().for_each(|number| {
+            queue(&mut self.links[number], number, &mut relay.model, &mut turns)
+        });
+        while let Some((_, number)) = turns.pop_first().filter(|_| relay.credit > 0) {
+            let link = &mut self.links[number];
+            let (priority, replies) = link.next_turn.take().unwrap();
+            let mut message = Vec::new();
+            for reply in replies.into_iter().flat_map(&mut relay.tamper) {
+                if let Reply::End { request, .. } | Reply::Refused { number: request, .. } = reply {
+                    link.unanswered.remove(&request);
+                }
+                encode(&reply, &mut message);
+            }
+            relay.credit -= message.len() as isize;
+            link.paid += message.len() * charge(priority);
+            self.packets.push_back((
+                self.now + ONE_WAY,
+                number,
+                Packet::Down(Frame::Binary(message)),
+            ));
+            queue(link, number, &mut relay.model, &mut turns);
+        }
+    }
+
+    /// A pool is flushed only when it has had input or has asked to be, so a timer that it fails to set shows.
+    fn drive(&mut self, index: usize) {
+        let (now, reader) = (self.clocks(), &mut self.readers[index]);
+        let is_due = reader.pool.poll_timeout().is_some_and(|at| at <= self.now);
+        if !std::mem::take(&mut reader.woken) && !is_due {
+            return;
+        }
+        reader.take_events(self.now);
+        reader.pool.flush(now);
+        reader.take_events(self.now);
+        assert!(reader.pool.poll_timeout().is_none_or(|at| at > self.now), "its driver would spin");
+        while let Some(output) = self.readers[index].pool.poll_output() {
+            let find = |connection| {
+                self.links
+                    .iter()
+                    .rposition(|link| (link.reader, link.connection) == (index, connection))
+            };
+            match output {
+                Output::Connect { connection, relay, .. } => {
+                    self.packets.push_back((self.now + ONE_WAY, self.links.len(), Packet::Connect));
+                    let (reader, relay, unanswered) = (index, relay.index(), BTreeMap::new());
+                    self.links.push(Link {
+                        reader,
+                        relay,
+                        connection,
+                        open: true,
+                        unanswered,
+                        next_turn: None,
+                        paid: 0,
+                    });
+                }
+                Output::Disconnect(connection) => self.close(find(connection).unwrap()),
+                Output::Send { connection, frame } => {
+                    self.packets.push_back((
+                        self.now + ONE_WAY,
+                        find(connection).unwrap(),
+                        Packet::Up(frame),
+                    ));
+                }
+            }
+        }
+    }
+}
+
+static AUTHOR: std::sync::LazyLock<folkmoot_feeds::Key> =
+    std::sync::LazyLock::new(|| (&keys(1)).into());
+
+impl Reader {
+    fn take_events(&mut self, now: Duration) {
+        while let Some(event) = self.pool.poll_event() {
+            match event {
+                Event::Delivered(delivery) if delivery.envelope.content[0] == JUNK => {
+                    self.pool.report_junk(delivery.receipt)
+                }
+                Event::Delivered(delivery) => {
+                    self.delivered.entry(delivery.id).or_insert(now);
+                    self.deliveries += 1;
+                }
+                other => self.events.push(other),
+            }
+        }
+    }
+
+    pub fn saw(&self, test: impl Fn(&Event) -> bool) -> bool {
+        self.events.iter().any(test)
+    }
+}
