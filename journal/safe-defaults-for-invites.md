@@ -1,0 +1,40 @@
+# Safe defaults for invites
+
+**The problem.** Independent reviews found four faults on default settings. A banned moderator came back through her own invite in
+1.4 s. Lifting a lockdown admitted every raider who had asked meanwhile. A request made while no staff were online failed if its
+invite expired before one returned. And one invite admitted 20,000 accounts in 13 s.
+
+## Revoking a removed member's invites
+
+The remover could sign a revocation beside the ban. But that needs the invites permission, which not everyone who may ban has, and
+it misses any invite that the remover has not seen. So clients work it out from the log instead: an invite is revoked if its maker
+has a kick or a ban that is not in its past. Lifting the ban does not bring it back. Leaving or being demoted revokes nothing, so a
+community's main link does not stop working because a moderator stepped down.
+
+The maker is whoever first set the invite's expiry, and not whoever set it last. Otherwise undoing a moderator's later edit would
+make the invite the undoer's, and revive it.
+
+The invite that an account came by is usually shared with innocent people, so a single ban only offers to revoke it. The raid tools
+revoke it unless told not to, and do so before the ban.
+
+## Lockdowns and expiry
+
+A request's date is the requester's claim, so it is used only to send a request to the approval queue, never to admit one.
+
+- A request dated before the lifting of a lockdown needs approval. That holds for a steward who was offline throughout. A steward
+  who received it during the lockdown holds it whatever its date.
+- A request dated before its invite expired needs approval, and staff are shown that the invite has expired.
+
+We considered having a request name the event that lifted the lockdown, which nobody can know beforehand and which needs no clock.
+But a newcomer asks before it has read the log, and a raider with its own software can simply ask again afterwards under either rule.
+Revoking the invite is what stops that raider.
+
+Opening the same link twice used to date the request afresh, which would have turned a request that was in time into a late one. It
+now keeps its date, unless it was declined.
+
+The price is that the holder of an expired invite can backdate requests into the queue. So the app now offers to revoke expired invites.
+
+## A limit on uses
+
+A new invite admits 100 people unless told otherwise. The number is a judgement, not a measurement. In the test, 210 accounts ask by one
+default invite: all were admitted before, and 100 are now.
