@@ -5,6 +5,7 @@
 
 mod client;
 mod control;
+mod feeds;
 mod keys;
 mod relay;
 mod session;
@@ -35,6 +36,8 @@ pub const TARGETS: &[Target] = &[
     relay::MESSAGES,
     relay::NEGENTROPY,
     relay::SOCKET,
+    feeds::RELAY_FEEDS,
+    feeds::RECORDS,
     text::BACKUPS,
     text::LINKS,
     text::RELAY_FRAMES,

@@ -24,7 +24,7 @@ const SHORT_WAIT: Duration = Duration::from_millis(20);
 const STORED_EVENTS: u64 = 80;
 const PAGE: usize = 20;
 
-static RELAY: LazyLock<(Relay, TempDir)> = LazyLock::new(|| {
+pub static RELAY: LazyLock<(Relay, TempDir)> = LazyLock::new(|| {
     let data = tempfile::tempdir().unwrap();
     let limits = Limits { max_results_per_query: PAGE, ..Limits::UNTHROTTLED };
     let config = Config {
@@ -163,7 +163,7 @@ pub fn signed(json: &str) -> Option<String> {
 }
 
 /// Sends `messages`, and then a query that the relay must still answer. Returns what came before that answer.
-fn exchange(messages: impl Iterator<Item = String>) -> Vec<Value> {
+pub fn exchange(messages: impl Iterator<Item = String>) -> Vec<Value> {
     const LAST: &str = "the fuzzer's last query";
     let mut socket = connect(&RELAY.0);
     for message in messages.chain([json!(["REQ", LAST, { "ids": [] }]).to_string()]) {
@@ -178,7 +178,7 @@ fn receive(socket: &mut WebSocket<Peer>) -> Value {
     serde_json::from_str(&frame).expect("the relay sends only JSON")
 }
 
-fn connect(relay: &Relay) -> WebSocket<Peer> {
+pub fn connect(relay: &Relay) -> WebSocket<Peer> {
     tungstenite::client(relay.url(), dial(relay)).expect("the relay takes connections").0
 }
 
@@ -192,7 +192,7 @@ fn dial(relay: &Relay) -> Peer {
 }
 
 /// A socket that reads on when the fuzzer's timer interrupts it.
-struct Peer(TcpStream);
+pub struct Peer(TcpStream);
 
 impl Read for Peer {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
