@@ -26,6 +26,8 @@ impl Args {
             cancel(community, &id).await?;
         }
         session.catch_up().await?;
+        // The queue is on this device, so being offline does not make the list incomplete.
+        session.take_doubts();
 
         let (mut json, mut rows) = (Vec::new(), Vec::new());
         for (content, progress) in community.outbox().await? {
@@ -58,13 +60,12 @@ impl Args {
         }
         let others = community.unsent().await?.saturating_sub(listed);
         if others > 0 {
-            note(format_args!(
-                "Not listed: {} already signed, or in another process's hands.",
+            session.doubt(format!(
+                "not listed: {} already signed, or in another process's hands",
                 count(others, "item")
             ));
         }
-        session.options.show(json, table(rows));
-        Ok(())
+        session.answer(json, table(rows))
     }
 }
 

@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Kind, World, together};
+use crate::harness::{Kind, World, together, until};
 
 #[test]
 fn a_read_waits_for_relays_that_are_slow_to_connect() {
@@ -78,4 +78,16 @@ fn an_answer_cut_at_a_limit_that_nobody_gave_is_incomplete() {
     olive.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
     olive.start(["search", "tide"]).exits(4);
     assert_eq!(olive.list(["search", "tide", "--limit", "100"], "text").len(), 100);
+}
+
+#[test]
+fn an_outbox_is_incomplete_while_another_process_holds_part_of_it() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    world.only([]);
+    let sender = olive.start(["send", "general", "hello", "--timeout", "10m"]);
+    until("the message is queued", || olive.status()["queued"] == 1);
+    assert!(olive.list_partly(["outbox"], "text").is_empty());
+    drop(sender);
+    assert_eq!(olive.list(["outbox"], "text"), ["hello"]);
 }
