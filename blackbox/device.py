@@ -138,7 +138,14 @@ class Device:
         self.log("press", text=text, channel=world.channels[name], cli=by_cli)
         if by_cli:
             code, out, _ = await self.cli("send", name, text, "--timeout", "4s")
-            self.log("sent", text=text, id=out and out.get("id"), code=code, error=out if code else None)
+            self.log(
+                "sent",
+                text=text,
+                id=out and out.get("id"),
+                code=code,
+                error=out if code else None,
+                state=out and out.get("state"),
+            )
         else:
             answer = await self.call("send", channel=world.channels[name], text=text)
             self.log("sent", text=text, id=answer.get("result"), error=answer.get("error"))

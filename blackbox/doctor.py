@@ -44,6 +44,10 @@ def examine(record):
         audit = lines(r, "final", dev="olive")[0]["audit"]
         audit.update({i: not audit[i] for i in list(audit)[:1]})
 
+    def refuse(r, was_saved):
+        r[:] = [l for l in r if was_saved or not (l["kind"] == "delivery" and l["id"] == post["id"])]
+        r.append({"t": 1e3, "kind": "delivery", "id": post["id"], "state": "refused"})
+
     def dawdle(r):
         for view in lines(r, "view", dev="olive"):
             view["t"] += 40
@@ -55,6 +59,8 @@ def examine(record):
         ("adoption", dawdle),
         ("saved", unacknowledge),
         ("lost_send", lose),
+        ("saved_then_refused", lambda r: refuse(r, was_saved=True)),
+        ("refused_but_shown", lambda r: refuse(r, was_saved=False)),
         ("rollback", lambda r: r.append({**lines(r, "view", dev="olive")[-1], "epoch": base.fold.genesis.id})),
         (
             "stale_key",

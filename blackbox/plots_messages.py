@@ -181,7 +181,8 @@ async def removed_while_down(w, lie, relays):
     assert await w.until(lambda: ann.state.get("membership") == "banned", 30), "the sender must learn of the ban"
     await sleep(10)
     print("in all, the sender was told:", told())
-    return not any(line["state"] == "refused" for line in told())
+    states = [line["state"] for line in told()]
+    return "refused" not in states and states[-1] in (["saved"] if "saved" in states else ["unconfirmed"])
 
 
 async def saved_then_refused(w):
