@@ -37,6 +37,7 @@ class World:
         self.keys, self.channels, self.hoard, self.first_seen, self.servers, self.others = {}, {}, [], {}, [], []
         self.community, self.said, self.relays, self.sick, self.polluted = None, 0, {}, set(), 0
         self.fronts, self.relay_options, self.link = [], [], None
+        self.spawning = asyncio.Lock()
         self.liars = self.rng.sample(range(8), args.liars)
         self.false_clock, self.page = self.rng.choice([-86400, -600, 600, 86400]), self.rng.choice([37, 100, 1000])
 
@@ -64,16 +65,17 @@ class World:
         return task
 
     async def spawn(self, name, *args, stderr=None):
-        with open(os.path.join(self.dir, f"{name}.log"), "a") as log:
-            process = await asyncio.create_subprocess_exec(
-                self.args.moot,
-                *args,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE,
-                stderr=stderr or log,
-                env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")},
-            )
-        self.owners[process] = name
+        async with self.spawning:
+            with open(os.path.join(self.dir, f"{name}.log"), "a") as log:
+                process = await asyncio.create_subprocess_exec(
+                    self.args.moot,
+                    *args,
+                    stdin=subprocess.DEVNULL,
+                    stdout=subprocess.PIPE,
+                    stderr=stderr or log,
+                    env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")},
+                )
+            self.owners[process] = name
         return process
 
     def published(self, device, event):
@@ -210,6 +212,9 @@ class World:
             await asyncio.wait_for(self.set_up(), 90)
             return await asyncio.wait_for(play(), self.args.seconds + 300)
         finally:
+            for i, relay in self.relays.items():
+                if relay.returncode not in (None, -signal.SIGKILL):
+                    self.log("crash", dev=f"relay{i}", code=relay.returncode)
             self.record.append(self.summary())
             for server in self.servers:
                 server.close()
