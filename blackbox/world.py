@@ -37,7 +37,7 @@ class World:
         self.keys, self.channels, self.hoard, self.first_seen, self.servers, self.others = {}, {}, [], {}, [], []
         self.community, self.said, self.relays, self.sick, self.polluted = None, 0, {}, set(), 0
         self.fronts, self.relay_options, self.link = [], [], None
-        self.spawning = asyncio.Lock()
+        self.spawning = 0  # How many processes are starting, and not yet in `owners`.
         self.liars = self.rng.sample(range(8), args.liars)
         self.false_clock, self.page = self.rng.choice([-86400, -600, 600, 86400]), self.rng.choice([37, 100, 1000])
 
@@ -65,17 +65,18 @@ class World:
         return task
 
     async def spawn(self, name, *args, stderr=None):
-        async with self.spawning:
-            with open(os.path.join(self.dir, f"{name}.log"), "a") as log:
-                process = await asyncio.create_subprocess_exec(
-                    self.args.moot,
-                    *args,
-                    stdin=subprocess.DEVNULL,
-                    stdout=subprocess.PIPE,
-                    stderr=stderr or log,
-                    env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")},
-                )
-            self.owners[process] = name
+        self.spawning += 1
+        with open(os.path.join(self.dir, f"{name}.log"), "a") as log:
+            process = await asyncio.create_subprocess_exec(
+                self.args.moot,
+                *args,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=stderr or log,
+                env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")},
+            )
+        self.owners[process] = name
+        self.spawning -= 1
         return process
 
     def published(self, device, event):
