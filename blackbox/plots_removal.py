@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+import time
 from asyncio import sleep
 
 from steps import stop_all
@@ -64,3 +65,21 @@ async def rejoin_by_own_invite(w):
     print("they are:", states := [device.state["membership"] for device in disguised])
     print("and read:", read := [(await device.read("general"))[:2] for device in disguised])
     return "member" not in states and "glad they are gone" not in str(read)
+
+
+async def rejoin_by_raid_invite(w):
+    """Staff ban a raid by the time at which it arrived. A raider comes back as a new identity, by the same invite."""
+    leaked = (await w.owner.cli("invite"))[1]["link"]
+    await sleep(3)
+    began = int(time.time()) - 1
+    raider = await w.device("raider", "raider", leaked)
+    assert await w.until(lambda: raider.state.get("membership") == "member", 30), "the raider must get in at first"
+    print("ban:", (await w.owner.cli("ban", "--joined-after", str(began)))[:2])
+    assert await w.until(lambda: raider.state["membership"] == "banned", 30), "the raider must be banned"
+    await sleep(2)
+    disguised = await w.device("raider-again", "raider-again", leaked)
+    honest = await w.device("newcomer", "newcomer", w.link)
+    assert await w.until(lambda: honest.state.get("membership") == "member", 30), "the other invite must still work"
+    await sleep(5)
+    print("the raider's new identity is:", state := disguised.state["membership"])
+    return state != "member"
