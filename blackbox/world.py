@@ -37,6 +37,7 @@ class World:
         self.keys, self.channels, self.hoard, self.first_seen, self.servers, self.others = {}, {}, [], {}, [], []
         self.community, self.said, self.relays, self.sick, self.polluted = None, 0, {}, set(), 0
         self.fronts, self.relay_options, self.link = [], [], None
+        self.spawning = 0  # How many processes are starting, and not yet in `owners`.
         self.liars = self.rng.sample(range(8), args.liars)
         self.false_clock, self.page = self.rng.choice([-86400, -600, 600, 86400]), self.rng.choice([37, 100, 1000])
 
@@ -64,6 +65,7 @@ class World:
         return task
 
     async def spawn(self, name, *args, stderr=None):
+        self.spawning += 1
         with open(os.path.join(self.dir, f"{name}.log"), "a") as log:
             process = await asyncio.create_subprocess_exec(
                 self.args.moot,
@@ -74,6 +76,7 @@ class World:
                 env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")},
             )
         self.owners[process] = name
+        self.spawning -= 1
         return process
 
     def published(self, device, event):
@@ -210,6 +213,9 @@ class World:
             await asyncio.wait_for(self.set_up(), 90)
             return await asyncio.wait_for(play(), self.args.seconds + 300)
         finally:
+            for i, relay in self.relays.items():
+                if relay.returncode not in (None, -signal.SIGKILL):
+                    self.log("crash", dev=f"relay{i}", code=relay.returncode)
             self.record.append(self.summary())
             for server in self.servers:
                 server.close()
