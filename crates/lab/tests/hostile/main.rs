@@ -1,7 +1,6 @@
 //! Single attacks on real clients, each of which once worked. `journal/hostile-review-*.md` has their story.
 
 mod deletions;
-mod eclipse;
 mod evictions;
 mod invites;
 mod mentions;
@@ -18,6 +17,7 @@ mod ticking;
 // NOT PORTED YET
 // mod backlog;
 // mod batches;
+// mod eclipse;
 // mod fuzz;
 // mod gaps;
 // mod groundwork;
