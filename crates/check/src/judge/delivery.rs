@@ -52,13 +52,25 @@ fn was_cut_short(case: &Case<'_>, number: u32) -> bool {
         )
 }
 
+/// Whether a message's sender kept it on its disk, stayed a member, and could reach every relay and send at the end.
+fn had_every_chance(case: &Case<'_>, number: u32) -> bool {
+    let (planned, end) = (case.stage.planned(number), case.stage.script().end);
+    let (settled, scope) = (end - GRACE, case.scope(planned));
+    case.witness(planned.sender).is_some_and(|sender| {
+        planned.at <= settled
+            && sender.presence.kept_disk(planned.at, end)
+            && sender.presence.stays_from(settled)
+            && case.whole.is_member(scope, case.key(planned.sender))
+            && !case.was_removed(planned.sender, scope, planned.at - GRACE..end, true)
+            && (case.whole.is_sendable() || case.had_steward(settled - GRACE..end))
+    })
+}
+
 fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &mut Vec<String>) {
     let script = case.stage.script();
-    let settled = script.end - GRACE;
-    let can_send = case.whole.is_sendable() || case.had_steward(settled - GRACE..script.end);
     let mut unpressed = 0;
     for (number, planned) in (0..).zip(&script.messages).filter(|(_, planned)| planned.at >= 0) {
-        let Some((sent, sender)) = case.sent(number).zip(case.witness(planned.sender)) else {
+        let Some(sent) = case.sent(number) else {
             unpressed += usize::from(planned.timed && !was_cut_short(case, number));
             continue;
         };
@@ -67,18 +79,7 @@ fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &
             tally.count(Promise::SendsComplete, 1);
             continue;
         }
-        let could_have = can_send
-            && sender.presence.kept_disk(planned.at, script.end)
-            && planned.at <= settled
-            && sender.presence.stays_from(settled)
-            && case.whole.is_member(case.scope(planned), case.key(planned.sender))
-            && !case.was_removed(
-                planned.sender,
-                case.scope(planned),
-                planned.at - GRACE..script.end,
-                true,
-            );
-        if could_have {
+        if had_every_chance(case, number) {
             tally.check(Promise::SendsComplete, false, || {
                 let (sender, at) = (planned.sender, seconds(planned.at));
                 match &sent.fate {
@@ -146,10 +147,12 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
                 (Promise::Delivery, until - GRACE, until)
             }
         };
-        if secured.is_some_and(|secured| secured <= deadline)
-            && !removed_by(until)
-            && !was_still_locked_out(case, reader, number)
-        {
+        // If only unreliable relays acknowledged it, it was for its sender to get it to the others by the end.
+        let is_owed = match secured {
+            Some(secured) => secured <= deadline,
+            None => saved && until >= script.end && had_every_chance(case, number),
+        };
+        if is_owed && !removed_by(until) && !was_still_locked_out(case, reader, number) {
             tally.violate(promise, || {
                 let (sender, channel, at) = (planned.sender, gap.channel, seconds(planned.at));
                 let until = seconds(until.min(script.end));

@@ -207,9 +207,12 @@ pub fn could_know(case: &Case<'_>, sender: &Witness, at: Time) -> bool {
     if stage.has_small_quorum() {
         return whole(at - GRACE);
     }
-    // Just after a heal, the honest relays of one side do not yet have what the other saved.
+    // Just after a heal, a sender may not yet have reconnected to the relays of the other side. One that has started
+    // since has had every relay in reach from the first.
+    let reconnecting =
+        |&heal: &Time| (heal..heal + GRACE).contains(&at) && !sender.presence.started_in(heal..at);
     script.unreliable_relays.len() < shared_by_majorities
-        || whole(at) && !script.heals.iter().any(|&heal| (heal..heal + GRACE).contains(&at))
+        || whole(at) && !script.heals.iter().any(reconnecting)
 }
 
 /// Of two rotations in a row that do nothing but lock plain members out, the second waits for its batch,

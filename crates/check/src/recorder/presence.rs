@@ -73,11 +73,13 @@ pub struct Presence {
     /// What the scenario does to it. A newcomer is out all the same until it is let in.
     pub scripted: Reach,
     joining: bool,
+    starts: Vec<Time>,
     wipes: Vec<Time>,
 }
 
 impl Presence {
     pub fn started(&mut self, now: Time, start: Start, bytes: u64) {
+        self.starts.push(now);
         self.wipes.extend((start == Start::Empty).then_some(now));
         self.catch_ups.pop_if(|cut_short| cut_short.to.is_none() && now < cut_short.from + GRACE);
         self.catch_ups.push(CatchUp { start, joining: false, from: now, to: None, bytes });
@@ -147,6 +149,11 @@ impl Presence {
     /// Whether nothing that the client had written by `from` was lost by `to`.
     pub fn kept_disk(&self, from: Time, to: Time) -> bool {
         !self.wipes.iter().any(|wipe| (from..=to).contains(wipe))
+    }
+
+    /// Whether the client was opened after the start of `during`, and before its end.
+    pub fn started_in(&self, during: Range<Time>) -> bool {
+        self.starts.iter().any(|&start| during.start < start && start < during.end)
     }
 
     pub fn at(&self, time: Time) -> Option<&Spell> {

@@ -2,6 +2,7 @@
 //!
 //! A seed gives a `plot`, the `world` plays it onto a `tape`, and the promise checker judges the tape.
 
+mod compound;
 mod deeds;
 mod member;
 mod network;
@@ -35,6 +36,9 @@ pub struct SimulateArgs {
     /// One seed, or the seeds from A up to but not including B
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// Draw plots in which troubles coincide, instead of each by itself
+    #[arg(long)]
+    compound: bool,
     /// Add an insider, whom the owner bans, to each run
     #[arg(long)]
     insider: bool,
@@ -60,8 +64,8 @@ pub fn play(seed: u64, mut plot: Plot) -> anyhow::Result<(Tape, anyhow::Result<(
     world.observe(
         0,
         Observation::Note(format!(
-            "{:?}, shaky {:?}, delay {:?}, {:?}",
-            plot.relays, plot.shaky, plot.delay, plot.treachery
+            "{:?}, shaky {:?}, delay {:?}, distances {:?}, {:?}",
+            plot.relays, plot.shaky, plot.delay, plot.distances, plot.treachery
         )),
     );
     let played = catch_unwind(AssertUnwindSafe(|| world.play(&plot)));
@@ -129,9 +133,10 @@ pub fn simulate(
 }
 
 pub fn main(args: SimulateArgs, mut out: impl Write) -> anyhow::Result<bool> {
+    let draw = if args.compound { Plot::compound } else { Plot::random };
     let plot = |seed| match args.insider {
-        true => Plot::random(seed).with_insider(seed),
-        false => Plot::random(seed),
+        true => draw(seed).with_insider(seed),
+        false => draw(seed),
     };
     for seed in args.seeds.clone().filter(|_| args.trace > 0) {
         play(seed, plot(seed))?

@@ -60,6 +60,7 @@ pub struct Network {
     /// When to look at each link.
     agenda: BTreeSet<(Time, usize)>,
     delay: Range<Time>,
+    distances: Vec<Time>,
     rng: ChaCha8Rng,
 }
 
@@ -91,6 +92,7 @@ impl Network {
             links: Vec::new(),
             agenda: BTreeSet::new(),
             delay: plot.delay.clone(),
+            distances: plot.distances.clone(),
             rng,
         }
     }
@@ -126,7 +128,8 @@ impl Network {
     }
 
     fn due(&mut self, now: Time, link: usize) -> Time {
-        let due = now + self.rng.random_range(self.delay.clone());
+        let distance = self.distances.get(self.links[link].relay).unwrap_or(&0);
+        let due = now + distance + self.rng.random_range(self.delay.clone());
         self.agenda.insert((due, link));
         due
     }

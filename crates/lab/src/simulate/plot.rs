@@ -103,6 +103,8 @@ pub struct Plot {
     pub shaky: Vec<usize>,
     /// The least and the most time that a frame takes.
     pub delay: Range<Time>,
+    /// What each relay adds to that, each way. Empty if all are equally near.
+    pub distances: Vec<Time>,
     pub scenes: Vec<(Time, Scene)>,
     pub messages: Vec<Planned>,
     pub treachery: Option<Treachery>,
@@ -119,6 +121,7 @@ impl Plot {
             relays: vec![RelayPlot { announces: true, page: 500, tricks: Vec::new() }; relays],
             shaky: Vec::new(),
             delay: 200..1_000,
+            distances: Vec::new(),
             scenes: Vec::new(),
             messages: Vec::new(),
             treachery: None,

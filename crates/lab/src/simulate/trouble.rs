@@ -15,10 +15,38 @@ use crate::liar::Trick;
 use crate::plan::Seed;
 
 impl Plot {
+    /// Every trouble is drawn independently of the others.
     pub fn random(seed: u64) -> Self {
-        let mut rng = Seed(seed).rng("plot", 0);
+        let mut writer = Writer::new(Seed(seed).rng("plot", 0));
+        writer.some_of(&[
+            (Writer::staff_work, 12),
+            (Writer::race, 2),
+            (Writer::joining, 4),
+            (Writer::outage, 6),
+            (Writer::clock, 4),
+            (Writer::lie, 5),
+            (Writer::relay_outage, 2),
+        ]);
+        writer.storms();
+        writer.finish()
+    }
+}
+
+pub(super) struct Writer {
+    pub plot: Plot,
+    pub rng: ChaCha8Rng,
+    /// When troubles begin, if not at any time before the heal.
+    pub focus: Option<Range<Time>>,
+}
+
+/// Adds one instance of some kind of trouble.
+type Trouble = fn(&mut Writer);
+
+impl Writer {
+    /// Draws the relays and the network, and no trouble yet.
+    pub fn new(mut rng: ChaCha8Rng) -> Self {
         let count = [3, 5, 8, 8][rng.random_range(0..4)];
-        let mut plot = Self::calm(count, rng.random_range(30..100) * SECOND);
+        let mut plot = Plot::calm(count, rng.random_range(30..100) * SECOND);
         for relay in &mut plot.relays {
             relay.announces = rng.random_bool(0.7);
             relay.page = [5, 40, 500, 500][rng.random_range(0..4)];
@@ -27,36 +55,19 @@ impl Plot {
         plot.shaky.shuffle(&mut rng);
         plot.shaky.truncate(rng.random_range(0..=(count - 1) / 2));
         plot.delay.end = [1_000, 20_000, 100_000][rng.random_range(0..3)];
-        Writer { plot, rng }.write()
+        Self { plot, rng, focus: None }
     }
-}
 
-struct Writer {
-    plot: Plot,
-    rng: ChaCha8Rng,
-}
-
-/// Adds one instance of some kind of trouble.
-type Trouble = fn(&mut Writer);
-
-impl Writer {
-    fn write(mut self) -> Plot {
-        // Each seed leaves some kinds of trouble out, since one kind can hide what another would show.
-        let troubles: [(Trouble, u32); 7] = [
-            (Self::staff_work, 12),
-            (Self::race, 2),
-            (Self::joining, 4),
-            (Self::outage, 6),
-            (Self::clock, 4),
-            (Self::lie, 5),
-            (Self::relay_outage, 2),
-        ];
-        for (trouble, most) in troubles {
+    /// Adds each kind of trouble up to so many times. It leaves some kinds out, since one can hide what another would show.
+    pub fn some_of(&mut self, troubles: &[(Trouble, u32)]) {
+        for &(trouble, most) in troubles {
             if self.rng.random_bool(0.7) {
-                (0..self.rng.random_range(1..=most)).for_each(|_| trouble(&mut self));
+                (0..self.rng.random_range(1..=most)).for_each(|_| trouble(self));
             }
         }
-        self.storms();
+    }
+
+    pub fn finish(mut self) -> Plot {
         self.talk();
         self.ending();
         self.settings();
@@ -75,8 +86,8 @@ impl Writer {
         }
     }
 
-    fn moment(&mut self) -> Time {
-        self.rng.random_range(0..self.plot.healed)
+    pub fn moment(&mut self) -> Time {
+        self.rng.random_range(self.focus.clone().unwrap_or(0..self.plot.healed))
     }
 
     /// Anything from a few milliseconds to most of the trouble.
@@ -87,11 +98,11 @@ impl Writer {
         from..self.plot.healed.min(from + length + 1)
     }
 
-    fn one_of(&mut self, accounts: Range<usize>) -> usize {
+    pub fn one_of(&mut self, accounts: Range<usize>) -> usize {
         self.rng.random_range(accounts)
     }
 
-    fn staff_work(&mut self) {
+    pub fn staff_work(&mut self) {
         let (at, by) = (self.moment(), self.one_of(OWNER..MODERATORS.end));
         let target = self.one_of(by + 1..ACCOUNTS);
         let deed = match self.rng.random_range(0..12) {
@@ -132,7 +143,7 @@ impl Writer {
     }
 
     /// Someone is demoted or banned at the very moment that they ban or rotate.
-    fn race(&mut self) {
+    pub fn race(&mut self) {
         let (at, junior) = (self.moment(), self.one_of(ADMINS.start..MODERATORS.end));
         let senior = if ADMINS.contains(&junior) { OWNER } else { self.one_of(OWNER..ADMINS.end) };
         let victim = self.one_of(MODERATORS.end..FIRST_MEMBERS);
@@ -164,7 +175,7 @@ impl Writer {
         }
     }
 
-    fn outage(&mut self) {
+    pub fn outage(&mut self) {
         let (span, account) = (self.span(), self.one_of(0..FIRST_MEMBERS));
         let (from, to) = match self.rng.random_range(0..6) {
             0..2 => (Deed::Freeze, Deed::Thaw { slept: self.rng.random() }),
@@ -190,15 +201,20 @@ impl Writer {
     fn lie(&mut self) {
         let Some(&relay) = self.plot.shaky.choose(&mut self.rng) else { return };
         let during = if self.rng.random() { 0..self.plot.healed } else { self.span() };
+        let trick = self.trick(during.start);
+        self.plot.relays[relay].tricks.push((trick, during));
+    }
+
+    pub fn trick(&mut self, from: Time) -> Trick {
         let share = [0.3, 0.7, 1.0][self.rng.random_range(0..3)];
         let max = Duration::from_secs(self.rng.random_range(1..20));
-        let trick = match self.rng.random_range(0..12) {
+        match self.rng.random_range(0..12) {
             0..2 => Trick::Discard { share },
             2 => Trick::Delay { share, max },
             3 => Trick::Reorder { max },
             4 => Trick::Replay { per_s: 2.0 },
             5 => {
-                let frozen = self.rng.random_range(FOUNDED..=during.start);
+                let frozen = self.rng.random_range(FOUNDED..=from);
                 Trick::OldView { newest: START_UNIX_MS.saturating_add_signed(frozen / 1000) / 1000 }
             }
             6 => Trick::Truncate { share },
@@ -207,8 +223,7 @@ impl Writer {
             9 => Trick::BlackHole,
             10 => Trick::Withhold { share, invented_per_s: 1.0 },
             _ => Trick::WrongDate { ahead_s: self.rng.random_range(-100_000..100_000) },
-        };
-        self.plot.relays[relay].tricks.push((trick, during));
+        }
     }
 
     fn relay_outage(&mut self) {
@@ -239,7 +254,7 @@ impl Writer {
         }
     }
 
-    fn send(&mut self, at: Time, sender: usize) {
+    pub fn send(&mut self, at: Time, sender: usize) {
         let (channel, bytes) =
             (self.rng.random_range(channels_of(sender)), self.rng.random_range(8..200));
         self.plot.send(at, sender, channel, bytes);
