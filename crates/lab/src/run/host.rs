@@ -12,7 +12,6 @@ use super::program::{RelayProgram, moot, private_address};
 use super::usage::{Role, Usage, cpu_under_load, peak_memory_mb};
 use super::{Run, RunArgs, process, sync};
 use crate::history::Folder;
-use crate::scenario::RelayLimits;
 use crate::time::{Micros, SECOND, seconds};
 use crate::{front, outage};
 
@@ -72,9 +71,7 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let deaths = relay.exit_status().into_iter().chain(liars);
     let mut not_run: Vec<_> =
         deaths.map(|how| format!("relay {index} ended by itself: {how}")).collect();
-    if program.relay_command.is_some() && *limits != RelayLimits::default() {
-        not_run.push("relay_limits: another relay program is configured by its own command".into());
-    }
+    not_run.extend(program.unapplied(limits));
     let (was_up, name) = (relay.pid().is_some(), format!("relay-{index}"));
     let usage = Usage {
         peak_memory_mb: relay.pid().map_or(0.0, peak_memory_mb),

@@ -51,25 +51,38 @@ impl RelayProgram {
             let args = vec!["-c".into(), format!("exec {command}").into()];
             return Ok(RelayProcess::new("sh".into(), args, listen, data));
         }
-        let whole = |limit: Option<u64>| limit.map(|limit| limit as f64);
-        let flags = [
-            ("max-event-bytes", whole(limits.max_event_bytes)),
-            ("max-results-per-query", whole(limits.max_results_per_query)),
-            ("max-subscriptions", whole(limits.max_subscriptions)),
-            ("events-per-connection-s", limits.events_per_connection_s.or(Some(0.0))),
-            ("burst-events", whole(limits.burst_events)),
-            ("idle-close-s", limits.idle_close_s),
-            ("egress-mbit", limits.egress_mbit),
+        let flags = limit_flags(limits).into_iter().chain([
             // The relay would take a machine's members for one client, so the workers enforce this.
             ("connections-per-client", Some(0.0)),
             ("threads", self.relay_threads.map(|threads| threads.get() as f64)),
-        ];
+        ]);
         let mut args: Vec<OsString> = vec!["relay".into(), format!("--listen={listen}").into()];
         args.extend(["--data".into(), data.clone().into()]);
-        args.extend(
-            flags.iter().filter_map(|(name, n)| Some(format!("--{name}={}", (*n)?).into())),
-        );
+        args.extend(flags.filter_map(|(name, n)| Some(format!("--{name}={}", n?).into())));
         Ok(RelayProcess::new(moot().await?.into(), args, listen, data))
+    }
+
+    /// The lab cannot configure another relay program, so a limit that the scenario sets on purpose is not run.
+    /// One that only repeats our relay's default asks for an ordinary relay, just as leaving it out would.
+    pub fn unapplied(&self, limits: &RelayLimits) -> Vec<String> {
+        let defaults = folkmoot_relay::Limits::DEFAULT;
+        let ordinary = limit_flags(&RelayLimits {
+            max_event_bytes: Some(defaults.max_event_bytes as u64),
+            max_results_per_query: Some(defaults.max_results_per_query as u64),
+            max_subscriptions: Some(defaults.max_subscriptions as u64),
+            burst_events: Some(defaults.burst_events.into()),
+            ..RelayLimits::default()
+        });
+        limit_flags(limits)
+            .into_iter()
+            .filter(|flag| self.relay_command.is_some() && !ordinary.contains(flag))
+            .filter_map(|(name, value)| {
+                Some(format!(
+                    "the limit {name}={}, which the lab cannot set on another relay program",
+                    value?
+                ))
+            })
+            .collect()
     }
 
     /// Makes a data folder that holds these events.
@@ -87,6 +100,20 @@ impl RelayProgram {
         relay.kill().await;
         Ok(())
     }
+}
+
+/// The flags of `moot relay` that set a scenario's limits. Rates are not limited unless the scenario says so.
+fn limit_flags(limits: &RelayLimits) -> [(&'static str, Option<f64>); 7] {
+    let whole = |limit: Option<u64>| limit.map(|limit| limit as f64);
+    [
+        ("max-event-bytes", whole(limits.max_event_bytes)),
+        ("max-results-per-query", whole(limits.max_results_per_query)),
+        ("max-subscriptions", whole(limits.max_subscriptions)),
+        ("events-per-connection-s", limits.events_per_connection_s.or(Some(0.0))),
+        ("burst-events", whole(limits.burst_events)),
+        ("idle-close-s", limits.idle_close_s),
+        ("egress-mbit", limits.egress_mbit),
+    ]
 }
 
 /// A loopback address of its own, so that no other run or outgoing connection takes the port while a relay is down.
@@ -138,5 +165,25 @@ pub async fn publish(events: &Path, url: &str) -> anyhow::Result<()> {
             Some(FromRelay::Ok { .. }) => unanswered -= 1,
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn another_relay_program_misses_only_the_limits_that_a_scenario_sets_on_purpose() {
+        let village = Scenario::parse(include_str!("../../../../scenarios/village.toml")).unwrap();
+        let other = RelayProgram { relay_command: Some("other".into()), relay_threads: None };
+        assert_eq!(other.unapplied(&village.relay_limits), [""; 0]);
+
+        let strict = RelayLimits { max_subscriptions: Some(10), ..village.relay_limits };
+        assert_eq!(
+            other.unapplied(&strict),
+            ["the limit max-subscriptions=10, which the lab cannot set on another relay program"]
+        );
+        assert_eq!(RelayProgram::default().unapplied(&strict), [""; 0]);
     }
 }
