@@ -18,7 +18,12 @@ use crate::{Reach, Time, seconds, short};
 pub fn check(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed) {
     let rotations: Vec<usize> =
         case.new_events().filter(|&event| case.log.rotated(event).is_some()).collect();
-    let times = rotations.iter().map(|&rotation| case.provenance(rotation).published);
+    // An insider can publish any number of void rotations, and none is an epoch. An honest client's is work wasted.
+    let is_epoch = |&&rotation: &&usize| {
+        case.whole.counts(rotation) || !case.stage.is_insider(case.log.events[rotation].signer())
+    };
+    let times =
+        rotations.iter().filter(is_epoch).map(|&rotation| case.provenance(rotation).published);
     observed.rotations = times.filter(|&published| published >= 0).collect();
 
     let saved = |&rotation: &usize| Some((rotation, case.firmly_saved(rotation)?));
