@@ -26,9 +26,17 @@ pub struct Stored {
     content: Content,
     /// The author's [`rules::round`] at the time of writing.
     round: u32,
+    /// See [`Outbox::provisional`].
+    provisional: bool,
 }
 
-codec_struct!(Stored { content, round });
+codec_struct!(Stored { content, round, provisional });
+
+impl Stored {
+    fn new(core: &Core, content: Content, provisional: bool) -> Self {
+        Self { content, round: rules::round(&core.authority, core.key()), provisional }
+    }
+}
 
 /// Whether a copy of a message may have left this device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -68,6 +76,8 @@ struct Flight {
 pub struct Outbox {
     queued: VecDeque<Intent>,
     flights: Vec<Flight>,
+    /// Saved under a small send quorum, by so few relays that all may be liars. They go out again once more are in reach.
+    provisional: VecDeque<Intent>,
     /// Saved lately, and when.
     saved: VecDeque<(Duration, Arc<Message>)>,
     /// Messages that are done with, but still on offer to relays that were out of reach and may be about to return.
@@ -138,8 +148,10 @@ impl Intent {
 impl Outbox {
     pub fn restore(&mut self, mut messages: Vec<Stored>) {
         messages.sort_by_key(|stored| stored.content.written_ms);
-        let intent = |Stored { content, round }| Intent::new(content, Exposure::Restored { round });
-        self.queued.extend(messages.into_iter().map(intent));
+        for Stored { content, round, provisional } in messages {
+            let queue = if provisional { &mut self.provisional } else { &mut self.queued };
+            queue.push_back(Intent::new(content, Exposure::Restored { round }));
+        }
     }
 
     pub fn push(&mut self, core: &mut Core, content: Content) -> Result<MessageId, Refusal> {
@@ -147,7 +159,7 @@ impl Outbox {
             return Err(Refusal::OutboxFull);
         }
         let id = content.id();
-        let stored = Stored { content, round: rules::round(&core.authority, core.key()) };
+        let stored = Stored::new(core, content, false);
         core.io.put(Key::Outbox(id), &stored);
         self.queued.push_back(Intent::new(stored.content, Exposure::NeverSealed));
         Ok(id)
@@ -207,6 +219,9 @@ impl Outbox {
         if std::mem::take(&mut self.recall) || core.news.revised {
             self.recall(core);
         }
+        if self.queued.is_empty() && core.net.read().count() > core.net.most_liars() {
+            self.resend_provisional(core);
+        }
         if self.flights.is_empty() && self.queued.is_empty() {
             return;
         }
@@ -251,6 +266,13 @@ impl Outbox {
             }
         }
         waiting.into_iter().rev().for_each(|intent| self.queued.push_front(intent));
+    }
+
+    fn resend_provisional(&mut self, core: &mut Core) {
+        let room = OUTBOX_IN_FLIGHT.saturating_sub(self.flights.len()).min(self.provisional.len());
+        let told = Some(Progress::Saved { acks: core.saved_acks(), relays: core.net.count() });
+        let again = self.provisional.drain(..room);
+        self.queued.extend(again.map(|intent| Intent { told: told.clone(), ..intent }));
     }
 
     fn watch_lingering(&mut self, core: &mut Core, epochs: &Epochs) {
@@ -337,7 +359,13 @@ impl Outbox {
             if saved
                 && (flight.prompt_acks >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED)
             {
-                core.io.delete(Key::Outbox(flight.intent.id));
+                if reach <= core.net.most_liars() && self.provisional.len() < OUTBOX {
+                    let stored = Stored::new(core, flight.intent.content.clone(), true);
+                    core.io.put(Key::Outbox(flight.intent.id), &stored);
+                    self.provisional.push_back(Intent::new(stored.content, Exposure::Sealed));
+                } else {
+                    core.io.delete(Key::Outbox(flight.intent.id));
+                }
                 while self.saved.pop_front_if(|(at, _)| *at + RECALL < core.io.now).is_some() {}
                 self.saved.push_back((core.io.now, flight.message.clone()));
                 let scope = flight.intent.content.channel.scope();

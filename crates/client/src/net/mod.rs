@@ -175,6 +175,11 @@ impl Net {
         self.links.len() / 2 + 1
     }
 
+    /// The largest minority. Any more relays than this include an honest one.
+    pub fn most_liars(&self) -> usize {
+        self.links.len().saturating_sub(1) / 2
+    }
+
     fn links_where(&self, test: impl Fn(&Link) -> bool) -> Links {
         (0..self.links.len()).filter(|&index| test(&self.links[index])).collect()
     }

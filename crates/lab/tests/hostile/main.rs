@@ -23,6 +23,7 @@ mod relays;
 mod restrictions;
 mod returning;
 mod sending;
+mod small_quorum;
 mod staff;
 mod stolen_keys;
 mod strain;

@@ -1,0 +1,35 @@
+//! A community that talks on any three of its eight relays, when the three in reach are the liars.
+
+use folkmoot_client::{Command, Setting};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::message::Body;
+
+use crate::moot::*;
+
+#[test]
+fn a_message_that_only_liars_saved_waits_quietly_for_the_honest_relays() {
+    for restarts in [false, true] {
+        let mut moot = Moot::on(8, true);
+        moot.set(OWNER, Field::SendQuorum, Setting::Number(3));
+        moot.discarding = (0..3).collect();
+        let honest: Vec<_> = (3..8).map(|relay| (relay, moot.stop_relay(relay))).collect();
+        (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+        moot.wait(30);
+        moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("lost?") });
+        moot.wait(30);
+        assert_eq!(moot.shown(YUL), ["lost?"]);
+
+        let copies = moot.discarded;
+        if restarts {
+            moot.restart_with_records(YUL);
+        }
+        moot.wait(120);
+        assert_eq!(moot.discarded, copies, "the liars were sent it again");
+        assert!(moot.members[YUL].client.outbox().is_empty(), "it no longer counts as saved");
+
+        honest.into_iter().for_each(|(relay, server)| moot.relays[relay] = server);
+        moot.wake(XAN);
+        moot.wait(60);
+        assert_eq!(moot.shown(XAN), ["lost?"], "restarts: {restarts}");
+    }
+}
