@@ -14,6 +14,12 @@ fn every_promise_holds_on_a_hundred_seeds_with_an_insider() {
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
+#[test]
+fn every_promise_holds_on_three_hundred_seeds_whose_troubles_coincide() {
+    let summary = simulate(0..300, Plot::compound, None);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
 /// Random plots seldom put a message into the moment for which such a rotation is current.
 #[test]
 fn what_is_said_under_a_rotation_that_turns_out_void_is_delivered() {
@@ -31,8 +37,10 @@ fn what_is_said_under_a_rotation_that_turns_out_void_is_delivered() {
 
 #[test]
 fn a_seed_replays_frame_for_frame() {
-    for seed in 0..4 {
-        let trace = || play(seed, Plot::random(seed)).unwrap().0.trace(true).collect::<Vec<_>>();
+    for (seed, draw) in
+        (0..4).flat_map(|seed| [Plot::random, Plot::compound].map(|draw| (seed, draw)))
+    {
+        let trace = || play(seed, draw(seed)).unwrap().0.trace(true).collect::<Vec<_>>();
         let (first, second) = (trace(), trace());
         assert_eq!(first.iter().zip(&second).find(|(a, b)| a != b), None, "seed {seed}");
         assert_eq!(first.len(), second.len());
