@@ -18,7 +18,12 @@ use crate::{Reach, Time, seconds, short};
 pub fn check(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed) {
     let rotations: Vec<usize> =
         case.new_events().filter(|&event| case.log.rotated(event).is_some()).collect();
-    let times = rotations.iter().map(|&rotation| case.provenance(rotation).published);
+    // An insider can publish any number of void rotations, and none is an epoch. An honest client's is work wasted.
+    let is_epoch = |&&rotation: &&usize| {
+        case.whole.counts(rotation) || !case.stage.is_insider(case.log.events[rotation].signer())
+    };
+    let times =
+        rotations.iter().filter(is_epoch).map(|&rotation| case.provenance(rotation).published);
     observed.rotations = times.filter(|&published| published >= 0).collect();
 
     let saved = |&rotation: &usize| Some((rotation, case.firmly_saved(rotation)?));
@@ -207,9 +212,12 @@ pub fn could_know(case: &Case<'_>, sender: &Witness, at: Time) -> bool {
     if stage.has_small_quorum() {
         return whole(at - GRACE);
     }
-    // Just after a heal, the honest relays of one side do not yet have what the other saved.
+    // Just after a heal, a sender may not yet have reconnected to the relays of the other side. One that has started
+    // since has had every relay in reach from the first.
+    let reconnecting =
+        |&heal: &Time| (heal..heal + GRACE).contains(&at) && !sender.presence.started_in(heal..at);
     script.unreliable_relays.len() < shared_by_majorities
-        || whole(at) && !script.heals.iter().any(|&heal| (heal..heal + GRACE).contains(&at))
+        || whole(at) && !script.heals.iter().any(reconnecting)
 }
 
 /// Of two rotations in a row that do nothing but lock plain members out, the second waits for its batch,

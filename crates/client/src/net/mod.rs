@@ -134,6 +134,11 @@ impl Net {
         self.relays.len() / 2 + 1
     }
 
+    /// The largest minority. Any more relays than this include an honest one.
+    pub fn most_liars(&self) -> usize {
+        self.relays.len().saturating_sub(1) / 2
+    }
+
     pub fn all(&self) -> RelaySet {
         self.pool.relays()
     }

@@ -30,5 +30,6 @@ mod ticking;
 // mod relays;
 // mod returning;
 // mod sending;
+// mod small_quorum;
 // mod strain;
 // mod unread;
