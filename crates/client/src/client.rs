@@ -293,18 +293,20 @@ impl Client {
         let core = &mut self.core;
         let version = Some(core.authority.staff_version());
         let is_whole = !self.catch_up.is_searching(core);
+        if is_whole {
+            core.net.confirm_staff(self.staff_version == version);
+        }
+        let is_time = self.staff_version.is_none() || is_whole || core.settled;
         if self.staff_version != version
-            && (is_whole || core.settled || self.staff_version.is_none())
+            && is_time
+            && core.net.may_change_staff(core.quorum, &mut core.io)
         {
             let tiers = match core.authority.genesis() {
                 Some(_) => rules::benches(&core.authority),
                 None => vec![vec![core.address.owner], core.address.staff.clone()],
             };
-            core.net.listen_to_staff(tiers);
+            core.net.listen_to_staff(tiers, &core.io);
             self.staff_version = version;
-        }
-        if is_whole {
-            core.net.confirm_staff();
         }
     }
 

@@ -31,6 +31,8 @@ pub const FILTER_AUTHORS: usize = 900;
 pub const LYING_RELAYS: usize = 3;
 /// Ranks whose control events have streams of their own. Any more share the last.
 pub const RANK_TIERS: u8 = 8;
+/// The longest that a change of staff waits for the relays to be synced after the last one.
+pub const STAFF_CHANGE_WAIT: Duration = secs(2);
 /// The newest control events of each tier, and the newest rotations, that are taken from a relay after an absence. Older
 /// ones are found through their parents.
 pub const NEWEST_CONTROL: u32 = 16;

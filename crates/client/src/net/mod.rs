@@ -63,6 +63,8 @@ struct Relay {
     clock_ms: Option<i64>,
     /// When we asked for its newest answer on this connection. It is unset until an answer has covered the present staff.
     read_at: Option<Duration>,
+    /// How many different sets of staff it has been synced for on this connection.
+    staff_rounds: u8,
     /// It has shown the current rotation on this connection.
     has_rotation: bool,
     /// Up to when it has told us of all the chat that we follow.
@@ -198,12 +200,16 @@ impl Net {
         }
     }
 
-    /// Everything that the relays have shown so far is in the fold, and we listen to the staff of that fold. So a relay
-    /// that is synced cannot be hiding a removal behind the events of someone whom we wrongly took for staff.
-    pub fn confirm_staff(&mut self) {
+    /// Everything that the relays have shown so far is in the fold. If we listen to the staff of that fold, a relay that
+    /// is synced cannot be hiding a removal behind the events of someone whom we wrongly took for staff.
+    pub fn confirm_staff(&mut self, is_current: bool) {
         for (&id, relay) in self.relays.iter_mut().filter(|(_, relay)| relay.read_at.is_none()) {
-            relay.read_at = self.pool.synced_at(id);
-            self.stirred |= relay.read_at.is_some();
+            // Each round settles one more tier, since only seniors appoint and remove. Without this bound, an admin who
+            // kept appointing could keep us from ever counting a relay.
+            if is_current || relay.staff_rounds >= RANK_TIERS {
+                relay.read_at = self.pool.synced_at(id);
+                self.stirred |= relay.read_at.is_some();
+            }
         }
     }
 
@@ -382,9 +388,9 @@ impl Net {
     }
 
     fn lost_relay(&mut self, id: RelayId, io: &Io) {
-        self.relays
-            .entry(id)
-            .and_modify(|relay| (relay.read_at, relay.has_rotation) = (None, false));
+        self.relays.entry(id).and_modify(|relay| {
+            (relay.read_at, relay.staff_rounds, relay.has_rotation) = (None, 0, false)
+        });
         let was_away = io.resumed.is_some_and(|resumed| resumed + RECENTLY > io.now);
         if was_away || self.count() - self.open().len() >= self.majority() {
             self.cut_off = Some(io.now);

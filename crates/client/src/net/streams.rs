@@ -75,6 +75,7 @@ pub struct Streams {
     rotations_address: Tag,
     /// The staff by rank, seniors first.
     tiers: Vec<Vec<MemberKey>>,
+    staff_changed: Option<Duration>,
     chat_addresses: BTreeSet<Tag>,
     /// Some chat was too far back to be read.
     chat_incomplete: bool,
@@ -89,6 +90,7 @@ impl Streams {
             control_address: control.address(Place::Control),
             rotations_address: control.address(Place::Rotations),
             tiers: Vec::new(),
+            staff_changed: None,
             chat_addresses: BTreeSet::new(),
             chat_incomplete: false,
             next_reread: Duration::ZERO,
@@ -115,7 +117,21 @@ impl Net {
         self.set_stream(Topic::Rotations, filter, BTreeMap::new());
     }
 
-    pub fn listen_to_staff(&mut self, tiers: Vec<Vec<MemberKey>>) {
+    /// A change starts every sync afresh. So the next waits for a quorum's answers, or frequent changes would starve them.
+    pub fn may_change_staff(&self, quorum: usize, io: &mut Io) -> bool {
+        let Some(changed) = self.streams.staff_changed else { return true };
+        let synced = self.pool.synced_since(changed);
+        synced.len() >= quorum || synced == self.open() || io.due(changed + STAFF_CHANGE_WAIT)
+    }
+
+    pub fn listen_to_staff(&mut self, tiers: Vec<Vec<MemberKey>>, io: &Io) {
+        for id in self.pool.synced_since(Duration::ZERO).iter() {
+            self.relays
+                .entry(id)
+                .and_modify(|relay| relay.staff_rounds = relay.staff_rounds.saturating_add(1));
+        }
+        self.streams.staff_changed = Some(io.now);
+        self.sync(io);
         for tier in 0..RANK_TIERS {
             let staff = tiers.get(usize::from(tier)).into_iter().flatten();
             let authors: BTreeSet<_> = staff.map(|&key| key.into()).collect();

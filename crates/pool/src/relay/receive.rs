@@ -189,7 +189,7 @@ impl Receiver<'_> {
                     let receipt = Receipt { source, relay: self.relay, id, bytes, late_for: None };
                     self.deliver(Delivery { id, envelope, live: false, receipt });
                 }
-                !matches!(known, Known::Repeated)
+                !matches!(known, Known::Repeated) || !self.open.channel.has_feeds()
             }
         }
     }

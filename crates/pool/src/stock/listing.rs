@@ -18,7 +18,8 @@ pub struct Listing {
     since: u64,
     /// The seconds that are left: this one and those before it.
     rest: Rest,
-    /// How many more events to list. The listing then goes on to the end of a second, so that the next can start cleanly.
+    /// How many more events to list. A second that fills a page is always listed to its end, so that the next listing
+    /// starts earlier than this one did.
     wanted: usize,
     /// Parts of one second that must be read by themselves.
     crowded: Vec<(u64, RangeInclusive<u8>)>,
@@ -64,7 +65,7 @@ impl Listing {
         let oldest = oldest.min(slice.until.unwrap_or(u64::MAX));
         self.rest = if !full {
             Rest::Exhausted
-        } else if self.wanted > 0 && slice.until != Some(oldest) {
+        } else if slice.until != Some(oldest) {
             Rest::Until(Some(oldest))
         } else {
             self.crowded.push((oldest, ALL_BUCKETS));
