@@ -20,8 +20,8 @@ fn save_keys(moot: &mut Moot, slow_s: u64, mut meanwhile: Option<usize>) {
     let holding = held.clone();
     // The first thing that the steward publishes under three addresses is a piece of key material.
     moot.tamper = Box::new(move |p| {
-        let is_ack = p.member == OWNER && p.frame.starts_with(r#"["OK""#);
-        if !is_ack || p.cause.matches(r#"["z","#).count() < 3 {
+        let is_ack = p.member == OWNER && p.frame.is_ok();
+        if !is_ack || p.cause.text().matches(r#"["z","#).count() < 3 {
             return vec![p.frame];
         }
         holding.borrow_mut().push((p.relay, p.frame));
@@ -34,7 +34,7 @@ fn save_keys(moot: &mut Moot, slow_s: u64, mut meanwhile: Option<usize>) {
     }
     for _ in 0..slow_s {
         meanwhile.take().into_iter().for_each(|member| ban(moot, member));
-        (0..3).for_each(|relay| moot.inject(relay, OWNER, r#"["NOTICE","busy"]"#.into()));
+        (0..3).for_each(|relay| moot.inject(relay, OWNER, r#"["NOTICE","busy"]"#));
         moot.wait(1);
     }
     assert_eq!(moot.epoch(), before);

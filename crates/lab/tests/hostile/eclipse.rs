@@ -81,13 +81,10 @@ fn with_events_that_a_client_cannot_parse() {
     yul_returns(Moot::new(), [MEG, XAN], |moot, _| {
         let control = [moot.address.control.address(Place::Control)];
         for junk in (0..PAGE).map(u64::to_le_bytes) {
-            moot.publish(XAN, |by, _| {
-                let envelope = Envelope::new(by.key, KIND, by.date, &control, &junk);
-                Envelope {
-                    frame: envelope.frame.replace(r#"["y","#, r#"["y","","#).into(),
-                    ..envelope
-                }
-            });
+            let envelope =
+                Envelope::new(&moot.secret_key(XAN), KIND, moot.unix_s(), &control, &junk);
+            let frame = envelope.frame.replace(r#"["y","#, r#"["y","","#);
+            (0..moot.relays.len()).for_each(|relay| moot.publish_to(relay, &frame));
         }
     });
 }

@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event};
 
-use crate::backlog::alone;
 use crate::moot::*;
+
+fn leave_yul_alone(moot: &mut Moot) {
+    (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+}
 
 fn open_another_channel(moot: &mut Moot) {
     let mut channel = moot.general();
@@ -21,7 +24,7 @@ fn told_of_gap(moot: &Moot) -> bool {
 /// How many of 90 messages Yul never shows, when for 90 s the relays deliver at a fifth of the rate that it takes.
 fn lost_to_congestion(opens_a_channel: bool) -> usize {
     let mut moot = Moot::on(8, true);
-    alone(&mut moot);
+    leave_yul_alone(&mut moot);
     for second in 0..90 {
         moot.members[YUL].lag = Duration::from_secs(4 * second);
         moot.post(XAN, &format!("{second}"), moot.now().unix_ms);
@@ -45,7 +48,7 @@ fn opening_a_channel_behind_congested_relays_loses_nothing_in_the_others() {
 /// Whether a message is shown that only three relays saved, while Yul's connections to those were dead.
 fn shown_from_three(opens_a_channel: bool) -> bool {
     let mut moot = Moot::on(8, true);
-    alone(&mut moot);
+    leave_yul_alone(&mut moot);
     moot.tamper = Box::new(|p| Vec::from_iter((p.relay >= 3).then_some(p.frame)));
     let others = moot.relays.split_off(3);
     moot.post(XAN, "hello", moot.now().unix_ms);

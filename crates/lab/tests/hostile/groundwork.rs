@@ -45,10 +45,10 @@ fn pieces(moot: &Moot) -> HashMap<PieceName, Piece> {
 }
 
 /// Lets `change` have the relays' answers to the steward's pieces.
-fn answer_pieces(moot: &mut Moot, mut change: impl FnMut(Passing<'_>) -> Vec<String> + 'static) {
+fn answer_pieces(moot: &mut Moot, mut change: impl FnMut(Passing<'_>) -> Vec<Said> + 'static) {
     let control = moot.address.control.clone();
     moot.tamper = Box::new(move |p| {
-        let is_answer = p.frame.starts_with(r#"["OK""#) && piece_in(&control, p.cause).is_some();
+        let is_answer = p.frame.is_ok() && piece_in(&control, p.cause.text()).is_some();
         if is_answer { change(p) } else { vec![p.frame] }
     });
 }
@@ -79,7 +79,7 @@ fn a_ban_long_after_a_crowd_came_takes_few_pieces_and_no_fetch() {
     assert!(pieces(&moot).len() > 50);
     let control = moot.address.control.clone();
     moot.tamper = Box::new(move |p| {
-        let is_fetched = p.cause.starts_with(r#"["REQ""#) && piece_in(&control, &p.frame).is_some();
+        let is_fetched = !p.live && piece_in(&control, p.frame.text()).is_some();
         assert!(!is_fetched || p.member != YUL, "a member who was there had to fetch");
         vec![p.frame]
     });
@@ -113,7 +113,9 @@ fn a_ban_in_the_middle_of_a_deal_waits_for_all_its_pieces() {
 fn nothing_is_built_on_a_deal_that_was_refused() {
     for wait_s in [2, 100] {
         let mut moot = crowded();
-        answer_pieces(&mut moot, |p| vec![p.frame.replace(r#"true,"""#, r#"false,"blocked: no""#)]);
+        answer_pieces(&mut moot, |p| {
+            vec![p.frame.text().replace(r#"true,"""#, r#"false,"blocked: no""#).into()]
+        });
         admit(&mut moot, 150);
         moot.wait(wait_s);
         moot.tamper = Box::new(|passing| vec![passing.frame]);
@@ -168,9 +170,8 @@ fn a_refill_leaves_the_line_free_for_a_ban() {
         moot.relays[relay].as_ref().unwrap().events().map(str::len).sum()
     };
     // What it has not acknowledged may as well be waiting at the steward's end of the line.
-    moot.tamper = Box::new(|p| {
-        if p.relay == 2 && p.frame.starts_with(r#"["OK""#) { Vec::new() } else { vec![p.frame] }
-    });
+    moot.tamper =
+        Box::new(|p| if p.relay == 2 && p.frame.is_ok() { Vec::new() } else { vec![p.frame] });
     moot.relays[2] = moot.stop_relay(2);
     moot.relays[2].iter_mut().for_each(|relay| relay.wipe());
     moot.wait(5);

@@ -83,7 +83,7 @@ fn a_message_before_its_key_survives_a_flood_under_thousands_of_keys_or_is_repor
     (OWNER..YUL).for_each(|member| moot.members[member].running = false);
     // Yul's connections are still open, and he has missed the rotation. He gets chat, and no answer to any question.
     moot.members[YUL].running = true;
-    moot.tamper = Box::new(|p| Vec::from_iter(p.cause.starts_with("[\"EVENT").then_some(p.frame)));
+    moot.tamper = Box::new(|p| Vec::from_iter((p.live || p.frame.is_ok()).then_some(p.frame)));
     let (content, sealed, _) = moot.seal(XAN, "early", moot.now().unix_ms);
     moot.publish(XAN, |publisher, _| publisher.message(&content, &sealed, &address));
     let (content, _, _) = moot.seal(XAN, &"junk".repeat(1_000), 0);

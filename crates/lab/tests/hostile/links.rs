@@ -1,5 +1,7 @@
 //! Links are not signed, so anyone who ever had one can change its relays, its owner and its control key.
 
+use std::time::Duration;
+
 use folkmoot_client::{Command, Event, Joining, Membership, Progress, StaffCommand};
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::Scope;
@@ -35,11 +37,11 @@ fn a_links_relay_neither_makes_a_quorum_nor_saves_a_message() {
     // Xan's relay shows the genesis first, so that Yul asks to join. It never acknowledges that request, which keeps
     // Yul there for a moment. Then it shows the rest of the log from before the ban.
     let (xans, mut withheld) = (moot.relays.len(), false);
-    let plot = RelayPlot { announces: false, page: 500, tricks: Vec::new() };
+    let plot = RelayPlot { feeds: false, page: 500, tricks: Vec::new() };
     moot.relays.push(Some(Relay::new(&plot)));
     moot.publish(XAN, |publisher, rng| publisher.control(old_log.genesis().unwrap(), 0, rng));
     moot.tamper = Box::new(move |passing| {
-        let is_ack = passing.relay == xans && passing.frame.starts_with(r#"["OK""#);
+        let is_ack = passing.relay == xans && passing.frame.is_ok();
         let dropped = is_ack && !std::mem::replace(&mut withheld, true);
         if dropped { Vec::new() } else { vec![passing.frame] }
     });
@@ -49,8 +51,9 @@ fn a_links_relay_neither_makes_a_quorum_nor_saves_a_message() {
     moot.wait(1);
     let caught_up_with_xan = moot.members[YUL].client.status().caught_up;
     for envelope in old_envelopes {
-        let (date, frame) = (moot.unix_s(), format!(r#"["EVENT",{envelope}]"#));
-        moot.relays[xans].as_mut().unwrap().handle(date, MIRRORING, &frame).unwrap();
+        let now = Duration::from_millis(moot.now().unix_ms);
+        let frame = format!(r#"["EVENT",{envelope}]"#);
+        moot.relays[xans].as_mut().unwrap().handle_text(now, MIRRORING, &frame).unwrap();
     }
     let newest = old_log.events().next_back().unwrap();
     moot.publish(XAN, |publisher, rng| publisher.control(newest, 0, rng));

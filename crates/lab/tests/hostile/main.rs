@@ -1,35 +1,35 @@
 //! Single attacks on real clients, each of which once worked. `journal/hostile-review-*.md` has their story.
 
+mod batches;
 mod deletions;
+mod eclipse;
 mod evictions;
+mod gaps;
 mod invites;
+mod links;
 mod mentions;
 mod moot;
 mod outsiders;
 mod passing;
 mod queued_work;
 mod restrictions;
+mod sending;
+mod small_quorum;
 mod staff;
 mod stolen_keys;
 mod talkers;
 mod ticking;
+mod unread;
 
 // NOT PORTED YET
 // mod backlog;
-// mod batches;
-// mod eclipse;
 // mod fuzz;
-// mod gaps;
 // mod groundwork;
 // mod held_messages;
-// mod links;
 // mod moved_addresses;
 // mod outages;
 // mod overtaking;
 // mod patience;
 // mod relays;
 // mod returning;
-// mod sending;
-// mod small_quorum;
 // mod strain;
-// mod unread;

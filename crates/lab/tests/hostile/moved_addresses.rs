@@ -104,11 +104,11 @@ fn talk_under_a_loser(moot: &mut Moot) -> EventId {
 /// No relay shows Yul the keys of `epoch` until the flag is cleared.
 fn withhold_keys(moot: &mut Moot, epoch: EventId) -> Rc<Cell<bool>> {
     let header = SignedHeader::of(moot.fold(OWNER).event(epoch).unwrap()).unwrap().header;
-    let address = moot.address.control.piece_address(header.top.unwrap()).to_string();
+    let address = moot.address.control.piece_address(header.top.unwrap());
     let withheld = Rc::new(Cell::new(true));
     let flag = withheld.clone();
     moot.tamper = Box::new(move |p| {
-        let hidden = flag.get() && p.cause.contains(&address) && !p.frame.contains("EOSE");
+        let hidden = flag.get() && p.cause.reads(address) && p.frame.offers_events();
         Vec::from_iter((!hidden).then_some(p.frame))
     });
     withheld

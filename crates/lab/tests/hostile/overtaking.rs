@@ -2,7 +2,6 @@
 
 use folkmoot_client::StaffCommand;
 use folkmoot_protocol::control::{Permissions, Rank};
-use folkmoot_protocol::wire::{FromRelay, Received};
 
 use crate::moot::*;
 
@@ -26,12 +25,8 @@ fn readmit_xan(moot: &mut Moot) {
 fn hide_the_log_from(moot: &mut Moot, reader: usize) {
     let control = moot.address.control.clone();
     moot.tamper = Box::new(move |passing| {
-        let is_control = match FromRelay::parse(&passing.frame) {
-            Some(FromRelay::Event { json, .. }) => {
-                Received::parse(json).is_ok_and(|event| control.open(&event.content).is_ok())
-            }
-            _ => false,
-        };
+        let is_control =
+            passing.envelope().is_some_and(|event| control.open(&event.content).is_ok());
         if is_control && passing.member == reader { Vec::new() } else { vec![passing.frame] }
     });
 }

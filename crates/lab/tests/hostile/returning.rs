@@ -1,11 +1,13 @@
 //! What has made a return slow or dear, and what its short cuts must not let through.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_client::StaffCommand;
+use folkmoot_feeds::{Envelope, Request};
 use folkmoot_protocol::control::{Action, Draft, Unverified};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{PublicKey, Scope};
@@ -37,11 +39,19 @@ fn after_a_wave() -> Moot {
     moot
 }
 
-fn fetches_packs(passing: &Passing<'_>) -> bool {
-    let subscription = passing.cause.split('"').nth(3).and_then(|name| name.parse::<u64>().ok());
-    passing.member == YUL
-        && passing.cause.contains("short_ids")
-        && subscription.is_some_and(|name| name % 16 == 6)
+/// Picks the answers to Yul's fetches that name a pack.
+fn pack_fetches(moot: &Moot) -> impl Fn(&Passing<'_>) -> bool + use<> {
+    let stored = moot.relays[0].as_ref().unwrap().events();
+    let packs: BTreeSet<_> = stored
+        .map(|json| Envelope::from_json(json).unwrap().1)
+        .filter(|each| matches!(moot.address.control.open(&each.content), Ok(Parcel::Pack(_))))
+        .map(|pack| pack.id().short())
+        .collect();
+    assert!(!packs.is_empty());
+    move |passing| {
+        let Asked::Record(Request::Fetch { ids, .. }) = passing.cause else { return false };
+        passing.member == YUL && ids.iter().any(|id| packs.contains(id))
+    }
 }
 
 /// Waits for Yul to be able to send, and gives what she has downloaded since she had `before` bytes.
@@ -56,11 +66,11 @@ fn cost(moot: &mut Moot, before: usize) -> usize {
 fn the_key_is_fetched_while_the_packs_are_on_their_way() {
     let mut moot = after_a_wave();
     let rotation = SignedHeader::of(moot.fold(OWNER).event(moot.epoch()).unwrap()).unwrap();
-    let top = moot.address.control.piece_address(rotation.header.top.unwrap()).to_string();
+    let top = moot.address.control.piece_address(rotation.header.top.unwrap());
     let asked = Rc::new(Cell::new(false));
-    let seen = asked.clone();
+    let (seen, fetches_packs) = (asked.clone(), pack_fetches(&moot));
     moot.tamper = Box::new(move |passing| {
-        seen.set(seen.get() || (passing.member == YUL && passing.cause.contains(&top)));
+        seen.set(seen.get() || (passing.member == YUL && passing.cause.reads(top)));
         if fetches_packs(&passing) { Vec::new() } else { vec![passing.frame] }
     });
     moot.restart(YUL);
@@ -78,12 +88,10 @@ fn a_returner_who_is_too_busy_to_read_downloads_no_more_for_it() {
 
     let mut moot = after_a_wave();
     let unread = Rc::new(RefCell::new(Vec::new()));
-    let (socket, mut first) = (unread.clone(), None);
+    let (socket, fetches_packs, mut first) = (unread.clone(), pack_fetches(&moot), None);
     // One relay's share of the packs stays in its socket.
     moot.tamper = Box::new(move |passing| {
-        if fetches_packs(&passing)
-            && *first.get_or_insert_with(|| passing.cause.to_owned()) == passing.cause
-        {
+        if fetches_packs(&passing) && *first.get_or_insert(passing.relay) == passing.relay {
             socket.borrow_mut().push((passing.relay, passing.frame));
             return Vec::new();
         }

@@ -49,8 +49,8 @@ fn only_run(moot: &mut Moot, running: &[usize]) {
 }
 
 /// The owner bans Xan while nobody else is online, and leaves. The relays that hold the ban are 100 ms further away.
-fn ban_that_a_quorum_lacks(announces: bool) -> Moot {
-    let mut moot = Moot::on(8, announces);
+fn ban_that_a_quorum_lacks(feeds: bool) -> Moot {
+    let mut moot = Moot::on(8, feeds);
     only_run(&mut moot, &[OWNER]);
     moot.discarding = LIARS.collect();
     let missed = stop(&mut moot, MISSED);
@@ -66,8 +66,8 @@ fn ban_that_a_quorum_lacks(announces: bool) -> Moot {
 
 #[test]
 fn a_client_that_has_just_started_waits_for_the_slower_relays() {
-    for announces in [false, true] {
-        let mut moot = ban_that_a_quorum_lacks(announces);
+    for feeds in [false, true] {
+        let mut moot = ban_that_a_quorum_lacks(feeds);
         moot.restart_with_records(YUL);
         say(&mut moot, YUL, "secret");
         moot.wait(5);
@@ -77,8 +77,8 @@ fn a_client_that_has_just_started_waits_for_the_slower_relays() {
 
 #[test]
 fn so_does_one_that_has_just_reconnected() {
-    for announces in [false, true] {
-        let mut moot = ban_that_a_quorum_lacks(announces);
+    for feeds in [false, true] {
+        let mut moot = ban_that_a_quorum_lacks(feeds);
         moot.wake(YUL);
         say(&mut moot, YUL, "secret");
         moot.wait(5);
@@ -197,7 +197,7 @@ fn a_message_that_was_never_sealed_is_refused() {
 fn a_message_whose_acknowledgements_were_lost_is_not_called_refused() {
     let mut moot = Moot::on(8, true);
     moot.tamper = Box::new(|passing| {
-        let lost = passing.member == XAN && passing.frame.starts_with(r#"["OK""#);
+        let lost = passing.member == XAN && passing.frame.is_ok();
         if lost { Vec::new() } else { vec![passing.frame] }
     });
     say(&mut moot, XAN, "heard");

@@ -25,9 +25,7 @@ fn cost(commands: impl Fn(&[ChannelId], u64) -> Vec<Command>) -> usize {
     moot.wait(2);
     // Three relays claim to have nothing, and send nothing as it happens.
     moot.tamper = Box::new(|passing| {
-        let hidden = passing.member == YUL
-            && passing.relay < 3
-            && ["[\"EVENT\"", "[\"HAVE\""].iter().any(|start| passing.frame.starts_with(start));
+        let hidden = passing.member == YUL && passing.relay < 3 && passing.frame.offers_events();
         if hidden { Vec::new() } else { vec![passing.frame] }
     });
     let (before, mut spoken) = (moot.members[YUL].received_bytes, BTreeSet::new());
