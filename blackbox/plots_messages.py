@@ -6,9 +6,10 @@ import signal
 import time
 from asyncio import sleep
 
+import feeds
 import front
 from device import INCOMPLETE
-from steps import page, publish, read_afresh, send, stop_all
+from steps import first_page, page, publish, read_afresh, send, stop_all
 
 
 async def liars_first(w):
@@ -83,12 +84,9 @@ async def rival_tried_once(w):
     loser = next(l["event"] for l in reversed(w.record) if l["kind"] == "published" and l["dev"] == "olive")
     await sleep(1)
     told = await send(w.devices["m2"], "under the loser")
-    for link in [
-        link for i in w.liars for link in w.fronts[i].links
-    ]:  # The liars pass on the rotation, and not its keys.
-        for sub, filters in link.subs.items():
-            if front.matches(filters, loser):
-                link.tell("EVENT", sub, loser)
+    # The liars pass on the rotation, and not its keys.
+    heard = {link.device for i in w.liars for link in w.fronts[i].links if link.pass_on(loser)}
+    assert "m1" in heard, "the reader must be sent the losing rotation"
     await split
     for i in w.liars:
         w.fronts[i].lie([])
@@ -230,6 +228,11 @@ async def bury(w, event, count=5000):
     junk = list(itertools.islice((e for e in tries if e["id"] < event["id"]), count))
     taken = await asyncio.gather(*(publish(f.backend, junk) for f in w.fronts))
     print(f"junk: {sum(taken) // 8} events on each relay, {len(front.dump(junk)) / 1e6:.1f} MB")
+    assert min(taken) == count, "the relays must accept the junk"
+    first = await first_page(w.fronts[0].backend, feeds.addresses(event)[0])
+    assert len(first) > count // 20 and feeds.short(event) not in first, (
+        "the junk must push the event off the first page"
+    )
 
 
 async def buried_message(w):
@@ -247,8 +250,10 @@ async def buried_message(w):
         print("a member who was away reads:", code, texts := [post["text"] for post in posts], repr(warnings))
     await w.devices["m3"].start()
     await sleep(3)
-    print("and in the app:", await page(w.devices["m3"]))
-    return "two" in texts
+    await w.devices["m3"].history(fetch=True)
+    in_app = [post["text"] for l in w.record if l["kind"] == "history" for post in l["posts"]]
+    print("and in the app, page by page:", in_app)
+    return texts == ["one", "two", "three"] and sorted(in_app) == sorted(texts)
 
 
 async def buried_key(w):

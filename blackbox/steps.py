@@ -4,11 +4,13 @@ import asyncio
 import json
 import signal
 
+import feeds
 import front
 import ws
 from device import Device
 
 BATCH = 500  # Events sent on one connection, which keeps within the relay's default rate limit.
+PAGE = 512  # The most that one LIST may ask for.
 
 
 async def new_device(w, who):
@@ -75,3 +77,13 @@ async def query(url, wanted):
         events.append(frame[2])
     relay.close()
     return events
+
+
+async def first_page(url, address):
+    """The short ids on the first page that a relay lists for an address."""
+    relay, records = await ws.connect(url), []
+    relay.send(feeds.encode(feeds.FROM_CLIENT, [feeds.first_page(address, PAGE)]))
+    while not records or records[-1].kind == "IDS":
+        records += feeds.decode(feeds.FROM_RELAY, await relay.receive())
+    relay.close()
+    return [name for record in records[:-1] for name in record.ids]

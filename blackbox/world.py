@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import collections
 import ipaddress
 import json
 import os
@@ -14,6 +15,7 @@ import time
 import traceback
 from asyncio import sleep
 
+import feeds
 import front
 from device import CHANNELS, Device
 
@@ -39,6 +41,8 @@ class World:
         self.fronts, self.relay_options, self.link = [], [], None
         self.spawning = 0  # How many processes are starting, and not yet in `owners`.
         self.liars = self.rng.sample(range(8), args.liars)
+        self.stock = random.Random(f"stock {args.seed}").sample(range(8), args.stock)
+        self.told = collections.Counter()  # How often each (lie, "nostr" or "feeds") changed what a client got.
         self.false_clock, self.page = self.rng.choice([-86400, -600, 600, 86400]), self.rng.choice([37, 100, 1000])
 
     def now(self):
@@ -81,8 +85,8 @@ class World:
 
     def published(self, device, event):
         # A steward who refills a relay copies the liars' junk too, which is not recorded as the steward's own event.
-        if front.short(event) not in self.first_seen and event["kind"] == 4747 and event["pubkey"] != front.LIARS_KEY:
-            self.first_seen[front.short(event)] = self.now()
+        if feeds.short(event) not in self.first_seen and event["kind"] == 4747 and event["pubkey"] != front.LIARS_KEY:
+            self.first_seen[feeds.short(event)] = self.now()
             self.hoard.append(event)
             self.log("published", dev=device, event=event)
             for liar in self.liars:
@@ -182,6 +186,8 @@ class World:
             kind="end",
             seed=self.args.seed,
             liars=self.liars,
+            stock=self.stock,
+            told={" in ".join(key): count for key, count in sorted(self.told.items())},
             polluted=self.polluted,
             link=self.link,
             keys=self.keys,
@@ -234,6 +240,7 @@ def options(description):
     option("--moot", required=True, type=os.path.abspath, help="the `moot` program")
     option("--seed", type=int, default=0)
     option("--liars", type=int, default=3, help="how many of the eight relays may lie")
+    option("--stock", type=int, default=0, help="how many of the eight relays offer only NIP-01")
     option("--seconds", type=float, default=45, help="how long random faults last")
     option("--rate", type=float, default=6, help="messages a second")
     option("--record", help="write the record here, for check.py")

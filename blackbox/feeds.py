@@ -1,0 +1,184 @@
+"""Encodes and decodes the binary records of the feeds extension. It is written from docs/feeds.md alone.
+
+A record is a namespace with a `kind`, a `number`, and the fields in the tables below. An envelope becomes the Nostr
+event that it stands for, and a short id is 24 hex digits.
+"""
+
+import base64
+import hashlib
+import json
+from collections import namedtuple
+from types import SimpleNamespace
+
+import wire
+
+STORED, EPHEMERAL = 4747, 24747
+ID_DIGITS = 24
+LARGEST = 2**64 - 1
+
+Type = namedtuple("Type", "read write")
+
+
+class Malformed(Exception):
+    """A binary message does not follow docs/feeds.md."""
+
+
+def event_id(e):
+    fields = [0, e["pubkey"], e["created_at"], e["kind"], e["tags"], e["content"]]
+    return hashlib.sha256(json.dumps(fields, separators=(",", ":")).encode()).hexdigest()
+
+
+def fixed(size):
+    return Type(lambda r: r.take(size).hex(), bytes.fromhex)
+
+
+def many(item):
+    return Type(
+        lambda r: r.many(lambda: item.read(r)),
+        lambda values: wire.varint(len(values)) + b"".join(map(item.write, values)),
+    )
+
+
+def optional(item):
+    return Type(
+        lambda r: item.read(r) if FLAG.read(r) else None,
+        lambda value: b"\0" if value is None else b"\1" + item.write(value),
+    )
+
+
+def struct(**fields):
+    return Type(
+        lambda r: SimpleNamespace(**{name: field.read(r) for name, field in fields.items()}),
+        lambda value: b"".join(field.write(getattr(value, name)) for name, field in fields.items()),
+    )
+
+
+def choice(**kinds):
+    """One byte, which counts the kinds from 0, and then that kind's fields."""
+    names = list(kinds)
+
+    def read(r):
+        kind = names[BYTE.read(r)]
+        return SimpleNamespace(kind=kind, **vars(kinds[kind].read(r)))
+
+    return Type(read, lambda value: bytes([names.index(value.kind)]) + kinds[value.kind].write(value))
+
+
+BYTE = Type(lambda r: r.take(1)[0], lambda n: bytes([n]))
+FLAG = Type(lambda r: (False, True)[BYTE.read(r)], BYTE.write)
+NUMBER = Type(wire.Reader.number, wire.varint)
+BYTES = Type(wire.Reader.blob, lambda data: wire.varint(len(data)) + data)
+TEXT = Type(lambda r: r.blob().decode(), lambda text: BYTES.write(text.encode()))
+ADDRESS = Type(lambda r: wire.base64url(r.take(16)), lambda text: base64.urlsafe_b64decode(text + "=="))
+ID, KEY = fixed(12), fixed(32)
+FIELDS = struct(
+    ephemeral=FLAG,
+    pubkey=KEY,
+    created_at=NUMBER,
+    addresses=many(ADDRESS),
+    permit=optional(struct(key=optional(KEY), proof=fixed(64))),
+    bucket=fixed(1),
+    content=BYTES,
+    sig=optional(fixed(64)),
+)
+
+
+def read_envelope(r):
+    e = FIELDS.read(r)
+    assert e.permit is None, "the client now uses write keys, which this harness does not know"
+    event = {
+        "pubkey": e.pubkey,
+        "created_at": e.created_at,
+        "kind": EPHEMERAL if e.ephemeral else STORED,
+        "tags": [*(["z", address] for address in e.addresses), ["y", e.bucket]],
+        "content": base64.b64encode(e.content).decode(),
+        "sig": e.sig,
+    }
+    return {**event, "id": event_id(event)}
+
+
+def write_envelope(event):
+    assert {tag[0] for tag in event["tags"]} <= {"z", "y"}, "this harness does not know write keys"
+    return FIELDS.write(
+        SimpleNamespace(
+            ephemeral=event["kind"] == EPHEMERAL,
+            pubkey=event["pubkey"],
+            created_at=event["created_at"],
+            addresses=addresses(event),
+            permit=None,
+            bucket=event["tags"][-1][1],
+            content=base64.b64decode(event["content"]),
+            sig=event["sig"],
+        )
+    )
+
+
+FORM = struct(whole_below=NUMBER, signatures=FLAG)
+FILTER = struct(
+    addresses=many(ADDRESS),
+    authors=many(KEY),
+    write_keys=many(struct(key=KEY, closed_by=optional(ADDRESS))),
+    since=NUMBER,
+    until=optional(NUMBER),
+)
+DATED = struct(created_at=NUMBER, id=ID)
+START = choice(beginning=struct(), position=struct(incarnation=fixed(8), offset=NUMBER), continuing=struct())
+RANGE = choice(offset=struct(first=NUMBER, end=NUMBER), date=struct(after=optional(DATED)))
+FROM_CLIENT = choice(
+    OPEN=struct(number=NUMBER, priority=BYTE, form=FORM, interval_ms=NUMBER, start=START, filter=FILTER),
+    CLOSE=struct(number=NUMBER),
+    FETCH=struct(number=NUMBER, priority=BYTE, signatures=FLAG, ids=many(ID)),
+    LIST=struct(number=NUMBER, priority=BYTE, form=FORM, limit=NUMBER, range=RANGE, filter=FILTER),
+    SYNC=struct(number=NUMBER, priority=BYTE),
+)
+FROM_RELAY = choice(
+    EVENT=struct(number=NUMBER, event=Type(read_envelope, write_envelope)),
+    IDS=struct(number=NUMBER, ids=many(ID)),
+    OPENED=struct(number=NUMBER, incarnation=fixed(8), offset=NUMBER),
+    REACHED=struct(number=NUMBER, offset=NUMBER),
+    SKIPPED=struct(number=NUMBER, offset=NUMBER),
+    END=struct(number=NUMBER, rest=optional(choice(offset=struct(offset=NUMBER), date=DATED))),
+    SYNCED=struct(number=NUMBER, offset=NUMBER),
+    REFUSED=struct(number=NUMBER, reason=TEXT),
+)
+
+
+def record(kind, number, **fields):
+    return SimpleNamespace(kind=kind, number=number, **fields)
+
+
+def decode(direction, message):
+    r, records = wire.Reader(message), []
+    try:
+        while r.at < len(message) or not records:
+            records.append(direction.read(r))
+    except (IndexError, UnicodeError) as error:
+        raise Malformed(message[:200].hex()) from error
+    if r.at > len(message):
+        raise Malformed(message[:200].hex())
+    return records
+
+
+def encode(direction, records):
+    return b"".join(map(direction.write, records))
+
+
+def short(event):
+    return event["id"][:ID_DIGITS]
+
+
+def addresses(event):
+    return [tag[1] for tag in event["tags"] if tag[0] == "z"]
+
+
+def first_page(address, limit):
+    """A request for the ids of the newest envelopes at an address, by date."""
+    return record(
+        "LIST",
+        0,
+        priority=0,
+        form=SimpleNamespace(whole_below=0, signatures=False),
+        limit=limit,
+        range=SimpleNamespace(kind="date", after=None),
+        filter=SimpleNamespace(addresses=[address], authors=[], write_keys=[], since=0, until=None),
+    )
