@@ -4,12 +4,10 @@ import { once } from "node:events";
 import { createServer, request } from "node:http";
 import type { AddressInfo } from "node:net";
 import { WebSocket, WebSocketServer } from "ws";
-
-/** What a relay sends. Only an EVENT frame has the third part in this shape. */
-export type Frame = [type: string, subject: string, event: { kind: number; tags: string[][] }];
+import { type Frame, records } from "./records.ts";
 
 export class Front {
-  /** Is shown each frame on its way to a client, and says whether to hold it back. */
+  /** Is shown each frame and each binary record on its way to a client, and says whether to hold it back. */
   holds: (frame: Frame) => boolean = () => false;
   private held: (() => void)[] = [];
   private readonly server = createServer();
@@ -38,11 +36,14 @@ export class Front {
 
   private pipe(client: WebSocket, relay: WebSocket) {
     const open = new Promise((resolve) => relay.on("open", resolve));
-    client.on("message", (data) => open.then(() => relay.send(String(data))));
-    relay.on("message", (data) => {
-      const pass = () => client.send(String(data));
-      if (this.holds(JSON.parse(String(data)))) this.held.push(pass);
-      else pass();
+    client.on("message", (data, binary) => open.then(() => relay.send(data, { binary })));
+    relay.on("message", (data: Buffer, binary) => {
+      const passed: Buffer[] = [];
+      const held: Buffer[] = [];
+      for (const { frame, bytes } of binary ? records(data) : [{ frame: JSON.parse(String(data)), bytes: data }])
+        (this.holds(frame) ? held : passed).push(bytes);
+      if (passed.length > 0) client.send(Buffer.concat(passed), { binary });
+      if (held.length > 0) this.held.push(() => client.send(Buffer.concat(held), { binary }));
     });
     for (const end of ["close", "error"]) {
       client.on(end, () => relay.terminate());

@@ -1,11 +1,10 @@
 // Each reason for which a member may have to wait, brought about for real, said plainly, and then ended.
 
-import type { Frame } from "./front.ts";
+import { type Frame, STORED } from "./records.ts";
 import { expect, promote, test } from "./world.ts";
 
-const STORED = 4747;
 const addresses = ([type, , event]: Frame) =>
-  type === "EVENT" && event.kind === STORED
+  type === "EVENT" && event?.kind === STORED
     ? event.tags.filter(([letter]) => letter === "z").map(([, address]) => address)
     : [];
 
