@@ -95,7 +95,8 @@ impl Audit {
         let Some((task, relays)) = self.demands.front().filter(|_| self.copying.is_none()) else {
             return;
         };
-        let targets = core.net.with_urls(relays);
+        let listed = core.net.urls().filter(|(_, url)| relays.contains(url));
+        let targets: RelaySet = listed.map(|(relay, _)| relay).collect();
         if !self.demand_begun {
             let in_reach = core.settled && (targets - core.net.open()).is_empty();
             if in_reach && core.net.is_decided(&mut core.io) {

@@ -272,8 +272,9 @@ impl Client {
             let pushed = scopes.flat_map(|scope| {
                 routes(&core.key()).map(|route| core.address.control.route_address(scope, route))
             });
-            let addresses =
-                pushed.chain([core.at(Place::Inbox(core.key()))]).map(|address| (address, 0));
+            let addresses = pushed
+                .chain([core.at(Place::Inbox(core.key()))])
+                .map(|address| (address, 0.into()));
             core.net.listen(Topic::Keys, addresses.collect());
         }
         let flooded = self.signer.log.is_flooded().then(|| core.authority.staff_version());
@@ -430,7 +431,7 @@ impl Client {
     /// Up to when the followed channels have been received, by the corrected clock, if that is known at the moment.
     /// Give it to [`Command::Follow`] at the next start, and nothing is missed.
     pub fn followed_until_ms(&self) -> Option<u64> {
-        self.following.until_ms(&self.core).filter(|_| self.hold().is_none())
+        self.following.until_ms().filter(|_| self.hold().is_none())
     }
 
     pub fn me(&self) -> MemberKey {

@@ -66,8 +66,9 @@ pub const STALE_S: u64 = 120;
 pub const RESUME_SLACK_S: u64 = 15;
 /// The same on a relay that does not tell the time, where the members' clocks may be as wrong as they like.
 pub const UNCORRECTED_SLACK_S: u64 = 300;
-/// How much further back a restart reads for the sake of relays that were out of reach. They may be gone for good.
-pub const ABSENT_RELAYS: Duration = secs(3_600);
+/// A relay that was last heard this long before a quorum was counts as lagging. A restart reads only that relay further back.
+/// It is longer than the time between syncs, so that a healthy relay never does.
+pub const LAGGING_S: u64 = 35;
 /// One that is this late for its own timer has not been running, and cannot tell which relays were slow meanwhile.
 pub const ABSENCE: Duration = ms(250);
 

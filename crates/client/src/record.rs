@@ -15,6 +15,8 @@ pub enum Key {
     Wish,
     /// The Unix second up to which mentions have been received.
     Mentions,
+    /// The relays that have not been read as far as the rest for a channel, each with the Unix second that it has reached.
+    Lagging(ChannelId),
     /// Our last post in a channel in slow mode.
     LastPost(ChannelId),
     Outbox(MessageId),
@@ -37,8 +39,9 @@ codec_enum!(Key {
     5 => Unsaved(event),
     6 => Mentions,
     7 => LastPost(channel),
-    20 => SetAside(name),
-    16 => Copied(signer),
+    8 => SetAside(name),
+    9 => Copied(signer),
+    10 => Lagging(channel),
 });
 
 /// Whether a record is unfinished work, which only one running client should take up. The others may be shared.

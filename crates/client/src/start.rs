@@ -121,6 +121,9 @@ impl Client {
                     _ = client.epochs.adopted.insert(scope, Codec::from_bytes(value)?)
                 }
                 Key::Wish => client.standing.wish = Some(Codec::from_bytes(value)?),
+                Key::Lagging(channel) => {
+                    client.following.heard.restore(channel, Codec::from_bytes(value)?)
+                }
                 Key::Mentions => client.following.mentions_heard = Codec::from_bytes(value)?,
                 Key::LastPost(channel) => {
                     _ = client.outbox.last_posts.insert(channel, Codec::from_bytes(value)?)

@@ -11,10 +11,11 @@ use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Tag;
 
+use super::heard::Heard;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
-use crate::net::{RelaySet, Topic};
+use crate::net::{Owed, RelaySet, Topic};
 use crate::record::Key;
 use crate::{Event, Refusal};
 
@@ -79,6 +80,7 @@ pub struct Following {
     /// The Unix second up to which an earlier run received the member's mentions.
     pub mentions_heard: u64,
     next_mentions_record: Duration,
+    pub heard: Heard,
 }
 
 impl Target {
@@ -123,20 +125,15 @@ impl Following {
 
     pub fn unfollow(&mut self, channel: ChannelId) {
         self.channels.remove(&channel);
+        self.heard.stop(channel);
         self.addresses.retain(|_, address| address.target != Target::Channel(channel));
     }
 
     /// Not the present: a connection may have been dead for a while before anything shows it.
-    pub fn until_ms(&self, core: &Core) -> Option<u64> {
+    pub fn until_ms(&self) -> Option<u64> {
         let running = self.channels.values().all(|follow| matches!(follow, Follow::Running { .. }));
         let queued = self.addresses.values().any(|address| address.state == State::Queued);
-        if self.channels.is_empty() || !running || queued {
-            return None;
-        }
-        let ago = |count| core.net.chat_heard_ago(count, core.io.now);
-        let ago = (ago(core.quorum)? + ABSENT_RELAYS)
-            .min(ago(enough_relays(core)).unwrap_or(Duration::MAX));
-        core.io.unix_ms().checked_sub(ago.as_millis() as u64)
+        self.heard.until().filter(|_| running && !queued).map(|second| second * 1000)
     }
 
     /// The secret behind the addresses that `scope` now uses, as far as we know.
@@ -157,6 +154,7 @@ impl Following {
         self.start(core);
         self.retire(core);
         self.listen(core);
+        self.heard.update(core);
         self.report(core);
     }
 
@@ -233,8 +231,9 @@ impl Following {
         let mut secrets = BTreeMap::new();
         for (channel, at, since) in asked.collect::<Vec<_>>() {
             // From a moment before it was asked for, since no two clocks agree on when that was.
-            let since =
-                since.unwrap_or(core.io.unix_s().saturating_sub((core.io.now - at).as_secs() + 1));
+            let asked = core.io.unix_s().saturating_sub((core.io.now - at).as_secs() + 1);
+            let (resumes, since) = (since.is_some(), since.unwrap_or(asked));
+            self.heard.start(core, channel, since, resumes);
             self.channels.insert(channel, Follow::Starting { since });
             let (scope, target) = (channel.scope(), Target::Channel(channel));
             let Some(current) = self.address(scope).cloned() else { continue };
@@ -289,7 +288,13 @@ impl Following {
         }
         for topic in [Topic::Chat, Topic::Mentions] {
             let of_topic = wanted.clone().filter(|(_, address)| address.target.topic() == topic);
-            core.net.listen(topic, of_topic.map(|(&tag, address)| (tag, address.since)).collect());
+            let owed = |address: &Address| match address.target {
+                Target::Channel(channel) => {
+                    Owed { since: address.since, earlier: self.heard.lagging(channel) }
+                }
+                Target::Mentions(_) => address.since.into(),
+            };
+            core.net.listen(topic, of_topic.map(|(&tag, address)| (tag, owed(address))).collect());
         }
         self.listening = wanted.map(|(&tag, _)| tag).collect();
     }

@@ -22,7 +22,7 @@ pub use self::publish::Rejection;
 use self::search::Searches;
 pub use self::search::{Found, Search, SearchId};
 use self::streams::Streams;
-pub use self::streams::Topic;
+pub use self::streams::{Owed, Topic};
 use crate::io::Io;
 use crate::limits::*;
 use crate::{Connection, Output, RelayInfo, RelayStatus};
@@ -153,9 +153,8 @@ impl Net {
         self.relays.iter().filter(|(_, relay)| test(relay)).map(|(&id, _)| id).collect()
     }
 
-    pub fn with_urls(&self, urls: &[String]) -> RelaySet {
-        let listed = self.pool.status().into_iter().filter(|status| urls.contains(&status.url));
-        listed.map(|status| status.relay).collect()
+    pub fn urls(&self) -> impl Iterator<Item = (RelayId, String)> {
+        self.pool.status().into_iter().map(|status| (status.relay, status.url))
     }
 
     /// The relays that are connected, or that we are connecting to with good hope.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkmoot_feeds::{Address, Filter};
+use folkmoot_feeds::Filter;
 use folkmoot_pool::{Backlog, Class, RelayId, RelaySet, Stream, StreamId};
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{ControlKey, Place, ShortId, Tag};
@@ -55,7 +55,7 @@ impl Topic {
         }
     }
 
-    fn stream(self, filter: Filter, since: BTreeMap<Address, u64>) -> Stream {
+    fn stream(self, filter: Filter, backlog: Backlog) -> Stream {
         let (class, most, junk) = match self {
             Self::Rotations => (Class::Rotations, NEWEST_ROTATIONS, CONTROL_JUNK),
             // What was pushed while we were away is fetched by name, if it is needed.
@@ -65,7 +65,27 @@ impl Topic {
             Self::Chat => (Class::Chat, CHAT_BACKLOG, OPEN_JUNK),
             Self::Mentions => (Class::Chat, MENTIONS_BACKLOG, OPEN_JUNK),
         };
-        Stream { filter: filter.into(), class, backlog: Backlog { since, most }, junk, batch: None }
+        Stream {
+            filter: filter.into(),
+            class,
+            backlog: Backlog { most, ..backlog },
+            junk,
+            batch: None,
+        }
+    }
+}
+
+/// The Unix second from which the envelopes at an address are wanted.
+#[derive(Debug, Clone, Default)]
+pub struct Owed {
+    pub since: u64,
+    /// Earlier ones, for relays that an earlier run did not read to the end.
+    pub earlier: BTreeMap<RelayId, u64>,
+}
+
+impl From<u64> for Owed {
+    fn from(since: u64) -> Self {
+        Self { since, earlier: BTreeMap::new() }
     }
 }
 
@@ -104,17 +124,17 @@ impl Streams {
 }
 
 impl Net {
-    fn set_stream(&mut self, topic: Topic, filter: Filter, since: BTreeMap<Address, u64>) {
+    fn set_stream(&mut self, topic: Topic, filter: Filter, backlog: Backlog) {
         if filter.addresses.is_empty() {
             self.pool.unlisten(topic.id());
-        } else if let Err(error) = self.pool.listen(topic.id(), topic.stream(filter, since)) {
+        } else if let Err(error) = self.pool.listen(topic.id(), topic.stream(filter, backlog)) {
             warn!(?topic, %error, "cannot listen");
         }
     }
 
     pub(super) fn listen_to_rotations(&mut self) {
         let filter = Filter::at([self.streams.rotations_address.into()]);
-        self.set_stream(Topic::Rotations, filter, BTreeMap::new());
+        self.set_stream(Topic::Rotations, filter, Backlog::default());
     }
 
     /// A change starts every sync afresh. So the next waits for a quorum's answers, or frequent changes would starve them.
@@ -139,23 +159,27 @@ impl Net {
             self.set_stream(
                 Topic::Control(tier),
                 Filter { authors, ..Filter::at(address) },
-                BTreeMap::new(),
+                Backlog::default(),
             );
         }
         self.streams.tiers = tiers;
     }
 
-    /// Each address comes with the Unix second from which its envelopes are owed.
-    pub fn listen(&mut self, topic: Topic, addresses: BTreeMap<Tag, u64>) {
+    pub fn listen(&mut self, topic: Topic, addresses: BTreeMap<Tag, Owed>) {
         if topic == Topic::Chat {
             if addresses.keys().any(|address| !self.streams.chat_addresses.contains(address)) {
                 self.relays.values_mut().for_each(|relay| relay.chat_heard = None);
             }
             self.streams.chat_addresses = addresses.keys().copied().collect();
         }
-        let since: BTreeMap<_, _> =
-            addresses.into_iter().map(|(tag, since)| (tag.into(), since)).collect();
-        self.set_stream(topic, Filter::at(since.keys().copied()), since);
+        let mut backlog = Backlog::default();
+        for (tag, Owed { since, earlier }) in addresses {
+            backlog.since.insert(tag.into(), since);
+            backlog
+                .earlier
+                .extend(earlier.into_iter().map(|(relay, since)| ((relay, tag.into()), since)));
+        }
+        self.set_stream(topic, Filter::at(backlog.since.keys().copied()), backlog);
     }
 
     /// The relays that are sending a stream.
@@ -174,11 +198,9 @@ impl Net {
         }
     }
 
-    /// How long ago `count` relays are last known to have told us of all the chat that we follow.
-    pub fn chat_heard_ago(&self, count: usize, now: Duration) -> Option<Duration> {
-        let mut heard: Vec<_> = self.relays.values().filter_map(|relay| relay.chat_heard).collect();
-        heard.sort_unstable();
-        heard.into_iter().nth_back(count.saturating_sub(1)).map(|at| now - at)
+    /// For each relay of which it is known, the time up to which it has told us of all the chat that we follow.
+    pub fn chat_heard(&self) -> impl Iterator<Item = (RelayId, Duration)> {
+        self.relays.iter().filter_map(|(&id, relay)| Some((id, relay.chat_heard?)))
     }
 
     /// Whether some chat has been left unread since this was last asked.

@@ -267,7 +267,7 @@ impl Steward {
         if is_staff && self.door.is_none() {
             self.door = find_door(core);
             let since = core.io.unix_s().saturating_sub(REQUESTS_KEPT.as_secs());
-            let requests = BTreeMap::from([(core.at(Place::Desk), since)]);
+            let requests = BTreeMap::from([(core.at(Place::Desk), since.into())]);
             core.net.listen(Topic::Requests, requests);
             // Without the key, the requests so far were of no use to us.
             if self.is_staff && self.door.is_some() {

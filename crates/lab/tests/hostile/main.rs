@@ -12,6 +12,7 @@ mod moot;
 mod outsiders;
 mod passing;
 mod queued_work;
+mod restarts;
 mod restrictions;
 mod sending;
 mod small_quorum;

@@ -4,6 +4,7 @@ mod filters;
 mod progress;
 mod subscription;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ pub(crate) use self::filters::covers;
 pub(crate) use self::progress::{Page, Progress};
 pub(crate) use self::subscription::{Queue, Subscription};
 use crate::context::Context;
-use crate::{Allowance, Config};
+use crate::{Allowance, Config, RelayId};
 
 /// The caller's name for a stream. Among streams of one class, the lowest is fetched for first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,12 +49,25 @@ pub enum Class {
 }
 
 /// How much of what we did not get live is wanted.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Backlog {
     /// Where we have no position, only envelopes dated from this Unix second on. Other addresses have no such bound.
     pub since: BTreeMap<Address, u64>,
+    /// Earlier dates for relays that were not read to the end last time.
+    pub earlier: BTreeMap<(RelayId, Address), u64>,
     /// Only the newest so many of each gap.
     pub most: u32,
+}
+
+impl Backlog {
+    /// As it applies to one relay.
+    fn on(&self, relay: RelayId) -> Cow<'_, Self> {
+        let mut backlog = Cow::Borrowed(self);
+        for (&(_, address), &since) in self.earlier.iter().filter(|((of, _), _)| *of == relay) {
+            backlog.to_mut().since.entry(address).and_modify(|usual| *usual = since.min(*usual));
+        }
+        backlog
+    }
 }
 
 /// How one relay is asked to send a stream.

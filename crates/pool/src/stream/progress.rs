@@ -173,7 +173,8 @@ mod tests {
 
     use super::*;
 
-    const EVERYTHING: &Backlog = &Backlog { since: BTreeMap::new(), most: u32::MAX };
+    const EVERYTHING: &Backlog =
+        &Backlog { since: BTreeMap::new(), earlier: BTreeMap::new(), most: u32::MAX };
 
     #[derive(Debug, Clone)]
     enum Step {

@@ -110,7 +110,7 @@ impl Subscription {
         let mut progress = self.progress.clone()?;
         let ranges = self.missing(arrivals).map(|want| want.offsets.clone());
         if let Some(all) = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)) {
-            progress.reopen(all, &stream.backlog);
+            progress.reopen(all, &stream.backlog.on(self.relay));
         }
         Some(progress)
     }
@@ -134,7 +134,9 @@ impl Subscription {
 
     pub fn relist(&mut self, since: u64, stream: &Stream) {
         self.behind = true;
-        self.progress.iter_mut().for_each(|progress| progress.relist(since, &stream.backlog));
+        self.progress
+            .iter_mut()
+            .for_each(|progress| progress.relist(since, &stream.backlog.on(self.relay)));
     }
 
     pub fn charge_junk(&mut self, bytes: usize, stream: &Stream, context: &Context) {
@@ -262,10 +264,15 @@ impl Subscription {
             context.events.push_back(Event::Lost(self.relay));
         }
         match &mut self.progress {
-            Some(progress) => progress.opened(asked.filter.clone(), position, &stream.backlog),
+            Some(progress) => {
+                progress.opened(asked.filter.clone(), position, &stream.backlog.on(self.relay))
+            }
             None => {
-                self.progress =
-                    Some(Progress::new(asked.filter.clone(), position, &stream.backlog));
+                self.progress = Some(Progress::new(
+                    asked.filter.clone(),
+                    position,
+                    &stream.backlog.on(self.relay),
+                ));
             }
         }
         (self.feed, self.behind) = (Feed::Open(asked), true);
@@ -279,7 +286,9 @@ impl Subscription {
     pub fn skipped(&mut self, offset: u64, stream: &Stream) {
         debug!(stream = ?self.stream, relay = ?self.relay, offset, "a relay skipped to the present");
         self.behind = true;
-        self.progress.iter_mut().for_each(|progress| progress.skipped(offset, &stream.backlog));
+        self.progress
+            .iter_mut()
+            .for_each(|progress| progress.skipped(offset, &stream.backlog.on(self.relay)));
     }
 
     /// The feed has announced ids.

@@ -45,7 +45,7 @@ pub fn keys(number: u8) -> Keypair {
 }
 
 pub fn stream(class: Class, filter: Filter) -> Stream {
-    let backlog = Backlog { since: BTreeMap::new(), most: 100_000 };
+    let backlog = Backlog { most: 100_000, ..Backlog::default() };
     Stream { filter: filter.into(), class, backlog, junk: JUNK_ALLOWANCE, batch: None }
 }
 
