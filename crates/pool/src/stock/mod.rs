@@ -265,7 +265,9 @@ impl Stock {
         let Some(list) = self.ask_for_slice(list, context) else { return vec![Input::Progress] };
         let rest = list.listing.rest().map(|second| match list.range {
             Range::Offsets { .. } => Cursor::Offset(offset(second)),
-            Range::Dates { .. } => Cursor::Date(DateCursor { created_at: second + 1, id: LAST_ID }),
+            Range::Dates { .. } => {
+                Cursor::Date(DateCursor { created_at: second.saturating_add(1), id: LAST_ID })
+            }
         });
         let request = list.request;
         let truncated = list.listing.truncated.then_some(Input::Truncated { request });
