@@ -189,6 +189,10 @@ impl Subscription {
             (Feed::Opening(_), _) => return,
             (Feed::Open(asked), _) if asked.mode == mode && asked.filter == stream.filter => return,
             (Feed::Open(_), _) => Start::Continue,
+            // A stock relay resumes by date, and a ban that was copied to it meanwhile may have any date.
+            (Feed::Closed, Some(_)) if stream.class.is_urgent() && !channel.has_feeds() => {
+                Start::Beginning
+            }
             (Feed::Closed, Some(progress)) => Start::At(progress.position()),
             // From the present. What came before is a gap, which the backlog bounds.
             (Feed::Closed, None) => Start::Continue,
