@@ -259,7 +259,9 @@ impl Following {
         self.addresses.retain(|_, address| {
             let State::Former { moved_by, read } = &mut address.state else { return true };
             if core.io.due(*moved_by) {
-                *read = *read | if address.target.topic() == Topic::Chat { chat } else { mentions };
+                // A connection may have been dead for a while, so the relay must have answered a sync since.
+                let hearing = if address.target.topic() == Topic::Chat { chat } else { mentions };
+                *read = *read | (hearing & core.net.read_since(*moved_by));
                 if *read == core.net.all() {
                     return false;
                 } else if core.io.due(*moved_by + FORMER_ADDRESS_PATIENCE)
