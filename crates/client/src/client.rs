@@ -244,10 +244,12 @@ impl Client {
 
     pub(crate) fn advance(&mut self, now: Now) {
         let was_suspended = now.elapsed >= self.poll_timeout().max(self.core.io.now) + FRESH;
+        let absence = now.elapsed.saturating_sub(self.core.io.now);
         if self.core.io.advance(now).is_some() {
             self.core.net.clock_jumped(&mut self.core.io);
         }
         if was_suspended {
+            self.core.net.relist_control(absence, &self.core.io);
             self.catch_up.first_answers.restart(&mut self.core);
         }
     }

@@ -321,7 +321,7 @@ impl Reader {
         // The primary may be keeping a rotation from us, and the others are in no hurry to announce it.
         if self.unknown_key.0.is_some_and(|due| core.io.due(due)) {
             self.unknown_key = (None, self.unknown_key.1 + 2);
-            core.net.sync(&core.io);
+            core.net.look_for_rotation(&core.io);
         }
         if core.news.revised {
             let counts = |held: &Held, removal: &EventId| {

@@ -214,6 +214,25 @@ impl Net {
         self.pool.redeliver(topic.id(), &dropped, since);
     }
 
+    /// Asks for a rotation that we seem to have missed. A sync is not enough on a stock relay, since some drop live
+    /// events for a slow reader without saying so.
+    pub fn look_for_rotation(&mut self, io: &Io) {
+        self.sync(io);
+        let stock = self.open() - self.pool.with_feeds();
+        if !stock.is_empty() {
+            let search = Search::new(Purpose::Control, vec![self.streams.rotations_address]);
+            self.search_unattended(search.sample(NEWEST_ROTATIONS).on(stock), io);
+        }
+    }
+
+    /// For the same reason, lists again the control events of a time in which we read nothing. Syncs wait for that.
+    pub fn relist_control(&mut self, absence: Duration, io: &Io) {
+        if self.open() != self.pool.with_feeds() {
+            let since = io.unix_s().saturating_sub(absence.as_secs() + UNCORRECTED_SLACK_S);
+            (0..RANK_TIERS).for_each(|tier| self.redeliver(Topic::Control(tier), &[], since));
+        }
+    }
+
     /// Fetches again the newest control events of each tier, because the fold had no room for some.
     pub fn reread_control(&mut self) {
         (self.streams.reread_wanted, self.stirred) = (true, true);

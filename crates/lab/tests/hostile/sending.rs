@@ -88,12 +88,14 @@ fn so_does_one_that_has_just_reconnected() {
 
 #[test]
 fn so_does_one_that_was_suspended_and_kept_its_connections() {
-    let mut moot = ban_that_a_quorum_lacks(true);
-    moot.wait(70);
-    only_run(&mut moot, &[YUL]);
-    say(&mut moot, YUL, "secret");
-    moot.wait(5);
-    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+    for feeds in [false, true] {
+        let mut moot = ban_that_a_quorum_lacks(feeds);
+        moot.wait(70);
+        only_run(&mut moot, &[YUL]);
+        say(&mut moot, YUL, "secret");
+        moot.wait(5);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "feeds: {feeds}");
+    }
 }
 
 #[test]
