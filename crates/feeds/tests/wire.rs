@@ -1,0 +1,98 @@
+//! The bytes that docs/feeds.md specifies, written out by hand, and envelopes to and from JSON.
+
+use folkmoot_feeds::*;
+use proptest::prelude::*;
+use secp256k1::{Keypair, SECP256K1};
+
+fn keys(number: u8) -> Keypair {
+    Keypair::from_seckey_slice(SECP256K1, &[number; 32]).unwrap()
+}
+
+fn bytes(record: &impl serde::Serialize) -> Vec<u8> {
+    let mut message = Vec::new();
+    encode(record, &mut message);
+    message
+}
+
+fn envelope(content: Vec<u8>, addresses: Vec<[u8; 16]>, has_write_key: bool) -> Envelope {
+    let author = (&keys(1)).into();
+    let write = has_write_key.then(|| WriteProof::new(&keys(2), author));
+    let addresses = addresses.into_iter().map(Address).collect();
+    Envelope {
+        ephemeral: false,
+        author,
+        created_at: 300,
+        addresses,
+        write,
+        bucket: 9,
+        content,
+        signature: None,
+    }
+    .signed(&keys(1))
+}
+
+#[test]
+fn an_open_record_has_the_specified_bytes() {
+    let filter = Filter {
+        write_keys: [(Key([2; 32]), WriteKey::ClosedBy(Address([3; 16])))].into(),
+        since: 5,
+        ..Filter::at([Address([1; 16])])
+    };
+    let start = Start::At(Position { incarnation: Incarnation([4; 8]), offset: 128 });
+    let form = Form { whole_below: 4_096, signatures: true };
+    let open =
+        Request::Open { feed: 7, priority: Priority::Chat, form, interval_ms: 20, start, filter };
+    let expected: [&[u8]; 10] = [
+        &[0, 7, 2, 0x80, 0x20, 1, 20, 1],
+        &[4; 8],
+        &[0x80, 1],
+        &[1],
+        &[1; 16],
+        &[0, 1],
+        &[2; 32],
+        &[1],
+        &[3; 16],
+        &[5, 0],
+    ];
+    assert_eq!(bytes(&open), expected.concat());
+}
+
+#[test]
+fn an_event_record_has_the_specified_bytes() {
+    let envelope = Envelope { signature: None, ..envelope(vec![0xaa, 0xbb], vec![[1; 16]], false) };
+    let expected: [&[u8]; 5] =
+        [&[0, 7, 0], &envelope.author.0, &[0xac, 2, 1], &[1; 16], &[0, 9, 2, 0xaa, 0xbb, 0]];
+    let mut from_parts = Vec::new();
+    encode_event(7, &bytes(&envelope), &mut from_parts);
+    assert_eq!(from_parts, expected.concat());
+    assert_eq!(bytes(&Reply::Event { number: 7, envelope }), from_parts);
+}
+
+#[test]
+fn a_write_proof_does_not_carry_over_to_another_author() {
+    let envelope = envelope(Vec::new(), Vec::new(), true);
+    assert!(envelope.is_authentic());
+    assert!(!envelope.signed(&keys(3)).is_authentic());
+}
+
+proptest! {
+    #[test]
+    fn json_is_read_back_and_no_altered_text_is_read_as_another_envelope(
+        content: Vec<u8>,
+        addresses in prop::collection::vec(any::<[u8; 16]>(), 0..3),
+        has_write_key: bool,
+        place: prop::sample::Index,
+        removed in 0..3_usize,
+        added in "[0Aa\"\\\\ ,\\]=]{0,2}",
+    ) {
+        let envelope = envelope(content, addresses, has_write_key);
+        let mut json = envelope.to_json().unwrap();
+        prop_assert_eq!(Envelope::from_json(&json), Ok((envelope.id(), envelope.clone())));
+
+        let start = place.index(json.len() - removed);
+        json.replace_range(start..start + removed, &added);
+        if let Ok((id, read)) = Envelope::from_json(&json) {
+            prop_assert_eq!((id, Envelope { signature: envelope.signature, ..read }), (envelope.id(), envelope));
+        }
+    }
+}
