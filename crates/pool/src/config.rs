@@ -27,7 +27,7 @@ pub struct Config {
     pub large_bytes: u32,
     /// An id is late after the primary's interval, this, and half a round trip.
     pub late_after: Duration,
-    /// Another relay is asked for an id after this and a round trip.
+    /// Another relay is asked for an id after this and a round trip. Most queries allow this much for each id in a fetch.
     pub ask_elsewhere_after: Duration,
     /// An id that has been late for this long is fetched at the priority of gaps, so that new chat goes first.
     pub stale_after: Duration,

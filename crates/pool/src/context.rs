@@ -44,6 +44,8 @@ pub struct Context {
     pub unix_ms: u64,
     /// The median over the relays, so that a minority cannot stretch our waits.
     pub round_trip: Duration,
+    /// When the caller last ran again after a pause, with answers perhaps still unread in its sockets.
+    pub resumed: Duration,
     pub rng: ChaCha20Rng,
     pub timers: Timers,
     pub events: VecDeque<Event>,
@@ -51,6 +53,20 @@ pub struct Context {
 }
 
 impl Context {
+    /// How long a relay has to deliver an id before another is asked for it.
+    pub fn patience(&self) -> Duration {
+        self.config.ask_elsewhere_after + self.round_trip
+    }
+
+    /// Forgets the timers, and notes a pause if the earliest is long past. A caller that is late for every timer must
+    /// still get its turn to ask elsewhere, so being late again within the patience is no new pause.
+    pub fn reset_timers(&mut self) {
+        let (earliest, patience) = (std::mem::take(&mut self.timers).earliest(), self.patience());
+        if earliest.is_some_and(|at| self.resumed + patience < at && at + patience < self.now) {
+            self.resumed = self.now;
+        }
+    }
+
     pub fn advance(&mut self, now: Now) {
         (self.now, self.unix_ms) = (self.now.max(now.elapsed), now.unix_ms);
     }

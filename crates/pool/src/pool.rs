@@ -53,6 +53,7 @@ impl Pool {
             now: Duration::ZERO,
             unix_ms: 0,
             round_trip: Duration::ZERO,
+            resumed: Duration::ZERO,
             rng: ChaCha20Rng::from_seed(seed),
             timers: Timers::default(),
             events: VecDeque::new(),
@@ -358,7 +359,7 @@ impl Pool {
     /// nothing that has already come. It may add events as well as outputs.
     pub fn flush(&mut self, now: Now) {
         self.context.advance(now);
-        self.context.timers = Timers::default();
+        self.context.reset_timers();
         for relay in self.relays.values_mut() {
             relay.keep_connected(&mut self.serial, &mut self.reading, &mut self.context);
         }

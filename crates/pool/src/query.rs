@@ -2,6 +2,7 @@
 //! downloaded once.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use folkmoot_feeds::{Cursor, DateCursor, Filter, Form, Priority, Range, Request, ShortId};
 
@@ -185,10 +186,13 @@ impl Running {
         } else if part.retry.at > context.now {
             return context.timers.set(Timer::Resume, part.retry.at);
         }
-        part.wants.ask_new(&mut self.arrivals, context);
+        // Queries bring packs, which take a while each. Only a rotation is worth downloading twice to save that time.
+        let is_patient = priority != Priority::Rotation;
+        let each = if is_patient { context.config.ask_elsewhere_after } else { Duration::ZERO };
+        part.wants.ask_new(each, &mut self.arrivals, context);
         let next_page = next_page.filter(|_| part.wants.len() < context.config.max_wants / 2);
         if part.wants.fetch().is_none() && next_page.is_none() {
-            part.wants.ask_again(&mut self.arrivals, context);
+            part.wants.ask_again(each, &mut self.arrivals, context);
         }
         let signatures = retrieval == Retrieval::Authentic;
         if let Some(ids) = part.wants.fetch() {

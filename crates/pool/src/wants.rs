@@ -53,7 +53,8 @@ impl Wants {
     }
 
     /// Adds to the next fetch the ids that are due, and that no relay has been asked for.
-    pub fn ask_new(&mut self, arrivals: &mut Arrivals, context: &mut Context) {
+    /// The relay has `each` longer to deliver an id for each one that is ahead of it in the fetch.
+    pub fn ask_new(&mut self, each: Duration, arrivals: &mut Arrivals, context: &mut Context) {
         while self.asked_elsewhere.pop_front_if(|want| arrivals.has(&want.id)).is_some() {}
         while self.asked.len() < context.config.fetch_size
             && let Some(want) = self.new.pop_front()
@@ -66,27 +67,31 @@ impl Wants {
             } else if arrivals.asked(&want.id).is_some() {
                 self.asked_elsewhere.push_back(want);
             } else {
-                arrivals.ask(want.id, context.now);
-                self.asked.push(want);
+                self.ask(want, each, arrivals, context);
             }
         }
     }
 
+    fn ask(&mut self, want: Want, each: Duration, arrivals: &mut Arrivals, context: &Context) {
+        arrivals.ask(want.id, context.now + each * self.asked.len() as u32);
+        self.asked.push(want);
+    }
+
     /// Adds to the next fetch the ids that another relay has had long enough to deliver.
-    pub fn ask_again(&mut self, arrivals: &mut Arrivals, context: &mut Context) {
-        let patience = context.config.ask_elsewhere_after + context.round_trip;
+    pub fn ask_again(&mut self, each: Duration, arrivals: &mut Arrivals, context: &mut Context) {
+        let patience = context.patience();
         while self.asked.len() < context.config.fetch_size
             && let Some(want) = self.asked_elsewhere.pop_front()
         {
-            let due = arrivals.asked(&want.id).map_or(context.now, |asked| asked + patience);
+            let asked = arrivals.asked(&want.id).map(|asked| asked.max(context.resumed));
+            let due = asked.map_or(context.now, |asked| asked + patience);
             if arrivals.has(&want.id) {
                 continue;
             } else if due > context.now {
                 context.timers.set(Timer::AskElsewhere, due);
                 return self.asked_elsewhere.push_front(want);
             }
-            arrivals.ask(want.id, context.now);
-            self.asked.push(want);
+            self.ask(want, each, arrivals, context);
         }
     }
 

@@ -1,6 +1,7 @@
 //! One stream on one relay: its feed, how far it has been read, and what that relay has named and we lack.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use folkmoot_feeds::{Cursor, Filter, Form, Position, Range, Request, ShortId, Start};
 use tracing::debug;
@@ -229,11 +230,11 @@ impl Subscription {
         // A ban must not wait behind a flood. But chat that was asked for elsewhere is probably just slow, and asking
         // for it twice would waste a full line.
         if stream.class.is_urgent() {
-            wants.ask_again(arrivals, context);
+            wants.ask_again(Duration::ZERO, arrivals, context);
         }
-        wants.ask_new(arrivals, context);
+        wants.ask_new(Duration::ZERO, arrivals, context);
         if wants.fetch().is_none() && page.is_none() {
-            wants.ask_again(arrivals, context);
+            wants.ask_again(Duration::ZERO, arrivals, context);
         }
         if let Some(ids) = wants.fetch() {
             let signatures = stream.class.is_urgent();
