@@ -12,8 +12,21 @@ use crate::moot::*;
 /// More than a client asks for.
 const PAGE: u64 = 40;
 
+/// Who bans, and whom. A returner listens to the staff that it last knew, so only they can fill a page of control events.
+const ATTACKS: [[usize; 2]; 3] = [[MEG, XAN], [OWNER, ANN], [ANN, MEG]];
+
 /// Has `by` ban `attacker` while Yul is away, lets it act, and has Yul come back with something to say.
-fn yul_returns(mut moot: Moot, [by, attacker]: [usize; 2], attack: impl FnOnce(&mut Moot, Draft)) {
+fn yul_returns(cast: [usize; 2], attack: impl Fn(&mut Moot, Draft)) {
+    for feeds in [false, true] {
+        yul_returns_to(Moot::on(3, feeds), cast, &attack);
+    }
+}
+
+fn yul_returns_to(
+    mut moot: Moot,
+    [by, attacker]: [usize; 2],
+    attack: impl FnOnce(&mut Moot, Draft),
+) {
     moot.members[YUL].running = false;
     moot.members[OWNER].running = by == OWNER;
     let stale = moot.draft(attacker, Action::Merge { packed: false });
@@ -33,29 +46,36 @@ fn yul_returns(mut moot: Moot, [by, attacker]: [usize; 2], attack: impl FnOnce(&
 
 #[test]
 fn by_replaying_old_events() {
-    yul_returns(Moot::new(), [MEG, XAN], |moot, _| {
-        let genesis = moot.fold(XAN).genesis().unwrap().clone();
-        for _ in 0..PAGE {
-            moot.publish(XAN, |publisher, rng| publisher.control(&genesis, 0, rng));
-        }
-    });
+    for [by, attacker] in ATTACKS {
+        yul_returns([by, attacker], |moot, _| {
+            let genesis = moot.fold(XAN).genesis().unwrap().clone();
+            for _ in 0..PAGE {
+                moot.publish(attacker, |publisher, rng| publisher.control(&genesis, 0, rng));
+            }
+        });
+    }
 }
 
 #[test]
 fn with_junk() {
-    yul_returns(Moot::new(), [MEG, XAN], |moot, _| {
-        let control = [moot.address.control.address(Place::Control)];
-        for junk in (0..PAGE).map(u64::to_le_bytes) {
-            moot.publish(XAN, |by, _| Envelope::new(by.key, KIND, by.date, &control, &junk));
-        }
-    });
+    for [by, attacker] in ATTACKS {
+        yul_returns([by, attacker], |moot, _| {
+            let control =
+                [Place::Control, Place::Rotations].map(|at| moot.address.control.address(at));
+            for junk in (0..PAGE).map(u64::to_le_bytes) {
+                moot.publish(attacker, |by, _| {
+                    Envelope::new(by.key, KIND, by.date, &control, &junk)
+                });
+            }
+        });
+    }
 }
 
 /// To a client that has not heard of the ban, these count.
 #[test]
 fn with_new_events_by_banned_staff() {
     for attacker in [ANN, MEG] {
-        yul_returns(Moot::new(), [OWNER, attacker], |moot, stale| {
+        yul_returns([OWNER, attacker], |moot, stale| {
             (0..PAGE).for_each(|at| _ = moot.forge(attacker, Draft { at, ..stale.clone() }));
         });
     }
@@ -63,28 +83,34 @@ fn with_new_events_by_banned_staff() {
 
 #[test]
 fn by_having_a_steward_repeat_old_events() {
-    let mut moot = Moot::new();
-    (0..PAGE)
-        .for_each(|n| moot.set(OWNER, Field::ChannelPosition(moot.general()), Setting::Number(n)));
-    yul_returns(moot, [OWNER, XAN], |moot, _| {
-        let old: Vec<_> = moot.fold(YUL).events().map(|event| event.id()).collect();
-        for events in old.chunks(32) {
-            moot.ask(MEG, Ask::Stuck { events: events.to_vec() });
-            moot.wait(1);
-        }
-    });
+    for feeds in [false, true] {
+        let mut moot = Moot::on(3, feeds);
+        (0..PAGE).for_each(|n| {
+            moot.set(OWNER, Field::ChannelPosition(moot.general()), Setting::Number(n))
+        });
+        yul_returns_to(moot, [OWNER, XAN], |moot, _| {
+            let old: Vec<_> = moot.fold(YUL).events().map(|event| event.id()).collect();
+            for events in old.chunks(32) {
+                moot.ask(MEG, Ask::Stuck { events: events.to_vec() });
+                moot.wait(1);
+            }
+        });
+    }
 }
 
 /// Nostr allows a tag of three, which none of our envelopes has.
 #[test]
 fn with_events_that_a_client_cannot_parse() {
-    yul_returns(Moot::new(), [MEG, XAN], |moot, _| {
-        let control = [moot.address.control.address(Place::Control)];
-        for junk in (0..PAGE).map(u64::to_le_bytes) {
-            let envelope =
-                Envelope::new(&moot.secret_key(XAN), KIND, moot.unix_s(), &control, &junk);
-            let frame = envelope.frame.replace(r#"["y","#, r#"["y","","#);
-            (0..moot.relays.len()).for_each(|relay| moot.publish_to(relay, &frame));
-        }
-    });
+    for [by, attacker] in ATTACKS {
+        yul_returns([by, attacker], |moot, _| {
+            let control =
+                [Place::Control, Place::Rotations].map(|at| moot.address.control.address(at));
+            for junk in (0..PAGE).map(u64::to_le_bytes) {
+                let envelope =
+                    Envelope::new(&moot.secret_key(attacker), KIND, moot.unix_s(), &control, &junk);
+                let frame = envelope.frame.replace(r#"["y","#, r#"["y","","#);
+                (0..moot.relays.len()).for_each(|relay| moot.publish_to(relay, &frame));
+            }
+        });
+    }
 }
