@@ -26,5 +26,8 @@ passed every scenario and seed of the lab. Those tests had to become part of `ma
   that it started, and a new process can connect before it is listed. We first made every connection take a lock that is
   held while a process starts. On an overloaded machine three clients then stayed offline for 98 s after a partition, most
   likely in that lock's queue. Now only a connection whose owner is unknown waits.
+- **Final states were read too early.** On a busy machine a burst of 70 rotations took about 100 s. The run waited 40 s for
+  it and then compared everyone's state with an epoch that did not exist yet, so two seeds of six failed. The final
+  reading now waits for the burst. The deadline for settling is unchanged.
 - **The harness needs processor time too.** With a load average near 300 on 32 cores it stood still for up to 96 s, and 8
   of 20 calm runs failed. Below 200 all 20 held. Look at "harness lag" in the output before you blame the product.
