@@ -1,49 +1,10 @@
-"""What an attacker makes: signed Nostr events and sealed parcels. It is written from the specifications alone."""
+"""Seals parcels as an attacker would. It is written from docs/protocol.md alone."""
 
 import base64
-import hashlib
 import os
-import time
 
 import front
 import wire
-
-P = 2**256 - 2**32 - 977  # secp256k1: the field's prime, the group's order and the generator.
-N = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
-G = (int(front.LIARS_KEY, 16), 0x483ADA7726A3C4655DA4FBFC0E1108A8FD17B448A68554199C47D08FFB10D4B8)
-
-
-def add(a, b):
-    if a is None:
-        return b
-    slope = (3 * a[0] ** 2 * pow(2 * a[1], -1, P) if a == b else (b[1] - a[1]) * pow(b[0] - a[0], -1, P)) % P
-    x = (slope**2 - a[0] - b[0]) % P
-    return x, (slope * (a[0] - x) - a[1]) % P
-
-
-def public_point(scalar):
-    total, power = None, G
-    for bit in range(scalar.bit_length()):
-        if scalar >> bit & 1:
-            total = add(total, power)
-        power = add(power, power)
-    return total
-
-
-def sign(secret, event):
-    """Signs a Nostr event by BIP-340. The nonce is 1, which gives the key away, so this is for tests only."""
-    scalar = int.from_bytes(secret, "big")
-    x, y = public_point(scalar)
-    event, tag = front.altered(event, pubkey=f"{x:064x}"), hashlib.sha256(b"BIP0340/challenge").digest()
-    challenge = int(
-        hashlib.sha256(tag * 2 + bytes.fromhex(front.LIARS_KEY + event["pubkey"] + event["id"])).hexdigest(), 16
-    )
-    return {**event, "sig": front.LIARS_KEY + f"{(1 + challenge * (-scalar if y % 2 else scalar)) % N:064x}"}
-
-
-def deletion(secret, ids):
-    """Asks a relay to delete those of the signer's events (NIP-09)."""
-    return sign(secret, {"created_at": int(time.time()), "kind": 5, "tags": [["e", i] for i in ids], "content": ""})
 
 
 def seal(key, text):

@@ -5,8 +5,6 @@ import re
 import socket
 from asyncio import sleep
 
-import forge
-import wire
 from steps import new_device, outcome, publish, query, send, stop_all
 from world import STAFF
 
@@ -100,11 +98,13 @@ async def deleted_by_former_staff(w):
     fingerprint = (await w.owner.call("trust"))["result"]["fingerprint"]
     await stop_all(w.devices.values())
 
-    secret = wire.member_secret(w.secret("mia"), w.community)
+    # A stock relay would delete them at her request. Ours need not, so each is rebuilt without them.
     hers = [event["id"] for event in w.hoard if event["pubkey"] == w.keys["mia"]]
     for proxy in w.fronts:
-        await publish(proxy.backend, [forge.deletion(secret, hers)])
-        assert hers and not await query(proxy.backend, {"ids": hers}), "the relay must delete her envelopes"
+        await w.wipe_relay(proxy.index)
+        rest = [event for event in w.hoard if event["id"] not in hers]
+        assert await publish(proxy.backend, rest) == len(rest), "the relay must keep everything else"
+        assert hers and not await query(proxy.backend, {"ids": hers}), "the relay must lack her envelopes"
 
     device = await new_device(w, "m3")
     print(f"she deleted {len(hers)} envelopes. A new device recovers:", outcome(await device.cli("recover", w.link)))

@@ -107,6 +107,12 @@ class World:
         assert self.fronts[i].backend, "a relay did not start"
         self.log("relay", relay=i, up=True)
 
+    async def wipe_relay(self, i):
+        self.relays[i].kill()
+        await self.relays[i].wait()
+        shutil.rmtree(os.path.join(self.dir, f"relay{i}"))
+        await self.start_relay(i)
+
     async def until(self, condition, seconds):
         for _ in range(int(seconds * 10)):
             if condition():

@@ -30,4 +30,4 @@ passed every scenario and seed of the lab. Those tests had to become part of `ma
   it and then compared everyone's state with an epoch that did not exist yet, so two seeds of six failed. The final
   reading now waits for the burst. The deadline for settling is unchanged.
 - **The harness needs processor time too.** With a load average near 300 on 32 cores it stood still for up to 96 s, and 8
-  of 20 calm runs failed. Below 200 all 20 held. Look at "harness lag" in the output before you blame the product.
+  of 20 calm runs failed. Minutes later, with less load, all 20 held. Look at "harness lag" in the output before you blame the product.
