@@ -38,10 +38,10 @@ def play(args, name, script, *arguments):
         passed = subprocess.run(command, stdout=output, stderr=subprocess.STDOUT).returncode == 0
     if passed:
         record.unlink()
-        print(f"passed  {name} ({time.monotonic() - began:.0f} s)", flush=True)
+        print(f"passed  {name} ({time.monotonic() - began:.0f} s)\n", end="", flush=True)
     else:
         ending = "".join(f"\n    {line}" for line in log.read_text().splitlines()[-LINES_SHOWN:])
-        print(f"FAILED  {name}: see {log} and {record}{ending}", flush=True)
+        print(f"FAILED  {name}: see {log} and {record}{ending}\n", end="", flush=True)
     return passed
 
 
