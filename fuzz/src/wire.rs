@@ -59,9 +59,10 @@ pub const PARCELS: Target = Target {
 fn parcels() -> Vec<Parcel> {
     let events = SAMPLE.saved.log.events();
     let controls = events.map(|event| Parcel::Control(Box::new(Unverified::clone(event))));
-    let opaque = [Parcel::Pack, Parcel::Piece, Parcel::Delivery, Parcel::Request];
+    let opaque = [Parcel::Pack, Parcel::Piece, Parcel::Request];
+    let delivery = Parcel::Delivery(vec![(SAMPLE.invite.address.owner, [1; 8].into())]);
     let presence = Parcel::Presence { device: [1; 8], claim_ms: 2_000 };
-    controls.chain(opaque.map(|parcel| parcel([1; 8].into()))).chain([presence]).collect()
+    controls.chain(opaque.map(|parcel| parcel([1; 8].into()))).chain([delivery, presence]).collect()
 }
 
 pub const MESSAGES: Target = Target {

@@ -1,6 +1,7 @@
 //! Everything under the control key that was ever published, and what the relays held in the end.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use folkmoot_protocol::codec::Codec;
@@ -49,7 +50,7 @@ pub struct Archive {
     pub(crate) events: BTreeMap<EventId, (ControlEvent, Provenance)>,
     pub(crate) pieces: BTreeMap<PieceName, Piece>,
     /// By address.
-    pub(crate) deliveries: HashMap<[u8; 16], Vec<Box<[u8]>>>,
+    pub(crate) deliveries: HashMap<[u8; 16], Vec<Arc<[u8]>>>,
     pub(crate) holdings: BTreeMap<usize, Holdings>,
 }
 
@@ -98,8 +99,11 @@ impl Archive {
                 self.pieces.insert(piece.name(), piece);
             }
             Parcel::Delivery(sealed) => {
+                // Each recipient downloads them all, and the attacker tries them all.
+                let payloads: Vec<Arc<[u8]>> =
+                    sealed.into_iter().map(|(_, payload)| payload.into()).collect();
                 for address in addresses {
-                    self.deliveries.entry(*address).or_default().push(sealed.clone());
+                    self.deliveries.entry(*address).or_default().extend_from_slice(&payloads);
                 }
             }
             Parcel::Request(_) | Parcel::Presence { .. } => {}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use folkmoot_protocol::control::{ControlEvent, Unverified};
-use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::Piece;
 use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -27,7 +27,7 @@ pub enum Cargo {
         weight: usize,
     },
     Piece(Piece),
-    Delivery(Box<[u8]>),
+    Delivery(Vec<(MemberKey, Box<[u8]>)>),
     Request(Box<[u8]>),
     Presence {
         device: [u8; 8],
@@ -48,7 +48,7 @@ impl Cargo {
                 Self::Pack { needs: cited.difference(&inside).copied().collect(), events, weight }
             }
             Parcel::Piece(bytes) => Self::Piece(Piece::new(&bytes)),
-            Parcel::Delivery(payload) => Self::Delivery(payload),
+            Parcel::Delivery(sealed) => Self::Delivery(sealed),
             Parcel::Request(sealed) => Self::Request(sealed),
             Parcel::Presence { device, claim_ms } => Self::Presence { device, claim_ms },
         })

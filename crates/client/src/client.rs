@@ -142,7 +142,7 @@ impl Client {
                 }
                 self.pieces.insert(core, publisher, piece.clone());
             }
-            (_, Some(Cargo::Delivery(payload))) if self.epochs.receive(core, payload) => {}
+            (_, Some(Cargo::Delivery(sealed))) if self.epochs.receive(core, sealed) => {}
             _ => log.note_junk(core, publisher),
         }
     }

@@ -8,7 +8,7 @@ use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Removal;
 use folkmoot_protocol::authority::{Rotation, Verdict, Void};
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{self, EpochSecret, Opening, PieceName};
 use folkmoot_protocol::limits::MAX_EPOCHS_ASKED;
 use folkmoot_protocol::request::Ask;
@@ -133,7 +133,10 @@ impl Epochs {
         })
     }
 
-    pub fn receive(&mut self, core: &mut Core, payload: &[u8]) -> bool {
+    pub fn receive(&mut self, core: &mut Core, sealed: &[(MemberKey, Box<[u8]>)]) -> bool {
+        let Some((_, payload)) = sealed.iter().find(|(to, _)| *to == core.key()) else {
+            return false;
+        };
         let Ok(secrets) = keys::open_delivery(core.address.community, &core.me, payload) else {
             return false;
         };

@@ -5,6 +5,7 @@
 
 mod api;
 mod audit;
+mod batching;
 mod cargo;
 mod catch_up;
 mod chat;

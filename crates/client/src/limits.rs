@@ -92,7 +92,7 @@ pub const SLOW_SAVE: Duration = secs(2);
 pub const RECALL: Duration = secs(60);
 /// How long a saved control event or key is still offered to the relays that lack it.
 pub const CONTROL_LIFETIME: Duration = secs(60);
-/// How long a control event may go unsaved before it gets a new envelope.
+/// How long after an envelope was made another may replace it, if too many relays have rejected it or are out of reach.
 pub const CONTROL_RETRY: Duration = secs(20);
 /// Times that a saved message is sealed again for relays that are talking to us but do not take it. Attempts that fail
 /// because relays went out of reach are not counted.
@@ -219,8 +219,15 @@ pub const LEAST_BATCH: Duration = secs(31);
 pub const ROTATION_GATHER: Duration = ms(150);
 /// How long voluntary leaves, and cohorts that were dealt ahead, wait for a rotation to ride along with.
 pub const LEAVE_ROTATION: Duration = secs(600);
-/// The time between batches of admissions, and of leaves. Every batch goes to every member.
-pub const DESK_BATCH: (Duration, Duration) = (ms(1_500), secs(8));
+/// The time between batches of removals, and between batches of key deliveries.
+pub const BATCH_INTERVAL: Duration = secs(1);
+/// The same for admissions and for leaves, which go to every member and are less urgent than removals.
+pub const ADMISSION_INTERVAL: Duration = ms(1_500);
+pub const LEAVE_INTERVAL: Duration = secs(8);
+/// The least time between batches of any one kind while most relays refuse our events for coming too fast.
+pub const THROTTLED_BATCH_INTERVAL: Duration = secs(5);
+/// How long a refusal is remembered. Going fast again sooner would use up each burst as soon as it was saved.
+pub const THROTTLE_REMEMBERED: Duration = secs(60);
 /// How far back a steward reads requests, in time and in number. Those who wait longer ask again.
 pub const REQUESTS_KEPT: Duration = secs(7 * 24 * 3600);
 pub const REQUESTS_BACKLOG: u32 = 2_000;

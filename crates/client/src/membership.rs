@@ -176,7 +176,7 @@ impl Standing {
             Some(Wish::Leave { .. }) if core.settled => (core.io.unix_s(), Ask::Leave),
             _ => return,
         };
-        let patience = if ask == Ask::Leave { DESK_BATCH.1 } else { DESK_BATCH.0 };
+        let patience = if ask == Ask::Leave { LEAVE_INTERVAL } else { ADMISSION_INTERVAL };
         core.ask_as_of(at, ask);
         self.ask_at = core.io.now + patience + core.io.backoff(ASK_AGAIN, self.asks);
         core.io.wake_at(self.ask_at);

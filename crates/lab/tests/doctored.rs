@@ -183,7 +183,7 @@ fn a_steward_that_hands_a_banned_account_the_next_key() {
             .unwrap()
             .remove(0);
         let envelope = address.control.seal(
-            &Parcel::Delivery(sealed.into()),
+            &Parcel::Delivery(vec![(banned, sealed.into())]),
             &[Place::Inbox(banned)],
             &key(0),
             0,

@@ -52,6 +52,8 @@ pub struct Publisher {
     queue: BTreeSet<(Turn, NostrId)>,
     /// Awaiting an `OK`, even if withdrawn since.
     sent: BTreeMap<NostrId, Sent>,
+    /// The newest ephemeral envelope that has gone. Nothing waits for its `OK`, but a refusal puts it back in the queue.
+    last_ephemeral: Option<(NostrId, Publication, Sent)>,
     window: usize,
     refusals: u32,
     paused_until: Duration,
@@ -64,6 +66,7 @@ impl Publisher {
             publications: BTreeMap::new(),
             queue: BTreeSet::new(),
             sent: BTreeMap::new(),
+            last_ephemeral: None,
             window: MAX_WINDOW,
             refusals: 0,
             paused_until: Duration::ZERO,
@@ -91,6 +94,7 @@ impl Publisher {
     }
 
     pub fn withdraw(&mut self, id: &NostrId) -> Option<Publication> {
+        self.last_ephemeral.take_if(|(last, ..)| last == id);
         let publication = self.publications.remove(id)?;
         self.queue.remove(&(publication.turn, *id));
         Some(publication)
@@ -120,10 +124,11 @@ impl Publisher {
             }
             self.queue.pop_first();
             let Publication { frame, ephemeral, .. } = self.publications[&id].clone();
+            let sent = Sent { at: context.now, priority, bytes: frame.len() };
             if ephemeral {
-                self.publications.remove(&id);
+                self.last_ephemeral = self.publications.remove(&id).map(|gone| (id, gone, sent));
             } else {
-                self.sent.insert(id, Sent { at: context.now, priority, bytes: frame.len() });
+                self.sent.insert(id, sent);
             }
             channel.send_text(frame, context);
         }
@@ -138,6 +143,11 @@ impl Publisher {
         context: &mut Context,
     ) -> bool {
         let relay = self.relay;
+        if let Some((_, publication, sent)) = self.last_ephemeral.take_if(|(last, ..)| *last == id)
+        {
+            self.publications.insert(id, publication);
+            self.sent.insert(id, sent);
+        }
         let Some(sent) = self.sent.remove(&id) else { return false };
         if accepted || reason.starts_with("duplicate:") {
             self.withdraw(&id);

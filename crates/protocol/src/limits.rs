@@ -84,3 +84,6 @@ pub const MAX_LINKS: usize = 8;
 
 /// Epoch secrets in one delivery: as many as fit a payload, with room for the client's own framing.
 pub const MAX_DELIVERED: usize = 700;
+
+/// Members whose deliveries share an envelope. Each downloads all of it, and some relays limit an event's tags.
+pub const MAX_RECIPIENTS: usize = 30;

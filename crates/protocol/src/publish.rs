@@ -10,6 +10,7 @@ use crate::control::{Action, ControlEvent, Unverified};
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::{MemberKey, Scope};
 use crate::keys::{Piece, PieceName, Prefix};
+use crate::limits::{MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
 use crate::message::Content;
 use crate::pack::pack;
 use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Parcel, Place, Tag};
@@ -78,8 +79,36 @@ impl Publisher<'_> {
         self.parcel(&Parcel::Piece(piece.bytes().into()), &places, rng)
     }
 
-    pub fn delivery(&self, to: MemberKey, payload: Vec<u8>, rng: &mut impl CryptoRng) -> Envelope {
-        self.parcel(&Parcel::Delivery(payload.into()), &[Place::Inbox(to), Place::Archive], rng)
+    /// Puts sealed deliveries in order into shared envelopes, none of which names a member twice.
+    pub fn deliveries(
+        &self,
+        sealed: Vec<(MemberKey, Box<[u8]>)>,
+        rng: &mut impl CryptoRng,
+    ) -> Vec<Envelope> {
+        let (mut groups, mut bytes) = (Vec::<Vec<(MemberKey, Box<[u8]>)>>::new(), 0);
+        for delivery in sealed {
+            let size = delivery.to_bytes().len();
+            bytes += size;
+            match groups.last_mut() {
+                Some(group)
+                    if group.len() < MAX_RECIPIENTS
+                        && bytes < MAX_PAYLOAD_BYTES
+                        && group.iter().all(|(member, _)| *member != delivery.0) =>
+                {
+                    group.push(delivery)
+                }
+                _ => {
+                    groups.push(vec![delivery]);
+                    bytes = size;
+                }
+            }
+        }
+        let envelope = |group: Vec<(MemberKey, Box<[u8]>)>| {
+            let inboxes = group.iter().map(|&(member, _)| Place::Inbox(member));
+            let places: Vec<_> = inboxes.chain([Place::Archive]).collect();
+            self.parcel(&Parcel::Delivery(group), &places, rng)
+        };
+        groups.into_iter().map(envelope).collect()
     }
 
     pub fn request(&self, sealed: Box<[u8]>, rng: &mut impl CryptoRng) -> Envelope {

@@ -234,6 +234,13 @@ impl Net {
         (self.pool.owing(&(*id).into()) & self.open()).is_empty()
     }
 
+    /// Whether each envelope can still get `count` acknowledgements, from relays in reach that have yet to answer for it.
+    pub fn may_reach(&self, ids: &[NostrId], count: usize) -> bool {
+        let open = self.open();
+        let hopeful = |each: &Publication| (each.acks | (each.lacking & open)).len() >= count;
+        ids.iter().all(|&id| self.publications.all.get(&id.into()).is_some_and(hopeful))
+    }
+
     /// Goes on offering an envelope to the relays that lack it until `expires`, and then forgets it.
     pub fn release(&mut self, id: NostrId, expires: Duration) {
         self.publications.set_expiry(id.into(), expires);

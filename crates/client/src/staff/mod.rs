@@ -3,6 +3,7 @@
 mod actions;
 mod overtaken;
 mod queue;
+mod removals;
 mod signer;
 
 pub use actions::{check, editions, seal_text};

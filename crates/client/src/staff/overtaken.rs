@@ -28,7 +28,9 @@ impl Known {
     }
 
     pub fn add_own(&mut self, event: EventId) {
-        self.own.push(event);
+        if !self.own.contains(&event) {
+            self.own.push(event);
+        }
     }
 
     fn includes(&self, authority: &Authority, event: EventId) -> bool {
@@ -54,10 +56,10 @@ impl Known {
 /// make it lapse. One that gives or sets something gives way to anyone's decision on the same account or setting.
 pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> bool {
     let (action, is_mine) = (event.action(), event.signer() == me);
-    // A long list is signed in batches, all at once.
+    // Short lists may share an event. A long one is signed in full batches, all at once.
     let is_batch_of = |batch: &[MemberKey], all: &[MemberKey]| {
-        let is_whole = batch.len() == MAX_BATCH || all.iter().all(|key| batch.contains(key));
-        is_mine && is_whole && batch.iter().all(|key| all.contains(key))
+        let is_part = || batch.len() == MAX_BATCH && batch.iter().all(|key| all.contains(key));
+        is_mine && (all.iter().all(|key| batch.contains(key)) || is_part())
     };
     match (command, action) {
         (StaffCommand::Ban { targets, .. }, Action::Ban { targets: batch, .. }) => {

@@ -14,6 +14,8 @@ use folkmoot_protocol::{codec_enum, codec_struct};
 use super::Signer;
 use super::actions::{actions, check, editions, ends_term, invite_edits};
 use super::overtaken::{Known, overtakes};
+use super::removals;
+use crate::batching::Batches;
 use crate::core::Core;
 use crate::limits::*;
 use crate::record::Key;
@@ -81,6 +83,7 @@ pub struct StaffQueue {
     signed: Vec<Signed>,
     set_aside: BTreeMap<[u8; 16], SetAside>,
     last_name: u64,
+    removals: Batches,
 }
 
 /// A command cannot be signed yet.
@@ -169,14 +172,8 @@ impl StaffQueue {
         if !self.jobs.is_empty() {
             core.net.attend(&core.io);
         }
-        // What we have just signed must be taken in by everything else before the next job looks at it.
-        if ready
-            && let Some(job) = self.jobs.front_mut()
-            && let Ok(done) = carry_out(job, core, signer, steward)
-            && let Some(job) = self.jobs.pop_front()
-        {
-            self.finish(core, job, done);
-            core.net.stirred = true;
+        if ready {
+            self.sign_next(core, signer, steward);
         }
         for Signed { task, events, invite } in
             self.signed.extract_if(.., |signed| signed.events.iter().all(|&id| signer.is_saved(id)))
@@ -188,8 +185,59 @@ impl StaffQueue {
         }
     }
 
+    /// Signs one job or one batch. That must be taken in by everything else before the next job looks at it.
+    fn sign_next(&mut self, core: &mut Core, signer: &mut Signer, steward: &mut Steward) {
+        let is_removal = |job: &&Job| removals::can_share(core, &job.order.command);
+        let count = self.jobs.iter().take_while(is_removal).count();
+        if count > 0 {
+            // Waiting for more must not hold up another command, or make these miss our own rotation.
+            let is_urgent = count < self.jobs.len()
+                || steward.preparing_since().is_some_and(|since| !self.removals.any_since(since));
+            if is_urgent || core.io.due(self.removals.next(&core.net, BATCH_INTERVAL)) {
+                self.sign_removals(core, signer, count);
+            }
+        } else if let Some(job) = self.jobs.front_mut()
+            && let Ok(done) = carry_out(job, core, signer, steward)
+            && let Some(job) = self.jobs.pop_front()
+        {
+            self.finish(core, job, done);
+        }
+    }
+
+    /// Signs the first `count` jobs, which are all removals, in as few events as their terms allow.
+    fn sign_removals(&mut self, core: &mut Core, signer: &mut Signer, mut count: usize) {
+        while let Some(first) = self.jobs.front().filter(|_| count > 0) {
+            if let Err(refusal) = vet(first, core)
+                && let Some(job) = self.jobs.pop_front()
+            {
+                self.finish(core, job, Err(refusal));
+                count -= 1;
+                continue;
+            }
+            let (mut shared, mut places) = (self.jobs[0].order.command.clone(), vec![0]);
+            for (place, job) in self.jobs.iter().enumerate().take(count).skip(1) {
+                if removals::fits(&shared, &job.order.command) && vet(job, core).is_ok() {
+                    removals::add(&mut shared, &job.order.command);
+                    places.push(place);
+                }
+            }
+            let Ok(actions) = actions(core, None, &shared) else { return };
+            let events: Result<Vec<_>, _> =
+                actions.into_iter().map(|action| signer.sign(core, action)).collect();
+            self.removals.published(core.io.now);
+            count -= places.len();
+            let done = places.into_iter().enumerate();
+            let done: Vec<_> =
+                done.filter_map(|(gone, place)| self.jobs.remove(place - gone)).collect();
+            for job in done {
+                self.finish(core, job, events.clone().map(|events| (events, None)));
+            }
+        }
+    }
+
     fn finish(&mut self, core: &mut Core, job: Job, done: Done) {
         core.io.delete(Key::Staff(job.name));
+        core.net.stirred = true;
         match (job.task, done) {
             (task, Ok((events, invite))) => {
                 self.note_own_events(core, &events);
@@ -224,21 +272,26 @@ fn work_id(name: [u8; 16]) -> WorkId {
     WorkId(u128::from_be_bytes(name) as u64)
 }
 
-fn carry_out(
-    job: &mut Job,
-    core: &mut Core,
-    signer: &mut Signer,
-    steward: &mut Steward,
-) -> Result<Done, Wait> {
+/// Whether a job may still be carried out.
+fn vet(job: &Job, core: &Core) -> Result<(), Refusal> {
     if job.task.is_none()
         && let Some(later) =
             job.order.known.overtaken_by(&core.authority, core.key(), &job.order.command)
     {
         let reason =
             format!("it was queued before log entry {later:.8}, which has settled the matter");
-        return Ok(Err(Refusal::Invalid(reason)));
+        return Err(Refusal::Invalid(reason));
     }
-    if let Err(refusal) = check(core, &job.order.command) {
+    check(core, &job.order.command)
+}
+
+fn carry_out(
+    job: &mut Job,
+    core: &mut Core,
+    signer: &mut Signer,
+    steward: &mut Steward,
+) -> Result<Done, Wait> {
+    if let Err(refusal) = vet(job, core) {
         return Ok(Err(refusal));
     }
     let ending = ends_term(core, &job.order.command);

@@ -18,7 +18,7 @@ use crate::record::Key;
 #[derive(Debug)]
 struct Unsaved {
     event: Arc<ControlEvent>,
-    /// Its envelope, and when to make another.
+    /// Its envelope, and when that was made.
     sent: Option<(NostrId, Duration)>,
 }
 
@@ -100,39 +100,48 @@ impl Signer {
         if self.unsaved.is_empty() {
             return;
         }
-        let may_publish = core.io.due(self.withheld_until) && !core.net.open().is_empty();
-        self.unsaved.retain_mut(|Unsaved { event, sent }| {
-            if let Some((envelope, retry)) = *sent {
-                if core.net.acks(&envelope) >= core.net.majority() {
-                    core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
-                    core.io.delete(Key::Unsaved(event.id()));
-                    core.net.stirred = true;
-                    return false;
-                }
-                if !core.io.due(retry) {
-                    return true;
-                }
-                core.net.withdraw(&envelope);
-                *sent = None;
-            }
-            if may_publish {
-                let offset = core.authority.offset(event.id()).unwrap_or(0);
-                let (publisher, rng) = core.as_staff();
-                let envelope = publisher.control(event, offset, rng);
-                let envelope = match event.action() {
-                    Action::Rotate { .. } => core.net.publish_rotation(event.id(), envelope),
-                    action => core.net.publish(priority(action), envelope),
-                };
-                *sent = Some((envelope, core.io.now + CONTROL_RETRY));
-            }
-            true
+        self.unsaved.retain(|Unsaved { event, sent }| {
+            let saved = sent.filter(|(envelope, _)| core.net.acks(envelope) >= core.net.majority());
+            let Some((envelope, _)) = saved else { return true };
+            core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
+            core.io.delete(Key::Unsaved(event.id()));
+            core.net.stirred = true;
+            false
         });
-        // Each of our events has the earlier ones in its past, and is of no use without them.
-        let mut urgent = Priority::Refill;
-        for Unsaved { event, sent } in self.unsaved.iter().rev() {
-            urgent = urgent.min(priority(event.action()));
-            sent.iter().for_each(|(envelope, _)| core.net.hurry(envelope, urgent));
+        // Each of our events has the earlier ones in its past, and is of no use until they have gone.
+        let mut priorities = vec![Priority::Refill; self.unsaved.len() + 1];
+        for (index, unsaved) in self.unsaved.iter().enumerate().rev() {
+            priorities[index] = priorities[index + 1].min(priority(unsaved.event.action()));
         }
+        let may_publish = core.io.due(self.withheld_until) && !core.net.open().is_empty();
+        for (unsaved, priority) in self.unsaved.iter_mut().zip(priorities) {
+            if let Some((envelope, _)) = unsaved.sent.take_if(|sent| needs_replacing(core, *sent)) {
+                core.net.withdraw(&envelope);
+            }
+            match unsaved.sent {
+                Some((envelope, _)) => core.net.hurry(&envelope, priority),
+                None if may_publish => {
+                    unsaved.sent = Some((publish(core, &unsaved.event, priority), core.io.now));
+                }
+                None => {}
+            }
+        }
+    }
+}
+
+/// A relay that is only slow is waited for, until the envelope's date is too old for stock relays to push it to readers.
+fn needs_replacing(core: &mut Core, (envelope, made): (NostrId, Duration)) -> bool {
+    let is_hopeful = core.net.may_reach(&[envelope], core.net.majority());
+    core.io.due(made + if is_hopeful { CONTROL_LIFETIME } else { CONTROL_RETRY })
+}
+
+fn publish(core: &mut Core, event: &ControlEvent, priority: Priority) -> NostrId {
+    let offset = core.authority.offset(event.id()).unwrap_or(0);
+    let (publisher, rng) = core.as_staff();
+    let envelope = publisher.control(event, offset, rng);
+    match event.action() {
+        Action::Rotate { .. } => core.net.publish_rotation(event.id(), envelope),
+        _ => core.net.publish(priority, envelope),
     }
 }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::EventId;
 
@@ -44,7 +45,7 @@ impl Citations {
                 && !(found.answered - found.holders).is_empty()
                 && self.published.insert(id);
             if let Some(event) = core.authority.event(id).filter(|_| unsaved).cloned() {
-                publish_again(core, &event, None);
+                publish_again(core, &event, None, Priority::Control);
                 self.note(&event, core.io.now);
             }
         }

@@ -131,7 +131,9 @@ impl Copies {
     fn finish_batch(&mut self, core: &mut Core) {
         let (Some(batch), Some(job)) = (&self.batch, self.jobs.front()) else { return };
         if batch.envelopes.iter().any(|id| core.net.acks(id) < core.net.majority()) {
-            if core.io.due(batch.retry_at) {
+            if core.io.due(batch.retry_at)
+                && !core.net.may_reach(&batch.envelopes, core.net.majority())
+            {
                 self.abandon(core);
             }
             return;

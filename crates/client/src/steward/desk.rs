@@ -13,6 +13,7 @@ use folkmoot_protocol::text;
 use super::Tools;
 use super::handover::Handover;
 use super::presence::Presence;
+use crate::batching::Batches;
 use crate::core::Core;
 use crate::io::Recent;
 use crate::limits::*;
@@ -43,8 +44,10 @@ pub struct Desk {
     leaves: BTreeMap<MemberKey, (u32, Duration)>,
     /// The date of each member's last request of another kind, so that a replay is not answered again.
     last_asked: Option<Recent<(MemberKey, bool), Stamp>>,
-    admitted_at: Option<Duration>,
-    let_go_at: Option<Duration>,
+    admissions: Batches,
+    departures: Batches,
+    /// Until when those who would need a new epoch are not let back in.
+    returners_wait_until: Duration,
     /// When to look through the requests again.
     due: Option<Duration>,
     pub version: u64,
@@ -119,6 +122,14 @@ impl Desk {
         self.joins.retain(|&member, join| keep(member, join));
         self.by_invite.clear();
         self.joins.values().for_each(|join| *self.by_invite.entry(join.invite).or_default() += 1);
+    }
+
+    /// Someone is back who was left out of the current epoch, so a rotation follows. Any more who want to come back share
+    /// the next one, or a few accounts could force rotations without end by leaving and returning.
+    pub fn note_return(&mut self, now: Duration) {
+        if self.returners_wait_until <= now {
+            self.returners_wait_until = now + ROTATION_BATCH;
+        }
     }
 
     pub fn can_approve(&self, core: &Core, member: MemberKey) -> bool {
@@ -211,16 +222,17 @@ impl Desk {
         // Nothing is forgotten by looking again now and then, whoever's turn it has become.
         let mut next = core.io.now + TURN;
         let mut is_due =
-            |core: &mut Core, needed, oldest: Option<Duration>, last: Option<Duration>, spacing| {
+            |core: &mut Core, needed, oldest: Option<Duration>, batches: Batches, spacing| {
                 let (Some(oldest), Some(turn)) =
                     (oldest, presence.turn(core, Scope::Community, needed))
                 else {
                     return false;
                 };
                 let due = match turn {
-                    0 => last.map_or(oldest, |last| last + spacing),
+                    0 => oldest,
                     turn => oldest + spacing + TURN * turn,
                 };
+                let due = due.max(batches.next(&core.net, spacing));
                 if due <= core.io.now + TURN {
                     core.net.attend(&core.io);
                 }
@@ -228,15 +240,17 @@ impl Desk {
                 due <= core.io.now && tools.ready && !rotating
             };
         let joiners = self.joiners(core);
-        let oldest = joiners.iter().filter_map(|member| Some(self.joins.get(member)?.seen)).min();
-        let admit = is_due(core, Permissions::ADMIT, oldest, self.admitted_at, DESK_BATCH.0);
+        let oldest = joiners.values().copied().min();
+        let admit = is_due(core, Permissions::ADMIT, oldest, self.admissions, ADMISSION_INTERVAL);
         let leavers = self.leavers(core);
         let oldest = leavers.iter().filter_map(|member| Some(self.leaves.get(member)?.1)).min();
-        let let_go = is_due(core, Permissions::KICK, oldest, self.let_go_at, DESK_BATCH.1);
+        let let_go = is_due(core, Permissions::KICK, oldest, self.departures, LEAVE_INTERVAL);
         self.due = Some(next);
         core.io.due(next);
-        if admit && self.admit(core, tools.signer, handover, joiners).is_some() {
-            self.admitted_at = Some(core.io.now);
+        if admit
+            && self.admit(core, tools.signer, handover, joiners.into_keys().collect()).is_some()
+        {
+            self.admissions.published(core.io.now);
         }
         if let_go {
             for targets in leavers.chunks(MAX_BATCH) {
@@ -248,16 +262,22 @@ impl Desk {
                 };
                 _ = tools.signer.sign(core, kick);
             }
-            self.let_go_at = Some(core.io.now);
+            self.departures.published(core.io.now);
         }
     }
 
-    /// Those who need no approval, as many as their invites have uses left, the first to ask first.
-    fn joiners(&self, core: &Core) -> BTreeSet<MemberKey> {
+    /// Those who need no approval, as many as their invites have uses left, the first to ask first. Each comes with the time
+    /// since which it could have been admitted.
+    fn joiners(&self, core: &Core) -> BTreeMap<MemberKey, Duration> {
+        let admissible_at = |member: MemberKey, join: &Join| match needs_new_epoch(core, member) {
+            true => join.seen.max(self.returners_wait_until),
+            false => join.seen,
+        };
         let mut free: Vec<_> = self
             .joins
             .iter()
             .filter(|(member, join)| judge(core, **member, join) == Some(Joining::AwaitingSteward))
+            .filter(|(member, join)| admissible_at(**member, join) <= core.io.now)
             .collect();
         free.sort_by_key(|(_, join)| join.seen);
         let mut uses: BTreeMap<InviteId, u64> = BTreeMap::new();
@@ -267,7 +287,7 @@ impl Desk {
             *used += 1;
             !(1..*used).contains(&rules::number(&core.authority, Field::InviteMaxUses(join.invite)))
         });
-        free.into_iter().map(|(member, _)| *member).collect()
+        free.into_iter().map(|(&member, join)| (member, admissible_at(member, join))).collect()
     }
 
     /// Staff who leave are let go by a senior.
@@ -278,6 +298,12 @@ impl Desk {
         });
         due.map(|(member, _)| *member).collect()
     }
+}
+
+fn needs_new_epoch(core: &Core, member: MemberKey) -> bool {
+    let epoch = core.authority.epoch(Scope::Community);
+    rules::round(&core.authority, member) > 0
+        && epoch.is_some_and(|epoch| core.authority.left_out_by_removal(epoch, member))
 }
 
 /// The applicant's account, and any others of the same identity.

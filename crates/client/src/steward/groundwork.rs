@@ -32,13 +32,6 @@ struct Unsaved {
 }
 
 impl Unsaved {
-    /// A rotation that built on it would never be signed.
-    fn is_refused(&self, core: &Core) -> bool {
-        self.sent
-            .iter()
-            .any(|piece| core.net.is_answered(piece) && core.net.acks(piece) < core.quorum)
-    }
-
     /// Says whether all are saved.
     fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope) -> bool {
         if self.sent.iter().any(|piece| core.net.acks(piece) < core.quorum) {
@@ -49,7 +42,7 @@ impl Unsaved {
             && let Some(next) = self.unsent.pop()
         {
             bytes += next.1.bytes().len();
-            self.sent.push(publish(core, tools, scope, next));
+            self.sent.push(publish(core, tools, scope, Priority::History, next));
         }
         bytes == 0
     }
@@ -86,7 +79,8 @@ impl Layer {
                     .into_iter()
                     .for_each(|piece| core.net.release_at_leisure(piece, expires));
                 self.rest_until = now + (now - began).max(GROUNDWORK_REST);
-            } else if unsaved.is_refused(core) || core.io.due(began + CONTROL_LIFETIME) {
+            } else if !core.net.may_reach(&unsaved.sent, core.quorum) {
+                // A rotation that built on it would never be signed.
                 self.abandon(core);
                 self.rest_until = now + CONTROL_LIFETIME;
             } else {
@@ -128,8 +122,12 @@ impl Layer {
         mut pieces: Vec<(Prefix, Piece)>,
     ) -> Vec<NostrId> {
         self.unsaved.iter_mut().for_each(|unsaved| pieces.append(&mut unsaved.unsent));
-        let published = pieces.into_iter().map(|piece| publish(core, tools, scope, piece));
-        published.chain(self.end()).collect()
+        let mut all = self.end();
+        all.iter().for_each(|piece| core.net.hurry(piece, Priority::Rotation));
+        for piece in pieces {
+            all.push(publish(core, tools, scope, Priority::Rotation, piece));
+        }
+        all
     }
 
     pub fn abandon(&mut self, core: &mut Core) {
@@ -146,10 +144,11 @@ fn publish(
     core: &mut Core,
     tools: &mut Tools<'_>,
     scope: Scope,
+    priority: Priority,
     (route, piece): (Prefix, Piece),
 ) -> NostrId {
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.piece(&piece, Some((scope, route)), rng);
     tools.pieces.insert(core, core.key(), piece);
-    core.net.publish(Priority::Rotation, envelope)
+    core.net.publish(priority, envelope)
 }

@@ -9,6 +9,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys;
 
 use super::Tools;
+use super::deliveries::Deliveries;
 use super::presence::Presence;
 use crate::core::Core;
 use crate::io::Recent;
@@ -35,11 +36,14 @@ pub struct Handover {
     news: bool,
     /// We have set about opening every earlier epoch, to have them for newcomers.
     stocked: bool,
+    /// The current keys are small and let a member take part, so they never wait behind earlier ones.
+    current: Deliveries,
+    earlier: Deliveries,
 }
 
 impl Handover {
     pub fn is_busy(&self) -> bool {
-        !self.welcomed.is_empty()
+        !self.welcomed.is_empty() || !self.current.is_empty() || !self.earlier.is_empty()
     }
 
     pub fn welcome(&mut self, scope: Scope, members: Vec<MemberKey>) {
@@ -73,11 +77,22 @@ impl Handover {
         tools: &mut Tools<'_>,
         presence: &Presence,
     ) -> BTreeSet<Scope> {
-        let mut left_out = BTreeSet::new();
         if !core.settled {
-            return left_out;
+            return BTreeSet::new();
         }
-        left_out.extend(readmitted_without_key(core));
+        let left_out = self.work_out_what_is_owed(core, tools, presence);
+        self.current.drive(core, Priority::Admission);
+        self.earlier.drive(core, Priority::History);
+        left_out
+    }
+
+    fn work_out_what_is_owed(
+        &mut self,
+        core: &mut Core,
+        tools: &mut Tools<'_>,
+        presence: &Presence,
+    ) -> BTreeSet<Scope> {
+        let mut left_out = BTreeSet::from_iter(readmitted_without_key(core));
         let has_key = |core: &Core, scope| {
             core.authority.epoch(scope).is_some_and(|epoch| core.keyring.secret(epoch).is_some())
         };
@@ -110,7 +125,7 @@ impl Handover {
                     .take(share)
                     .map(|rotation| rotation.event.id());
                 let epochs: BTreeSet<_> = newest.chain(core.authority.epoch(scope)).collect();
-                if !deliver(core, scope, &members, &epochs) {
+                if !self.owe(core, scope, &members, &epochs) {
                     left_out.insert(scope);
                 }
             }
@@ -136,7 +151,7 @@ impl Handover {
                 waiting.extend(
                     epochs.extract_if(.., |&epoch| tools.epochs.want(core, epoch).is_some()),
                 );
-                if !deliver(core, scope, &[member], &epochs) {
+                if !self.owe(core, scope, &[member], &epochs) {
                     left_out.insert(scope);
                 }
             }
@@ -145,6 +160,33 @@ impl Handover {
             }
         }
         left_out
+    }
+
+    /// Queues those of `epochs` that we hold and each member may have. False if the current one is refused to anyone.
+    fn owe(
+        &mut self,
+        core: &Core,
+        scope: Scope,
+        members: &[MemberKey],
+        epochs: &BTreeSet<EventId>,
+    ) -> bool {
+        let authority = &core.authority;
+        let held = epochs.iter().filter(|&&epoch| core.keyring.secret(epoch).is_some());
+        let held: Vec<_> =
+            held.filter_map(|&epoch| Some((epoch, authority.audience(epoch)?))).collect();
+        let mut all_served = true;
+        for &member in members.iter().filter(|&&member| authority.is_member(scope, member)) {
+            let history = gets_history(core, member);
+            for (epoch, audience) in &held {
+                let is_current = authority.epoch(scope) == Some(*epoch);
+                match keys::may_deliver(authority, audience, member, history) {
+                    true if is_current => self.current.owe(member, *epoch),
+                    true => self.earlier.owe(member, *epoch),
+                    false => all_served &= !is_current,
+                }
+            }
+        }
+        all_served
     }
 }
 
@@ -185,40 +227,4 @@ fn gets_history(core: &Core, member: MemberKey) -> bool {
         core.authority.admissions(Scope::Community, member).first().map(|event| event.action());
     let withheld = matches!(first, Some(Action::Admit { invite: Some(invite), .. }) if rules::flag(&core.authority, Field::InviteWithholdsHistory(*invite)));
     !withheld && !rules::flag(&core.authority, Field::WithholdHistory)
-}
-
-/// Delivers those of `epochs` that we hold and each member may have. False if the current one is refused to anyone.
-fn deliver(
-    core: &mut Core,
-    scope: Scope,
-    members: &[MemberKey],
-    epochs: &BTreeSet<EventId>,
-) -> bool {
-    let authority = core.authority.clone();
-    let held = epochs.iter().filter_map(|&epoch| {
-        Some((epoch, core.keyring.secret(epoch)?.clone(), authority.audience(epoch)?))
-    });
-    let held: Vec<_> = held.collect();
-    let current = authority.epoch(scope);
-    let mut all_served = true;
-    for &member in members.iter().filter(|&&member| authority.is_member(scope, member)) {
-        let history = gets_history(core, member);
-        let mut secrets = Vec::new();
-        for (epoch, secret, audience) in &held {
-            if keys::may_deliver(&authority, audience, member, history) {
-                secrets.push((*epoch, secret.clone()));
-            } else {
-                all_served &= Some(*epoch) != current;
-            }
-        }
-        // A key that is not on the curve was admitted by hostile staff, and is nobody's.
-        for payload in keys::deliver(core.address.community, &member, &secrets, &mut core.io.rng)
-            .unwrap_or_default()
-        {
-            let (publisher, rng) = core.as_staff();
-            let envelope = publisher.delivery(member, payload, rng);
-            core.post(Priority::Admission, envelope);
-        }
-    }
-    all_served
 }

@@ -21,7 +21,7 @@ use crate::rules;
 struct Packing {
     parents: Vec<EventId>,
     envelopes: Vec<NostrId>,
-    expires: Duration,
+    retry_at: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -117,7 +117,8 @@ impl Housekeeping {
                 true => Some(Place::Control),
                 false => authority.unpacked().contains(event).then_some(Place::Route(&route)),
             };
-            publish_again(core, event, pushed);
+            // Any member can ask for hundreds, so they must not come before our own work.
+            publish_again(core, event, pushed, Priority::History);
             let cited = authority.heads().any(|head| authority.in_past(id, head));
             if cited && !rules::is_staff(&authority, event.signer()) {
                 copies.rescue(core, event.signer());
@@ -138,7 +139,9 @@ impl Housekeeping {
                     Action::Merge { packed: true },
                 );
                 (self.packing, self.packable) = (None, None);
-            } else if core.io.due(packing.expires) {
+            } else if core.io.due(packing.retry_at)
+                && !core.net.may_reach(&packing.envelopes, core.quorum)
+            {
                 self.abandon(core);
             }
             return;
@@ -161,15 +164,20 @@ impl Housekeeping {
             .map(|envelope| core.net.publish(Priority::History, envelope))
             .collect();
         self.packing =
-            Some(Packing { parents, envelopes, expires: core.io.now + CONTROL_LIFETIME });
+            Some(Packing { parents, envelopes, retry_at: core.io.now + CONTROL_LIFETIME });
     }
 }
 
-pub fn publish_again(core: &mut Core, event: &Unverified, pushed: Option<Place<'_>>) {
+pub fn publish_again(
+    core: &mut Core,
+    event: &Unverified,
+    pushed: Option<Place<'_>>,
+    priority: Priority,
+) {
     let bucket = core.authority.offset(event.id()).unwrap_or(0) / OFFSET_BUCKET_BYTES;
     let places: Vec<_> =
         [Place::Event(event.id()), Place::Loose(bucket)].into_iter().chain(pushed).collect();
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.parcel(&Parcel::Control(Box::new(event.clone())), &places, rng);
-    core.post(Priority::Control, envelope);
+    core.post(priority, envelope);
 }

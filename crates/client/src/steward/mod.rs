@@ -5,6 +5,7 @@
 
 mod citations;
 mod copies;
+mod deliveries;
 mod desk;
 mod groundwork;
 mod handover;
@@ -15,6 +16,7 @@ mod schedule;
 mod stranded;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
@@ -129,6 +131,11 @@ impl Steward {
         self.rotors.entry(Scope::Community).or_default().follow_ending()
     }
 
+    /// When we began to prepare a rotation of the community that can still take in more removals.
+    pub fn preparing_since(&self) -> Option<Duration> {
+        self.rotors.get(&Scope::Community)?.preparing_since()
+    }
+
     pub fn welcome(&mut self, scope: Scope, members: Vec<MemberKey>) {
         self.handover.welcome(scope, members);
     }
@@ -238,6 +245,9 @@ impl Steward {
             }
         }
         for scope in self.handover.drive(core, &mut tools, &self.presence) {
+            if scope == Scope::Community {
+                self.desk.note_return(core.io.now);
+            }
             self.rotors
                 .get_mut(&scope)
                 .into_iter()

@@ -10,6 +10,7 @@ use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::wire::{Parcel, Place};
 
+use crate::batching::is_throttled;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Incoming, RelaySet, Topic};
@@ -141,6 +142,10 @@ impl Presence {
 
     /// Asks the others to leave the next rotation to us.
     pub fn claim(&self, core: &mut Core, time: Duration) {
+        let time = match is_throttled(&core.net, core.io.now) {
+            true => time + THROTTLED_BATCH_INTERVAL,
+            false => time,
+        };
         say(core, self.device, time.min(ROTATING_CLAIM.1).as_millis() as u32);
     }
 
@@ -179,5 +184,7 @@ const ROLL_CALL: [u8; 8] = [0; 8];
 fn say(core: &mut Core, device: [u8; 8], claim_ms: u32) {
     let (publisher, rng) = core.as_staff();
     let envelope = publisher.parcel(&Parcel::Presence { device, claim_ms }, &[Place::Desk], rng);
-    core.net.post(Priority::Control, envelope, RelaySet::ALL, core.io.now + PRESENCE / 2);
+    // A claim is part of its rotation. Any member of staff can have us repeat the rest, so that waits behind chat.
+    let priority = if claim_ms > 0 { Priority::Rotation } else { Priority::Admission };
+    core.net.post(priority, envelope, RelaySet::ALL, core.io.now + PRESENCE / 2);
 }

@@ -100,6 +100,13 @@ impl Rotor {
         matches!(self.stage, Stage::Dealing(_))
     }
 
+    pub fn preparing_since(&self) -> Option<Duration> {
+        match self.stage {
+            Stage::Preparing { since, .. } => Some(since),
+            Stage::Idle | Stage::Dealing(_) => None,
+        }
+    }
+
     pub fn demand(&mut self, core: &mut Core) -> Option<EventId> {
         match self.demand {
             Demand::Signed(id) => {
@@ -369,7 +376,11 @@ impl Rotor {
     fn finish(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope, ours: bool) {
         let Stage::Dealing(deal) = &mut self.stage else { return };
         // Another's rotation has come meanwhile, and ours would only be its rival.
-        if deal.after != self.epoch || core.io.due(deal.began + CONTROL_LIFETIME) {
+        let is_overtaken = deal.after != self.epoch;
+        if is_overtaken
+            || core.io.due(deal.began + CONTROL_LIFETIME)
+                && !core.net.may_reach(&deal.pieces, core.quorum)
+        {
             core.net.stirred = true;
             return self.abandon(core);
         }

@@ -108,7 +108,7 @@ impl Mole {
             1 => (Place::Loose(bucket), Parcel::Pack(boxed)),
             2 => (Place::Packs(bucket), Parcel::Pack(boxed)),
             3 => (Place::Route(&everyone), Parcel::Piece(boxed)),
-            4 => (Place::Inbox(reader), Parcel::Delivery(boxed)),
+            4 => (Place::Inbox(reader), Parcel::Delivery(vec![(reader, boxed)])),
             5 => (Place::Desk, Parcel::Request(boxed)),
             6 => (Place::Desk, Parcel::Presence { device: self.rng.random(), claim_ms: 60_000 }),
             _ => {

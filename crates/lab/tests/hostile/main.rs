@@ -1,6 +1,7 @@
 //! Single attacks on real clients, each of which once worked. `journal/hostile-review-*.md` has their story.
 
 mod batches;
+mod churn;
 mod deletions;
 mod eclipse;
 mod evictions;
@@ -17,6 +18,7 @@ mod outsiders;
 mod overtaking;
 mod passing;
 mod queued_work;
+mod rate_limits;
 mod restarts;
 mod restrictions;
 mod returning;
@@ -25,6 +27,7 @@ mod small_quorum;
 mod staff;
 mod stolen_keys;
 mod talkers;
+mod throttle;
 mod ticking;
 mod unread;
 

@@ -23,6 +23,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 pub use crate::passing::{Asked, Passing, Said};
+use crate::throttle::Throttle;
 
 pub const OWNER: usize = 0;
 pub const ANN: usize = 1;
@@ -84,6 +85,8 @@ pub struct Moot {
     pub discarded: usize,
     /// The relays to which every event is lost on the way.
     pub swallowing: Vec<usize>,
+    /// The limit that every relay sets on the members' events.
+    pub throttle: Option<Throttle>,
     /// How much longer the frames of some relays take to reach a member.
     pub relay_lag: BTreeMap<usize, Duration>,
     /// Stock relays push live events as strfry does: on a tick, to the subscriptions that are open then.
@@ -142,6 +145,7 @@ impl Moot {
             discarding: Vec::new(),
             discarded: 0,
             swallowing: Vec::new(),
+            throttle: None,
             relay_lag: BTreeMap::new(),
             pushes_on_a_tick: false,
             unpushed: Vec::new(),
@@ -396,6 +400,13 @@ impl Moot {
         let event = text.strip_prefix(r#"["EVENT",{"id":""#);
         if event.is_some() && self.swallowing.contains(&relay) {
             return;
+        }
+        if let Some((event, throttle)) = event.zip(self.throttle.as_mut())
+            && link != ATTACKER
+            && !throttle.takes(link, now)
+        {
+            let refusal = format!(r#"["OK","{}",false,"rate-limited: slow down"]"#, &event[..64]);
+            return self.deliver(link, vec![refusal.into()]);
         }
         if let Some(event) = event.filter(|_| self.discarding.contains(&relay)) {
             self.discarded += 1;

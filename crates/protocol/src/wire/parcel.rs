@@ -43,7 +43,8 @@ pub enum Parcel {
     Control(Box<Unverified>),
     Pack(Box<[u8]>),
     Piece(Box<[u8]>),
-    Delivery(Box<[u8]>),
+    /// Keys for some members, each sealed to the member beside it.
+    Delivery(Vec<(MemberKey, Box<[u8]>)>),
     /// A [`crate::request::Request`], sealed to the door.
     Request(Box<[u8]>),
     /// The steward who signed the envelope is online on this device. It asks the others not to start a rival

@@ -1,0 +1,61 @@
+//! Keys that we owe to members, published in batches in which members share envelopes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::keys;
+use tracing::debug;
+
+use crate::batching::Batches;
+use crate::core::Core;
+use crate::limits::BATCH_INTERVAL;
+
+#[derive(Debug, Default)]
+pub struct Deliveries {
+    owed: BTreeMap<MemberKey, BTreeSet<EventId>>,
+    batches: Batches,
+}
+
+impl Deliveries {
+    pub fn is_empty(&self) -> bool {
+        self.owed.is_empty()
+    }
+
+    /// Call this only for a key that the member may have.
+    pub fn owe(&mut self, member: MemberKey, epoch: EventId) {
+        self.owed.entry(member).or_default().insert(epoch);
+    }
+
+    pub fn drive(&mut self, core: &mut Core, priority: Priority) {
+        if self.is_empty() || !core.io.due(self.batches.next(&core.net, BATCH_INTERVAL)) {
+            return;
+        }
+        self.batches.published(core.io.now);
+        let (authority, owed) = (core.authority.clone(), std::mem::take(&mut self.owed));
+        let epochs: BTreeSet<_> = owed.values().flatten().copied().collect();
+        let audiences: BTreeMap<_, _> =
+            epochs.into_iter().filter_map(|id| Some((id, authority.audience(id)?))).collect();
+        let mut sealed = Vec::new();
+        for (member, epochs) in owed {
+            // The member may have been removed while the batch waited. Whether it gets history was decided before.
+            let secret = |epoch: EventId| {
+                let is_allowed =
+                    keys::may_deliver(&authority, audiences.get(&epoch)?, member, true);
+                Some((epoch, core.keyring.secret(epoch).filter(|_| is_allowed)?.clone()))
+            };
+            let secrets: Vec<_> = epochs.into_iter().filter_map(secret).collect();
+            match keys::deliver(core.address.community, &member, &secrets, &mut core.io.rng) {
+                Ok(payloads) => {
+                    sealed.extend(payloads.into_iter().map(|each| (member, each.into())))
+                }
+                // A key that is not on the curve was admitted by hostile staff, and is nobody's.
+                Err(error) => debug!(%member, %error, "cannot deliver keys"),
+            }
+        }
+        let (publisher, rng) = core.as_staff();
+        for envelope in publisher.deliveries(sealed, rng) {
+            core.post(priority, envelope);
+        }
+    }
+}
