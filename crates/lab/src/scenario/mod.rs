@@ -90,7 +90,8 @@ mod tests {
     #[test]
     fn every_scenario_in_the_repository_loads() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
-        for file in std::fs::read_dir(folder).unwrap() {
+        let folders = [folder.join("overload"), folder];
+        for file in folders.iter().flat_map(|folder| std::fs::read_dir(folder).unwrap()) {
             let path = file.unwrap().path();
             if path.is_file() {
                 Scenario::load(&path, None).unwrap();
