@@ -162,6 +162,11 @@ impl Recorder {
         self.traffic.received_binary(now, &self.stage, relay, message);
     }
 
+    /// A ping or a pong.
+    pub fn received_control(&mut self, now: Time, bytes: usize) {
+        self.traffic.received(now, &self.stage, bytes);
+    }
+
     /// A fetch of a channel's `newest` messages, or of all of them, has ended.
     pub fn fetched(&mut self, asked_at: Time, now: Time, channel: u32, newest: Option<usize>) {
         self.witness.backlogs.extend(newest.map(|_| now - asked_at));

@@ -68,9 +68,13 @@ impl Traffic {
         }
     }
 
+    pub fn received(&mut self, now: Time, stage: &Stage, bytes: usize) {
+        self.count(now, stage, bytes);
+        self.bytes.received += bytes as u64;
+    }
+
     pub fn received_text(&mut self, now: Time, stage: &Stage, frame: &str) {
-        self.count(now, stage, frame.len());
-        self.bytes.received += frame.len() as u64;
+        self.received(now, stage, frame.len());
         if self.sorts
             && let Some(FromRelay::Event { json, .. }) = FromRelay::parse(frame)
             && let Some((_, rest)) = json.split_once("\"content\":\"")
@@ -82,8 +86,7 @@ impl Traffic {
     }
 
     pub fn received_binary(&mut self, now: Time, stage: &Stage, relay: usize, message: &[u8]) {
-        self.count(now, stage, message.len());
-        self.bytes.received += message.len() as u64;
+        self.received(now, stage, message.len());
         if !self.sorts {
             return;
         }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use folkmoot_protocol::wire::ShortId;
+use folkmoot_feeds::ShortId;
 
 use crate::liar::Liar;
 

@@ -7,17 +7,23 @@ mod pipe;
 mod tests;
 
 use std::cell::RefCell;
+use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
+use anyhow::Context;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{Filter, Place};
 use folkmoot_runtime::driver::WebSockets;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::process::Child;
+use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
+use crate::history::Folder;
 use crate::liar::{self, Facts, Liar, Lie};
 use crate::plan::Plan;
 use crate::run::process::subcommand;
@@ -33,6 +39,12 @@ const CONNECTIONS_PER_PROCESS: usize = 4000;
 
 /// A front that runs out of work sleeps this long, so as not to be woken for every frame. Liars may be slow.
 const GATHERING: Duration = Duration::from_millis(2);
+
+/// Events that may wait to be passed on to one other relay.
+const PASSED_ON_QUEUE: usize = 1024;
+
+/// How many of the history's messages a liar starts with, to replay them.
+const OLD_MESSAGES: usize = 500;
 
 const BACKLOG: u32 = 8192;
 const SAVE_TALLY_EVERY: Duration = Duration::from_millis(500);
@@ -119,12 +131,26 @@ async fn stand(FrontArgs { run, index: relay, listen, backend }: FrontArgs) -> a
             }
         });
     }
-    if shared.borrow().liar.replays() {
+    if shared.borrow().liar.keeps_events() {
         let control =
             Filter { addresses: vec![control.address(Place::Control)], ..Filter::default() };
-        let (url, filters) = (format!("ws://{backend}"), [control, Filter::default()]);
+        let (url, filters) = (format!("ws://{backend}"), [control]);
         for json in direct::query(&WebSockets::default(), &url, &filters).await? {
             shared.borrow_mut().liar.remember(&json);
+        }
+        // A relay does not give out chat to someone who cannot name its addresses, so that comes from the history's file.
+        let [_, messages] = Folder(&run.args.history).events();
+        let file =
+            File::open(&messages).with_context(|| format!("cannot read {}", messages.display()))?;
+        for json in BufReader::new(file).lines().take(OLD_MESSAGES) {
+            shared.borrow_mut().liar.remember(&json?);
+        }
+    }
+    if shared.borrow().liar.passes_on() {
+        for (_, url) in run.args.relays.iter().enumerate().filter(|&(other, _)| other != relay) {
+            let (sender, frames) = mpsc::channel(PASSED_ON_QUEUE);
+            spawn_local(direct::shout(WebSockets::default(), url.clone(), frames));
+            shared.borrow_mut().other_relays.push(sender);
         }
     }
 
@@ -158,9 +184,10 @@ async fn accept(
 ) -> std::io::Result<()> {
     loop {
         let (client, from) = listener.accept().await?;
-        let (shared, salt) = (shared.clone(), salt << 16 | u64::from(from.port()));
+        let shared = shared.clone();
+        let salt = BuildHasherDefault::<DefaultHasher>::new().hash_one((salt, from));
         // A failure at either end closes the other, which is all that a client should learn of it.
-        spawn_local(async move { pipe::serve(&shared, client, backend, salt).await });
+        spawn_local(async move { pipe::serve(&shared, (client, from.ip()), backend, salt).await });
     }
 }
 

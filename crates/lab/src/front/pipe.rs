@@ -4,21 +4,26 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, Cursor, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, UNIX_EPOCH};
 
+use folkmoot_client::Frame;
 use folkmoot_protocol::ids::MemberKey;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use futures_util::FutureExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
 use tungstenite::protocol::frame::coding::{Data, OpCode};
-use tungstenite::protocol::frame::{Frame, FrameHeader};
+use tungstenite::protocol::frame::{self, FrameHeader};
 
 use super::marks::Marks;
 use super::{MEMBER_QUERY, unix_now};
 use crate::liar::{Liar, Session, To};
+use crate::network::source;
 
 /// The most read from a socket at a time, and what may wait for a slow end before the other is no longer read.
 const CHUNK_BYTES: usize = 64 * 1024;
@@ -27,24 +32,30 @@ const CHUNK_BYTES: usize = 64 * 1024;
 const RESTING_BYTES: usize = 4096;
 
 const TEXT: OpCode = OpCode::Data(Data::Text);
+const BINARY: OpCode = OpCode::Data(Data::Binary);
+
+/// How often the front looks whether a client that it is not reading has hung up.
+const HANG_UP_CHECK: Duration = Duration::from_secs(1);
 
 /// What the connections of one process share.
 #[derive(Debug)]
 pub struct Shared {
     pub liar: Liar,
     marks: Option<Marks>,
+    /// Where to send the events that the liar passes on.
+    pub other_relays: Vec<mpsc::Sender<Arc<str>>>,
     scratch: Vec<u8>,
 }
 
 impl Shared {
     pub fn new(liar: Liar, marks: Option<Marks>) -> Self {
-        Self { liar, marks, scratch: vec![0; CHUNK_BYTES] }
+        Self { liar, marks, other_relays: Vec::new(), scratch: vec![0; CHUNK_BYTES] }
     }
 }
 
 pub async fn serve(
     shared: &RefCell<Shared>,
-    client: TcpStream,
+    (client, from): (TcpStream, IpAddr),
     backend: SocketAddr,
     salt: u64,
 ) -> io::Result<()> {
@@ -52,13 +63,20 @@ pub async fn serve(
     let (request, member) = without_member(client.read_head().await?);
     let session = Session::new(&shared.borrow().liar, unix_now(), member, salt);
     let silence = session.silent_until(&mut shared.borrow_mut().liar, unix_now());
-    if let Some(until) = silence {
-        tokio::time::sleep(until.saturating_sub(unix_now())).await;
-    }
-
-    let mut relay = End::new(TcpStream::connect(backend).await?)?;
-    relay.stream.write_all(request.as_bytes()).await?;
-    let mut response = relay.read_head().await?;
+    let handshake = async {
+        if let Some(until) = silence {
+            tokio::time::sleep(until.saturating_sub(unix_now())).await;
+        }
+        let mut relay = End::new(source::connect(source::standing_for(from), backend).await?)?;
+        relay.stream.write_all(request.as_bytes()).await?;
+        io::Result::Ok((relay.read_head().await?, relay))
+    };
+    // A client that tires of waiting connects again. Its old connection must not stay, or the front runs out of files.
+    let (mut response, mut relay) = tokio::select! {
+        biased;
+        error = client.hung_up() => return Err(error),
+        answered = handshake => answered?,
+    };
     if let Some(date) = shared.borrow_mut().liar.false_date(unix_now()) {
         response = with_date(&response, date);
     }
@@ -125,16 +143,26 @@ impl Pipe {
         cx: &mut Context<'_>,
         shared: &mut Shared,
     ) -> Poll<io::Result<Option<Duration>>> {
-        let Shared { liar, marks, scratch } = shared;
+        let Shared { liar, marks, other_relays, scratch } = shared;
         let now = unix_now();
         if let Some(until) = self.session.silent_until(liar, now) {
-            return Poll::Ready(Ok(Some(until)));
+            self.client.check_open()?;
+            return Poll::Ready(Ok(Some(until.min(now + HANG_UP_CHECK))));
         }
         self.release(liar, now)?;
         let mut moved = false;
         if self.relay.unsent.len() < CHUNK_BYTES && self.client.fill(cx, scratch)? {
             self.pass(To::Relay, liar, now)?;
             marks.as_mut().map_or(Ok(()), |marks| marks.write(liar))?;
+            for frame in liar.take_passed_on() {
+                // A relay that is down or far behind goes without, and gets the event from its sender.
+                other_relays.retain(|relay| {
+                    !matches!(
+                        relay.try_send(frame.clone()),
+                        Err(mpsc::error::TrySendError::Closed(_))
+                    )
+                });
+            }
             moved = true;
         }
         let has_room = self.client.unsent.len() < CHUNK_BYTES && !self.session.is_backed_up(now);
@@ -144,7 +172,12 @@ impl Pipe {
             moved = true;
         }
         moved |= self.client.flush(cx)? | self.relay.flush(cx)?;
-        match self.session.poll_timeout() {
+        let mut due = self.session.poll_timeout();
+        if self.relay.unsent.len() >= CHUNK_BYTES {
+            self.client.check_open()?;
+            due = due.into_iter().chain([now + HANG_UP_CHECK]).min();
+        }
+        match due {
             _ if moved => Poll::Ready(Ok(None)),
             Some(due) => Poll::Ready(Ok(Some(due))),
             None => Poll::Pending,
@@ -161,17 +194,24 @@ impl Pipe {
         let mut unread = std::mem::take(&mut self.end(from).unread);
         let mut rest = &unread[..];
         while let Some((header, whole, payload)) = split_frame(&mut rest)? {
-            let is_text = header.opcode == TEXT && header.is_final;
             let passes = match (to, header.mask) {
-                (To::Relay, Some(mask)) if is_text => {
-                    let text = payload.iter().enumerate().map(|(i, byte)| byte ^ mask[i % 4]);
-                    String::from_utf8(text.collect())
-                        .map_or(true, |text| self.session.handle_client_frame(liar, now, &text))
+                _ if !header.is_final => true,
+                (To::Relay, Some(mask)) => {
+                    let unmasked = payload.iter().enumerate().map(|(i, byte)| byte ^ mask[i % 4]);
+                    let payload: Vec<u8> = unmasked.collect();
+                    match header.opcode {
+                        TEXT => str::from_utf8(&payload)
+                            .map_or(true, |text| self.session.handle_client_text(liar, now, text)),
+                        BINARY => self.session.handle_client_binary(liar, now, &payload),
+                        _ => true,
+                    }
                 }
-                (To::Client, None) if is_text && self.session.reads_answers() => {
-                    str::from_utf8(payload)
-                        .map_or(true, |text| self.session.handle_relay_frame(liar, now, text))
-                }
+                (To::Client, None) if self.session.reads_answers() => match header.opcode {
+                    TEXT => str::from_utf8(payload)
+                        .map_or(true, |text| self.session.handle_relay_text(liar, now, text)),
+                    BINARY => self.session.handle_relay_binary(liar, now, payload),
+                    _ => true,
+                },
                 _ => true,
             };
             self.release(liar, now)?;
@@ -186,8 +226,11 @@ impl Pipe {
     }
 
     fn release(&mut self, liar: &mut Liar, now: Duration) -> io::Result<()> {
-        while let Some((to, text)) = self.session.poll_frame(liar, now) {
-            let mut frame = Frame::message(text, TEXT, true);
+        while let Some((to, frame)) = self.session.poll_frame(liar, now) {
+            let mut frame = match frame {
+                Frame::Text(text) => frame::Frame::message(text.as_bytes().to_vec(), TEXT, true),
+                Frame::Binary(message) => frame::Frame::message(message, BINARY, true),
+            };
             // A client's frames must be masked, but nothing on loopback needs the mask to be random.
             frame.header_mut().mask = (to == To::Relay).then_some([0; 4]);
             frame.format(&mut self.end(to).unsent).map_err(io::Error::other)?;
@@ -226,6 +269,16 @@ impl End {
     fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         Ok(Self { stream, unread: Vec::new(), unsent: Vec::new() })
+    }
+
+    /// Waits until the other end has closed, without reading what it sent.
+    async fn hung_up(&self) -> io::Error {
+        // Nobody sends urgent data, so only a close makes the socket ready in this way.
+        self.stream.ready(Interest::PRIORITY).await.err().unwrap_or(ErrorKind::UnexpectedEof.into())
+    }
+
+    fn check_open(&self) -> io::Result<()> {
+        self.hung_up().now_or_never().map_or(Ok(()), Err)
     }
 
     /// Reads the head of an HTTP request or response.

@@ -57,6 +57,13 @@ pub fn lie(plan: &Plan, index: usize, facts: Facts<'_>) -> Option<Lie> {
             Trick::Withhold { share, invented_per_s: fault.per_s.unwrap_or(0.0) }
         }
         WrongDate => Trick::WrongDate { ahead_s: fault.ahead_s.unwrap_or(3600) },
+        FalsePositions => Trick::FalsePositions { share },
+        FalseIncarnations => Trick::FalseIncarnations,
+        InventIds => Trick::Invent { per_s: fault.per_s.unwrap_or(10.0) },
+        AnnounceAndStall => Trick::Stall { wait: max },
+        ServeRubbish => Trick::Substitute { share },
+        PassOn => Trick::PassOn,
+        Impersonate => Trick::Impersonate { per_s: fault.per_s.unwrap_or(10.0) },
         PowerLoss | Destroyed | WipeInTurn | RestoreOldDisk | DiskFull => return None,
     };
     let salt = mix(plan.scenario.seed) ^ index as u64;

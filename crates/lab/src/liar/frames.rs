@@ -1,7 +1,8 @@
-//! Reading and forging frames. A liar sees every delivery, so it reads no more of one than it must.
+//! Reading and forging NIP-01 frames. A liar sees every delivery, so it reads no more of one than it must.
 
-use base64_simd::STANDARD;
-use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
+use folkmoot_client::Frame;
+use folkmoot_feeds::{Address, NostrId};
+use folkmoot_protocol::wire::Tag;
 use serde_json::Value;
 
 /// Where the value of one of an event's fields starts. Our contents and tags are base64, and cannot fake a field.
@@ -12,7 +13,7 @@ fn field(json: &str, quoted_name: &str) -> Option<usize> {
 
 pub fn event_id(json: &str) -> Option<NostrId> {
     let at = field(json, "\"id\"")?;
-    json.get(at..at + 64)?.parse().ok()
+    NostrId::from_hex(json.get(at..at + 64)?)
 }
 
 pub fn created_at(json: &str) -> Option<u64> {
@@ -33,13 +34,8 @@ pub fn event(subscription: u64, json: &str) -> String {
     format!("[\"EVENT\",\"{subscription}\",{json}]")
 }
 
-pub fn have(subscription: u64, ids: &[ShortId], oldest: u64) -> String {
-    let ids = STANDARD.encode_to_string(ids.iter().flat_map(|id| id.0).collect::<Vec<_>>());
-    format!("[\"HAVE\",\"{subscription}\",\"{ids}\",{oldest}]")
-}
-
 pub fn accepted(id: NostrId) -> String {
-    format!("[\"OK\",\"{id}\",true,\"\"]")
+    format!("[\"OK\",\"{}\",true,\"\"]", id.to_hex())
 }
 
 /// The event in a client's `EVENT` frame.
@@ -66,23 +62,16 @@ impl Request {
         Some(Self { subscription, filters: parts.filter(Value::is_object).collect() })
     }
 
-    pub fn wants_ids(&self) -> bool {
-        self.filters.iter().any(|filter| filter.get("have").is_some())
-    }
-
     /// Sorted.
-    pub fn addresses(&self) -> Vec<Tag> {
+    pub fn addresses(&self) -> Vec<Address> {
         let lists = self.filters.iter().filter_map(|filter| filter["#z"].as_array());
-        let mut all: Vec<_> = lists.flatten().filter_map(|tag| Tag::parse(tag.as_str()?)).collect();
+        let mut all: Vec<_> = lists
+            .flatten()
+            .filter_map(|tag| Tag::parse(tag.as_str()?))
+            .map(Address::from)
+            .collect();
         all.sort_unstable();
         all
-    }
-
-    pub fn short_ids(&self) -> Vec<ShortId> {
-        let lists = self.filters.iter().filter_map(|filter| filter["short_ids"].as_str());
-        let bytes: Vec<u8> =
-            lists.filter_map(|list| STANDARD.decode_to_vec(list).ok()).flatten().collect();
-        bytes.as_chunks().0.iter().copied().map(ShortId).collect()
     }
 
     /// The same request, with `bound` at most `most` in every filter.
@@ -93,8 +82,12 @@ impl Request {
         self
     }
 
-    pub fn frame(&self) -> String {
+    pub fn frame(&self) -> Frame {
         let head = ["REQ".into(), self.subscription.to_string().into()];
-        Value::from_iter(head.into_iter().chain(self.filters.iter().cloned())).to_string()
+        Frame::Text(
+            Value::from_iter(head.into_iter().chain(self.filters.iter().cloned()))
+                .to_string()
+                .into(),
+        )
     }
 }

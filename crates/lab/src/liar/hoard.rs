@@ -1,11 +1,17 @@
-//! The old events that a liar keeps to send again.
+//! The old events that a liar keeps to send again, or to forge others like them.
 
-use folkmoot_protocol::wire::{ControlKey, KIND, Place, Received, ShortId, Tag};
+use std::collections::VecDeque;
+
+use folkmoot_feeds::{Address, Envelope, ShortId};
+use folkmoot_protocol::wire::{ControlKey, Place};
 
 use super::lie::{Lie, mix, quota};
 
 /// Of each sort. Enough that replays rarely repeat within a minute.
 const MOST_KEPT: usize = 2_000;
+
+/// Enough that most channels have one among them.
+const NEWEST_KEPT: usize = 256;
 
 /// Of five replays, so many are control events.
 const CONTROL_IN_FIVE: u64 = 4;
@@ -13,9 +19,7 @@ const CONTROL_IN_FIVE: u64 = 4;
 #[derive(Debug)]
 pub struct Old {
     pub id: ShortId,
-    pub created_at: u64,
-    pub addresses: Vec<Tag>,
-    pub json: Box<str>,
+    pub envelope: Envelope,
 }
 
 /// An even sample of everything offered.
@@ -27,40 +31,48 @@ struct Reservoir {
 
 #[derive(Debug)]
 pub struct Hoard {
-    control_address: String,
+    control_address: Address,
     control: Reservoir,
     other: Reservoir,
+    newest: VecDeque<Envelope>,
 }
 
 impl Hoard {
     pub fn new(control: &ControlKey) -> Self {
         Self {
-            control_address: control.address(Place::Control).to_string(),
+            control_address: control.address(Place::Control).into(),
             control: Reservoir::default(),
             other: Reservoir::default(),
+            newest: VecDeque::new(),
         }
     }
 
     pub fn add(&mut self, json: &str) {
-        if !json.contains(&format!("\"kind\":{KIND}")) {
+        let Ok((id, envelope)) = Envelope::from_json(json) else { return };
+        if envelope.ephemeral {
             return;
         }
-        let sort =
-            if json.contains(&self.control_address) { &mut self.control } else { &mut self.other };
+        self.newest.truncate(NEWEST_KEPT - 1);
+        self.newest.push_front(envelope.clone());
+        let is_control = envelope.addresses.contains(&self.control_address);
+        let sort = if is_control { &mut self.control } else { &mut self.other };
         sort.offered += 1;
         let slot = match sort.kept.len() {
             MOST_KEPT => (mix(sort.offered) % sort.offered) as usize,
             free => free,
         };
-        if slot < MOST_KEPT
-            && let Ok(Received { id, created_at, addresses, .. }) = Received::parse(json)
-        {
-            let old = Old { id: id.short(), created_at, addresses, json: json.into() };
+        if slot < MOST_KEPT {
+            let old = Old { id: id.short(), envelope };
             match sort.kept.get_mut(slot) {
                 Some(place) => *place = old,
                 None => sort.kept.push(old),
             }
         }
+    }
+
+    /// The last envelopes that were added, newest first.
+    pub fn newest(&self) -> impl Iterator<Item = &Envelope> {
+        self.newest.iter()
     }
 
     /// What `lie` replays in the Unix second `second`.

@@ -2,8 +2,8 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use folkmoot_feeds::ShortId;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::ShortId;
 
 #[derive(Debug, Clone)]
 pub struct Lie {
@@ -50,6 +50,7 @@ pub enum Trick {
     CorruptFirst {
         share: f64,
     },
+    /// Repeats each `OK`, `END` and `SYNCED`.
     RepeatAcks,
     Drip {
         bytes_per_s: f64,
@@ -69,6 +70,30 @@ pub enum Trick {
     WrongDate {
         ahead_s: i64,
     },
+    /// Gives a false offset in this share of the records that have one.
+    FalsePositions {
+        share: f64,
+    },
+    /// Opens every feed under an incarnation that never was, and claims another every second.
+    FalseIncarnations,
+    /// Announces so many invented ids a second on every feed, and adds as many to every page. It answers all fetches.
+    Invent {
+        per_s: f64,
+    },
+    /// Announces every event at once and sends none whole, and then makes each fetch wait.
+    Stall {
+        wait: Duration,
+    },
+    /// Announces the true ids of a share of the events, and serves only damaged copies of them.
+    Substitute {
+        share: f64,
+    },
+    /// Gives the other relays each event as soon as it has it, so that they may get it from here before its sender.
+    PassOn,
+    /// Sends so many envelopes of rubbish a second on every feed, under the keys and write proofs of recent authors.
+    Impersonate {
+        per_s: f64,
+    },
 }
 
 impl Lie {
@@ -82,9 +107,23 @@ impl Lie {
     pub(super) fn touches_answers(&self) -> bool {
         match self.trick {
             Trick::Discard { .. } | Trick::Censor { .. } => self.toward.is_some(),
-            Trick::WrongDate { .. } => false,
+            Trick::WrongDate { .. } | Trick::PassOn => false,
             _ => true,
         }
+    }
+
+    /// Whether it has something to do every second.
+    pub(super) fn ticks(&self) -> bool {
+        use Trick::*;
+        matches!(
+            self.trick,
+            Replay { .. }
+                | Withhold { .. }
+                | OldView { .. }
+                | FalseIncarnations
+                | Invent { .. }
+                | Impersonate { .. }
+        )
     }
 
     pub(super) fn picks(&self, id: ShortId, share: f64) -> bool {

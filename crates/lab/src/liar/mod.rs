@@ -2,6 +2,7 @@
 //! same lies serve `front` on real sockets and the simulator on a virtual clock. All times are Unix times.
 
 mod cast;
+mod forge;
 mod frames;
 mod hoard;
 mod lie;
@@ -11,10 +12,12 @@ mod tests;
 
 use std::collections::HashSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::ShortId;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{ControlKey, Parcel, Received, ShortId};
+use folkmoot_protocol::wire::{ControlKey, Parcel, Received};
 
 pub use cast::{Facts, lie};
 use hoard::Hoard;
@@ -31,6 +34,8 @@ pub struct Liar {
     /// Events by censored authors, which a session hides only from some readers.
     marked: HashSet<ShortId>,
     fresh_marks: Vec<ShortId>,
+    /// `EVENT` frames for the other relays.
+    passed_on: Vec<Arc<str>>,
     fired: Vec<u64>,
 }
 
@@ -41,6 +46,7 @@ impl Liar {
             hoard: Hoard::new(&control),
             marked: HashSet::new(),
             fresh_marks: Vec::new(),
+            passed_on: Vec::new(),
             lies,
             control,
         }
@@ -67,8 +73,21 @@ impl Liar {
         })
     }
 
-    pub fn replays(&self) -> bool {
-        self.lies.iter().any(|lie| matches!(lie.trick, Trick::Replay { .. }))
+    /// Whether it has a use for [`Self::remember`].
+    pub fn keeps_events(&self) -> bool {
+        self.lies
+            .iter()
+            .any(|lie| matches!(lie.trick, Trick::Replay { .. } | Trick::Impersonate { .. }))
+    }
+
+    /// Whether [`Self::take_passed_on`] ever has anything.
+    pub fn passes_on(&self) -> bool {
+        self.lies.iter().any(|lie| matches!(lie.trick, Trick::PassOn))
+    }
+
+    /// The `EVENT` frames that the driver is to give to every other relay.
+    pub fn take_passed_on(&mut self) -> Vec<Arc<str>> {
+        std::mem::take(&mut self.passed_on)
     }
 
     /// Keeps an event that the relay holds, to replay it later.

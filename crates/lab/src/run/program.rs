@@ -53,7 +53,7 @@ impl RelayProgram {
             return Ok(RelayProcess::new("sh".into(), args, listen, data));
         }
         let flags = limit_flags(limits).into_iter().chain([
-            // The relay would take a machine's members for one client, so the workers enforce this.
+            // A relay on another machine would take a machine's members for one client, so the workers enforce this.
             ("connections-per-client", Some(0.0)),
             ("threads", self.relay_threads.map(|threads| threads.get() as f64)),
         ]);

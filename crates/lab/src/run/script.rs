@@ -89,7 +89,16 @@ fn unreliable_relays(plan: &Plan, busiest: &[(usize, usize)]) -> Vec<usize> {
         use RelayBehaviour::*;
         if matches!(
             fault.behaviour,
-            PowerLoss | DiskFull | Reorder | Replay | CorruptFirst | RepeatAcks | Collude
+            PowerLoss
+                | DiskFull
+                | Reorder
+                | Replay
+                | CorruptFirst
+                | RepeatAcks
+                | Collude
+                | InventIds
+                | PassOn
+                | Impersonate
         ) {
             continue;
         }

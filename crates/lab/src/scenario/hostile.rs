@@ -62,6 +62,13 @@ pub enum RelayBehaviour {
     WrongDate,
     RestoreOldDisk,
     DiskFull,
+    FalsePositions,
+    FalseIncarnations,
+    InventIds,
+    AnnounceAndStall,
+    ServeRubbish,
+    PassOn,
+    Impersonate,
 }
 
 impl RelayBehaviour {

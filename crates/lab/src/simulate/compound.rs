@@ -35,7 +35,7 @@ impl Plot {
         for episode in 0..episodes {
             writer.episode(healed * episode / episodes..healed * (episode + 1) / episodes);
         }
-        writer.finish()
+        writer.finish().with_feed_lies(seed)
     }
 }
 

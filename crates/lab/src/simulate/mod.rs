@@ -4,6 +4,7 @@
 
 mod compound;
 mod deeds;
+mod feed_lies;
 mod member;
 mod network;
 mod plot;

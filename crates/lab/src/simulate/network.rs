@@ -18,6 +18,9 @@ use super::plot::{Plot, RelayPlot};
 use super::relay::{Outgoing, Relay};
 use crate::liar::{Liar, Lie, Session, To};
 
+/// The link over which a liar passes events on to other relays. Nobody hears its answers.
+const LIAR: usize = usize::MAX - 1;
+
 /// What reaches a client.
 #[derive(Debug)]
 pub enum Packet {
@@ -229,24 +232,37 @@ impl Network {
 
     /// Shows a frame to the liar, and passes on whatever comes out of it.
     fn pass(&mut self, now: Time, number: usize, frame: Option<(To, Frame)>) -> anyhow::Result<()> {
-        let Link { relay, session: Some(ref mut session), .. } = self.links[number] else {
+        let Some(&mut Link { relay, session: Some(ref mut session), .. }) =
+            self.links.get_mut(number)
+        else {
             return Ok(());
         };
         let liar = &mut self.liars[relay];
         let passing = frame.filter(|(to, frame)| match (to, frame) {
-            (To::Relay, Frame::Text(text)) => session.handle_client_frame(liar, unix(now), text),
-            (To::Client, Frame::Text(text)) => session.handle_relay_frame(liar, unix(now), text),
-            (_, Frame::Binary(_)) => true,
+            (To::Relay, Frame::Text(text)) => session.handle_client_text(liar, unix(now), text),
+            (To::Relay, Frame::Binary(message)) => {
+                session.handle_client_binary(liar, unix(now), message)
+            }
+            (To::Client, Frame::Text(text)) => session.handle_relay_text(liar, unix(now), text),
+            (To::Client, Frame::Binary(message)) => {
+                session.handle_relay_binary(liar, unix(now), message)
+            }
         });
-        let released = std::iter::from_fn(|| session.poll_frame(liar, unix(now)));
         let frames: Vec<_> =
-            released.map(|(to, frame)| (to, Frame::Text(frame.into()))).chain(passing).collect();
+            std::iter::from_fn(|| session.poll_frame(liar, unix(now))).chain(passing).collect();
         self.agenda.extend(session.poll_timeout().map(|due| (time(due), number)));
+        for frame in self.liars[relay].take_passed_on() {
+            for other in (0..self.relays.len()).filter(|&other| other != relay) {
+                if self.running[other] {
+                    self.request(now, other, LIAR, &Frame::Text(frame.clone()))?;
+                }
+            }
+        }
         for (to, frame) in frames {
             match to {
                 To::Client => self.answer(now, number, Packet::Frame(frame)),
                 To::Relay => self
-                    .request(now, number, &frame)
+                    .request(now, relay, number, &frame)
                     .with_context(|| format!("a client sent {frame:?}"))?,
             }
         }
@@ -254,8 +270,13 @@ impl Network {
     }
 
     /// Gives the relay a frame that has come through its lies.
-    fn request(&mut self, now: Time, number: usize, frame: &Frame) -> anyhow::Result<()> {
-        let relay = self.links[number].relay;
+    fn request(
+        &mut self,
+        now: Time,
+        relay: usize,
+        number: usize,
+        frame: &Frame,
+    ) -> anyhow::Result<()> {
         match frame {
             Frame::Text(text) => {
                 for Outgoing { link, frame } in

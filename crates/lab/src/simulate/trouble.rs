@@ -28,7 +28,7 @@ impl Plot {
             (Writer::relay_outage, 2),
         ]);
         writer.storms();
-        writer.finish()
+        writer.finish().with_feed_lies(seed)
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::Sleep;
 use super::Worker;
 use super::cues::Cue;
 use super::witness::Witness;
-use crate::network::Access;
+use crate::network::{Access, source};
 use crate::plan::MemberNo;
 
 /// How long the second half of the relays is kept from a rotation: long enough for the cue to reach every worker.
@@ -55,7 +55,8 @@ pub struct Wiretap {
 impl Wiretap {
     pub fn new(worker: Arc<Worker>, member: MemberNo, witness: Witness) -> Self {
         let (plan, key) = (&worker.run.plan, worker.run.past.members[member as usize]);
-        let line = worker.network.attach(member, key, worker.sockets.clone());
+        let sockets = source::sockets_from(&worker.sockets, source::of_member(member));
+        let line = worker.network.attach(member, key, sockets);
         let watched = plan.members[member as usize].stewards
             && plan.steps.iter().any(|step| step.rotation.is_some());
         let connections = worker.run.args.relays.iter().map(|_| Arc::default()).collect();
@@ -143,7 +144,7 @@ impl Transport for Tapped {
         self.tap.witness.note(|recorder, now| match &frame {
             Inbound::Text(text) => recorder.received_text(now, self.relay, text),
             Inbound::Binary(message) => recorder.received_binary(now, self.relay, message),
-            Inbound::Control(_) => {}
+            Inbound::Control(bytes) => recorder.received_control(now, *bytes),
         });
         if let Some(text) = frame.text() {
             self.tap.overhear(text);

@@ -1,8 +1,8 @@
 //! Reaching a relay: TCP, TLS, the WebSocket handshake, and beside it the relay's NIP-11 document.
 
-use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::SystemTime;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -35,7 +35,21 @@ type DialError = Box<dyn std::error::Error + Send + Sync>;
 ///
 /// Certificates are checked against Mozilla's roots, and any in the PEM file that `SSL_CERT_FILE` names.
 #[derive(Debug, Clone, Default)]
-pub struct WebSockets(Arc<Known>);
+pub struct WebSockets {
+    known: Arc<Known>,
+    tcp: Option<OpenTcp>,
+}
+
+type Connecting = BoxFuture<'static, io::Result<TcpStream>>;
+
+#[derive(Clone)]
+struct OpenTcp(Arc<dyn Fn(String, u16) -> Connecting + Send + Sync>);
+
+impl fmt::Debug for OpenTcp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("OpenTcp")
+    }
+}
 
 #[derive(Debug, Default)]
 struct Known {
@@ -62,14 +76,14 @@ impl Connector for WebSockets {
     type Transport = WebSocket;
 
     fn connect(&self, url: &str) -> BoxFuture<'static, io::Result<(WebSocket, RelayInfo)>> {
-        let (known, url) = (self.0.clone(), url.parse::<Uri>());
+        let (sockets, url) = (self.clone(), url.parse::<Uri>());
         Box::pin(async move {
             let url = url.map_err(io::Error::other)?;
-            let inquiry = known.inquiry(&url);
-            let answer = inquiry.answer.get_or_try_init(|| known.inquire(&url));
+            let inquiry = sockets.inquiry(&url);
+            let answer = inquiry.answer.get_or_try_init(|| sockets.inquire(&url));
             let answer = async { Ok(timeout(RELAY_INFO_PATIENCE, answer).await) };
             let (socket, answer) =
-                tokio::try_join!(known.handshake(&url), answer).map_err(io::Error::other)?;
+                tokio::try_join!(sockets.handshake(&url), answer).map_err(io::Error::other)?;
             let Ok(Ok((info, at))) = answer else { return Ok((socket, RelayInfo::default())) };
             let unix_ms = info.unix_ms.map(|then| then + at.elapsed().as_millis() as u64);
             Ok((socket, RelayInfo { unix_ms, ..info.clone() }))
@@ -77,9 +91,17 @@ impl Connector for WebSockets {
     }
 }
 
-impl Known {
+impl WebSockets {
+    /// A clone that opens its TCP connections with `open`, which is given the host and the port.
+    pub fn with_tcp(
+        &self,
+        open: impl Fn(String, u16) -> Connecting + Send + Sync + 'static,
+    ) -> Self {
+        Self { known: self.known.clone(), tcp: Some(OpenTcp(Arc::new(open))) }
+    }
+
     fn inquiry(&self, url: &Uri) -> Arc<Inquiry> {
-        let mut inquiries = lock(&self.inquiries);
+        let mut inquiries = lock(&self.known.inquiries);
         inquiries.retain(|_, inquiry| inquiry.is_fresh());
         let begin = || {
             Arc::new(Inquiry {
@@ -161,12 +183,15 @@ impl Known {
         let secure = url.scheme_str() == Some("wss");
         let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
         let port = url.port_u16().unwrap_or(if secure { 443 } else { 80 });
-        let tcp = TcpStream::connect((host, port)).await?;
+        let tcp = match &self.tcp {
+            Some(OpenTcp(open)) => open(host.to_owned(), port).await?,
+            None => TcpStream::connect((host, port)).await?,
+        };
         tcp.set_nodelay(true)?;
         if !secure {
             return Ok(Box::new(tcp));
         }
-        let tls = TlsConnector::from(self.tls.get_or_init(tls_config).clone());
+        let tls = TlsConnector::from(self.known.tls.get_or_init(tls_config).clone());
         Ok(Box::new(tls.connect(ServerName::try_from(host.to_owned())?, tcp).await?))
     }
 }

@@ -1,13 +1,15 @@
 //! One client's connection through a liar.
 
 mod answer;
+mod records;
 mod volunteer;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_client::Frame;
+use folkmoot_feeds::{Address, Key, NostrId};
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{NostrId, Tag};
 
 use super::frames::{self, Request};
 use super::lie::mix;
@@ -15,23 +17,42 @@ use super::{Liar, Lie, Trick};
 
 const SECOND: Duration = Duration::from_secs(1);
 
+/// Held records that are due together share a message, until it has this size.
+const MESSAGE_BYTES: usize = 16 * 1024;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum To {
     Client,
     Relay,
 }
 
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Sort {
+    #[default]
+    Nip01,
+    Feed,
+    List,
+    Fetch,
+}
+
+/// A NIP-01 subscription, a feed, or an unanswered request.
 #[derive(Debug, Default)]
 struct Subscription {
-    /// Its stored events have all come.
+    sort: Sort,
+    /// Its stored events have all come. A feed that resumes is live once it has first reached an offset.
     live: bool,
     wants_ids: bool,
-    addresses: Vec<Tag>,
+    /// Sorted.
+    addresses: Vec<Address>,
+    /// The write key that a feed leaves out of its envelopes.
+    write_key: Option<Key>,
     /// What the client really asked, while the relay has been asked for less.
     narrowed: Option<Request>,
-    /// The relay's next `EOSE` must not reach the client.
+    /// The relay's next `EOSE` or `END` must not reach the client.
     hide_end: bool,
-    /// When the last of its stored events goes out.
+    /// None of its events goes out before this.
+    starts_at: Duration,
+    /// When the last of its events goes out, apart from those that are delayed on purpose.
     ends_at: Duration,
 }
 
@@ -45,8 +66,10 @@ pub struct Session {
     reads_answers: bool,
     subscriptions: BTreeMap<u64, Subscription>,
     /// By release time, then in order of arrival.
-    held: BTreeMap<(Duration, u64), (To, String)>,
+    held: BTreeMap<(Duration, u64), (To, Frame)>,
     held_count: u64,
+    /// How many choices have been made that no event's id decides.
+    draws: u64,
     dripping_until: Duration,
     next_tick: Option<Duration>,
 }
@@ -56,16 +79,14 @@ impl Session {
     pub fn new(liar: &Liar, now: Duration, member: Option<MemberKey>, salt: u64) -> Self {
         let lies: Vec<_> =
             (0..liar.lies.len()).filter(|&i| liar.lies[i].concerns(member)).collect();
-        let ticks = lies.iter().any(|&i| {
-            use Trick::*;
-            matches!(liar.lies[i].trick, Replay { .. } | Withhold { .. } | OldView { .. })
-        });
+        let ticks = lies.iter().any(|&i| liar.lies[i].ticks());
         Self {
             reads_answers: lies.iter().any(|&i| liar.lies[i].touches_answers()),
             next_tick: ticks.then(|| now + Duration::from_millis(mix(salt) % 1000)),
             subscriptions: BTreeMap::new(),
             held: BTreeMap::new(),
             held_count: 0,
+            draws: 0,
             dripping_until: Duration::ZERO,
             member,
             salt,
@@ -92,7 +113,7 @@ impl Session {
     }
 
     /// Says whether the frame passes.
-    pub fn handle_client_frame(&mut self, liar: &mut Liar, now: Duration, frame: &str) -> bool {
+    pub fn handle_client_text(&mut self, liar: &mut Liar, now: Duration, frame: &str) -> bool {
         if let Some(json) = frames::published(frame) {
             return frames::event_id(json).is_none_or(|id| self.publish(liar, now, id, json));
         }
@@ -106,7 +127,7 @@ impl Session {
     }
 
     fn publish(&mut self, liar: &mut Liar, now: Duration, id: NostrId, json: &str) -> bool {
-        if liar.replays() {
+        if liar.keeps_events() {
             liar.remember(json);
         }
         let mut acknowledge = false;
@@ -127,6 +148,12 @@ impl Session {
                     }
                     theirs && lie.toward.is_none()
                 }
+                // What another liar passes on comes from no member, and is not passed on again.
+                Trick::PassOn if self.member.is_some() && lie.concerns(self.member) => {
+                    liar.passed_on.push(format!("[\"EVENT\",{json}]").into());
+                    liar.fired[index] += 1;
+                    false
+                }
                 _ => false,
             };
             liar.fired[index] += u64::from(drop);
@@ -134,31 +161,21 @@ impl Session {
         }
         if acknowledge || !keep {
             let frame = frames::accepted(id);
-            if self.handle_relay_frame(liar, now, &frame) {
-                self.hold(now, To::Client, frame);
+            if self.handle_relay_text(liar, now, &frame) {
+                self.hold(now, To::Client, Frame::Text(frame.into()));
             }
         }
         keep
     }
 
     fn subscribe(&mut self, liar: &mut Liar, now: Duration, request: Request) -> bool {
-        let mut subscription = Subscription {
-            wants_ids: request.wants_ids(),
-            addresses: request.addresses(),
-            ..Subscription::default()
-        };
+        let mut subscription =
+            Subscription { addresses: request.addresses(), ..Subscription::default() };
         let mut narrower = None;
         for (index, lie) in active(&self.lies, &liar.lies, now) {
-            match lie.trick {
-                Trick::OldView { newest } => {
-                    narrower = Some(narrower.unwrap_or(request.clone()).capped("until", newest));
-                    liar.fired[index] += 1;
-                }
-                Trick::Withhold { share, .. } => {
-                    subscription.hide_end |=
-                        request.short_ids().into_iter().any(|id| lie.picks(id, share));
-                }
-                _ => {}
+            if let Trick::OldView { newest } = lie.trick {
+                narrower = Some(narrower.unwrap_or(request.clone()).capped("until", newest));
+                liar.fired[index] += 1;
             }
         }
         let name = request.subscription;
@@ -167,18 +184,29 @@ impl Session {
         narrower.map(|narrower| self.hold(now, To::Relay, narrower.frame())).is_none()
     }
 
-    fn hold(&mut self, release: Duration, to: To, frame: String) {
+    fn hold(&mut self, release: Duration, to: To, frame: Frame) {
         self.held_count += 1;
         self.held.insert((release, self.held_count), (to, frame));
     }
 
-    pub fn poll_frame(&mut self, liar: &mut Liar, now: Duration) -> Option<(To, String)> {
+    pub fn poll_frame(&mut self, liar: &mut Liar, now: Duration) -> Option<(To, Frame)> {
         if self.next_tick.is_some_and(|tick| tick <= now) {
             self.next_tick = Some(now + SECOND);
             self.volunteer(liar, now);
             self.thaw(liar, now);
         }
-        self.held.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+        let (to, mut frame) =
+            self.held.first_entry().filter(|first| first.key().0 <= now)?.remove();
+        while let Frame::Binary(message) = &mut frame
+            && message.len() < MESSAGE_BYTES
+            && let Some(next) = self.held.first_entry().filter(|next| next.key().0 <= now)
+            && let (next_to, Frame::Binary(record)) = next.get()
+            && *next_to == to
+        {
+            message.extend_from_slice(record);
+            next.remove();
+        }
+        Some((to, frame))
     }
 
     /// When [`Self::poll_frame`] will next have something.

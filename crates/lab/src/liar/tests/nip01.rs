@@ -1,115 +1,28 @@
-//! Each lie does what it says, only while it lasts and only to whom it is aimed at.
-
-use std::collections::HashSet;
+//! The lies as they are told in NIP-01's frames.
 
 use folkmoot_protocol::control::{Action, Draft};
-use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{CommunityId, EventId};
-use folkmoot_protocol::wire::{Envelope, Filter, FromRelay, KIND, Place, Tag, req_frame};
+use folkmoot_protocol::wire::{Filter, req_frame};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
-const START: u64 = 1_800_000_000;
-const CHANNEL: Tag = Tag([7; 16]);
 const END_OF_STORED: &str = r#"["EOSE","1"]"#;
 
-fn at(seconds: u64) -> Duration {
-    Duration::from_secs(START + seconds)
-}
-
-fn key(n: u8) -> SecretKey {
-    SecretKey::from_seed(&Secret([n; 32]))
-}
-
-fn control() -> ControlKey {
-    ControlKey(Secret([9; 32]))
-}
-
-fn events(address: Tag, count: u32) -> Vec<Envelope> {
-    let signer = key(0);
-    (0..count).map(|n| Envelope::new(&signer, KIND, START, &[address], &n.to_le_bytes())).collect()
-}
-
-fn ids(events: &[Envelope]) -> Vec<ShortId> {
-    events.iter().map(|event| event.id.short()).collect()
-}
-
-/// Member 1's connection to a relay that lies from second 0 to second 60.
-struct Bench {
-    liar: Liar,
-    session: Session,
-    now: Duration,
-    to_client: Vec<String>,
-    to_relay: Vec<String>,
-}
-
 impl Bench {
-    fn new(trick: Trick) -> Self {
-        Self::of(vec![trick], None, 0)
-    }
-
-    fn of(tricks: Vec<Trick>, toward: Option<u8>, salt: u64) -> Self {
-        let toward = toward.map(|n| HashSet::from([key(n).public()]));
-        let lie = |trick| Lie { trick, during: at(0)..at(60), toward: toward.clone(), salt: 5 };
-        let liar = Liar::new(tricks.into_iter().map(lie).collect(), control());
-        let session = Session::new(&liar, at(0), Some(key(1).public()), salt);
-        Self { liar, session, now: at(0), to_client: Vec::new(), to_relay: Vec::new() }
-    }
-
-    fn wait_until(&mut self, until: Duration) {
-        while let Some(due) = self.session.poll_timeout().filter(|&due| due <= until) {
-            self.now = self.now.max(due);
-            while let Some((to, frame)) = self.session.poll_frame(&mut self.liar, self.now) {
-                if to == To::Client { &mut self.to_client } else { &mut self.to_relay }.push(frame);
-            }
-        }
-        self.now = until;
-    }
-
-    fn client_says(&mut self, frame: &str) {
-        let passes = self.session.handle_client_frame(&mut self.liar, self.now, frame);
-        self.wait_until(self.now);
-        self.to_relay.extend(passes.then(|| frame.to_owned()));
-    }
-
-    fn relay_says(&mut self, frame: &str) {
-        let passes = self.session.handle_relay_frame(&mut self.liar, self.now, frame);
-        self.wait_until(self.now);
-        self.to_client.extend(passes.then(|| frame.to_owned()));
-    }
-
     fn ask(&mut self, filter: Filter) {
         self.client_says(&req_frame(1, [&filter]));
     }
 
-    fn listen(&mut self, addresses: Vec<Tag>, have: Option<u64>) {
-        self.ask(Filter { addresses, have, ..Filter::default() });
+    fn listen(&mut self, addresses: Vec<Tag>) {
+        self.ask(Filter { addresses, ..Filter::default() });
         self.relay_says(END_OF_STORED);
         self.to_client.clear();
     }
 
-    /// Announces the events, and sends them too.
     fn offer(&mut self, events: &[Envelope]) {
-        self.relay_says(&frames::have(1, &ids(events), START));
         events.iter().for_each(|event| self.relay_says(&frames::event(1, event.json())));
-    }
-
-    fn served(&self) -> Vec<ShortId> {
-        let whole = |frame| match FromRelay::parse(frame)? {
-            FromRelay::Event { json, .. } => Received::parse(json).ok()?.authenticate().ok(),
-            _ => None,
-        };
-        self.to_client.iter().filter_map(|frame| Some(whole(frame)?.id.short())).collect()
-    }
-
-    fn announced(&self) -> Vec<ShortId> {
-        let listed = |frame| match FromRelay::parse(frame) {
-            Some(FromRelay::Have { ids, .. }) => ids,
-            _ => Vec::new(),
-        };
-        self.to_client.iter().flat_map(|frame| listed(frame)).collect()
     }
 }
 
@@ -118,7 +31,7 @@ fn discarding_acknowledges_everything_and_stores_only_the_rest() {
     let mut bench = Bench::new(Trick::Discard { share: 0.3 });
     let events = events(CHANNEL, 500);
     events.iter().for_each(|event| bench.client_says(&event.frame));
-    assert_eq!(bench.to_client, Vec::from_iter(events.iter().map(|e| frames::accepted(e.id))));
+    assert_eq!(texts(&bench.to_client), Vec::from_iter(events.iter().map(accepted)));
     assert!((320..380).contains(&bench.to_relay.len()), "{}", bench.to_relay.len());
     assert_eq!(bench.liar.fired(), [500 - bench.to_relay.len() as u64]);
     assert!(!bench.session.reads_answers());
@@ -137,9 +50,9 @@ fn discarding_acknowledges_everything_and_stores_only_the_rest() {
 fn a_lie_toward_a_group_spares_everyone_else() {
     for (toward, seen) in [(1, 0), (2, 20)] {
         let mut bench = Bench::of(vec![Trick::Discard { share: 1.0 }], Some(toward), 0);
-        bench.listen(vec![CHANNEL], None);
+        bench.listen(vec![CHANNEL]);
         bench.offer(&events(CHANNEL, 20));
-        assert_eq!((bench.served().len(), bench.announced().len()), (seen, seen));
+        assert_eq!(bench.served().len(), seen);
         assert_eq!(bench.liar.fired()[0] == 0, seen > 0);
     }
 }
@@ -167,8 +80,8 @@ fn a_censor_follows_an_author_into_other_envelopes() {
     let (theirs, other) = (passed_on(2), passed_on(3));
     bench.client_says(&theirs.frame);
     bench.client_says(&other.frame);
-    assert_eq!(bench.to_client, [frames::accepted(theirs.id)]);
-    assert_eq!(bench.to_relay, [&*other.frame]);
+    assert_eq!(texts(&bench.to_client), [accepted(&theirs)]);
+    assert_eq!(texts(&bench.to_relay), [&*other.frame]);
 }
 
 #[test]
@@ -178,18 +91,18 @@ fn a_censor_toward_a_group_stores_the_event_and_tells_its_other_processes() {
         (Bench::of(censor(), Some(2), 0), Bench::of(censor(), Some(1), 0));
     let events = events(CHANNEL, 2);
     writer.client_says(&events[0].frame);
-    assert_eq!(writer.to_relay, [&*events[0].frame]);
+    assert_eq!(texts(&writer.to_relay), [&*events[0].frame]);
     reader.liar.add_marks(writer.liar.take_marks());
     reader.offer(&events);
+    reader.announce(FEED, &events);
     assert_eq!((reader.served(), reader.announced()), (ids(&events[1..]), ids(&events[1..])));
 }
 
 #[test]
-fn delaying_announces_on_time_and_serves_late() {
+fn delaying_serves_late() {
     let mut bench = Bench::new(Trick::Delay { share: 0.5, max: Duration::from_secs(20) });
     let events = events(CHANNEL, 200);
     bench.offer(&events);
-    assert_eq!(bench.announced(), ids(&events));
     assert!((80..120).contains(&bench.served().len()));
     bench.wait_until(at(10));
     assert!((130..170).contains(&bench.served().len()));
@@ -206,7 +119,7 @@ fn reordering_differs_between_connections_and_loses_nothing() {
         bench.offer(&events);
         bench.relay_says(END_OF_STORED);
         bench.wait_until(at(2));
-        assert_eq!(bench.to_client.last().unwrap(), END_OF_STORED);
+        assert_eq!(texts(&bench.to_client).last(), Some(&END_OF_STORED));
         assert_eq!(HashSet::<_>::from_iter(bench.served()), HashSet::from_iter(ids(&events)));
         bench.served()
     });
@@ -217,52 +130,51 @@ fn reordering_differs_between_connections_and_loses_nothing() {
 fn replays_favour_control_events_and_go_where_they_match() {
     let address = control().address(Place::Control);
     let (old_control, old_chat) = (events(address, 10), events(CHANNEL, 90));
-    let replayed = |addresses, have| {
+    let replayed = |addresses| {
         let mut bench = Bench::new(Trick::Replay { per_s: 50.0 });
         old_control.iter().chain(&old_chat).for_each(|event| bench.liar.remember(event.json()));
-        bench.listen(addresses, have);
+        bench.listen(addresses);
         bench.wait_until(at(10));
-        (bench.served(), bench.announced())
+        bench.served()
     };
-    let (served, announced) = replayed(vec![address, CHANNEL], None);
-    assert_eq!((served.len(), announced.len()), (500, 0));
+    let served = replayed(vec![address, CHANNEL]);
+    assert_eq!(served.len(), 500);
     let of_control = served.iter().filter(|id| ids(&old_control).contains(id)).count();
     assert!((370..430).contains(&of_control), "{of_control}");
 
-    let (served, announced) = replayed(vec![CHANNEL], Some(100));
-    assert_eq!((served.len(), announced.len()), (0, 500 - of_control));
+    assert_eq!(replayed(vec![CHANNEL]).len(), 500 - of_control);
 }
 
 #[test]
 fn an_old_view_narrows_requests_drops_live_events_and_thaws() {
     let mut bench = Bench::new(Trick::OldView { newest: START - 100 });
     let asked = |bench: &mut Bench| {
-        serde_json::from_str::<serde_json::Value>(&bench.to_relay.pop().unwrap()).unwrap()[2].take()
+        serde_json::from_str::<serde_json::Value>(texts(&bench.to_relay).pop().unwrap()).unwrap()[2]
+            .take()
     };
     bench.ask(Filter { until: Some(START - 500), ..Filter::default() });
     assert_eq!(asked(&mut bench)["until"], START - 500);
-    bench.listen(vec![CHANNEL], None);
+    bench.listen(vec![CHANNEL]);
     assert_eq!(asked(&mut bench)["until"], START - 100);
     bench.offer(&events(CHANNEL, 5));
-    assert_eq!(bench.to_client, [""; 0]);
+    assert_eq!(bench.to_client, []);
 
     bench.wait_until(at(61));
     let reopened = asked(&mut bench);
     assert!(reopened["until"].is_null() && reopened["limit"] == 0);
     bench.relay_says(END_OF_STORED);
     bench.offer(&events(CHANNEL, 5));
-    assert_eq!(bench.to_client.len(), 6, "five events and their ids, but no second EOSE");
+    assert_eq!(bench.to_client.len(), 5, "five events, but no second EOSE");
 }
 
 #[test]
-fn truncation_omits_the_same_stored_events_as_ids_and_in_full() {
+fn truncation_omits_stored_events_and_no_live_ones() {
     let mut bench = Bench::new(Trick::Truncate { share: 0.2 });
     let events = events(CHANNEL, 300);
     bench.ask(Filter::default());
     bench.offer(&events);
-    assert_eq!(bench.served(), bench.announced());
     assert!((220..260).contains(&bench.served().len()));
-    bench.listen(vec![CHANNEL], None);
+    bench.listen(vec![CHANNEL]);
     bench.offer(&events);
     assert_eq!(bench.served(), ids(&events));
 }
@@ -273,11 +185,11 @@ fn a_damaged_copy_comes_first_under_the_true_id() {
     let events = events(CHANNEL, 20);
     bench.offer(&events);
     assert_eq!(bench.served(), ids(&events));
-    for (pair, event) in bench.to_client[1..].chunks(2).zip(&events) {
-        assert_eq!(frames::event_id(&pair[0]), Some(event.id));
+    for (pair, event) in texts(&bench.to_client).chunks(2).zip(&events) {
+        assert_eq!(frames::event_id(pair[0]), Some(event.id.into()));
         assert_eq!(pair[1], frames::event(1, event.json()));
     }
-    assert_eq!(bench.to_client.len(), 41);
+    assert_eq!(bench.to_client.len(), 40);
 }
 
 #[test]
@@ -285,7 +197,7 @@ fn lies_combine_so_that_a_discarded_event_is_acknowledged_three_times() {
     let mut bench = Bench::of(vec![Trick::Discard { share: 1.0 }, Trick::RepeatAcks], None, 0);
     let event = &events(CHANNEL, 1)[0];
     bench.client_says(&event.frame);
-    assert_eq!(bench.to_client, vec![frames::accepted(event.id); 3]);
+    assert_eq!(texts(&bench.to_client), vec![accepted(event); 3]);
     assert_eq!((bench.to_relay.len(), bench.liar.fired()), (0, &[1, 1][..]));
 }
 
@@ -296,7 +208,7 @@ fn dripping_keeps_to_its_rate_and_order_until_it_ends() {
     events.iter().for_each(|event| bench.relay_says(&frames::event(1, event.json())));
     assert!(bench.session.is_backed_up(bench.now));
     bench.wait_until(at(10));
-    assert!((9500..=10_000).contains(&bench.to_client.concat().len()));
+    assert!((9500..=10_000).contains(&texts(&bench.to_client).concat().len()));
     bench.wait_until(at(60));
     assert_eq!(bench.served(), ids(&events));
 }
@@ -315,23 +227,17 @@ fn a_colluder_serves_its_insider_first() {
     for (insider, at_once) in [(1, 5), (2, 0)] {
         let mut bench = Bench::new(Trick::Collude { with: [key(insider).public()].into() });
         bench.offer(&events(CHANNEL, 5));
-        assert_eq!((bench.served().len(), bench.announced().len()), (at_once, at_once));
+        assert_eq!(bench.served().len(), at_once);
         bench.wait_until(at(1));
         assert_eq!(bench.served().len(), 5);
     }
 }
 
 #[test]
-fn withholding_announces_and_invents_ids_but_never_answers_a_fetch() {
+fn withholding_serves_nothing() {
     let mut bench = Bench::new(Trick::Withhold { share: 1.0, invented_per_s: 20.0 });
-    let events = events(CHANNEL, 5);
-    bench.ask(Filter { short_ids: ids(&events), ..Filter::default() });
-    events.iter().for_each(|event| bench.relay_says(&frames::event(1, event.json())));
-    bench.relay_says(END_OF_STORED);
-    assert_eq!(bench.to_client, [""; 0]);
-
-    bench.listen(vec![CHANNEL], Some(100));
-    bench.offer(&events);
+    bench.listen(vec![CHANNEL]);
+    bench.offer(&events(CHANNEL, 5));
     bench.wait_until(at(3));
-    assert_eq!((bench.served().len(), HashSet::<_>::from_iter(bench.announced()).len()), (0, 65));
+    assert_eq!(bench.to_client, []);
 }
