@@ -4,6 +4,7 @@ use std::hint::black_box;
 use std::time::Duration;
 
 use folkmoot_client::{Client, Command, Event, Saved};
+use folkmoot_feeds::Reply;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_enum;
 use folkmoot_protocol::control::{Action, Draft};
@@ -13,6 +14,7 @@ use folkmoot_protocol::pack::pack;
 use folkmoot_protocol::request::{Door, Request};
 use folkmoot_protocol::wire::{Parcel, Place};
 
+use crate::feeds::message;
 use crate::session::{SAMPLE, SETTLING, START_S, Session, setup};
 use crate::{Target, rng};
 
@@ -34,6 +36,7 @@ enum Step {
     Wait {
         tenths: u8,
     },
+    Records(Vec<u8>),
 }
 
 codec_enum!(Step {
@@ -44,6 +47,7 @@ codec_enum!(Step {
     4 => Request(request),
     5 => History,
     6 => Wait { tenths },
+    7 => Records(message),
 });
 
 const MOST_STEPS: usize = 12;
@@ -74,7 +78,11 @@ pub const CLIENT: Target = Target {
         let steps = (controls.chain(frames).chain(parcels.map(Step::Parcel)))
             .chain(SAMPLE.sealings().into_iter().map(Step::Message))
             .chain(SAMPLE.requests().into_iter().map(Step::Request))
-            .chain([Step::History, Step::Wait { tenths: 10 }]);
+            .chain([
+                Step::Records(message([Reply::Skipped { feed: 1, offset: 9 }])),
+                Step::History,
+                Step::Wait { tenths: 10 },
+            ]);
         steps
             .map(|step| vec![Step::Message(SAMPLE.sealings().remove(0)), step].to_bytes())
             .collect()
@@ -117,6 +125,7 @@ fn take(session: &mut Session, step: Step) -> Option<()> {
     let (log, community) = (view.authority(), SAMPLE.invite.address.community);
     match step {
         Step::Frame(frame) => session.inject(&frame),
+        Step::Records(message) => session.inject_records(&message),
         Step::Parcel(parcel) => {
             let places = [Place::Control, Place::Desk, Place::Inbox(view.me())];
             session.publish(&publisher.parcel(&parcel, &places, rng));

@@ -114,7 +114,7 @@ fn requests() -> Vec<Request> {
     ]
 }
 
-fn message<T: Serialize>(records: impl IntoIterator<Item = T>) -> Vec<u8> {
+pub fn message<T: Serialize>(records: impl IntoIterator<Item = T>) -> Vec<u8> {
     let mut message = Vec::new();
     records.into_iter().for_each(|record| encode(&record, &mut message));
     message

@@ -7,6 +7,7 @@ mod client;
 mod control;
 mod feeds;
 mod keys;
+mod pool;
 mod relay;
 mod session;
 mod text;
@@ -33,6 +34,8 @@ pub struct Target {
 pub const TARGETS: &[Target] = &[
     client::CLIENT,
     client::RECORDS,
+    pool::BINARY,
+    pool::TEXT,
     relay::MESSAGES,
     relay::NEGENTROPY,
     relay::SOCKET,

@@ -61,8 +61,8 @@ pub const MESSAGES: Target = Target {
         let publish = |kind, tags| format!(r#"["EVENT",{}]"#, event(kind, 50, tags));
         let filters = [
             json!({ "#z": ["a", "1"], "kinds": [1, 4747], "since": 1, "until": 99, "limit": 3 }),
-            json!({ "authors": [author], "have": 0, "linger": 1 }),
-            json!({ "ids": [id], "short_ids": "AAAAAAAAAAAAAAAA" }),
+            json!({ "authors": [author] }),
+            json!({ "ids": [id] }),
         ];
         let events = [
             publish(4747, json!([["z", "a"]])),

@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use folkmoot_client::{
-    Client, Command, Connection, Event, InviteTerms, Now, Outcome, Output, Saved, Setting, Setup,
-    StaffCommand, Write,
+    Client, Command, Connection, Event, Frame, InviteTerms, Now, Outcome, Output, Saved, Setting,
+    Setup, StaffCommand, Write,
 };
+use folkmoot_feeds::decode;
 use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, Scope};
@@ -18,6 +19,7 @@ use folkmoot_protocol::request::{Ask, Door, Endorsement, Request};
 use folkmoot_protocol::wire::Envelope;
 use moot_lab::simulate::{Relay, RelayPlot};
 
+use crate::feeds::message;
 use crate::rng;
 
 pub const START_S: u64 = 1_800_000_000;
@@ -25,7 +27,7 @@ pub const SETTLING: Duration = Duration::from_secs(3);
 const CLIENT_LINK: usize = 0;
 const ATTACKER_LINK: usize = 1;
 /// A client that asks to be woken more often than this at one instant would keep a core busy.
-const MOST_WAKEUPS_AT_ONCE: usize = 100;
+pub const MOST_WAKEUPS_AT_ONCE: usize = 100;
 
 pub static SAMPLE: LazyLock<Sample> = LazyLock::new(Sample::make);
 
@@ -52,7 +54,7 @@ pub struct Session {
 
 impl Session {
     pub fn new(client: Client, now: Now) -> Self {
-        let relay = Relay::new(&RelayPlot { announces: true, page: 500, tricks: Vec::new() });
+        let relay = Relay::new(&RelayPlot { feeds: true, page: 500, tricks: Vec::new() });
         Self { client, events: Vec::new(), now, records: BTreeMap::new(), relay, connection: None }
     }
 
@@ -60,8 +62,8 @@ impl Session {
     pub fn wait(&mut self, time: Duration) {
         let (until, mut wakeups) = (self.now.elapsed + time, 0);
         self.carry_out();
-        while self.client.poll_timeout() <= until {
-            let due = self.client.poll_timeout().max(self.now.elapsed);
+        while self.next_due() <= until {
+            let due = self.next_due().max(self.now.elapsed);
             wakeups = if due == self.now.elapsed { wakeups + 1 } else { 0 };
             assert!(wakeups < MOST_WAKEUPS_AT_ONCE, "the client spins");
             self.now = clock(due);
@@ -71,10 +73,26 @@ impl Session {
         self.now = clock(until);
     }
 
+    fn next_due(&self) -> Duration {
+        let records =
+            self.relay.due(CLIENT_LINK).map(|due| due.saturating_sub(Duration::from_secs(START_S)));
+        self.client.poll_timeout().min(records.unwrap_or(Duration::MAX))
+    }
+
+    fn unix(&self) -> Duration {
+        Duration::from_secs(START_S) + self.now.elapsed
+    }
+
+    pub fn inject_records(&mut self, message: &[u8]) {
+        if let Some(connection) = self.connection {
+            self.client.handle_binary(self.now, connection, message);
+        }
+    }
+
     /// Gives the client a frame that the relay did not send.
     pub fn inject(&mut self, frame: &str) {
         if let Some(connection) = self.connection {
-            self.client.handle_frame(self.now, connection, frame);
+            self.client.handle_text(self.now, connection, frame);
         }
     }
 
@@ -83,7 +101,7 @@ impl Session {
     }
 
     fn send(&mut self, link: usize, frame: &str) {
-        let replies = self.relay.handle(self.now.unix_ms / 1000, link, frame);
+        let replies = self.relay.handle_text(self.unix(), link, frame);
         for reply in replies.expect("the client sends only well-formed frames") {
             if reply.link == CLIENT_LINK {
                 self.inject(&reply.frame);
@@ -91,7 +109,14 @@ impl Session {
         }
     }
 
+    fn serve_feeds(&mut self) {
+        while let Some(replies) = self.relay.poll(self.unix(), CLIENT_LINK) {
+            self.inject_records(&message(replies));
+        }
+    }
+
     fn carry_out(&mut self) {
+        self.serve_feeds();
         while let Some(output) = self.client.poll_output() {
             match output {
                 Output::Connect { connection, .. } => {
@@ -100,7 +125,14 @@ impl Session {
                     let info = self.relay.info(self.now.unix_ms / 1000);
                     self.client.handle_connected(self.now, connection, info);
                 }
-                Output::Send { frame, .. } => self.send(CLIENT_LINK, &frame),
+                Output::Send { frame: Frame::Text(text), .. } => self.send(CLIENT_LINK, &text),
+                Output::Send { frame: Frame::Binary(message), .. } => {
+                    for request in decode(&message) {
+                        let request = request.expect("the client sends only well-formed records");
+                        self.relay.handle_request(self.unix(), CLIENT_LINK, request).unwrap();
+                    }
+                    self.serve_feeds();
+                }
                 Output::Store(Write::Put { key, value }) => _ = self.records.insert(key, value),
                 Output::Store(Write::Delete { key }) => _ = self.records.remove(&key),
                 Output::Event(event) => self.events.push(event),

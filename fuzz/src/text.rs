@@ -79,7 +79,7 @@ pub const RELAY_FRAMES: Target = Target {
         (quick.is_some() || info != RelayInfo::default()).then_some(())
     },
     seeds: || {
-        let info = r#"{"supported_extensions":["have"],"limitation":{"max_limit":500,"max_have_limit":9}}"#;
+        let info = r#"{"supported_extensions":["feeds"],"limitation":{"max_limit":500}}"#;
         relay_frames().into_iter().chain([info.into()]).map(String::into_bytes).collect()
     },
 };
@@ -90,7 +90,6 @@ pub fn relay_frames() -> Vec<String> {
     vec![
         format!(r#"["EVENT","1",{}]"#, envelope.json()),
         format!(r#"["OK","{}",false,"rate-limited: slow down"]"#, envelope.id),
-        r#"["HAVE","3","AAAAAAAAAAAAAAAA",1800000000]"#.into(),
         r#"["CLOSED","3","error: no"]"#.into(),
         r#"["EOSE","2"]"#.into(),
     ]

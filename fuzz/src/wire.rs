@@ -18,7 +18,6 @@ pub const ENVELOPES: Target = Target {
         let json = str::from_utf8(input).ok()?;
         parse_both_ways(json);
         let event = parse_both_ways(&signed(json)?)?;
-        assert_eq!(Received::claimed_date(event.json()), Some(event.created_at));
         let passed_on = event.authenticate().ok()?;
         assert_eq!(Received::parse(passed_on.json()), Ok(event));
         Some(())
@@ -29,9 +28,8 @@ pub const ENVELOPES: Target = Target {
     },
 };
 
-/// The short cut for compact events must agree with the full parser, which a leading space selects.
+/// White space must not change what an event means.
 fn parse_both_ways(json: &str) -> Option<Received> {
-    std::hint::black_box(Received::claimed_id(json));
     let meaning = |event: &Received| {
         (event.id, event.pubkey, event.created_at, event.addresses.clone(), event.content.clone())
     };
