@@ -76,6 +76,11 @@ fn what_was_dropped_during_a_ban_that_turns_out_void_is_reported_missing() {
 
 #[test]
 fn a_message_before_its_key_survives_a_flood_under_thousands_of_keys_or_is_reported_missing() {
+    [0, 1].into_iter().for_each(flood_before_the_key);
+}
+
+/// Yul's questions go unanswered for `silent_s` after the flood.
+fn flood_before_the_key(silent_s: u64) {
     let mut moot = Moot::new();
     moot.members[YUL].running = false;
     let (_, _, address) = moot.seal(XAN, "", 0);
@@ -99,6 +104,7 @@ fn a_message_before_its_key_survives_a_flood_under_thousands_of_keys_or_is_repor
         junk[..12].copy_from_slice(&crypto::random::<12>(&mut moot.rng));
         moot.publish(XAN, |publisher, _| publisher.message(&content, &junk, &address));
     }
+    moot.wait(silent_s);
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     moot.command(YUL, Command::Typing);
     moot.wait(60);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field};
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field, Unverified};
 use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::pack::pack;
@@ -12,6 +12,9 @@ use folkmoot_protocol::request::{Ask, Endorsement};
 use folkmoot_protocol::wire::{Parcel, Place};
 
 use crate::moot::*;
+
+/// Clients read the first only from staff, but the second from anyone, whatever it holds.
+const OPEN_TO_ALL: &[Place<'_>] = &[Place::Control, Place::Rotations];
 
 fn rotation() -> Action {
     Action::Rotate { scope: Scope::Community, keys: Box::default() }
@@ -23,9 +26,10 @@ fn flood(moot: &mut Moot, count: u64, action: &Action) {
     let sign = |at| Arc::new(Draft { at, ..draft.clone() }.sign(&key).unwrap());
     for piece in pack(&(0..count).map(sign).collect::<Vec<Arc<ControlEvent>>>()) {
         let parcel = Parcel::Pack(piece.bytes.into());
-        moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, &[Place::Control], rng));
+        moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, OPEN_TO_ALL, rng));
     }
     moot.wait(1);
+    assert!(moot.fold(YUL).holds(sign(0).id()), "the flood did not arrive");
 }
 
 #[test]
@@ -45,8 +49,12 @@ fn void_rotations_do_not_put_off_a_lockout() {
 #[test]
 fn an_event_dated_at_the_end_of_time_does_not_crash_stewards() {
     let mut moot = Moot::new();
-    moot.forge(XAN, Draft { at: u64::MAX, ..moot.draft(XAN, Action::Resign) });
+    let draft = Draft { at: u64::MAX, ..moot.draft(XAN, Action::Resign) };
+    let event = draft.sign(&moot.secret_key(XAN)).unwrap();
+    let parcel = Parcel::Control(Box::new(Unverified::clone(&event)));
+    moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, OPEN_TO_ALL, rng));
     moot.wait(40);
+    assert!(moot.fold(OWNER).holds(event.id()));
 }
 
 #[test]
@@ -103,9 +111,11 @@ fn packs_that_follow_nothing_take_little_memory() {
     let parcel = Parcel::Pack(pack(&vec![event; 500]).remove(0).bytes.into());
     let held = allocation_counter::measure(|| {
         for _ in 0..200 {
-            moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, &[Place::Control], rng));
+            moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, OPEN_TO_ALL, rng));
             moot.relays.iter_mut().flatten().for_each(|relay| relay.wipe());
         }
+        // They all arrive together, before the budget for junk can pause the stream.
+        moot.tick();
     });
     assert!(held.bytes_current < 40 << 20, "{} MB", held.bytes_current >> 20);
 }
