@@ -18,7 +18,6 @@ pub const ENVELOPES: Target = Target {
         let json = str::from_utf8(input).ok()?;
         parse_both_ways(json);
         let event = parse_both_ways(&signed(json)?)?;
-        assert_eq!(Received::claimed_date(event.json()), Some(event.created_at));
         let passed_on = event.authenticate().ok()?;
         assert_eq!(Received::parse(passed_on.json()), Ok(event));
         Some(())
@@ -29,9 +28,8 @@ pub const ENVELOPES: Target = Target {
     },
 };
 
-/// The short cut for compact events must agree with the full parser, which a leading space selects.
+/// White space must not change what an event means.
 fn parse_both_ways(json: &str) -> Option<Received> {
-    std::hint::black_box(Received::claimed_id(json));
     let meaning = |event: &Received| {
         (event.id, event.pubkey, event.created_at, event.addresses.clone(), event.content.clone())
     };
@@ -59,9 +57,10 @@ pub const PARCELS: Target = Target {
 fn parcels() -> Vec<Parcel> {
     let events = SAMPLE.saved.log.events();
     let controls = events.map(|event| Parcel::Control(Box::new(Unverified::clone(event))));
-    let opaque = [Parcel::Pack, Parcel::Piece, Parcel::Delivery, Parcel::Request];
+    let opaque = [Parcel::Pack, Parcel::Piece, Parcel::Request];
+    let delivery = Parcel::Delivery(vec![(SAMPLE.invite.address.owner, [1; 8].into())]);
     let presence = Parcel::Presence { device: [1; 8], claim_ms: 2_000 };
-    controls.chain(opaque.map(|parcel| parcel([1; 8].into()))).chain([presence]).collect()
+    controls.chain(opaque.map(|parcel| parcel([1; 8].into()))).chain([delivery, presence]).collect()
 }
 
 pub const MESSAGES: Target = Target {
