@@ -310,6 +310,9 @@ impl Client {
             };
             core.net.listen_to_staff(tiers, &core.io);
             self.staff_version = version;
+            let is_staff = rules::is_staff(&core.authority, core.key());
+            let former = is_staff.then(|| rules::former_staff(&core.authority));
+            core.net.listen_to_former_staff(former.into_iter().flatten());
         }
     }
 
@@ -468,9 +471,9 @@ impl Client {
 /// Whether an envelope from a stream should count against the budget of the relay that sent it.
 fn is_junk(core: &Core, incoming: &Incoming, cargo: Option<&Cargo>) -> bool {
     match incoming.topic {
-        // Anyone can write there.
-        Some(Topic::Rotations | Topic::Keys) => {
-            !rules::is_staff(&core.authority, incoming.event.pubkey)
+        // Anyone can write there. Until we have read the log, we cannot tell who is staff.
+        Some(Topic::Rotations | Topic::Keys | Topic::FormerStaff) => {
+            core.informed && !rules::is_staff(&core.authority, incoming.event.pubkey)
         }
         // Only staff can, so a stream must not pause for what they write. But a relay can forge their envelopes.
         Some(Topic::Control(_)) => {

@@ -41,7 +41,10 @@ pub const NEWEST_ROTATIONS: u32 = 2;
 pub const CHAT_BACKLOG: u32 = 100_000;
 /// Mentions fetched on starting.
 pub const MENTIONS_BACKLOG: u32 = 500;
-/// Junk from one relay among control events or keys. Over eight relays that is 1 KB a second.
+/// Junk from one relay among rotations, and the same among keys, where anyone can write. Over eight relays the two come to
+/// 1 KB a second.
+pub const STRANGERS_JUNK: Allowance = Allowance { bytes_per_second: 64, burst_bytes: 16 << 10 };
+/// Junk from one relay among the control events of one tier, which only that relay can be to blame for.
 pub const CONTROL_JUNK: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 256 << 10 };
 /// The same among chat and requests. Anyone who knows their addresses can write there, and a pause would delay everyone's.
 pub const OPEN_JUNK: Allowance = Allowance { bytes_per_second: 64 << 10, burst_bytes: 8 << 20 };

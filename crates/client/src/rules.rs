@@ -150,3 +150,12 @@ pub fn benches(authority: &Authority) -> Vec<Vec<MemberKey>> {
     }
     benches
 }
+
+/// Those who once had a term and now have none, the most recently appointed first.
+pub fn former_staff(authority: &Authority) -> impl Iterator<Item = MemberKey> {
+    let appointed = authority.events().rev().filter_map(|event| match event.action() {
+        Action::Grant { to, .. } if authority.event_rank(event.id()).is_some() => Some(*to),
+        _ => None,
+    });
+    appointed.filter(|&key| !is_staff(authority, key))
+}

@@ -124,11 +124,12 @@ impl Channel {
         self.pending[priority as usize].is_none()
     }
 
-    pub fn is_asking(&self, query: QueryId) -> bool {
+    /// Whether a page of this query is on its way.
+    pub fn is_listing(&self, query: QueryId) -> bool {
         self.pending
             .iter()
             .flatten()
-            .any(|pending| pending.purpose.source() == Source::Query(query))
+            .any(|pending| matches!(pending.purpose, Purpose::QueryPage(id) if id == query))
     }
 
     /// Sends the request that `make` makes from its number. The priority must be free.

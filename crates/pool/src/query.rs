@@ -1,6 +1,7 @@
 //! Queries: one question about the past, put to several relays. Each relay is paged by date, and each envelope is
 //! downloaded once.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,6 +17,9 @@ use crate::{Event, RelayId, RelaySet};
 
 /// A relay's part fails at this many refusals in a row.
 const MAX_REFUSALS: u32 = 3;
+
+/// It also fails after this many pages that list nothing and promise more.
+const MAX_EMPTY_PAGES: u32 = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId(pub(crate) u64);
@@ -84,6 +88,7 @@ struct Part {
     state: State,
     listing: Listing,
     listed: u32,
+    empty_pages: u32,
     has_matches: bool,
     wants: Wants,
     retry: Retry,
@@ -174,7 +179,7 @@ impl Running {
             return;
         }
         let part = self.parts.entry(relay).or_default();
-        if matches!(part.state, State::Answered | State::Failed) || channel.is_asking(self.id) {
+        if matches!(part.state, State::Answered | State::Failed) || channel.is_listing(self.id) {
             return;
         }
         let next_page = part.next_page(depth);
@@ -225,13 +230,21 @@ impl Running {
         context: &mut Context,
     ) {
         let Some(part) = self.parts.get_mut(&relay) else { return };
-        part.listing = match rest {
-            None => Listing::Exhausted,
-            Some(Cursor::Date(cursor)) => Listing::After(cursor),
-            Some(Cursor::Offset(_)) => return self.refused(relay, context),
+        let order = |cursor: DateCursor| (Reverse(cursor.created_at), cursor.id);
+        part.listing = match (rest, part.listing) {
+            (None, _) => Listing::Exhausted,
+            (Some(Cursor::Date(next)), Listing::After(last)) if order(next) <= order(last) => {
+                return self.end(relay, State::Failed, context);
+            }
+            (Some(Cursor::Date(next)), _) => Listing::After(next),
+            (Some(Cursor::Offset(_)), _) => return self.end(relay, State::Failed, context),
         };
-        // Even an empty page counts, or a relay could page for ever.
-        (part.listed, part.retry) = (part.listed.saturating_add(count.max(1)), Retry::default());
+        (part.listed, part.retry) = (part.listed.saturating_add(count), Retry::default());
+        // An honest relay may end a page early to bound its work, but a liar could do so for ever.
+        part.empty_pages += u32::from(count == 0 && rest.is_some());
+        if part.empty_pages > MAX_EMPTY_PAGES {
+            return self.end(relay, State::Failed, context);
+        }
         part.has_matches |= count > 0;
         for &id in ids.iter().filter(|_| self.query.retrieval != Retrieval::Presence) {
             if let Known::Missing(_) = self.arrivals.name(id, relay, None) {

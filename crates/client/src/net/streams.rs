@@ -26,13 +26,21 @@ pub enum Topic {
     Requests,
     Chat,
     Mentions,
+    /// For staff, the control events of those whose terms have ended. They are void, but the audit log offers to repeat them.
+    FormerStaff,
     /// The control events of one tier of rank. The most senior is 0.
     Control(u8),
 }
 
 impl Topic {
-    const FIXED: [Self; 5] =
-        [Self::Rotations, Self::Keys, Self::Requests, Self::Chat, Self::Mentions];
+    const FIXED: [Self; 6] = [
+        Self::Rotations,
+        Self::Keys,
+        Self::Requests,
+        Self::Chat,
+        Self::Mentions,
+        Self::FormerStaff,
+    ];
 
     fn id(self) -> StreamId {
         let place = match self {
@@ -49,7 +57,7 @@ impl Topic {
 
     pub(super) fn purpose(self) -> Purpose {
         match self {
-            Self::Rotations | Self::Keys | Self::Control(_) => Purpose::Control,
+            Self::Rotations | Self::Keys | Self::Control(_) | Self::FormerStaff => Purpose::Control,
             Self::Requests => Purpose::Requests,
             Self::Chat | Self::Mentions => Purpose::Chat,
         }
@@ -57,9 +65,10 @@ impl Topic {
 
     fn stream(self, filter: Filter, backlog: Backlog) -> Stream {
         let (class, most, junk) = match self {
-            Self::Rotations => (Class::Rotations, NEWEST_ROTATIONS, CONTROL_JUNK),
+            Self::Rotations => (Class::Rotations, NEWEST_ROTATIONS, STRANGERS_JUNK),
             // What was pushed while we were away is fetched by name, if it is needed.
-            Self::Keys => (Class::Keys, 0, CONTROL_JUNK),
+            Self::Keys => (Class::Keys, 0, STRANGERS_JUNK),
+            Self::FormerStaff => (Class::Requests, NEWEST_CONTROL, CONTROL_JUNK),
             Self::Control(_) => (Class::Control, NEWEST_CONTROL, CONTROL_JUNK),
             Self::Requests => (Class::Requests, REQUESTS_BACKLOG, OPEN_JUNK),
             Self::Chat => (Class::Chat, CHAT_BACKLOG, OPEN_JUNK),
@@ -163,6 +172,16 @@ impl Net {
             );
         }
         self.streams.tiers = tiers;
+    }
+
+    pub fn listen_to_former_staff(&mut self, former: impl Iterator<Item = MemberKey>) {
+        let authors: BTreeSet<_> = former.take(FILTER_AUTHORS).map(Into::into).collect();
+        let address = (!authors.is_empty()).then(|| self.streams.control_address.into());
+        self.set_stream(
+            Topic::FormerStaff,
+            Filter { authors, ..Filter::at(address) },
+            Backlog::default(),
+        );
     }
 
     pub fn listen(&mut self, topic: Topic, addresses: BTreeMap<Tag, Owed>) {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_feeds::{Envelope, NostrId, Reply, ShortId, encode};
+use folkmoot_feeds::{Cursor, Envelope, NostrId, Reply, ShortId, encode};
 use folkmoot_pool::{Event, Frame, Stream};
 
 use crate::world::*;
@@ -282,4 +282,89 @@ fn a_refused_feed_is_opened_again_after_a_growing_wait() {
     let id = world.say();
     world.run(secs(20));
     assert!(world.has(&id));
+}
+
+#[test]
+fn a_primary_that_hangs_up_does_not_get_its_place_back_by_returning() {
+    let mut world = World::chatting(3);
+    let flapper = world.primary();
+    world.cut(flapper);
+    world.run(ms(50));
+    world.restart(flapper);
+    world.run(secs(2));
+    assert!(world.pool().connected().len() == 3 && world.primary() != flapper);
+}
+
+#[test]
+fn what_a_flooder_buried_beyond_the_backlog_is_read_once_they_are_out_of_the_filter() {
+    let mut world = World::new(1, 1);
+    let buried = by(&mut world, 3, 100);
+    world.put(&buried, [0]);
+    for _ in 0..50 {
+        let flood = by(&mut world, 2, 100);
+        world.put(&flood, [0]);
+    }
+    let found = [&[2, 3][..], &[3]].map(|authors| {
+        let mut newest = control_by(authors);
+        newest.backlog.most = 16;
+        world.pool().listen(JUNIORS, newest).unwrap();
+        world.run(secs(2));
+        world.has(&buried.id())
+    });
+    assert_eq!(found, [false, true]);
+}
+
+#[test]
+fn a_relay_that_never_finishes_listing_a_gap_is_asked_only_within_its_allowance() {
+    let mut world = World::new(1, 1);
+    let mut offset = u64::MAX;
+    world.relays[0].tamper = Box::new(move |mut reply| {
+        match &mut reply {
+            Reply::Opened { position, .. } => position.offset = u64::MAX,
+            Reply::End { rest, .. } => {
+                offset -= 1;
+                *rest = Some(Cursor::Offset(offset));
+            }
+            _ => {}
+        }
+        vec![reply]
+    });
+    world.pool().listen(CHAT, chat()).unwrap();
+    world.run(secs(60));
+    assert!(world.relays[0].requests < 400, "{}", world.relays[0].requests);
+}
+
+#[test]
+fn a_stalled_control_event_is_asked_for_elsewhere_before_the_rest_of_a_flood() {
+    let mut world = World::new(3, 1);
+    world.pool().listen(SENIORS, control_by(&[1])).unwrap();
+    world.run(secs(1));
+    let (liar, honest) = ((world.primary() + 1) % 3, (world.primary() + 2) % 3);
+    world.relays[liar].stalls = true;
+    let ban = by(&mut world, 1, 100);
+    world.put(&ban, [liar]);
+    world.run(ms(150));
+    world.put(&ban, [honest]);
+    for _ in 0..600 {
+        let flood = by(&mut world, 1, 100);
+        world.put(&flood, [honest]);
+    }
+    world.run(secs(1));
+    assert!(world.has(&ban.id()));
+}
+
+#[test]
+fn each_relay_that_passes_on_known_junk_pays_for_it() {
+    let mut world = World::stock(4);
+    world.pool().listen(CHAT, chat()).unwrap();
+    world.run(secs(1));
+    for _ in 0..100 {
+        let mut junk = world.envelope(CHANNEL);
+        (junk.content[0], junk.bucket) = (JUNK, 0);
+        junk.content.resize(10_000, 0);
+        world.put(&junk, 0..4);
+        world.run(ms(100));
+    }
+    let bytes = world.reader().bytes;
+    assert!(world.pool().listening(CHAT).is_empty(), "{bytes}");
 }

@@ -36,6 +36,10 @@ fn a_short_message_costs_under_580_bytes_from_eight_relays() {
 #[test]
 fn readers_spread_over_the_relays() {
     let mut world = World::new(8, 80);
+    // The first relay is the nearest, and connects first.
+    world.relays[1..].iter_mut().for_each(|relay| relay.up = false);
+    world.run(ms(50));
+    world.relays.iter_mut().for_each(|relay| relay.up = true);
     world.run(secs(1));
     let is_primary = |reader: &&Reader, relay: usize| reader.pool.status()[relay].primary;
     let readers_of =
@@ -56,6 +60,19 @@ fn large_messages_are_fetched_once_and_not_held_against_the_primary() {
     world.run(secs(1));
     assert_eq!((world.reader().deliveries, world.primary()), (50, primary));
     assert!(world.reader().bytes < 51 * 30_000);
+}
+
+#[test]
+fn a_large_message_does_not_hold_up_small_ones_on_a_slow_line() {
+    let mut world = World::chatting(2);
+    let primary = world.primary();
+    world.relays[primary].bytes_per_second = Some(20_000);
+    let mut large = world.envelope(CHANNEL);
+    large.content.resize(30_000, 0);
+    world.put(&large, [primary]);
+    let small = world.say_on([primary]);
+    world.run(ms(200));
+    assert!(world.has(&small));
 }
 
 /// Says `per_second` messages a second, and gives when each was said.

@@ -1,6 +1,6 @@
 //! Reading the past by date.
 
-use folkmoot_feeds::{Filter, Priority, Reply, Signature};
+use folkmoot_feeds::{Cursor, DateCursor, Filter, Priority, Reply, ShortId, Signature};
 use folkmoot_pool::{Depth, Query, QueryId, RelaySet, Retrieval};
 
 use crate::world::*;
@@ -61,6 +61,42 @@ fn a_relay_has_answered_only_if_all_that_it_named_has_come() {
     let status = world.pool().query_status(query).unwrap();
     let numbers = |set: RelaySet| set.iter().map(|relay| relay.index()).collect::<Vec<_>>();
     assert_eq!((numbers(status.answered), numbers(status.failed)), (vec![0], vec![1, 3]));
+}
+
+#[test]
+fn a_relay_that_stalls_a_fetch_has_answered_once_the_envelopes_come_from_another() {
+    let mut world = World::new(8, 1);
+    (0..20).for_each(|_| _ = world.say());
+    for relay in &mut world.relays[1..] {
+        let mut is_first = true;
+        relay.tamper = Box::new(move |reply| match reply {
+            Reply::Event { .. } => Vec::new(),
+            Reply::End { .. } if !std::mem::take(&mut is_first) => Vec::new(),
+            other => vec![other],
+        });
+    }
+    let query = ask(&mut world, 100, Retrieval::Once);
+    world.run(secs(3));
+    assert_eq!(world.pool().query_status(query).unwrap().answered.len(), 8);
+}
+
+#[test]
+fn a_relay_cannot_page_for_ever() {
+    for step in [0, 1] {
+        let mut world = World::new(1, 1);
+        let mut created_at = world.unix_s();
+        world.relays[0].tamper = Box::new(move |mut reply| {
+            if let Reply::End { rest, .. } = &mut reply {
+                created_at -= step;
+                *rest = Some(Cursor::Date(DateCursor { created_at, id: ShortId([0; 12]) }));
+            }
+            vec![reply]
+        });
+        let query = ask(&mut world, u32::MAX, Retrieval::Once);
+        world.run(secs(10));
+        assert_eq!(world.pool().query_status(query).unwrap().failed.len(), 1);
+        assert!(world.relays[0].requests < 100);
+    }
 }
 
 #[test]
