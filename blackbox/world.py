@@ -222,7 +222,6 @@ class World:
             for i, relay in self.relays.items():
                 if relay.returncode not in (None, -signal.SIGKILL):
                     self.log("crash", dev=f"relay{i}", code=relay.returncode)
-            self.record.append(self.summary())
             for server in self.servers:
                 server.close()
             for task in list(self.tasks):
@@ -231,6 +230,7 @@ class World:
                 if process.returncode is None:
                     process.kill()
             await asyncio.gather(*(process.wait() for process in self.owners))
+            self.record.append(self.summary())
 
 
 def options(description):
