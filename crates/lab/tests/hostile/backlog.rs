@@ -6,13 +6,14 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base64_simd::STANDARD;
 use folkmoot_client::{Command, StaffCommand};
+use folkmoot_feeds::{Priority, Reply, Request, ShortId};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::{Envelope, KIND, Tag};
 use moot_lab::simulate::Relay;
 
 use crate::moot::*;
+use crate::traffic::*;
 
 /// Leaves only Yul running, to spare the others the flood, and gives #general's address.
 pub fn alone(moot: &mut Moot) -> Tag {
@@ -35,7 +36,7 @@ fn downloads(moot: &mut Moot, relays: Range<usize>) -> Rc<Cell<usize>> {
     moot.tamper = Box::new(move |passing| {
         let is_event = passing.member == YUL
             && relays.contains(&passing.relay)
-            && passing.frame.starts_with(r#"["EVENT""#);
+            && matches!(passing.frame, Said::Record(Reply::Event { .. }));
         counted.set(counted.get() + usize::from(is_event));
         vec![passing.frame]
     });
@@ -68,7 +69,7 @@ fn chat_that_overflows_before_its_rotation_is_known_is_fetched_again() {
     let held = Rc::new(RefCell::new(Vec::new()));
     let holding = held.clone();
     moot.tamper = Box::new(move |passing| {
-        if passing.member != YUL || passing.frame.contains(&address) {
+        if passing.member != YUL || passing.frame.text().contains(&address) {
             return vec![passing.frame];
         }
         holding.borrow_mut().push((passing.relay, passing.frame));
@@ -122,10 +123,9 @@ fn a_late_rotation_does_not_make_a_returning_relay_send_everything_again() {
     moot.wait(60);
     let held = Rc::new(RefCell::new(Vec::new()));
     let holding = held.clone();
-    // Control events wait. A subscription's name holds its lane, and chat's is 2.
+    // Control events wait.
     moot.tamper = Box::new(move |passing| {
-        let name = passing.frame.split('"').nth(3).and_then(|name| name.parse::<u64>().ok());
-        if passing.member != YUL || name.is_some_and(|name| name % 16 / 2 == 2) {
+        if passing.member != YUL || priority(passing.cause) >= Some(Priority::Chat) {
             return vec![passing.frame];
         }
         holding.borrow_mut().push((passing.relay, passing.frame));
@@ -137,6 +137,7 @@ fn a_late_rotation_does_not_make_a_returning_relay_send_everything_again() {
     moot.command(OWNER, Command::Staff(ban));
     moot.wait(3);
     assert_ne!(moot.epoch(), before);
+    assert_eq!(moot.fold(YUL).epoch(Scope::Community), Some(before));
     (0..3_000).for_each(|number| moot.post(XAN, &format!("{number:03500}"), moot.now().unix_ms));
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, YUL, frame));
@@ -159,39 +160,40 @@ fn liars_who_serve_their_junk_slowly_do_not_starve_a_backlog() {
     moot.post(XAN, "hello", moot.now().unix_ms);
     moot.wait(1);
 
-    let junk = Rc::new(RefCell::new(BTreeMap::<String, String>::new()));
-    let owed = Rc::new(RefCell::new(vec![VecDeque::new(); 3]));
-    let (stock, owing) = (junk.clone(), owed.clone());
+    let junk = Rc::new(RefCell::new(BTreeMap::<ShortId, _>::new()));
+    let (owed, lies) = (Rc::new(RefCell::new(vec![VecDeque::new(); 3])), Lies::default());
+    let (stock, owing, told) = (junk.clone(), owed.clone(), lies.clone());
     moot.tamper = Box::new(move |p| {
-        if p.relay >= 3 || !p.cause.contains("short_ids") || !p.frame.starts_with(r#"["EOSE""#) {
+        let Asked::Record(Request::Fetch { ids, .. }) = p.cause else { return vec![p.frame] };
+        if !told.tell_if(p.relay < 3 && p.frame.is_end()) {
             return vec![p.frame];
         }
-        let request: serde_json::Value = serde_json::from_str(p.cause).unwrap();
-        let queue = &mut owing.borrow_mut()[p.relay];
-        for id in request[2]["short_ids"].as_str().unwrap().as_bytes().chunks(16) {
-            let event = stock.borrow_mut().remove(std::str::from_utf8(id).unwrap());
-            queue.extend(event.map(|rest| format!(r#"["EVENT",{},{rest}"#, request[1])));
-        }
-        queue.push_back(p.frame);
+        let found = ids.iter().filter_map(|id| stock.borrow_mut().remove(id));
+        let events = found.map(|envelope| p.cause.answer(envelope));
+        owing.borrow_mut()[p.relay].extend(events.chain([p.frame]));
         Vec::new()
     });
     let (key, mut number) = (moot.secret_key(XAN), 0u32);
+    let mentions = Tag::mentions(&moot.seal(XAN, "", 0).2, moot.key(YUL));
     for tick in 0..1_600 {
         for liar in 0..3 {
+            // One envelope comes each tick, and the end of the answer only on the liar's turn.
             let turn = tick % 30 == liar * 10;
-            let due = if turn { usize::MAX } else { 1 }.min(owed.borrow()[liar].len());
+            let length = owed.borrow()[liar].len();
+            let due = if turn { length } else { usize::from(length > 1) };
             let frames: Vec<_> = owed.borrow_mut()[liar].drain(..due).collect();
             frames.into_iter().for_each(|frame| moot.inject(liar, YUL, frame));
             if turn {
-                let (date, mut ids) = (moot.unix_s() - 10, String::new());
+                // Until she follows the channel, her only feed of chat is that of her mentions.
+                let address = if tick <= 100 { mentions } else { address };
+                let (date, mut ids) = (moot.unix_s() - 10, Vec::new());
                 for _ in 0..if tick < 30 { 2_000 } else { 1_000 } {
                     number += 1;
                     let made = Envelope::new(&key, KIND, date, &[address], &number.to_be_bytes());
-                    let id = STANDARD.encode_to_string(made.id.short().0);
-                    ids += &id;
-                    junk.borrow_mut().insert(id, made.frame[r#"["EVENT","#.len()..].to_owned());
+                    ids.push(made.id.short().into());
+                    junk.borrow_mut().insert(made.id.short().into(), made.compact().clone());
                 }
-                moot.inject(liar, YUL, format!(r#"["HAVE","5","{ids}",{date}]"#));
+                announce(&mut moot, liar, address, ids);
             }
         }
         if tick == 100 {
@@ -199,6 +201,7 @@ fn liars_who_serve_their_junk_slowly_do_not_starve_a_backlog() {
         }
         moot.tick();
     }
+    lies.assert_told();
     let during = moot.shown(YUL).contains(&"hello");
     moot.wait(5);
     assert!(moot.shown(YUL).contains(&"hello"), "not even once the attack had stopped");
@@ -223,10 +226,12 @@ fn reconnections(others: usize) -> Vec<Duration> {
 }
 
 #[test]
-fn members_return_to_a_relay_at_leisure_only_while_they_have_all_the_others() {
-    let hurried = Duration::from_millis(4_100);
-    assert!(reconnections(0).iter().any(|&wait| wait > hurried));
-    assert!(reconnections(1).iter().all(|&wait| wait <= hurried));
+fn members_return_to_a_relay_promptly_but_not_all_at_once() {
+    for others in [0, 1] {
+        let waits = reconnections(others);
+        assert!(waits.iter().all(|&wait| wait <= Duration::from_millis(4_100)), "{waits:?}");
+        assert!(waits[waits.len() - 1] > waits[0] + Duration::from_secs(1), "{waits:?}");
+    }
 }
 
 /// Relay 0 is down, and nobody else holds "hello".
@@ -242,14 +247,14 @@ fn only_on_an_absent_relay() -> (Moot, Option<Relay>) {
 }
 
 #[test]
-fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
+fn history_is_asked_of_a_relay_that_is_back_after_a_long_absence() {
     let (mut moot, mut away) = only_on_an_absent_relay();
     // Her wait is random, so the relay goes away again until she has not noticed its return for a while.
     for attempt in 0.. {
-        assert!(attempt < 10, "she is always in a hurry");
+        assert!(attempt < 10, "she always notices at once");
         moot.wait(60);
         moot.relays[0] = away;
-        moot.wait(4);
+        moot.wait(1);
         if !moot.members[YUL].client.status().relays[0].connected {
             break;
         }
@@ -263,7 +268,7 @@ fn history_is_asked_of_a_relay_that_is_back_though_we_were_in_no_hurry() {
 #[test]
 fn history_is_asked_of_a_relay_that_came_back_a_moment_ago() {
     let (mut moot, away) = only_on_an_absent_relay();
-    // Long enough for her waits to be seconds, and too short for her to be at leisure.
+    // Long enough for her waits to be seconds.
     moot.wait(4);
     moot.relays[0] = away;
     moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
@@ -291,14 +296,11 @@ fn paging_through_history_does_not_make_a_short_outage_a_long_one() {
 fn liars_who_stall_the_questions_about_staff_do_not_make_a_relay_one_to_spare() {
     let mut moot = Moot::on(8, true);
     let mut away = moot.stop_relay(7);
-    let answered = Rc::new(Cell::new(0));
-    let count = answered.clone();
-    moot.tamper = Box::new(move |p| {
-        let stalled = p.member == YUL && p.relay < 3 && p.cause.contains(r#""authors""#);
-        count.set(count.get() + usize::from(stalled));
-        Vec::from_iter((!stalled).then_some(p.frame))
+    let lies = withhold(&mut moot, |p| {
+        let names_staff = p.cause.filter().is_some_and(|filter| !filter.authors.is_empty());
+        p.member == YUL && p.relay < 3 && names_staff
     });
-    // Her wait at leisure would be random, so it is tried several times.
+    // Her wait is random, so it is tried several times.
     for round in 0..5 {
         moot.restart(YUL);
         for _ in 0..20 + 5 * round {
@@ -311,5 +313,5 @@ fn liars_who_stall_the_questions_about_staff_do_not_make_a_relay_one_to_spare() 
         assert_eq!(moot.members[YUL].client.status().hold, None);
         away = moot.stop_relay(7);
     }
-    assert!(answered.get() > 0);
+    lies.assert_told();
 }

@@ -1,5 +1,6 @@
 //! Single attacks on real clients, each of which once worked. `journal/hostile-review-*.md` has their story.
 
+mod backlog;
 mod batches;
 mod churn;
 mod deletions;
@@ -14,11 +15,14 @@ mod links;
 mod mentions;
 mod moot;
 mod moved_addresses;
+mod outages;
 mod outsiders;
 mod overtaking;
 mod passing;
+mod patience;
 mod queued_work;
 mod rate_limits;
+mod relays;
 mod restarts;
 mod restrictions;
 mod returning;
@@ -26,14 +30,11 @@ mod sending;
 mod small_quorum;
 mod staff;
 mod stolen_keys;
+mod strain;
 mod talkers;
 mod throttle;
 mod ticking;
+mod traffic;
 mod unread;
 
 // NOT PORTED YET
-// mod backlog;
-// mod outages;
-// mod patience;
-// mod relays;
-// mod strain;

@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::wire::Parcel;
 
-use crate::groundwork::piece_in;
 use crate::moot::*;
-use crate::relays::{is_of_history, subscription};
+use crate::traffic::*;
 
 /// For each member, the time from the first of `lost` relays being in reach again until they all are.
 fn lags(lost: usize, outage: Duration) -> Vec<Duration> {
@@ -74,24 +75,34 @@ fn has_page(moot: &Moot) -> bool {
     moot.members[YUL].events.iter().any(|event| matches!(event, Event::Finished { .. }))
 }
 
+type OnTheWay = Rc<RefCell<Vec<(usize, Said)>>>;
+
 /// Yul asks for a page of history. Three liars say at once that there is none, and the others' answers are on their way.
-fn page_half_answered() -> Moot {
+/// Those are returned too, with their relays.
+fn page_half_answered() -> (Moot, OnTheWay) {
     let mut moot = Moot::on(8, true);
     moot.command(YUL, Command::Unfollow(moot.general()));
     moot.tick();
     moot.post(XAN, "hello", moot.now().unix_ms);
     moot.wait(1);
-    moot.tamper = Box::new(|passing| {
-        if passing.member == YUL && passing.relay >= 3 { Vec::new() } else { lie(passing) }
+    let on_the_way = OnTheWay::default();
+    let held = on_the_way.clone();
+    moot.tamper = Box::new(move |passing| {
+        if passing.member != YUL || passing.relay < 3 {
+            return lie(passing);
+        }
+        held.borrow_mut().push((passing.relay, passing.frame));
+        Vec::new()
     });
     ask_for_page(&mut moot);
     (0..3).for_each(|_| moot.tick());
-    moot
+    assert!(moot.requests(0, YUL).any(is_of_history) && moot.shown(YUL).is_empty());
+    (moot, on_the_way)
 }
 
-fn lie(Passing { member, relay, frame, .. }: Passing<'_>) -> Vec<String> {
-    let hidden = member == YUL && relay < 3 && is_of_history(&frame);
-    Vec::from_iter((!hidden || frame.starts_with(r#"["EOSE""#)).then_some(frame))
+fn lie(Passing { member, relay, cause, frame, .. }: Passing<'_>) -> Vec<Said> {
+    let hidden = member == YUL && relay < 3 && is_of_history(cause);
+    Vec::from_iter((!hidden || frame.is_end()).then_some(frame))
 }
 
 /// What Yul had been shown when her page ended, and how many relays it said had not answered.
@@ -112,19 +123,26 @@ fn page(moot: &mut Moot) -> (Vec<&str>, usize) {
 
 #[test]
 fn a_reader_who_is_paused_in_the_middle_of_a_page_does_not_blame_the_relays() {
-    let mut moot = page_half_answered();
-    moot.members[YUL].running = false;
-    moot.wait(12);
-    // She has time for her timers, and gives up the connections, before she gets to read.
-    moot.members[YUL].running = true;
-    (0..4).for_each(|_| moot.tick());
-    moot.tamper = Box::new(lie);
-    assert_eq!(page(&mut moot), (vec!["hello"], 0));
+    for (pause, dead) in [(12, false), (12, true), (120, false), (120, true)] {
+        let (mut moot, on_the_way) = page_half_answered();
+        moot.members[YUL].running = false;
+        moot.wait(pause);
+        // She has time for her timers before she gets to read the answers, or finds that her connections have died.
+        moot.members[YUL].running = true;
+        (0..4).for_each(|_| moot.tick());
+        moot.tamper = Box::new(lie);
+        if dead {
+            moot.wake(YUL);
+        } else {
+            on_the_way.take().into_iter().for_each(|(relay, said)| moot.inject(relay, YUL, said));
+        }
+        assert_eq!(page(&mut moot), (vec!["hello"], 0), "{pause} s, dead: {dead}");
+    }
 }
 
 #[test]
 fn a_page_is_asked_for_again_if_the_network_went_in_the_middle_of_it() {
-    let mut moot = page_half_answered();
+    let (mut moot, _) = page_half_answered();
     let away = (0..8).map(|relay| moot.stop_relay(relay)).collect();
     moot.wait(2);
     (moot.relays, moot.tamper) = (away, Box::new(lie));
@@ -134,10 +152,7 @@ fn a_page_is_asked_for_again_if_the_network_went_in_the_middle_of_it() {
 #[test]
 fn a_page_ends_for_a_reader_who_is_paused_again_and_again_beside_silent_relays() {
     let mut moot = Moot::on(8, true);
-    moot.tamper = Box::new(|passing| {
-        let silent = passing.relay < 3 && is_of_history(&passing.frame);
-        Vec::from_iter((!silent).then_some(passing.frame))
-    });
+    withhold(&mut moot, |p| p.relay < 3 && is_of_history(p.cause));
     ask_for_page(&mut moot);
     for _ in 0..10 {
         (0..4).for_each(|_| moot.tick());
@@ -199,20 +214,22 @@ fn liars_who_hang_up_together_do_not_have_a_page_begun_again() {
     let mut moot = Moot::on(8, true);
     moot.stop_relay(7);
     moot.wait(20);
-    let dripping = Rc::new(RefCell::new(String::new()));
+    let dripping = Rc::new(RefCell::new(None));
     let note = dripping.clone();
-    moot.tamper = Box::new(move |Passing { member, relay, frame, .. }| {
-        if member == YUL && relay == 0 && is_of_history(&frame) {
-            note.replace(format!(r#"["EVENT","{}",{{}}]"#, subscription(&frame)));
+    moot.tamper = Box::new(move |Passing { member, relay, cause, frame, .. }| {
+        if member == YUL && relay == 0 && is_of_history(cause) {
+            note.replace(Some(cause.clone()));
             return Vec::new();
         }
         vec![frame]
     });
+    let (address, date) = (general_address(&mut moot), moot.unix_s());
     ask_for_page(&mut moot);
     for tick in 1..31 * 50 {
         moot.tick();
         if tick % 25 == 0 {
-            moot.inject(0, YUL, dripping.borrow().clone());
+            let drop = junk(&mut moot, address, date).compact().clone();
+            moot.inject(0, YUL, dripping.borrow().as_ref().unwrap().answer(drop));
         }
         if tick == 29 * 50 {
             assert!(!has_page(&moot));
@@ -240,13 +257,14 @@ fn a_page_is_not_called_whole_by_a_member_who_lacks_the_key_to_its_address() {
     moved_in_her_sleep(&mut moot);
     moot.members[OWNER].running = false;
     let control = moot.address.control.clone();
-    moot.tamper = Box::new(move |passing| {
-        let withheld = passing.member == YUL && piece_in(&control, &passing.frame).is_some();
-        Vec::from_iter((!withheld).then_some(passing.frame))
+    let lies = withhold(&mut moot, move |p| {
+        let parcel = p.envelope().and_then(|envelope| control.open(&envelope.content).ok());
+        p.member == YUL && matches!(parcel, Some(Parcel::Piece(_)))
     });
     moot.wake(YUL);
     ask_for_page(&mut moot);
     moot.wait(30);
+    lies.assert_told();
     assert!(moot.members[YUL].events.iter().any(|event| {
         matches!(event, Event::Finished { result: Ok(Outcome::History { locked: 1.., .. }), .. })
     }));
@@ -257,9 +275,9 @@ fn a_liar_who_hides_the_log_and_keeps_hanging_up_cannot_keep_a_page_from_ending(
     let mut moot = Moot::on(8, true);
     (4..8).for_each(|relay| _ = moot.stop_relay(relay));
     moot.wait(20);
-    moot.tamper = Box::new(|Passing { member, relay, frame, .. }| {
-        let of_control = subscription(&frame).parse::<u64>().is_ok_and(|number| number % 16 == 0);
-        Vec::from_iter((member != YUL || relay != 0 || !of_control).then_some(frame))
+    let lies = withhold(&mut moot, |p| {
+        let of_control = priority(p.cause).is_some_and(|priority| priority <= Priority::Control);
+        p.member == YUL && p.relay == 0 && of_control && !p.live
     });
     moot.relays[0] = moot.stop_relay(0);
     moot.wait(2);
@@ -268,6 +286,7 @@ fn a_liar_who_hides_the_log_and_keeps_hanging_up_cannot_keep_a_page_from_ending(
         moot.wait(2);
         moot.relays[0] = moot.stop_relay(0);
     }
+    lies.assert_told();
     assert!(has_page(&moot));
 }
 

@@ -2,33 +2,32 @@
 //! even if an honest relay hangs too, she must have the rotation and the next message within 10 s.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base64_simd::STANDARD;
 use folkmoot_client::{Command, Event, StaffCommand};
-use folkmoot_protocol::crypto::{self, Secret};
+use folkmoot_feeds::{self as feeds, Priority, Reply, Request, ShortId};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
-use folkmoot_protocol::wire::{Envelope, KIND, Tag};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{Place, Tag};
 
 use self::Trick::*;
 use crate::moot::*;
+use crate::traffic::*;
 
 const PROMISED: Duration = Duration::from_secs(10);
 
-// The client's numbers for two of its streams.
-const DESK: u64 = 3;
-const CHAT: u64 = 5;
-/// What its numbers for fetches of chat leave when divided by 16.
-const OF_CHAT: u64 = 4;
+/// Messages that make a primary look late in one round of framing. It takes a few rounds to have it replaced.
+const FRAMING_POSTS: usize = 16;
 
 /// What happens besides the liars' withholding all that is live and answering no fetch.
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Trick {
     /// They announce each event before the honest relays do.
     Stall,
-    /// One announces an id on the desk's stream, dated far ahead.
+    /// One announces an id that it never serves on each stream but the chat's.
     Desk,
     /// They get the honest primaries replaced. Then the one that is primary sends old junk, as if working through a backlog.
     Frame,
@@ -64,48 +63,50 @@ impl Plot {
 /// The relays' side of Yul's connections.
 #[derive(Default)]
 struct Wire {
-    date: u64,
     tick: u32,
     /// Frames with the tick at which they arrive, and their relay.
-    on_the_way: Vec<(u32, usize, String)>,
+    on_the_way: Vec<(u32, usize, Said)>,
     /// The fetches that liars have been asked for and have not ended, with the relay.
-    fetches: Vec<(usize, u64)>,
+    fetches: Vec<(usize, Asked)>,
+    lies: Lies,
 }
 
 impl Wire {
-    fn delay(&mut self, ticks: u32, relay: usize, frame: String) {
+    fn delay(&mut self, ticks: u32, relay: usize, frame: Said) {
         self.on_the_way.push((self.tick + ticks, relay, frame));
     }
 
-    fn arrivals(&mut self) -> Vec<(u32, usize, String)> {
+    fn arrivals(&mut self) -> Vec<(u32, usize, Said)> {
         self.tick += 1;
         self.on_the_way.extract_if(.., |(due, ..)| *due <= self.tick).collect()
     }
 
-    fn lie(&mut self, plot: Plot, Passing { relay, cause, frame, .. }: Passing<'_>) -> Vec<String> {
-        if cause.contains("short_ids") {
-            if is(&frame, "EOSE") {
-                let fetch = subscription(cause);
-                self.fetches.push((relay, fetch));
+    fn lie(&mut self, plot: Plot, passing: Passing<'_>) -> Vec<Said> {
+        let ids = passing.ids();
+        let Passing { relay, cause, live, frame, .. } = passing;
+        if cause.is_fetch() {
+            if frame.is_end() {
+                self.fetches.push((relay, cause.clone()));
                 if plot.has(Refuse) {
-                    self.delay(160, relay, format!(r#"["CLOSED","{fetch}","error: busy"]"#));
+                    self.delay(160, relay, cause.refusal("error: busy"));
                 }
             }
             return Vec::new();
         }
-        let is_live = is(cause, "EVENT") && !is(&frame, "OK");
-        let is_search = is(cause, "REQ") && subscription(cause).is_multiple_of(2);
-        match (is_live, plot.has(Stall) || plot.has(Drip)) {
-            (true, true) if is(&frame, "EVENT") => {
-                vec![have(subscription(&frame), &short_id(&frame), self.date)]
-            }
-            (true, false) => Vec::new(),
-            _ if is_search && plot.has(Mute) => Vec::new(),
-            (false, _) if plot.has(Refuse) => {
-                self.delay(65, relay, frame);
-                Vec::new()
-            }
-            _ => vec![frame],
+        if self.lies.tell_if(live && frame.offers_events()) {
+            let announcement = Reply::Ids { number: frame.number().unwrap(), ids };
+            return Vec::from_iter(
+                (plot.has(Stall) || plot.has(Drip)).then(|| announcement.into()),
+            );
+        }
+        let is_search = matches!(cause, Asked::Record(Request::List { .. } | Request::Sync { .. }));
+        if is_search && plot.has(Mute) {
+            Vec::new()
+        } else if !live && plot.has(Refuse) {
+            self.delay(65, relay, frame);
+            Vec::new()
+        } else {
+            vec![frame]
         }
     }
 }
@@ -116,8 +117,9 @@ struct Siege {
     liars: [usize; 3],
     wire: Rc<RefCell<Wire>>,
     /// The junk that is still to drip, and the fetch that asks for it.
-    drops: Vec<String>,
-    dripping: Option<u64>,
+    drops: Vec<feeds::Envelope>,
+    dripping: Option<Asked>,
+    chat: Tag,
 }
 
 impl Siege {
@@ -139,17 +141,18 @@ impl Siege {
             }
             if Some(passing.relay) != hung {
                 // The liars are nearer. To be first though they seem far, they need the honest to linger, as real ones do.
-                let ticks = if plot.has(Refuse) && is(&passing.frame, "HAVE") { 6 } else { 2 };
+                let announces = matches!(passing.cause, Asked::Record(Request::Open { form, .. }) if form.whole_below == 0);
+                let ticks = if plot.has(Refuse) && announces { 6 } else { 2 };
                 shared.borrow_mut().delay(ticks, passing.relay, passing.frame);
             }
             Vec::new()
         });
-        Self { moot, plot, liars, wire, drops: Vec::new(), dripping: None }
+        let chat = general_address(&mut moot);
+        Self { moot, plot, liars, wire, drops: Vec::new(), dripping: None, chat }
     }
 
     fn pass(&mut self, ticks: usize) {
         for _ in 0..ticks {
-            self.wire.borrow_mut().date = self.moot.unix_s();
             self.moot.tick();
             let arrivals = self.wire.borrow_mut().arrivals();
             for (_, relay, frame) in arrivals {
@@ -158,32 +161,40 @@ impl Siege {
         }
     }
 
-    fn take_fetches(&mut self) -> Vec<(usize, u64)> {
+    fn take_fetches(&mut self) -> Vec<(usize, Asked)> {
         std::mem::take(&mut self.wire.borrow_mut().fetches)
     }
 
-    fn serve(&mut self, relay: usize, subscription: u64, event: &str) {
-        self.moot.inject(relay, YUL, format!(r#"["EVENT","{subscription}",{event}]"#));
+    fn end(&mut self, relay: usize, fetch: &Asked) {
+        self.moot.inject(relay, YUL, Reply::End { request: fetch.number().unwrap(), rest: None });
     }
 
-    fn end(&mut self, relay: usize, subscription: u64) {
-        self.moot.inject(relay, YUL, format!(r#"["EOSE","{subscription}"]"#));
+    /// A well-signed envelope that nobody can read, so many seconds old.
+    fn junk(&mut self, address: Tag, age: u64) -> feeds::Envelope {
+        let date = self.moot.unix_s() - age;
+        junk(&mut self.moot, address, date).compact().clone()
     }
 
-    fn announce(&mut self, relay: usize, stream: u64, ids: &[u8]) {
-        self.moot.inject(relay, YUL, have(stream, ids, self.moot.unix_s()));
+    /// A message of Xan's that only the liars are given. Junk would do only as long as she could not tell it from chat.
+    fn post_for_liars(&mut self) -> (ShortId, feeds::Envelope) {
+        let (content, sealed, address) = self.moot.seal(XAN, "framed", self.moot.now().unix_ms);
+        let (key, date) = (self.moot.secret_key(XAN), self.moot.unix_s());
+        let publisher = Publisher { control: &self.moot.address.control, key: &key, date };
+        let envelope = publisher.message(&content, &sealed, &address);
+        (envelope.id.short().into(), envelope.compact().clone())
     }
 
-    /// A well-signed event that nobody can read, so many seconds old.
-    fn junk(&mut self, age: u64) -> String {
-        let content: [u8; 64] = crypto::random(&mut self.moot.rng);
-        let address = Tag::channel(&Secret([9; 32]), self.moot.general());
-        let (key, date) = (self.moot.secret_key(9), self.moot.unix_s() - age);
-        let frame = Envelope::new(&key, KIND, date, &[address], &content).frame;
-        frame[r#"["EVENT","#.len()..frame.len() - 1].to_owned()
+    /// Yul's feeds on a relay, except those of chat.
+    fn feeds_beside_chat(&self, relay: usize) -> Vec<u32> {
+        let feeds = self.moot.requests(relay, YUL).filter_map(|asked| match *asked {
+            Asked::Record(Request::Open { feed, priority, .. }) => Some((feed, priority)),
+            _ => None,
+        });
+        let others = feeds.filter(|(_, of)| !matches!(of, Priority::Chat | Priority::ChatIds));
+        others.map(|(feed, _)| feed).collect()
     }
 
-    /// Has each primary in turn blamed for lacking a liar's junk, until four have failed and a liar's turn has come.
+    /// Has each primary in turn blamed for lacking what only a liar has, until four have failed and a liar's turn has come.
     fn frame_the_honest(&mut self) {
         let mut replaced = 0;
         for _ in 0..200 {
@@ -192,13 +203,17 @@ impl Siege {
                 return;
             }
             let framer = self.liars.into_iter().find(|&liar| liar != blamed).unwrap();
-            let junk = self.junk(0);
-            self.announce(framer, CHAT, &short_id(&junk));
+            let mut posts: BTreeMap<_, _> =
+                (0..FRAMING_POSTS).map(|_| self.post_for_liars()).collect();
+            announce(&mut self.moot, framer, self.chat, posts.keys().copied().collect());
             for _ in 0..10 {
                 self.pass(1);
                 for (liar, fetch) in self.take_fetches() {
-                    self.serve(liar, fetch, &junk);
-                    self.end(liar, fetch);
+                    let Asked::Record(Request::Fetch { ids, .. }) = &fetch else { continue };
+                    for post in ids.iter().filter_map(|id| posts.remove(id)) {
+                        self.moot.inject(liar, YUL, fetch.answer(post));
+                    }
+                    self.end(liar, &fetch);
                 }
             }
             replaced += usize::from(primary(&self.moot) != blamed);
@@ -209,18 +224,18 @@ impl Siege {
     /// Has each liar asked a question that it leaves open, so that it counts as slow.
     fn seem_slow(&mut self) {
         for liar in self.liars {
-            self.announce(liar, CHAT, &[liar as u8 + 1; 12]);
+            announce(&mut self.moot, liar, self.chat, vec![ShortId([liar as u8 + 1; 12])]);
         }
         self.pass(100);
         // A liar that is to stall must be asked again, so it ends that fetch, late.
         if self.plot.has(Stall) {
-            self.take_fetches().into_iter().for_each(|(liar, fetch)| self.end(liar, fetch));
+            self.take_fetches().into_iter().for_each(|(liar, fetch)| self.end(liar, &fetch));
         }
     }
 
     fn prepare(&mut self) {
         if self.plot.has(Refuse) {
-            // The round trips on record rise slowly, with each late answer.
+            // Whatever she makes of round trips, she has time to learn from many late answers.
             for _ in 0..30 {
                 self.moot.command(YUL, Command::Typing);
                 self.pass(200);
@@ -238,36 +253,45 @@ impl Siege {
             self.seem_slow();
         }
         if self.plot.has(Desk) {
-            self.moot.inject(self.liars[0], YUL, have(DESK, &[77; 12], self.moot.unix_s() + 100));
+            for number in self.feeds_beside_chat(self.liars[0]) {
+                let ids = vec![ShortId([77 + number as u8; 12])];
+                self.moot.inject(self.liars[0], YUL, Reply::Ids { number, ids });
+            }
         }
         if self.plot.has(Drip) {
-            self.drops = (0..480).map(|_| self.junk(0)).collect();
-            let ids: Vec<_> = self.drops.iter().flat_map(|junk| short_id(junk)).collect();
-            self.announce(self.liars[2], CHAT, &ids);
+            self.drops = (0..480).map(|_| self.junk(self.chat, 0)).collect();
+            let ids = self.drops.iter().map(|junk| junk.id().short()).collect();
+            announce(&mut self.moot, self.liars[2], self.chat, ids);
         }
     }
 
     /// What the liars keep doing.
     fn harass(&mut self, tick: u32) {
         if self.plot.has(Frame) && tick.is_multiple_of(25) {
-            let (junk, primary) = (self.junk(10), primary(&self.moot));
-            if self.liars.contains(&primary) {
-                self.serve(primary, DESK, &junk);
+            let primary = primary(&self.moot);
+            for address in [self.chat, self.moot.address.control.address(Place::Rotations)] {
+                let envelope = self.junk(address, 10);
+                let feed = feed_at(&self.moot, primary, address);
+                if let Some(number) = feed.filter(|_| self.liars.contains(&primary)) {
+                    self.moot.inject(primary, YUL, Reply::Event { number, envelope });
+                }
             }
         }
         if self.plot.has(Mute) && tick.is_multiple_of(50) {
             for liar in self.liars {
-                self.moot.inject(liar, YUL, r#"["NOTICE",""]"#.into());
+                self.moot.inject(liar, YUL, r#"["NOTICE",""]"#);
             }
         }
         if self.plot.has(Drip) {
             let (liar, fetches) = (self.liars[2], self.take_fetches());
-            let of_junk = fetches.iter().find(|&&(of, fetch)| of == liar && fetch % 16 == OF_CHAT);
-            self.dripping = self.dripping.or(of_junk.map(|&(_, fetch)| fetch));
-            if let Some(fetch) = self.dripping.filter(|_| tick.is_multiple_of(3))
+            let of_junk = fetches
+                .into_iter()
+                .find(|(of, fetch)| *of == liar && priority(fetch) == Some(Priority::LateChat));
+            self.dripping = self.dripping.take().or(of_junk.map(|(_, fetch)| fetch));
+            if let Some(fetch) = self.dripping.as_ref().filter(|_| tick.is_multiple_of(3))
                 && let Some(junk) = self.drops.pop()
             {
-                self.serve(liar, fetch, &junk);
+                self.moot.inject(liar, YUL, fetch.answer(junk));
             }
         }
     }
@@ -300,6 +324,8 @@ impl Siege {
                 events.any(|e| matches!(e, Event::Adopted { epoch, .. } if *epoch != old));
             let read = !self.plot.chat || self.moot.shown(YUL).contains(&"hello");
             if adopted && read {
+                self.wire.borrow().lies.assert_told();
+                assert_eq!(self.dripping.is_some(), self.plot.has(Drip));
                 return delays;
             }
             // What has not come by now takes until the next tick at least.
@@ -312,27 +338,6 @@ impl Siege {
         }
         panic!("after 70 s, Yul still waits in {:?}", self.plot)
     }
-}
-
-fn is(frame: &str, verb: &str) -> bool {
-    frame[2..].starts_with(verb)
-}
-
-fn subscription(frame: &str) -> u64 {
-    frame.split('"').nth(3).unwrap().parse().unwrap()
-}
-
-fn short_id(event: &str) -> Vec<u8> {
-    let (_, hex) = event.split_once(r#""id":""#).unwrap();
-    (0..24).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
-}
-
-fn have(subscription: u64, ids: &[u8], date: u64) -> String {
-    format!(r#"["HAVE","{subscription}","{}",{date}]"#, STANDARD.encode_to_string(ids))
-}
-
-fn primary(moot: &Moot) -> usize {
-    moot.members[YUL].client.status().relays.iter().position(|relay| relay.primary).unwrap()
 }
 
 /// Tries every placing of the liars, since some tricks work only for those whom the client would ask first.

@@ -2,51 +2,24 @@
 //! A relay sees every address, so it can also publish there on the honest relays.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base64_simd::STANDARD;
 use folkmoot_client::{Command, Event, Outcome, Progress, Refusal, StaffCommand};
-use folkmoot_protocol::crypto;
+use folkmoot_feeds::{Cursor, DateCursor, Reply, ShortId};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Place, Received, Tag};
 use serde_json::Value;
 
 use crate::moot::*;
-
-// What the client's numbers for its searches leave when divided by 16.
-const OF_CHAT: u64 = 4;
-const OF_HISTORY: u64 = 8;
-const OF_COPIES: u64 = 12;
-
-fn is(passing: &Passing<'_>, verb: &str, purpose: u64) -> bool {
-    passing.frame[2..].starts_with(verb)
-        && subscription(&passing.frame).parse::<u64>().unwrap() % 16 == purpose
-}
-
-pub fn is_of_history(frame: &str) -> bool {
-    subscription(frame).parse::<u64>().is_ok_and(|number| number % 16 == OF_HISTORY)
-}
-
-pub fn subscription(frame: &str) -> &str {
-    frame.split('"').nth(3).unwrap()
-}
+use crate::traffic::*;
 
 fn say(moot: &mut Moot, member: usize, text: &str) {
     moot.command(member, Command::Send { channel: moot.general(), body: Body::text(text) });
     moot.wait(1);
-}
-
-fn general_address(moot: &mut Moot) -> Tag {
-    Tag::channel(&moot.seal(XAN, "", 0).2, moot.general())
-}
-
-fn junk(moot: &mut Moot, address: Tag, date: u64) -> Envelope {
-    let content: [u8; 64] = crypto::random(&mut moot.rng);
-    Envelope::new(&moot.secret_key(9), KIND, date, &[address], &content)
 }
 
 /// Publishes events that relays take and list, and that no client can parse.
@@ -54,29 +27,32 @@ fn publish_unreadable(moot: &mut Moot, count: usize) {
     let address = general_address(moot);
     for _ in 0..count {
         let envelope = junk(moot, address, moot.unix_s());
-        let frame = envelope.frame.replace(r#"["y","#, r#"["x","",""],["y","#).into();
-        moot.publish(XAN, |_, _| Envelope { frame, ..envelope });
+        let frame = envelope.frame.replace(r#"["y","#, r#"["x","",""],["y","#);
+        (0..moot.relays.len()).for_each(|relay| moot.publish_to(relay, &frame));
     }
 }
 
-fn primary(moot: &Moot, member: usize) -> usize {
-    moot.members[member].client.status().relays.iter().position(|relay| relay.primary).unwrap()
-}
-
 /// Has Yul's primary withhold everything live, with its fellow `liars`, once junk has been announced to her by the `framed`
-/// honest relays.
+/// honest relays. There is some in the chat, and more among the rotations than she will take from one relay.
 fn frame_the_honest(framed: usize, liars: usize) -> Moot {
     let mut moot = Moot::on(framed + liars, true);
-    let primary = primary(&moot, YUL);
+    let primary = primary(&moot);
     let relays = framed + liars;
-    moot.tamper = Box::new(move |passing| {
-        let lies = (passing.relay + relays - primary) % relays < liars && passing.member == YUL;
-        let live =
-            passing.cause.starts_with(r#"["EVENT""#) && !passing.frame.starts_with(r#"["OK""#);
-        if lies && live { Vec::new() } else { vec![passing.frame] }
+    let lies = withhold(&mut moot, move |p| {
+        let is_liar = (p.relay + relays - primary) % relays < liars && p.member == YUL;
+        is_liar && p.live && p.frame.offers_events()
     });
     publish_unreadable(&mut moot, 100);
+    let (chat, rotations) =
+        (general_address(&mut moot), moot.address.control.address(Place::Rotations));
+    for number in 0..100 {
+        for address in [chat, rotations] {
+            let (key, date) = (moot.secret_key(9), moot.unix_s());
+            moot.publish(XAN, |_, _| Envelope::new(&key, KIND, date, &[address], &[number; 3_000]));
+        }
+    }
     moot.wait(1);
+    lies.assert_told();
     moot
 }
 
@@ -135,8 +111,8 @@ fn page_back(moot: &mut Moot, count: usize) -> usize {
 }
 
 /// A community in which Yul does not follow #general, where Xan has said so many things.
-fn with_history(relays: usize, messages: Range<usize>) -> Moot {
-    let mut moot = Moot::on(relays, false);
+fn with_history(feeds: bool, messages: Range<usize>) -> Moot {
+    let mut moot = Moot::on(3, feeds);
     moot.command(YUL, Command::Unfollow(moot.general()));
     moot.tick();
     messages.for_each(|n| say(&mut moot, XAN, &n.to_string()));
@@ -145,67 +121,117 @@ fn with_history(relays: usize, messages: Range<usize>) -> Moot {
 
 #[test]
 fn a_page_of_unreadable_events_does_not_wall_off_history() {
-    let mut moot = with_history(3, 0..1);
+    let mut moot = with_history(false, 0..1);
     publish_unreadable(&mut moot, 20);
     page_back(&mut moot, 10);
     assert_eq!(moot.shown(YUL), ["0"]);
 }
 
 /// Has relay 0 fill Yul's every page of history with nonsense, but for those that `spared` picks.
-fn fill_pages(moot: &mut Moot, spared: fn(&Value) -> bool) {
+fn fill_pages(moot: &mut Moot, spared: fn(&Value) -> bool) -> Lies {
     moot.members[YUL].lag = Duration::from_millis(100);
+    let (address, lies) = (general_address(moot), Lies::default());
+    let told = lies.clone();
     moot.tamper = Box::new(move |passing| {
-        if passing.relay == 0 && is(&passing, "EVENT", OF_HISTORY) {
-            return Vec::new();
-        } else if passing.relay != 0 || !is(&passing, "EOSE", OF_HISTORY) {
+        if passing.relay != 0 || !lists(passing.cause, address) {
             return vec![passing.frame];
+        } else if !told.tell_if(passing.frame.is_end()) {
+            return Vec::new();
         }
-        let filter = &serde_json::from_str::<Value>(passing.cause).unwrap()[2];
+        let filter = &serde_json::from_str::<Value>(passing.cause.text()).unwrap()[2];
         let count = if spared(filter) { 0 } else { filter["limit"].as_u64().unwrap() as usize };
-        let (name, date) = (subscription(&passing.frame), filter["until"].as_u64());
+        let (name, date) = (passing.frame.number().unwrap(), filter["until"].as_u64());
         let event = format!(r#"["EVENT","{name}",{{"created_at":{}}}]"#, date.unwrap_or(u64::MAX));
-        [vec![event; count], vec![passing.frame]].concat()
+        [vec![event.into(); count], vec![passing.frame]].concat()
     });
+    lies
+}
+
+/// The same for a relay with feeds: it lists invented ids, and says each time that there are more.
+fn fill_pages_with_ids(moot: &mut Moot) -> Lies {
+    moot.members[YUL].lag = Duration::from_millis(100);
+    let (lies, mut invented) = (Lies::default(), 0);
+    let told = lies.clone();
+    let mut created_at = moot.unix_s();
+    moot.tamper = Box::new(move |passing| {
+        if passing.relay != 0 || !is_of_history(passing.cause) {
+            return vec![passing.frame];
+        } else if !told.tell_if(passing.frame.is_end()) {
+            return Vec::new();
+        }
+        (invented, created_at) = (invented + 10, created_at - 1);
+        let (number, ids) =
+            (passing.frame.number().unwrap(), invented_ids(invented - 10..invented));
+        let rest = Some(Cursor::Date(DateCursor { created_at, id: ids[0] }));
+        vec![Reply::Ids { number, ids }.into(), Reply::End { request: number, rest }.into()]
+    });
+    lies
 }
 
 #[test]
 fn one_liar_cannot_make_a_short_channel_endless() {
-    let mut moot = with_history(3, 0..3);
-    fill_pages(&mut moot, |filter| filter["since"].is_u64());
-    assert!(page_back(&mut moot, 10) <= 5);
-    assert!(["0", "1", "2"].iter().all(|text| moot.shown(YUL).contains(text)));
+    for feeds in BOTH_KINDS {
+        let mut moot = with_history(feeds, 0..3);
+        let lies = match feeds {
+            true => fill_pages_with_ids(&mut moot),
+            false => fill_pages(&mut moot, |filter| filter["since"].is_u64()),
+        };
+        assert!(page_back(&mut moot, 10) <= 5);
+        assert!(["0", "1", "2"].iter().all(|text| moot.shown(YUL).contains(text)));
+        lies.assert_told();
+    }
 }
 
 #[test]
 fn history_that_one_relay_alone_holds_is_paged_to_its_start() {
-    let mut moot = with_history(3, 0..12);
-    moot.relays[1..].iter_mut().flatten().for_each(|relay| relay.wipe());
-    (OWNER..YUL).for_each(|member| moot.members[member].running = false);
-    page_back(&mut moot, 3);
-    assert_eq!(moot.shown(YUL).len(), 12);
+    for feeds in BOTH_KINDS {
+        let mut moot = with_history(feeds, 0..12);
+        moot.relays[1..].iter_mut().flatten().for_each(|relay| relay.wipe());
+        (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+        let pages = page_back(&mut moot, 3);
+        let shown = moot.shown(YUL);
+        assert_eq!(BTreeSet::from_iter(&shown).len(), 12, "feeds: {feeds}");
+        // Each page starts with the second in which the one before it ended, and here a second holds one message.
+        assert!(pages <= 6 && shown.len() < 12 + pages, "{pages} pages: {shown:?}");
+    }
 }
 
 #[test]
 fn a_liar_cannot_keep_a_page_going_while_other_relays_are_down() {
-    let mut moot = with_history(3, 0..1);
-    moot.stop_relay(2);
-    fill_pages(&mut moot, |_| false);
-    page_back(&mut moot, 100_000);
-    assert_eq!(moot.shown(YUL), ["0"]);
+    for feeds in BOTH_KINDS {
+        let mut moot = with_history(feeds, 0..1);
+        moot.stop_relay(2);
+        let lies =
+            if feeds { fill_pages_with_ids(&mut moot) } else { fill_pages(&mut moot, |_| false) };
+        page_back(&mut moot, 100_000);
+        assert_eq!(moot.shown(YUL), ["0"]);
+        lies.assert_told();
+    }
 }
 
 #[test]
 fn a_relay_cannot_pass_off_the_banned_as_history_that_nobody_asked_for() {
-    let mut moot = Moot::new();
-    let (content, sealed, address) = moot.seal(XAN, "spam", moot.now().unix_ms);
-    moot.ban(OWNER, moot.key(XAN));
-    let tags = [Tag::channel(&address, content.channel)];
-    let envelope = Envelope::new(&moot.secret_key(XAN), KIND, moot.unix_s(), &tags, &sealed);
-    for name in [OF_HISTORY, OF_HISTORY + 1] {
-        moot.inject(0, YUL, format!(r#"["EVENT","{name}",{}]"#, envelope.json()));
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let (content, sealed, address) = moot.seal(XAN, "spam", moot.now().unix_ms);
+        moot.ban(OWNER, moot.key(XAN));
+        page_back(&mut moot, 10);
+        let tags = [Tag::channel(&address, content.channel)];
+        let envelope = Envelope::new(&moot.secret_key(XAN), KIND, moot.unix_s(), &tags, &sealed);
+        // It tries the page that has ended, every other number so far, and those that come next.
+        let newest = moot.requests(0, YUL).filter_map(Asked::number).max().unwrap();
+        for number in 0..newest + 16 {
+            let said: Said = match feeds {
+                true => Reply::Event { number, envelope: envelope.compact().clone() }.into(),
+                false => format!(r#"["EVENT","{number}",{}]"#, envelope.json()).into(),
+            };
+            if Some(number) != feed_at(&moot, 0, tags[0]) {
+                moot.inject(0, YUL, said);
+            }
+        }
+        moot.wait(1);
+        assert!(!moot.members[YUL].events.iter().any(|event| matches!(event, Event::Message(_))));
     }
-    moot.wait(1);
-    assert!(!moot.members[YUL].events.iter().any(|event| matches!(event, Event::Message(_))));
 }
 
 #[test]
@@ -231,13 +257,15 @@ fn a_relay_that_returns_is_asked_at_the_addresses_of_its_absence() {
     moot.members[YUL].running = false;
     say(&mut moot, XAN, "old address");
     let holder = moot.stop_relay(0);
-    moot.tamper = Box::new(|passing| {
-        let withheld = passing.relay != 0 && is(&passing, "EVENT", OF_CHAT);
-        if withheld { Vec::new() } else { vec![passing.frame] }
+    let address = general_address(&mut moot);
+    let lies = withhold(&mut moot, move |p| {
+        p.relay != 0 && p.member == YUL && p.cause.reads(address) && p.frame.offers_events()
     });
     moot.wake(YUL);
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
     moot.wait(60);
+    lies.assert_told();
+    assert!(moot.shown(YUL).is_empty());
     moot.relays[0] = holder;
     moot.wait(10);
     assert_eq!(moot.shown(YUL), ["old address"]);
@@ -253,14 +281,16 @@ fn mentions_are_asked_for_again_if_no_relay_answered() {
     }
     moot.command(XAN, Command::Send { channel: moot.general(), body });
     moot.wait(60);
-    moot.tamper = Box::new(|passing| {
-        if is(&passing, "EVENT", OF_CHAT) {
-            return vec![format!(r#"["CLOSED","{}","error: busy"]"#, subscription(&passing.frame))];
-        }
-        vec![passing.frame]
+    let (address, lies) = (Tag::mentions(&moot.seal(XAN, "", 0).2, moot.key(YUL)), Lies::default());
+    let told = lies.clone();
+    moot.tamper = Box::new(move |p| {
+        let refused = told.tell_if(lists(p.cause, address) && p.frame.offers_events());
+        vec![if refused { p.cause.refusal("error: busy") } else { p.frame }]
     });
     moot.restart(YUL);
     moot.wait(5);
+    lies.assert_told();
+    assert!(moot.shown(YUL).is_empty());
     moot.tamper = Box::new(|passing| vec![passing.frame]);
     moot.wait(20);
     assert_eq!(moot.shown(YUL), ["Yul?"]);
@@ -288,7 +318,7 @@ fn refill(moot: &mut Moot) -> Vec<String> {
 }
 
 /// Empties relay 2 after 4,000 posts. Its acknowledgements then go into the result, and not to the owner.
-fn long_history_and_a_slow_relay(moot: &mut Moot) -> Rc<RefCell<VecDeque<String>>> {
+fn long_history_and_a_slow_relay(moot: &mut Moot) -> Rc<RefCell<VecDeque<Said>>> {
     (ANN..=YUL).for_each(|member| moot.members[member].running = member == ANN);
     for number in 0..4_000 {
         moot.post(XAN, "hello", moot.now().unix_ms);
@@ -300,13 +330,18 @@ fn long_history_and_a_slow_relay(moot: &mut Moot) -> Rc<RefCell<VecDeque<String>
     let held = Rc::new(RefCell::new(VecDeque::new()));
     let holding = held.clone();
     moot.tamper = Box::new(move |p| {
-        if (p.relay, p.member) != (2, OWNER) || !p.frame.starts_with(r#"["OK""#) {
+        if (p.relay, p.member) != (2, OWNER) || !p.frame.is_ok() {
             return vec![p.frame];
         }
         holding.borrow_mut().push_back(p.frame);
         Vec::new()
     });
     held
+}
+
+/// Turns an acceptance into a refusal for good.
+fn too_old(frame: &Said) -> Said {
+    frame.text().replace(r#"true,"""#, r#"false,"invalid: too old""#).into()
 }
 
 fn posts_on(moot: &Moot, relay: usize, address: &str) -> usize {
@@ -357,8 +392,8 @@ fn a_refill_whose_chat_a_relay_refuses_is_not_reported_as_done() {
     say(&mut moot, XAN, "hello");
     let (from, address) =
         (moot.members[OWNER].events.len(), general_address(&mut moot).to_string());
-    moot.tamper = Box::new(move |p| match p.relay == 2 && p.cause.contains(&address) {
-        true => vec![p.frame.replace(r#"true,"""#, r#"false,"invalid: too old""#)],
+    moot.tamper = Box::new(move |p| match p.relay == 2 && p.cause.text().contains(&address) {
+        true => vec![too_old(&p.frame)],
         false => vec![p.frame],
     });
     refill(&mut moot);
@@ -399,10 +434,7 @@ fn one_of_several_relays_cannot_hold_up_or_fail_their_refill() {
 fn a_short_refill_of_a_relay_that_goes_down_ends_in_an_error() {
     let mut moot = Moot::new();
     let from = moot.members[OWNER].events.len();
-    moot.tamper = Box::new(|p| match p.relay == 2 && p.frame.starts_with(r#"["OK""#) {
-        true => Vec::new(),
-        false => vec![p.frame],
-    });
+    withhold(&mut moot, |p| p.relay == 2 && p.frame.is_ok());
     refill(&mut moot);
     moot.stop_relay(2);
     moot.wait(3_700);
@@ -413,11 +445,8 @@ fn a_short_refill_of_a_relay_that_goes_down_ends_in_an_error() {
 fn a_refill_for_which_no_source_answers_is_not_reported_as_done() {
     let mut moot = Moot::new();
     let from = moot.members[OWNER].events.len();
-    let archive = moot.address.control.address(Place::Archive).to_string();
-    moot.tamper = Box::new(move |p| {
-        let is_listing = p.cause.starts_with(r#"["REQ""#) && p.cause.contains(&archive);
-        if is_listing { Vec::new() } else { vec![p.frame] }
-    });
+    let archive = moot.address.control.address(Place::Archive);
+    withhold(&mut moot, move |p| lists(p.cause, archive));
     refill(&mut moot);
     moot.wait(20);
     assert!(matches!(refill_result(&moot, from), Some(Err(Refusal::RefillUnfinished))));
@@ -444,35 +473,39 @@ fn a_copy_with_a_bad_signature_does_not_keep_the_good_one_from_a_refill() {
     let mut moot = Moot::new();
     say(&mut moot, XAN, "hello");
     let address = general_address(&mut moot);
-    moot.tamper = Box::new(|Passing { relay, mut frame, .. }| {
-        if let Some(sig) = frame.find(r#""sig":""#).filter(|_| relay == 0) {
+    let lies = Lies::default();
+    let told = lies.clone();
+    moot.tamper = Box::new(move |Passing { relay, frame, .. }| {
+        let mut frame = frame.text().to_owned();
+        if let Some(sig) = frame.find(r#""sig":""#).filter(|_| told.tell_if(relay == 0)) {
             frame.replace_range(sig + 7..sig + 15, "00000000");
         }
-        vec![frame]
+        vec![frame.into()]
     });
     assert!(
         refill(&mut moot).iter().any(|json| Received::parse(json).unwrap().addresses == [address])
     );
+    lies.assert_told();
 }
 
 #[test]
 fn a_liar_cannot_pour_more_into_a_refill_than_it_was_asked_for() {
-    let mut moot = Moot::new();
-    let address = general_address(&mut moot);
-    let flood: Vec<_> = (0..3_000).map(|_| junk(&mut moot, address, 1_800_000_000)).collect();
-    moot.tamper = Box::new(move |passing| {
-        let name = subscription(&passing.frame);
-        let copies = is(&passing, "EOSE", OF_COPIES);
-        let flood = flood
-            .iter()
-            .filter(|_| copies && passing.relay == 0 && !passing.cause.contains("until"));
-        let mut frames: Vec<_> =
-            flood.map(|junk| format!(r#"["EVENT","{name}",{}]"#, junk.json())).collect();
-        frames.push(passing.frame);
-        frames
-    });
-    let stored = refill(&mut moot).len();
-    assert!(stored < 600, "{stored} events");
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let address = general_address(&mut moot);
+        let flood: Vec<_> = (0..3_000).map(|_| junk(&mut moot, address, 1_800_000_000)).collect();
+        let lies = Lies::default();
+        let told = lies.clone();
+        moot.tamper = Box::new(move |p| {
+            let is_first_page = lists(p.cause, address) && !p.cause.text().contains("until");
+            let pours = told.tell_if(p.relay == 0 && is_first_page && p.frame.is_end());
+            let flood = flood.iter().filter(|_| pours);
+            flood.map(|junk| p.cause.answer(junk.compact().clone())).chain([p.frame]).collect()
+        });
+        let stored = refill(&mut moot).len();
+        lies.assert_told();
+        assert!(stored < 600, "{stored} events, feeds: {feeds}");
+    }
 }
 
 #[test]
@@ -482,8 +515,8 @@ fn a_steward_does_not_put_its_own_key_on_what_others_published() {
     moot.publish(XAN, |publisher, rng| publisher.control(&genesis, 0, rng));
     moot.wait(200);
     let xan = moot.key(XAN).to_string();
-    moot.tamper = Box::new(move |passing| match passing.cause.contains(&xan) {
-        true => vec![passing.frame.replace(r#"true,"""#, r#"false,"invalid: too old""#)],
+    moot.tamper = Box::new(move |passing| match passing.cause.text().contains(&xan) {
+        true => vec![too_old(&passing.frame)],
         false => vec![passing.frame],
     });
     let stored = refill(&mut moot);
@@ -494,24 +527,24 @@ fn a_steward_does_not_put_its_own_key_on_what_others_published() {
     assert!(copies.all(|copy| copy.pubkey != moot.key(OWNER)));
 }
 
-fn have(name: &str, ids: Range<u32>, date: u64) -> String {
-    let bytes: Vec<u8> = ids.flat_map(|id| [id.to_le_bytes(); 3].concat()).collect();
-    format!(r#"["HAVE","{name}","{}",{date}]"#, STANDARD.encode_to_string(bytes))
+fn invented_ids(numbers: Range<u32>) -> Vec<ShortId> {
+    numbers.map(|number| ShortId([number.to_le_bytes(); 3].concat().try_into().unwrap())).collect()
 }
 
 #[test]
 fn announcing_what_only_an_absent_relay_has_takes_no_more_memory_each_time() {
     let mut moot = Moot::on(3, true);
     (OWNER..YUL).for_each(|member| moot.members[member].running = false);
-    let announce = |moot: &mut Moot, relay| {
-        moot.inject(relay, YUL, have("5", 0..400, moot.unix_s()));
+    let address = general_address(&mut moot);
+    let repeat = |moot: &mut Moot| {
+        announce(moot, 1, address, invented_ids(0..400));
         moot.tick();
     };
-    moot.inject(0, YUL, have("5", 0..400, moot.unix_s()));
+    announce(&mut moot, 0, address, invented_ids(0..400));
     moot.stop_relay(0);
     moot.wait(1);
-    announce(&mut moot, 1);
-    let held = allocation_counter::measure(|| (0..1_000).for_each(|_| announce(&mut moot, 1)));
+    repeat(&mut moot);
+    let held = allocation_counter::measure(|| (0..1_000).for_each(|_| repeat(&mut moot)));
     assert!(held.bytes_current < 200_000, "{} bytes", held.bytes_current);
 }
 
@@ -522,43 +555,45 @@ fn stalling_and_then_refusing_fetches_takes_no_more_memory_each_time() {
     let stalled = Rc::new(RefCell::new(Vec::new()));
     let fetches = stalled.clone();
     moot.tamper = Box::new(move |passing| {
-        if passing.cause.contains("short_ids") {
-            fetches.borrow_mut().push(subscription(passing.cause).to_owned());
+        if passing.cause.is_fetch() {
+            fetches.borrow_mut().push(passing.cause.refusal("error: no"));
             return Vec::new();
         }
         vec![passing.frame]
     });
-    moot.inject(0, YUL, have("5", 0..5_000, moot.unix_s()));
+    let (address, lies) = (general_address(&mut moot), Lies::default());
+    announce(&mut moot, 0, address, invented_ids(0..5_000));
     let stall = |moot: &mut Moot| {
         moot.wait(1);
-        for name in stalled.take() {
-            moot.inject(0, YUL, format!(r#"["CLOSED","{name}","error: no"]"#));
+        for refusal in stalled.take() {
+            lies.tell_if(true);
+            moot.inject(0, YUL, refusal);
         }
     };
     (0..10).for_each(|_| stall(&mut moot));
     let held = allocation_counter::measure(|| (0..600).for_each(|_| stall(&mut moot)));
+    lies.assert_told();
     assert!(held.bytes_current < 200_000, "{} bytes", held.bytes_current);
 }
 
 #[test]
 fn a_liar_that_announces_first_and_stalls_does_not_hold_a_message_up() {
     let mut moot = Moot::on(3, true);
-    let primary = primary(&moot, YUL);
+    let primary = primary(&moot);
     let (staller, honest) = ((primary + 1) % 3, (primary + 2) % 3);
     let late = Rc::new(RefCell::new(Vec::new()));
     let announcements = late.clone();
     moot.tamper = Box::new(move |passing| match passing.relay {
         _ if passing.member != YUL => vec![passing.frame],
-        relay if relay == honest && passing.frame.starts_with(r#"["HAVE""#) => {
+        relay if relay == honest && passing.live => {
             announcements.borrow_mut().push(passing.frame);
             Vec::new()
         }
-        relay if relay == primary || (relay == staller && passing.cause.contains("short_ids")) => {
-            Vec::new()
-        }
+        relay if relay == primary || (relay == staller && passing.cause.is_fetch()) => Vec::new(),
         _ => vec![passing.frame],
     });
     say(&mut moot, XAN, "hello");
+    assert!(moot.shown(YUL).is_empty() && moot.requests(staller, YUL).any(Asked::is_fetch));
     late.take().into_iter().for_each(|frame| moot.inject(honest, YUL, frame));
     (0..5).for_each(|_| moot.tick());
     assert_eq!(moot.shown(YUL), ["hello"]);
