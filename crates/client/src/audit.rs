@@ -331,8 +331,11 @@ impl Audit {
                     envelopes
                         .extend(loose.map(|(event, offset)| publisher.control(event, offset, rng)));
                 }
-                let search = Search::new(Purpose::Copy, chat_addresses(core));
-                self.start_copying(core, search, targets, Copying::Chat);
+                // Sources that all still owe an answer cannot be asked for more. The refill is unfinished anyway.
+                if !(none_served && found.failed.is_empty()) {
+                    let search = Search::new(Purpose::Copy, chat_addresses(core));
+                    self.start_copying(core, search, targets, Copying::Chat);
+                }
             }
             _ => {}
         }

@@ -243,9 +243,10 @@ impl Client {
     }
 
     pub(crate) fn advance(&mut self, now: Now) {
-        let was_suspended = now.elapsed >= self.poll_timeout().max(self.core.io.now) + FRESH;
+        let due = self.poll_timeout().max(self.core.io.now);
+        let was_suspended = now.elapsed >= due + FRESH;
         let absence = now.elapsed.saturating_sub(self.core.io.now);
-        if self.core.io.advance(now).is_some() {
+        if self.core.io.advance(now, due).is_some() {
             self.core.net.clock_jumped(&mut self.core.io);
         }
         if was_suspended {

@@ -43,11 +43,11 @@ impl Io {
         }
     }
 
-    /// Moves time on, and says how many milliseconds the wall clock jumped, if it did.
-    pub fn advance(&mut self, now: Now) -> Option<i64> {
+    /// Moves time on, and says how many milliseconds the wall clock jumped, if it did. `due` is when we asked to be woken.
+    pub fn advance(&mut self, now: Now, due: Duration) -> Option<i64> {
         let passed = now.elapsed.saturating_sub(self.now);
         let jump_ms = now.unix_ms as i64 - self.local_ms as i64 - passed.as_millis() as i64;
-        if now.elapsed >= self.wake.max(self.now) + ABSENCE {
+        if now.elapsed >= due + ABSENCE {
             self.resumed = Some(now.elapsed);
         }
         (self.now, self.local_ms) = (self.now + passed, now.unix_ms);

@@ -58,7 +58,9 @@ pub const MENTIONS_RECORD_EVERY: Duration = secs(300);
 pub const STRAGGLER_WAIT: Duration = secs(1);
 /// The most that is added for one that is far away, or has named something that we lack.
 pub const STRAGGLER_EXTRA: Duration = secs(5);
-/// A search ends after this long with no progress, or this long after a majority answered.
+/// A search ends after this long with no progress. By then the pool has given up any connection that was dead.
+pub const SEARCH_SILENCE: Duration = secs(20);
+/// A search ends at the latest this long after a majority answered.
 pub const SEARCH_PATIENCE: Duration = secs(30);
 /// An event this much older than now is no news. Senders seal afresh long before.
 pub const STALE_S: u64 = 120;
@@ -161,6 +163,8 @@ pub const LEAVE_IS_NEWS: Duration = secs(15);
 pub const HISTORIES_AT_ONCE: usize = 8;
 /// Searches for a page of history that no relay answers, or that are interrupted at our end, before it is reported as it is.
 pub const HISTORY_TRIES: u32 = 4;
+/// Envelopes of those searches that are remembered. Any more may be passed on twice.
+pub const HISTORY_IDS: usize = 10_000;
 /// How long history waits for the keys of its epochs, and for word of any that we have missed.
 pub const HISTORY_KEY_WAIT: Duration = secs(5);
 /// How long it waits for a gap in the log that is still being closed.

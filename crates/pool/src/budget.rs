@@ -62,4 +62,11 @@ impl Retry {
         self.at = now + backoff.wait(self.failures, rng);
         self.failures = self.failures.saturating_add(1);
     }
+
+    /// An attempt that is made early does not lengthen the next wait, or hurrying would make a short outage a long one.
+    pub fn skip_wait(&mut self, now: Duration) {
+        if std::mem::take(&mut self.at) > now {
+            self.failures = self.failures.saturating_sub(1);
+        }
+    }
 }

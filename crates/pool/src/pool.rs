@@ -91,14 +91,14 @@ impl Pool {
 
     /// Cuts short the waits before connecting again, such as when the network is known to be back.
     pub fn reconnect_now(&mut self) {
-        self.relays.values_mut().for_each(Relay::reconnect_now);
+        self.relays.values_mut().for_each(|relay| relay.reconnect_now(self.context.now));
     }
 
     /// Drops every connection, to make them afresh. After a sleep they are probably dead.
     pub fn restart_connections(&mut self) {
         for relay in self.relays.values_mut() {
             relay.hang_up("the caller asked", &mut self.reading, &mut self.context);
-            relay.reconnect_now();
+            relay.reconnect_now(self.context.now);
         }
     }
 

@@ -82,7 +82,7 @@ impl History {
             core.net.stirred = true;
             false
         });
-        if !self.pages.iter().any(Page::has_begun) {
+        if self.pages.iter().all(|page| page.tries == 0) {
             reader.drop_history();
         }
     }
@@ -124,7 +124,8 @@ impl Page {
             let found = core.net.finished(search)?;
             let in_vain = found.answered.is_empty() || core.net.was_cut_short(&found, &core.io);
             if in_vain && self.tries < HISTORY_TRIES {
-                self.search(core);
+                // It begins again once some relay has been read, or an outage would use up every try at once.
+                (self.stage, core.net.stirred) = (Stage::Asked, true);
                 return None;
             }
             self.stage = Stage::Opening { found, locked: usize::MAX, since: core.io.now };

@@ -72,6 +72,8 @@ pub struct Reader {
     pub overflowed: usize,
     /// The seconds in which history has turned out to have a genuine message.
     pub history_seconds: BTreeSet<(ChannelId, u64)>,
+    /// The envelopes of the pages in progress, so that a page which is begun again shows nothing twice.
+    history_ids: BTreeSet<ShortId>,
     /// Messages whose authors' admissions have not arrived.
     strangers: VecDeque<Held>,
     /// Messages of the removed, with the removal, which may yet turn out void.
@@ -98,6 +100,7 @@ impl Reader {
             retry: false,
             overflowed: 0,
             history_seconds: BTreeSet::new(),
+            history_ids: BTreeSet::new(),
             strangers: VecDeque::new(),
             silenced: VecDeque::new(),
             lost: Lost::default(),
@@ -116,6 +119,11 @@ impl Reader {
             Incoming { live: false, .. } => Way::Backlog,
         };
         let event = &incoming.event;
+        if way == Way::History && self.history_ids.contains(&event.id.short()) {
+            return;
+        } else if way == Way::History && self.history_ids.len() < HISTORY_IDS {
+            self.history_ids.insert(event.id.short());
+        }
         let Ok(key) = KeyRef::of(&event.content, &core.address.control) else {
             return self.junk += 1;
         };
@@ -414,6 +422,7 @@ impl Reader {
             self.locked.values().flatten().map(|envelope| envelope.content.len()).sum();
         self.overflowed = 0;
         self.history_seconds.clear();
+        self.history_ids.clear();
     }
 }
 

@@ -124,6 +124,8 @@ struct Running {
     progress: Duration,
     /// When a majority had answered.
     majority_at: Option<Duration>,
+    /// When we first woke from a pause after that. Later pauses win the other relays no more time, or it might never end.
+    resumed: Option<Duration>,
     /// For a page, the second down to which every relay is being read, once that is chosen.
     cut: Option<u64>,
     /// The relays that we no longer wait for.
@@ -192,14 +194,15 @@ impl Running {
         pool: &Pool,
         io: &Io,
     ) -> Duration {
-        let quiet_since = self.progress.max(io.resumed.unwrap_or_default());
         if status.answered.len() > (self.search.relays & pool.relays()).len() / 2 {
             self.majority_at.get_or_insert(io.now);
         }
         let Some(majority_at) = self.majority_at.filter(|_| self.search.purpose != Purpose::Copy)
         else {
-            return quiet_since + SEARCH_PATIENCE;
+            return self.progress.max(io.resumed.unwrap_or_default()) + SEARCH_SILENCE;
         };
+        self.resumed = self.resumed.or(io.resumed).filter(|&resumed| resumed > majority_at);
+        let quiet_since = self.progress.max(self.resumed.unwrap_or_default());
         // A relay that is far away, or has named something that we lack, is worth a longer wait.
         let relays = pool.status().into_iter().filter(|relay| waiting.contains(relay.relay));
         let slowest = relays.filter_map(|relay| relay.round_trip).max().unwrap_or_default();
@@ -268,8 +271,16 @@ impl Net {
         self.searches.count += 1;
         let id = SearchId(self.searches.count);
         let (began, progress, given_up) = (io.now, io.now, RelaySet::default());
-        let running =
-            Running { search, queries, began, progress, majority_at: None, cut: None, given_up };
+        let running = Running {
+            search,
+            queries,
+            began,
+            progress,
+            majority_at: None,
+            resumed: None,
+            cut: None,
+            given_up,
+        };
         self.searches.running.insert(id, running);
         self.stirred = true;
         id

@@ -511,6 +511,13 @@ impl Moot {
         self.links[self.newest_link(relay, member)].requests.values()
     }
 
+    /// Forgets all but the feeds, for a test that measures a client's memory. No request may be unanswered.
+    pub fn forget_requests(&mut self) {
+        let is_feed =
+            |asked: &Asked| matches!(asked, Asked::Record(folkmoot_feeds::Request::Open { .. }));
+        self.links.iter_mut().for_each(|link| link.requests.retain(|_, asked| is_feed(asked)));
+    }
+
     /// The open links that `picks` picks.
     fn links_where(&self, picks: impl Fn(&Link) -> bool) -> Vec<usize> {
         (0..self.links.len())

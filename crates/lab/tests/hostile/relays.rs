@@ -539,6 +539,7 @@ fn announcing_what_only_an_absent_relay_has_takes_no_more_memory_each_time() {
     let repeat = |moot: &mut Moot| {
         announce(moot, 1, address, invented_ids(0..400));
         moot.tick();
+        moot.forget_requests();
     };
     announce(&mut moot, 0, address, invented_ids(0..400));
     moot.stop_relay(0);

@@ -140,8 +140,8 @@ impl Relay {
         }
     }
 
-    pub fn reconnect_now(&mut self) {
-        self.reconnect.at = Duration::ZERO;
+    pub fn reconnect_now(&mut self, now: Duration) {
+        self.reconnect.skip_wait(now);
     }
 
     pub fn connected(&mut self, info: Features, context: &mut Context) {

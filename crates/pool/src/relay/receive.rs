@@ -3,7 +3,7 @@
 //! Every byte is accounted for. What an open feed or an unanswered request explains is useful, or else it is charged to that
 //! stream's budget for junk. The rest is waste, and a relay that sends too much of it is disconnected.
 
-use folkmoot_feeds::limits::REFILLED_AFTER;
+use folkmoot_feeds::limits::{MAX_PAGE, REFILLED_AFTER};
 use folkmoot_feeds::{Cursor, Envelope, Reply, ShortId, decode};
 use tracing::{debug, trace};
 
@@ -173,8 +173,13 @@ impl Receiver<'_> {
         if let Some(id) = self.open.channel.stream_of(number) {
             return self.stream_event(id, envelope, bytes, true);
         }
+        let has_feeds = self.open.channel.has_feeds();
         let Some(pending) = self.open.channel.pending(number) else { return false };
         pending.count = pending.count.saturating_add(1);
+        // Without feeds, one request is many pages, and each of those has its own limit.
+        if has_feeds && pending.count > MAX_PAGE {
+            return false;
+        }
         match pending.purpose.source() {
             Source::Stream(id) => self.stream_event(id, envelope, bytes, false),
             source @ Source::Query(id) => {

@@ -195,6 +195,8 @@ impl Stock {
         let subscription = self.subscriptions.get_mut(&id)?;
         let (number, envelope) = (subscription.number(), Envelope::from_json(json).ok());
         if let Subscription::List(list) = subscription {
+            // More than was asked for is waste. The page counts as full, so the next one goes on from here.
+            list.slice.as_ref().filter(|slice| list.count < slice.limit)?;
             let date = envelope.as_ref().map(|(_, envelope)| envelope.created_at);
             let date = date.or_else(|| frames::claimed_date(json)).unwrap_or(u64::MAX);
             (list.count, list.oldest) = (list.count + 1, list.oldest.min(date));
