@@ -7,7 +7,8 @@
 use anyhow::{Context, Result, ensure};
 use folkmoot_runtime::client::Membership;
 use folkmoot_runtime::protocol::message::Body;
-use folkmoot_runtime::{Duty, Error, Home, Identity, Update};
+use folkmoot_runtime::session::timeline::Update;
+use folkmoot_runtime::{Duty, Error, Home, Identity};
 
 #[tokio::main]
 async fn main() -> Result<()> {

@@ -28,12 +28,9 @@ pub enum Error {
     BadKey,
     #[error("a name takes 1 to {MAX_NAME_BYTES} bytes, and no control characters")]
     BadName,
-    #[error("there is no {what} called {name:?}")]
-    Unknown { what: &'static str, name: String },
-    #[error("{name:?} could be more than one {what}: {}", candidates.join(", "))]
-    Ambiguous { what: &'static str, name: String, candidates: Vec<String> },
-    #[error("there is already a {what} called {name:?}")]
-    Taken { what: &'static str, name: String },
+    /// A name that fits nothing, fits several things, or is taken.
+    #[error(transparent)]
+    Name(folkmoot_session::Error),
     #[error("the community is open in another program; close that first")]
     InUse,
     #[error("{who} does not rank below you")]
@@ -89,6 +86,15 @@ impl From<rusqlite::Error> for Error {
             Some(failure) if full.contains(&failure.extended_code) => Self::DiskFull,
             Some(failure) if failure.code == rusqlite::ErrorCode::DatabaseBusy => Self::Busy,
             _ => Self::Database(Arc::new(error)),
+        }
+    }
+}
+
+impl From<folkmoot_session::Error> for Error {
+    fn from(error: folkmoot_session::Error) -> Self {
+        match error {
+            folkmoot_session::Error::Refused(refusal) => Self::Refused(refusal),
+            error => Self::Name(error),
         }
     }
 }

@@ -8,6 +8,7 @@ use folkmoot_client::Command;
 use folkmoot_protocol::ids::CommunityId;
 use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_protocol::limits::MAX_NAME_BYTES;
+use folkmoot_session::names::Listing;
 use serde::{Deserialize, Serialize};
 
 use crate::community::Origin;
@@ -55,14 +56,6 @@ fn checked_name(name: &str) -> Result<String> {
 
 fn stored_key(identity: &Identity, passphrase: Option<&str>) -> String {
     passphrase.map_or_else(|| identity.nsec(), |passphrase| identity.ncryptsec(passphrase))
-}
-
-/// A community that a home has files for.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct Listing {
-    pub id: CommunityId,
-    /// Empty while it is not known.
-    pub name: String,
 }
 
 /// One identity and its communities. Any number of processes may use a home at once.

@@ -1,11 +1,12 @@
-//! Drives the Folkmoot client with tokio and SQLite. This is the API for bots, and all that `moot` itself uses.
+//! Drives the Folkmoot client with tokio and SQLite. With [`session`], this is the API for bots and for `moot`.
 //!
 //! A [`Home`] is a folder with one identity and its communities. Each opens as a [`Community`], which stays
 //! connected in the background. `docs/bots.md` is the guide.
 //!
 //! ```no_run
 //! use folkmoot_runtime::protocol::message::Body;
-//! use folkmoot_runtime::{Duty, Home, Identity, Update, names};
+//! use folkmoot_runtime::session::{names, timeline::Update};
+//! use folkmoot_runtime::{Duty, Home, Identity};
 //!
 //! # async fn run(link: &str) -> Result<(), folkmoot_runtime::Error> {
 //! let home = Home::create("bot-home", "echo", Identity::generate(), None)?;
@@ -32,20 +33,18 @@ mod error;
 mod home;
 mod identity;
 mod limits;
-mod ops;
 mod relay_check;
 mod store;
-mod words;
 
-pub use community::{Community, Duty, Fetched, Sent, Update, Updates};
+pub use community::{Community, Duty, Sent, Updates};
 pub use error::Error;
 pub use folkmoot_client as client;
 pub use folkmoot_protocol as protocol;
-pub use home::{Home, Listing};
+pub use folkmoot_session as session;
+pub use home::Home;
 pub use identity::Identity;
-pub use ops::{audit, names, staff};
 pub use relay_check::{RelayFault, UnfitRelays};
-pub use store::{Acks, Cursor, Mark, Page, Post, Reaction, Sqlite};
+pub use store::Sqlite;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

@@ -89,8 +89,5 @@ pub const STATUS_POLL: Duration = Duration::from_millis(25);
 /// The scrypt cost of a passphrase, as a power of two: 64 MB and about 0.1 s, paid by every command.
 pub const PASSPHRASE_COST: u8 = 16;
 
-/// The name of a channel or role, in bytes. It has to fit a sidebar.
-pub const MAX_LABEL_BYTES: usize = 100;
-
 /// The usual and the greatest number of posts added to the search index together. New messages wait meanwhile.
 pub const POSTS_PER_INDEXING: (u64, u64) = (256, 1_024);

@@ -6,7 +6,9 @@ use folkmoot_relay::{Config, Relay};
 use folkmoot_runtime::client::{InviteTerms, Outcome, StaffCommand};
 use folkmoot_runtime::protocol::ids::ChannelId;
 use folkmoot_runtime::protocol::message::Body;
-use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Result, Update, Updates, names};
+use folkmoot_runtime::session::names;
+use folkmoot_runtime::session::timeline::Update;
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Result, Updates};
 
 async fn say(community: &Community, channel: ChannelId, text: &str) -> Result<()> {
     community.send_tracked(channel, Body::text(text)).await?.saved().await.map(drop)

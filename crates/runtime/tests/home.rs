@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use folkmoot_relay::{Config, Relay};
 use folkmoot_runtime::protocol::message::Body;
-use folkmoot_runtime::{Duty, Home, Identity, Page, Result, names};
+use folkmoot_runtime::session::names;
+use folkmoot_runtime::session::timeline::Page;
+use folkmoot_runtime::{Duty, Home, Identity, Result};
 
 #[test]
 fn a_passphrase_is_not_undone_by_another_process() {

@@ -1,4 +1,4 @@
-// Generated from crates/moot/src/app/api. Do not edit.
+// Generated from crates/session/src/api. Do not edit.
 
 export type AccountCall = { "method": "start", name: string, key: string | null, passphrase: string | null, 
 /**

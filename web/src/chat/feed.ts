@@ -2,6 +2,8 @@
 //
 // Only the window is ever in the page, so its rows are laid out by the browser at their true heights. Nothing is
 // estimated, which is what makes paging back free of jumps.
+//
+// The client decides what has to be fetched and whether a page is whole (crates/session/src/history).
 
 import { createStore } from "zustand";
 import type { Anchor, Cursor, Page, Post, Push } from "../api/types";
@@ -60,9 +62,9 @@ export class Feed {
   private refreshesDue = 0;
   /** How often the posts have been said to be stale. */
   private stalings = 0;
-  /** Whether the device has everything after the window. After a jump it may have only scraps. */
-  private hasRest = true;
-  /** What is older than this and comes after a jump has been fetched, and not missed. */
+  /** After a jump or a gap, reading on fetches old posts, and those are pushed too. */
+  private expectsHistory = false;
+  /** What is older than this and is pushed then has been fetched, and not missed. */
   private readonly openedAt = Date.now();
 
   constructor(
@@ -106,7 +108,7 @@ export class Feed {
   async showNewest() {
     const generation = ++this.generation;
     this.pinned = true;
-    this.hasRest = true;
+    this.expectsHistory = false;
     if (!this.state.atEnd) this.store.setState(FRESH);
     this.store.setState({ missed: 0, target: undefined, locked: 0, partial: false });
     await this.load(this.read("newest", false), (page) => ({
@@ -144,7 +146,7 @@ export class Feed {
     this.pinned = false;
     if (this.state.posts.some((post) => post.id === target.id)) return this.store.setState({ target: cursor(target) });
     this.generation++;
-    this.hasRest = false;
+    this.expectsHistory = true;
     this.store.setState({ ...FRESH, atEnd: false });
     const pages = Promise.all([this.read({ before: cursor(target) }, true), this.read({ from: cursor(target) }, true)]);
     await this.load(pages, ([before, after]) => ({
@@ -194,7 +196,7 @@ export class Feed {
     const { posts, atEnd, loading } = this.state;
     const last = posts.at(-1);
     if (loading || atEnd || !last) return;
-    this.load(this.read({ after: cursor(last) }, !this.hasRest), (page) => {
+    this.load(this.read({ after: cursor(last) }, true), (page) => {
       // A late post may have pushed that one out of a full window meanwhile.
       if (!this.state.posts.some(({ id }) => id === last.id)) return {};
       const all = merge(this.state.posts, page.posts, page.more ? [] : this.tailAfter(last));
@@ -253,7 +255,7 @@ export class Feed {
       this.refresh();
     }
     if (push.event === "gap") {
-      this.hasRest = false;
+      this.expectsHistory = true;
       this.store.setState({ partial: true });
       this.mend();
     }
@@ -271,10 +273,11 @@ export class Feed {
       this.store.setState({ posts: all.slice(-LIVE_ROWS), hasOlder: hasOlder || all.length > LIVE_ROWS, missed: 0 });
     } else {
       const kept = all.slice(0, MOST_ROWS);
+      const isMissed = (post: Post) => newer(post) && (!this.expectsHistory || post.at >= this.openedAt);
       this.store.setState({
         posts: kept.every((post, i) => post === posts[i]) ? posts : kept,
         atEnd: atEnd && all.length <= MOST_ROWS,
-        missed: missed + push.new.filter((post) => newer(post) && (this.hasRest || post.at >= this.openedAt)).length,
+        missed: missed + push.new.filter(isMissed).length,
       });
     }
   }

@@ -8,8 +8,9 @@ use folkmoot_client::{Arrival, Client, Saved, Write};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Message;
+use folkmoot_runtime::Sqlite;
 use folkmoot_runtime::driver::{Memory, Storage};
-use folkmoot_runtime::{Sqlite, Update};
+use folkmoot_runtime::session::timeline::Update;
 
 use super::Worker;
 use super::witness::Witness;

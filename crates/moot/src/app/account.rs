@@ -7,14 +7,15 @@ use anyhow::{Context, Result, ensure};
 use folkmoot_client::Command;
 use folkmoot_protocol::ids::CommunityId;
 use folkmoot_protocol::invite::{Address, Invite, LinkError};
-use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Listing};
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
+use folkmoot_session::api::{self, AccountCall, BackedUp, Backup, BackupSaved, Id, Preview, Push};
+use folkmoot_session::names::Listing;
 use serde_json::{Value, json};
 use tokio::sync::broadcast;
 
-use super::api::{self, AccountCall, BackedUp, Backup, BackupSaved, Id, Preview, Push, Pushes};
 use super::limits::PUSH_BACKLOG;
 use super::seat::Seat;
-use super::{backup, blocking, lock};
+use super::{Pushes, backup, blocking, lock};
 
 pub struct Account {
     folder: PathBuf,

@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Context, Result};
-
-use super::api::Backup;
+use folkmoot_session::api::Backup;
 
 /// The member's downloads if there is such a folder, since that is where they will look. Otherwise the home.
 fn folder(home: &Path) -> PathBuf {

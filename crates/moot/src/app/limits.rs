@@ -21,9 +21,6 @@ pub const MAX_PAGE: usize = 1000;
 /// A post after a quiet spell does not wait.
 pub const POSTS_GAP: Duration = Duration::from_millis(50);
 
-/// Posts in one push. More than this is a backlog, of which a reader wants only a page.
-pub const MAX_PUSHED_POSTS: usize = 500;
-
 /// The least time between two pushes of a community's state, which a ban wave changes many times a second.
 pub const STATE_GAP: Duration = Duration::from_millis(150);
 
@@ -41,6 +38,3 @@ pub const HISTORY_PATIENCE: Duration = Duration::from_secs(12);
 
 /// How long a staff call waits to be saved before it answers that it is queued.
 pub const STAFF_PATIENCE: Duration = Duration::from_secs(10);
-
-/// Characters of a post that a reply quotes: one line on a wide screen.
-pub const QUOTE_CHARS: usize = 200;

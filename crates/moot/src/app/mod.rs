@@ -8,10 +8,11 @@
 //! | `account` | the identity, and which communities are open |
 //! | `seat` | watches one community, and turns its news into pushes |
 //! | `answer` | answers the calls that name a community |
+//!
+//! The API's types, and all that is worked out from a view of the community, are in [`folkmoot_session`].
 
 mod account;
 mod answer;
-mod api;
 mod backup;
 mod launch;
 mod limits;
@@ -25,6 +26,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use folkmoot_session::api::Push;
 use tempfile::NamedTempFile;
 
 use self::account::Account;
@@ -33,6 +35,9 @@ use crate::cli::Options;
 
 /// Tried first, because a browser keeps its settings and its permission to notify by port.
 const USUAL_PORT: u16 = 4747;
+
+/// Where pushes go, for every connection to take its own from.
+type Pushes = tokio::sync::broadcast::Sender<Arc<Push>>;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -122,9 +127,4 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
 
 fn now_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
-}
-
-/// Signers choose their own dates, so any number may come.
-fn to_ms(unix_s: u64) -> u64 {
-    unix_s.saturating_mul(1000)
 }

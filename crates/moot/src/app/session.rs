@@ -7,6 +7,7 @@ use axum::extract::ws::{CloseFrame, Message, WebSocket};
 use foldhash::HashSet;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use folkmoot_session::api::{AccountCall, ChatCall, Failure, Push, ReadCall, StaffCall};
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
@@ -17,7 +18,6 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::account::Account;
-use super::api::{AccountCall, ChatCall, Failure, Push, ReadCall, StaffCall};
 use super::limits::{CALLS_AT_ONCE, TOKEN_PATIENCE};
 use super::{answer, lock};
 

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use folkmoot_client::View;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_runtime::audit::{self, Entry, Filter, Undo};
-use folkmoot_runtime::names;
+use folkmoot_session::audit::{self, Entry, Filter, Undo};
+use folkmoot_session::names;
 use serde_json::json;
 
 use super::output::{count, indented, note};

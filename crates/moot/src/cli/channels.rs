@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use folkmoot_client::{Channel, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::ChannelId;
-use folkmoot_runtime::staff;
+use folkmoot_session::staff;
 use serde_json::json;
 
 use super::output::{remarks, table};
@@ -101,7 +101,9 @@ impl Command {
         match change {
             Change::Create { name, private, fields } => {
                 let (id, commands) =
-                    staff::create_channel(&view, &name, private, |id| fields.edits(id))?;
+                    staff::create_channel(&view, &name, private, &mut rand::rng(), |id| {
+                        fields.edits(id)
+                    })?;
                 let events = session.save(commands).await?;
                 let name = name.trim_start_matches('#');
                 let json = json!({ "state": "saved", "id": id, "events": events });

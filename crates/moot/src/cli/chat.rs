@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
-use folkmoot_runtime::{Acks, Post, names};
+use folkmoot_session::names;
+use folkmoot_session::timeline::{Acks, Post};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
 

@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use folkmoot_client::{Command as Order, Joining, Membership, Status};
 use folkmoot_protocol::invite::{Address, Invite};
-use folkmoot_runtime::{Duty, Home, names};
+use folkmoot_runtime::{Duty, Home};
+use folkmoot_session::names;
+use folkmoot_session::status::obstacle;
 use serde_json::json;
 
 use super::output::{count, note, table};
-use super::session::obstacle;
 use super::status::standing;
 use super::{Options, Session};
 

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use folkmoot_client::{Applicant, InviteInfo, InviteTerms, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_runtime::names;
+use folkmoot_session::names;
 use serde_json::json;
 
 use super::output::{note, remarks, table};

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use folkmoot_client::{Member, Reach, Setting, StaffCommand, Status, View};
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{MemberKey, Scope};
-use folkmoot_runtime::{names, staff};
+use folkmoot_session::{names, staff};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 

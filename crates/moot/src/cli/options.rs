@@ -6,7 +6,8 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use folkmoot_runtime::{Error, Home, Listing, names};
+use folkmoot_runtime::{Error, Home};
+use folkmoot_session::names::{self, Listing};
 
 use super::time;
 

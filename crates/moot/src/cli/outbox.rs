@@ -4,12 +4,13 @@ use anyhow::Result;
 use folkmoot_client::{Command as Order, Progress, Refusal};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
-use folkmoot_runtime::{Community, audit};
+use folkmoot_runtime::Community;
+use folkmoot_session::audit;
+use folkmoot_session::status::obstacle;
 use serde_json::json;
 
 use super::Session;
 use super::output::{count, note, table};
-use super::session::obstacle;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -1,11 +1,14 @@
 //! Reading: history, following, and search.
 
+use std::future::pending;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use folkmoot_client::{Channel, Hold, Membership};
+use folkmoot_client::{Channel, Membership};
 use folkmoot_protocol::ids::ChannelId;
-use folkmoot_runtime::{Page, Post, Update, names};
+use folkmoot_session::history::{Doubt, Request, Stretch};
+use folkmoot_session::names;
+use folkmoot_session::timeline::{Page, Post, Update};
 use serde_json::json;
 
 use super::output::{count, indented, note, remarks};
@@ -94,60 +97,40 @@ fn line(post: &Post) -> String {
     indented(&format!("{:.8} {when} {who}{remarks}: {}", post.id, post.text))
 }
 
-/// Fetches until the store has the newest `limit` posts of `page`. Says whether the relays have older ones.
+/// Fetches the newest `limit` posts of `page`, and warns of anything that they may lack.
 async fn fetch(
     session: &Session<'_>,
     channel: ChannelId,
     page: Page,
     limit: usize,
-) -> Result<bool> {
-    let community = &session.community;
-    let status = community.status().await?;
+) -> Result<Stretch> {
+    let status = session.community.status().await?;
     if status.membership != Membership::Member {
         note(format_args!("warning: {}, so nothing new can be read", standing(&status)));
     }
-    if status.relays.iter().all(|relay| !relay.connected) {
-        session.doubt("no relay is in reach, so these are only the messages on this device");
-        return Ok(false);
-    }
-    let mut until = if let Page::Before(cursor) = page { Some(cursor.at_ms / 1000) } else { None };
-    let (mut locked, mut unanswered, mut told) = (0, 0, Instant::now());
-    let more = loop {
-        let fetching = community.fetch_history(channel, until, limit.min(FETCH));
-        let Some(fetched) = session.wait(session.patience(), fetching).await?.transpose()? else {
-            session.doubt("the relays did not finish answering, so messages may be missing");
-            break false;
-        };
-        (locked, unanswered) = (locked + fetched.locked, unanswered.max(fetched.unanswered));
-        let Some(next) = fetched.next else { break false };
-        // Only the posts since `next` are known to be complete. Older ones may be stored with gaps between.
-        let stored = community.page(channel, page, limit).await?;
-        if stored.iter().filter(|post| post.at_ms / 1000 > next).count() >= limit {
-            break true;
-        }
-        if told.elapsed() >= EXPLAIN {
-            note(format_args!("fetched back to {}…", time::written(next)));
+    let mut told = Instant::now();
+    let give_up = |until: Option<u64>| {
+        if let Some(until) = until.filter(|_| told.elapsed() >= EXPLAIN) {
+            note(format_args!("fetched back to {}…", time::written(until)));
             told = Instant::now();
         }
-        until = Some(next);
+        session.wait(session.patience(), pending::<()>())
     };
-    if locked > 0 && community.status().await?.hold == Some(Hold::NoKey) {
-        session.doubt("you do not have the newest key yet, so messages may be missing");
-    } else if locked > 0 {
-        note(format_args!(
-            "Not shown: {} under keys that you were not given.",
-            count(locked, "message")
-        ));
+    let request = Request { page, limit, enough: limit, batch: limit.min(FETCH) };
+    let stretch = session.community.history(channel, request, give_up).await?;
+    let Stretch { locked, unanswered, ref doubts, .. } = stretch;
+    doubts.iter().for_each(|doubt| session.doubt(doubt.to_string()));
+    if locked > 0 && !doubts.contains(&Doubt::NoKey) {
+        let locked = count(locked, "message");
+        note(format_args!("Not shown: {locked} under keys that you were not given."));
     }
-    let silent = count(unanswered, "relay");
-    if community.could_hide_a_message(unanswered).await? {
-        session.doubt(format!("{silent} did not answer; anything held only there is missing"));
-    } else if unanswered > 0 {
+    if unanswered > 0 && !doubts.contains(&Doubt::Unanswered(unanswered)) {
+        let silent = count(unanswered, "relay");
         note(format_args!(
             "{silent} did not answer, but every saved message is on more than that."
         ));
     }
-    Ok(more)
+    Ok(stretch)
 }
 
 /// Someone who gave `--limit` has had what they asked for. Anyone else has been given less than everything.
@@ -173,10 +156,11 @@ async fn backlog(
     asked: Option<usize>,
 ) -> Result<Vec<Post>> {
     let limit = asked.unwrap_or(USUAL_READ_LIMIT);
-    let more = limit > 0 && fetch(session, channel, page, limit).await?;
-    let mut posts = session.community.page(channel, page, limit.saturating_add(1)).await?;
-    let cut = posts.drain(..posts.len().saturating_sub(limit)).count() > 0;
-    if let (Some(oldest), true) = (posts.first(), more || cut) {
+    if limit == 0 {
+        return Ok(Vec::new());
+    }
+    let Stretch { mut posts, more, .. } = fetch(session, channel, page, limit).await?;
+    if let Some(oldest) = posts.first().filter(|_| more) {
         let advice = format!("for older messages, add --before {:.8} or raise --limit", oldest.id);
         cut_short(session, asked, advice);
     }

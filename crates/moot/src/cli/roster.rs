@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use folkmoot_client::{Member, Role, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Field, Permissions, Rank};
-use folkmoot_runtime::staff::Selection;
-use folkmoot_runtime::{names, staff};
+use folkmoot_session::staff::Selection;
+use folkmoot_session::{names, staff};
 use serde_json::json;
 
 use super::output::table;
@@ -165,6 +165,7 @@ impl Command {
                     Rank(rank),
                     permissions.into_iter().collect(),
                     colour,
+                    &mut rand::rng(),
                 )?;
                 session.act([command], format_args!("Created the role {name}.")).await
             }

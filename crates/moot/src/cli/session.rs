@@ -6,9 +6,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use folkmoot_client::{Channel, Hold, Membership, Outcome, RelayStatus, StaffCommand, Status};
+use folkmoot_client::{Channel, Hold, Outcome, RelayStatus, StaffCommand, Status};
 use folkmoot_protocol::ids::{EventId, MemberKey, MessageId};
-use folkmoot_runtime::{Community, Duty, Error, Home, names};
+use folkmoot_runtime::{Community, Duty, Error, Home};
+use folkmoot_session::names;
+use folkmoot_session::status::{obstacle, out_of_date};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout};
@@ -52,22 +54,6 @@ pub struct Session<'a> {
     explanation: RefCell<String>,
     /// Why this command's answer may be incomplete.
     doubts: RefCell<Vec<String>>,
-}
-
-/// What the client is waiting for.
-pub fn obstacle(status: &Status) -> String {
-    let connected = status.relays.iter().filter(|relay| relay.connected).count();
-    let refusal = status.relays.iter().find_map(|relay| relay.refusal.as_ref());
-    match (status.membership, status.hold, refusal) {
-        (Membership::Joining(joining), None | Some(Hold::NotAdmitted), _) => joining.to_string(),
-        (_, Some(hold), _) => hold.to_string(),
-        (_, None, Some(refusal)) => {
-            format!("too few relays have acknowledged, and one says: {refusal}")
-        }
-        (_, None, None) => {
-            format!("waiting for the relays ({connected} of {} connected)", status.relays.len())
-        }
-    }
 }
 
 impl<'a> Session<'a> {
@@ -114,8 +100,14 @@ impl<'a> Session<'a> {
     /// "There is no such member" is an answer too, and is only as sure as what it was looked up in.
     fn qualify(&self, error: anyhow::Error) -> anyhow::Error {
         let doubts = self.take_doubts();
-        match error.downcast_ref() {
-            Some(Error::Unknown { .. }) if !doubts.is_empty() => error.context(doubts.join("; ")),
+        let cause = match error.downcast_ref() {
+            Some(Error::Name(cause)) => Some(cause),
+            _ => error.downcast_ref(),
+        };
+        match cause {
+            Some(folkmoot_session::Error::Unknown { .. }) if !doubts.is_empty() => {
+                error.context(doubts.join("; "))
+            }
             _ => error,
         }
     }
@@ -177,9 +169,8 @@ impl<'a> Session<'a> {
                 || !status.relays.iter().any(awaited) && began.elapsed() >= CATCH_UP_GRACE
         };
         self.until(self.patience(), settled).await?;
-        let status = self.community.status().await?;
-        if !status.caught_up || status.hold == Some(Hold::NoKey) {
-            self.doubt(format!("{}, so what is known here may be out of date", obstacle(&status)));
+        if let Some(reason) = out_of_date(&self.community.status().await?) {
+            self.doubt(reason);
         }
         Ok(())
     }

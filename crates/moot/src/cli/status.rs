@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use folkmoot_client::{Hold, Membership, RelayStatus, Status};
 use folkmoot_protocol::ids::Scope;
-use folkmoot_runtime::{names, staff};
+use folkmoot_session::status::obstacle;
+use folkmoot_session::{names, staff};
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::Session;
 use super::output::{remarks, table};
-use super::session::obstacle;
 
 /// How long the relays beyond the quorum have to answer before they are reported as they are.
 const STRAGGLERS: Duration = Duration::from_millis(500);

@@ -5,7 +5,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use folkmoot_runtime::{Community, Duty, Update, audit};
+use folkmoot_runtime::{Community, Duty};
+use folkmoot_session::audit;
+use folkmoot_session::timeline::Update;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde_json::json;

@@ -7,7 +7,9 @@ use anyhow::Result;
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::Body;
-use folkmoot_runtime::{Community, Duty, Error, Home, Identity, Update, names};
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
+use folkmoot_session::names;
+use folkmoot_session::timeline::Update;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 

@@ -10,7 +10,8 @@ use anyhow::{Context, Result};
 use folkmoot_client::{InviteTerms, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::Invite;
-use folkmoot_runtime::{Community, Duty, Home, Identity, staff};
+use folkmoot_runtime::{Community, Duty, Home, Identity};
+use folkmoot_session::staff;
 use futures_util::future::try_join_all;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -111,7 +112,9 @@ async fn found(home: &Home, relays: Vec<String>) -> Result<(Community, Invite)> 
     community.until(|status| status.unsaved == 0 && status.hold.is_none()).await?;
     for (name, topic, private) in CHANNELS {
         let topic = |id| vec![(Field::ChannelTopic(id), Setting::Text(topic.into()))];
-        for command in staff::create_channel(&community.view().await?, name, private, topic)?.1 {
+        let view = community.view().await?;
+        let (_, commands) = staff::create_channel(&view, name, private, &mut rand::rng(), topic)?;
+        for command in commands {
             community.staff(command).await?;
         }
     }

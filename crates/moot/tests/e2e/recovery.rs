@@ -8,7 +8,8 @@ use std::process::Command;
 use folkmoot_client::StaffCommand;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
-use folkmoot_runtime::{Duty, Home, names};
+use folkmoot_runtime::{Duty, Home};
+use folkmoot_session::names;
 
 use rustix::process::Signal;
 

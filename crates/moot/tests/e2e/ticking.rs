@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use folkmoot_runtime::{Duty, Home, Update, names};
+use folkmoot_runtime::{Duty, Home};
+use folkmoot_session::names;
+use folkmoot_session::timeline::Update;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 

@@ -5,11 +5,13 @@ use std::sync::{Arc, Mutex};
 use foldhash::HashMap;
 use folkmoot_client::{Client, Event, Hold, Outcome, Progress, Task};
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
+use folkmoot_session::history::Coverage;
+use folkmoot_session::timeline::{Acks, Update};
 use tokio::sync::{Notify, broadcast, oneshot, watch};
 
 use crate::driver::{Sink, Stopped};
 use crate::store::{Card, Job};
-use crate::{Acks, Result, Sqlite, Update, lock};
+use crate::{Result, Sqlite, lock};
 
 pub(super) struct Dispatch {
     pub store: Sqlite,
@@ -17,6 +19,7 @@ pub(super) struct Dispatch {
     pub status_changed: Notify,
     pub card: Mutex<Card>,
     pub waiting: Mutex<Waiting>,
+    pub coverage: Mutex<HashMap<ChannelId, Coverage>>,
 }
 
 #[derive(Default)]
@@ -127,7 +130,10 @@ impl Sink for Arc<Dispatch> {
                 self.status_changed.notify_waiters();
                 Update::Status
             }
-            Event::Gap { until } => Update::Gap { until },
+            Event::Gap { until } => {
+                lock(&self.coverage).values_mut().for_each(Coverage::forget);
+                Update::Gap { until }
+            }
             Event::Unread(channel) => Update::Unread(channel),
         };
         _ = self.updates.send(update);

@@ -1,6 +1,7 @@
 //! An open community: a driver, its two databases, and the ways to ask things of them.
 
 mod dispatch;
+mod history;
 mod link;
 mod relays;
 mod start;
@@ -16,14 +17,14 @@ use folkmoot_client::{
 use folkmoot_protocol::ids::{ChannelId, CommunityId, MemberKey, MessageId};
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::message::{Body, Content};
+use folkmoot_session::timeline::Update;
 use tokio::sync::{broadcast, watch};
 use tokio::time::timeout;
 
 use self::dispatch::Dispatch;
 pub use self::start::Duty;
 pub(crate) use self::start::Origin;
-pub use self::timeline::Fetched;
-pub use self::update::{Sent, Update, Updates};
+pub use self::update::{Sent, Updates};
 use crate::driver::{Handle, Stopped};
 use crate::limits::{SAVE_WITHOUT_DISK, STATUS_POLL};
 use crate::store::Reader;

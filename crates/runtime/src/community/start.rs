@@ -13,7 +13,7 @@ use super::{Community, Inner};
 use crate::driver::{Clock, Driver, Handle, Stopped, Storage, SystemClock};
 use crate::limits::{CHORE_INTERVAL, UPDATE_BACKLOG};
 use crate::store::{Archive, Card, Ledger, Reader, Stewardship};
-use crate::{Error, Home, Result, Sqlite, blocking, lock};
+use crate::{Home, Result, Sqlite, blocking, lock};
 
 /// Whether to admit, rotate and repair on the community's behalf, as far as the member's role allows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,7 +49,8 @@ impl Origin {
                 (home.confirmed_card(given.address.community)?.unwrap_or(given), None)
             }
             Self::Stored(id) => {
-                let unknown = || Error::Unknown { what: "community", name: id.to_string() };
+                let unknown =
+                    || folkmoot_session::Error::Unknown { what: "community", name: id.to_string() };
                 (home.card(id)?.ok_or_else(unknown)?, None)
             }
         })
@@ -104,6 +105,7 @@ impl Community {
             status_changed: Notify::new(),
             card: Mutex::new(card),
             waiting: Mutex::default(),
+            coverage: Mutex::default(),
         });
         let (driver, handle) = Driver::new(client, home.sockets(), clock, store, dispatch.clone());
         let (tell_closed, closed) = watch::channel(None);

@@ -1,23 +1,14 @@
-//! Getting a channel's messages from the relays, and reading them from the disk.
+//! Following a channel's messages, and reading them from the disk.
 
-use folkmoot_client::{Command, Member, Outcome, SAVED_ACKS};
+use folkmoot_client::{Command, Member};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_session::names;
+use folkmoot_session::timeline::{Mark, Page, Post};
 
 use super::Community;
 use super::dispatch::Dispatch;
 use crate::store::{Job, Reader};
-use crate::{Mark, Page, Post, Result, blocking, lock, names};
-
-/// How a fetch of history went. The messages themselves are in the store.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
-pub struct Fetched {
-    /// The `until` for the next fetch, or nothing at the start of the channel.
-    pub next: Option<u64>,
-    /// Messages under keys that this member does not have. At least 1 without the current key, which says where to look.
-    pub locked: usize,
-    /// Relays that did not answer in full. Messages that only they hold are missing.
-    pub unanswered: usize,
-}
+use crate::{Result, blocking, lock};
 
 impl Community {
     async fn read<T: Send + 'static>(
@@ -32,39 +23,22 @@ impl Community {
     pub async fn follow(&self, channel: ChannelId) -> Result<()> {
         let since_ms = self.read(move |reader| reader.followed_ms(channel)).await?;
         let note = move |_, dispatch: &Dispatch| {
-            _ = lock(&dispatch.waiting).follows.entry(channel).or_default()
+            lock(&dispatch.waiting).follows.entry(channel).or_default();
+            lock(&dispatch.coverage).entry(channel).or_default().follow();
         };
         self.submit(Command::Follow { channel, since_ms }, note).await
     }
 
     pub async fn unfollow(&self, channel: ChannelId) -> Result<()> {
-        let note =
-            move |_, dispatch: &Dispatch| _ = lock(&dispatch.waiting).follows.remove(&channel);
+        let note = move |_, dispatch: &Dispatch| {
+            lock(&dispatch.waiting).follows.remove(&channel);
+            lock(&dispatch.coverage).entry(channel).or_default().unfollow();
+        };
         self.submit(Command::Unfollow(channel), note).await
     }
 
-    /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.
-    pub async fn fetch_history(
-        &self,
-        channel: ChannelId,
-        until: Option<u64>,
-        count: usize,
-    ) -> Result<Fetched> {
-        match self.task(Command::History { channel, until, count }).await? {
-            Outcome::History { next, locked, unanswered } => {
-                Ok(Fetched { next, locked, unanswered })
-            }
-            _ => unreachable!("history ends in its own outcome"),
-        }
-    }
-
-    /// Whether all the relays that saved some message could be among this many that did not answer.
-    pub async fn could_hide_a_message(&self, unanswered: usize) -> Result<bool> {
-        let relays = self.view().await?.relays().len();
-        Ok(unanswered >= SAVED_ACKS.min(relays / 2 + 1))
-    }
-
     /// Stored posts, oldest first. Fewer than `limit` means that the store has no more in that direction.
+    /// The store has holes, which [`Self::history`] fills.
     pub async fn page(&self, channel: ChannelId, page: Page, limit: usize) -> Result<Vec<Post>> {
         self.read(move |reader| reader.page(channel, page, limit)).await
     }
@@ -87,7 +61,7 @@ impl Community {
             Some((low, high)) => self.read(move |reader| reader.between(low, high, 2)).await?,
             None => Vec::new(),
         };
-        names::only("message", prefix, found, |post| post.id.to_string())
+        Ok(names::only("message", prefix, found, |post| post.id.to_string())?)
     }
 
     /// Posts of all channels in the order in which this home stored them, after the one with this [`Post::serial`].

@@ -1,41 +1,13 @@
-//! What an open community tells its member.
-
-use std::sync::Arc;
+//! Waiting for an open community's updates, and for a message to be saved.
 
 use folkmoot_client::{Hold, Progress};
-use folkmoot_protocol::control::ControlEvent;
-use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
+use folkmoot_protocol::ids::MessageId;
+use folkmoot_session::timeline::{Acks, Update};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{broadcast, watch};
 
+use crate::Result;
 use crate::driver::Stopped;
-use crate::{Acks, Post, Result};
-
-#[derive(Debug, Clone)]
-pub enum Update {
-    /// A post that this home had never stored, the member's own included. `live` is false for history.
-    Posted { post: Arc<Post>, live: bool },
-    /// A post was edited, deleted or reacted to.
-    Changed(Arc<Post>),
-    /// One of the member's own messages has moved on.
-    Outbox { id: MessageId, channel: ChannelId, progress: Progress },
-    /// This event is now part of the fold, whether or not it counts, so the view may have changed.
-    Control(Arc<ControlEvent>),
-    /// The member holds the key of the current epoch, which is now this one.
-    Adopted { scope: Scope, epoch: EventId },
-    /// The status or the approval queue has changed.
-    Status,
-    /// A followed channel's backlog is stored, and a quorum of relays is sending the rest.
-    Following(ChannelId),
-    /// More was said during an absence than is fetched unasked. The rest, from this Unix second back, is history.
-    Gap { until: u64 },
-    /// There is news in a channel given to `Command::WatchUnread`.
-    Unread(ChannelId),
-    /// Why the disk is refusing writes, or nothing once it takes them again.
-    Disk(Option<String>),
-    /// This subscriber fell behind and missed updates. The store has all that they said.
-    Lagged,
-}
 
 /// One subscriber's updates.
 #[derive(Debug)]

@@ -9,13 +9,14 @@ use folkmoot_client::Arrival;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
 use folkmoot_protocol::message::Body;
+use folkmoot_session::timeline::Acks;
+use folkmoot_session::words;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, Params, params};
 
-use super::Acks;
 use super::files::open_database;
+use crate::Result;
 use crate::limits::POSTS_PER_INDEXING;
-use crate::{Result, words};
 
 const SCHEMA: &str = "
     CREATE TABLE posts (

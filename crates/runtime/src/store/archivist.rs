@@ -12,16 +12,17 @@ use std::time::Instant;
 use folkmoot_client::{Arrival, View};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
+use folkmoot_session::timeline::{Acks, Post, Update};
 use rusqlite::{Transaction, TransactionBehavior};
 use tokio::sync::oneshot;
 
-use super::{Acks, Archive, Callback, Post, Reader};
+use super::{Archive, Callback, Reader};
 use crate::driver::Stopped;
 use crate::limits::{
     COMMIT_GAP, COMMITS_PER_CHECKPOINT, DISK_RETRY, MAX_OVERTAKEN_POSTS, MAX_UNSTORED_BYTES,
     POSTS_PER_INDEXING,
 };
-use crate::{Result, Update, lock};
+use crate::{Result, lock};
 
 pub(crate) enum Job {
     Keep(Arrival),

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
+use folkmoot_session::timeline::{Acks, Mark, Page, Post, Reaction};
+use folkmoot_session::words::spaced;
 use rusqlite::{OptionalExtension, Params, Row, params};
 
+use super::Archive;
 use super::archive::time;
-use super::{Acks, Archive, Mark, Page, Post, Reaction};
 use crate::Result;
 use crate::limits::MAX_UNREAD_COUNTED;
-use crate::words::spaced;
 
 /// Whether staff have since hidden this author's message. Asked at every reading, because a ban can turn out void.
 pub(crate) type Hides = Arc<dyn Fn(MemberKey, MessageId) -> bool + Send + Sync>;

@@ -7,10 +7,11 @@ use std::thread::JoinHandle;
 use folkmoot_client::{Arrival, Client, Hidden, Saved, View, Write};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::invite::Address;
+use folkmoot_session::timeline::Update;
 
 use super::{Archive, Archivist, Hides, Job, Ledger, Reader, Scribe, Seat, create_folder};
 use crate::driver::{Stopped, Storage};
-use crate::{Result, Update, lock};
+use crate::{Result, lock};
 
 type Thread = JoinHandle<Result<()>>;
 

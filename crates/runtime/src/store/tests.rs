@@ -8,13 +8,14 @@ use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, PublicKey};
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing};
+use folkmoot_session::timeline::{Cursor, Mark, Page, Reaction, Update};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use tempfile::tempdir;
 
 use super::*;
+use crate::Error;
 use crate::driver::{Clock, Storage, SystemClock};
-use crate::{Error, Update};
 
 const ANA: MemberKey = PublicKey([1; 32]);
 const BO: MemberKey = PublicKey([2; 32]);

@@ -1,20 +1,17 @@
 //! Answers to the calls that name a community.
 
-mod history;
 mod read;
 mod staff;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use folkmoot_client::Command;
-use folkmoot_protocol::ids::{ChannelId, MemberKey};
-use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
-use folkmoot_runtime::names;
+use folkmoot_session::api::{ChatCall, bare};
+use folkmoot_session::plan;
 use serde_json::{Value, json};
 
 pub use self::read::read;
 pub use self::staff::staff;
-use super::api::{ChatCall, bare};
 use super::seat::Seat;
 
 pub async fn chat(seat: &Seat, call: ChatCall) -> Result<Value> {
@@ -30,7 +27,11 @@ pub async fn chat(seat: &Seat, call: ChatCall) -> Result<Value> {
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,
         ChatCall::Send { channel, text, reply_to, mentions } => {
-            let mentions = with_typed_names(seat, channel.0, &text, bare(mentions)).await?;
+            let mut mentions = bare(mentions);
+            if text.contains('@') {
+                let view = seat.community.view().await?;
+                mentions = plan::mentions(&view, &seat.roster(), channel.0, &text, mentions)?;
+            }
             (channel, Body::Post { text, reply_to: reply_to.map(|id| id.0), mentions })
         }
         ChatCall::React { channel, post, emoji, on } => {
@@ -40,27 +41,4 @@ pub async fn chat(seat: &Seat, call: ChatCall) -> Result<Value> {
         ChatCall::Delete { channel, post } => (channel, Body::Delete { of: post.0 }),
     };
     Ok(json!(seat.community.send(channel.0, body).await?))
-}
-
-/// Those whom the caller picked, and the readers of the channel whose `@name` was only typed.
-async fn with_typed_names(
-    seat: &Seat,
-    channel: ChannelId,
-    text: &str,
-    picked: Vec<MemberKey>,
-) -> Result<Vec<MemberKey>> {
-    if !text.contains('@') {
-        return Ok(picked);
-    }
-    let (view, roster) = (seat.community.view().await?, seat.roster());
-    let readers = roster
-        .members
-        .iter()
-        .map(|listed| (listed.member.name.as_str(), listed.member.key))
-        .filter(|(_, key)| view.authority().is_member(channel.scope(), *key));
-    let mut mentions = names::mentioned(readers, text);
-    mentions.remove(&view.me());
-    mentions.extend(picked);
-    ensure!(mentions.len() <= MAX_MENTIONS, "a message can mention at most {MAX_MENTIONS} members");
-    Ok(Vec::from_iter(mentions))
 }

@@ -1,7 +1,6 @@
 //! One open community, shared by every connection. Three tasks watch it, so that none holds up another:
 //! `posts` pushes messages, `state` pushes how things stand, and `roster` keeps the members sorted.
 
-mod describe;
 mod posts;
 mod roster;
 mod state;
@@ -11,13 +10,13 @@ use std::sync::{Arc, Mutex};
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
-use folkmoot_runtime::{Community, Fetched, Home};
+use folkmoot_runtime::{Community, Home};
+use folkmoot_session::api::{self, Id, Push};
+use folkmoot_session::present::{self, Describer, Roster};
+use folkmoot_session::timeline::Post;
 use tokio::sync::Notify;
 
-pub use self::describe::{Describer, permission_bits};
-pub use self::roster::{Listed, Roster};
-use super::api::{Id, Push, Pushes};
-use super::lock;
+use super::{Pushes, lock};
 
 pub struct Seat {
     pub community: Community,
@@ -26,13 +25,12 @@ pub struct Seat {
     known_as: String,
     pushes: Pushes,
     roster: Mutex<Arc<Roster>>,
+    banned: tokio::sync::Mutex<Option<roster::Banned>>,
     pushed: tokio::sync::Mutex<state::Pushed>,
     /// How many connections follow each channel. Held while the client is told, so that it hears in order.
     followers: tokio::sync::Mutex<HashMap<ChannelId, usize>>,
     /// Channels that are not followed, in which the relays have something new.
     stirring: Mutex<HashSet<ChannelId>>,
-    /// For each followed channel, the last fetch of history and the Unix second from which it went back.
-    pub fetched: Mutex<HashMap<ChannelId, (u64, Fetched)>>,
     disk_trouble: Mutex<Option<String>>,
     state_changed: Notify,
     roster_changed: Notify,
@@ -49,7 +47,7 @@ impl Seat {
     ) -> Result<Arc<Self>> {
         let updates = community.updates();
         let seat = Arc::new(Self {
-            roster: Mutex::new(Arc::new(Roster::read(&community, 0).await?)),
+            roster: Mutex::new(Arc::new(roster::read(&community, 0).await?)),
             community,
             home,
             known_as,
@@ -57,7 +55,7 @@ impl Seat {
             pushed: tokio::sync::Mutex::default(),
             followers: tokio::sync::Mutex::default(),
             stirring: Mutex::default(),
-            fetched: Mutex::default(),
+            banned: tokio::sync::Mutex::default(),
             disk_trouble: Mutex::default(),
             state_changed: Notify::new(),
             roster_changed: Notify::new(),
@@ -86,6 +84,14 @@ impl Seat {
         Ok(Describer::new(self.community.view().await?, self.roster()))
     }
 
+    /// Reads the posts that these reply to, which they quote.
+    pub async fn describe(&self, now: &Describer, posts: Vec<Post>) -> Result<Vec<api::Post>> {
+        let answered: Vec<_> = posts.iter().filter_map(|post| post.reply_to).collect();
+        let answered =
+            if answered.is_empty() { Vec::new() } else { self.community.posts(answered).await? };
+        Ok(now.posts(posts, answered))
+    }
+
     fn hurry_roster(&self) {
         self.roster_changed.notify_one();
         self.roster_wanted.notify_one();
@@ -105,7 +111,7 @@ impl Seat {
         let mut pushes = self.pushed.lock().await.repeat(self.id());
         for (content, progress) in self.community.outbox().await.unwrap_or_default() {
             let delivery =
-                describe::delivery(content.id(), content.channel, Some(&content), progress);
+                present::delivery(content.id(), content.channel, Some(&content), progress);
             pushes.push(Push::Delivery { community: self.id(), delivery });
         }
         pushes.push(Push::Stale { community: self.id() });
@@ -129,7 +135,6 @@ impl Seat {
             followers.insert(channel, count - 1);
             return Ok(());
         }
-        lock(&self.fetched).remove(&channel);
         Ok(self.community.unfollow(channel).await?)
     }
 

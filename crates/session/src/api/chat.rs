@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
 use super::{Id, Person};
+use crate::timeline;
 
 /// A message with its edits and reactions applied. Hidden ones are never given.
 #[derive(Debug, Clone, Serialize, TS)]
@@ -62,6 +63,17 @@ pub enum Anchor {
     After(Cursor),
     /// Like `after`, but with the post itself.
     From(Cursor),
+}
+
+impl From<Anchor> for timeline::Page {
+    fn from(anchor: Anchor) -> Self {
+        let cursor = |cursor: Cursor| timeline::Cursor { at_ms: cursor.at, id: cursor.id.0 };
+        match anchor {
+            Anchor::Newest => Self::Newest,
+            Anchor::Before(from) => Self::Before(cursor(from)),
+            Anchor::After(from) | Anchor::From(from) => Self::After(cursor(from)),
+        }
+    }
 }
 
 #[derive(Debug, Serialize, TS)]

@@ -6,6 +6,7 @@ use folkmoot_client::{InviteInfo, Member, Refusal, Role, Setting, StaffCommand, 
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, RoleId, Scope};
+use rand::CryptoRng;
 
 use crate::limits::MAX_LABEL_BYTES;
 use crate::{Error, Result};
@@ -84,9 +85,10 @@ pub fn create_channel(
     view: &View,
     name: &str,
     private: bool,
+    rng: &mut impl CryptoRng,
     extra: impl FnOnce(ChannelId) -> Vec<(Field, Setting)>,
 ) -> Result<(ChannelId, Vec<StaffCommand>)> {
-    let channel = ChannelId::random(private, &mut rand::rng());
+    let channel = ChannelId::random(private, rng);
     let mut edits = extra(channel);
     edits.push(name_channel(view, channel, name)?);
     if !edits.iter().any(|(field, _)| matches!(field, Field::ChannelPosition(_))) {
@@ -106,11 +108,12 @@ pub fn create_role(
     rank: Rank,
     permissions: Permissions,
     colour: Option<u32>,
+    rng: &mut impl CryptoRng,
 ) -> Result<(RoleId, StaffCommand)> {
     if rank == Rank::MEMBER || rank >= Rank::OWNER {
         return Err(Error::invalid(format!("a role's rank is from 1 to {}", Rank::OWNER.0 - 1)));
     }
-    let role = RoleId(crypto::random(&mut rand::rng()));
+    let role = RoleId(crypto::random(rng));
     let mut edits = vec![
         (
             Field::RoleName(role),

@@ -18,7 +18,7 @@ pub(crate) fn is_unspaced(c: char) -> bool {
 
 /// Makes each such character a word of its own. A search for several of them is then a search for a phrase, and
 /// finds them anywhere in a sentence without a dictionary.
-pub(crate) fn spaced(text: &str) -> String {
+pub fn spaced(text: &str) -> String {
     let mut spaced = String::with_capacity(text.len());
     for c in text.chars() {
         if is_unspaced(c) { spaced.extend([' ', c, ' ']) } else { spaced.push(c) }

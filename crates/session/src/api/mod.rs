@@ -1,4 +1,4 @@
-//! Everything that crosses the local connection. `docs/local-api.md` explains it, and the web app's types are
+//! Everything that crosses between a client and its screen. `docs/local-api.md` explains it, and the web app's types are
 //! generated from it. Times are Unix milliseconds.
 
 mod calls;
@@ -37,12 +37,18 @@ pub fn bare<T>(ids: Vec<Id<T>>) -> Vec<T> {
     ids.into_iter().map(|id| id.0).collect()
 }
 
+/// Signers choose their own dates, so any number may come.
+pub fn to_ms(unix_s: u64) -> u64 {
+    unix_s.saturating_mul(1000)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     /// Run with `UPDATE_TYPES=1` after changing the API.
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "only this test has files")]
     fn the_web_apps_types_are_current() {
         let config = ts_rs::Config::new().with_large_int("number");
         macro_rules! declare {
@@ -57,7 +63,7 @@ mod tests {
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork
         );
-        let text = format!("// Generated from crates/moot/src/app/api. Do not edit.\n\n{types}");
+        let text = format!("// Generated from crates/session/src/api. Do not edit.\n\n{types}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/src/api/types.ts");
         if std::env::var_os("UPDATE_TYPES").is_some() {
             std::fs::write(path, &text).unwrap();

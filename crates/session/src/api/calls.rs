@@ -9,6 +9,7 @@ use ts_rs::TS;
 use super::{Anchor, ChannelChange, Id, RoleChange, SettingsChange};
 
 /// Calls that name no community.
+#[expect(missing_debug_implementations, reason = "it holds keys and passphrases")]
 #[derive(Deserialize, TS)]
 #[serde(tag = "method", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum AccountCall {

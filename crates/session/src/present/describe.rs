@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
 use foldhash::HashMap;
 use folkmoot_client::{Hold, Member, Progress, Refusal, Role, View};
 use folkmoot_protocol::control::{Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::message::{Body, Content};
-use folkmoot_runtime::{Community, Post, names, staff};
 
 use super::Roster;
-use crate::app::api::{self, Id, Permission, Person};
-use crate::app::limits::QUOTE_CHARS;
-use crate::app::to_ms;
+use crate::api::{self, Id, Permission, Person, to_ms};
+use crate::limits::QUOTE_CHARS;
+use crate::timeline::Post;
+use crate::{names, staff};
 
 const PERMISSIONS: [(Permission, Permissions); 12] = [
     (Permission::Admit, Permissions::ADMIT),
@@ -48,6 +47,7 @@ pub fn title(roles: &[Role], rank: Rank, role: Option<RoleId>) -> Option<String>
 }
 
 /// One moment of a community, for describing people and posts as they stand in it.
+#[derive(Debug)]
 pub struct Describer {
     pub view: View,
     pub roster: Arc<Roster>,
@@ -85,12 +85,10 @@ impl Describer {
         }
     }
 
-    pub async fn posts(&self, community: &Community, posts: Vec<Post>) -> Result<Vec<api::Post>> {
-        let answered: Vec<_> = posts.iter().filter_map(|post| post.reply_to).collect();
-        let answered =
-            if answered.is_empty() { Vec::new() } else { community.posts(answered).await? };
+    /// `answered` is whatever the store has of the posts that these reply to.
+    pub fn posts(&self, posts: Vec<Post>, answered: Vec<Post>) -> Vec<api::Post> {
         let answered: HashMap<_, _> = answered.into_iter().map(|post| (post.id, post)).collect();
-        Ok(posts.into_iter().map(|post| self.post(post, &answered)).collect())
+        posts.into_iter().map(|post| self.post(post, &answered)).collect()
     }
 
     fn post(&self, post: Post, answered: &HashMap<MessageId, Post>) -> api::Post {

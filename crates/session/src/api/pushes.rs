@@ -6,9 +6,6 @@ use ts_rs::TS;
 
 use super::{Community, Delivery, Id, Layout, Post, Unread};
 
-/// Where pushes go, for every connection to take its own from.
-pub type Pushes = tokio::sync::broadcast::Sender<std::sync::Arc<Push>>;
-
 #[derive(Debug, Clone, Serialize, TS)]
 #[serde(tag = "event", rename_all = "camelCase")]
 pub enum Push {

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use folkmoot_client::{Channel, InviteInfo, Member, Role, View};
-use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::ids::{CommunityId, EventId, MemberKey};
+use serde::Serialize;
 
 use super::staff;
 use crate::words::is_unspaced;
-use crate::{Error, Listing, Result};
+use crate::{Error, Result};
 
 /// Shorter prefixes of an id are too easily ordinary words.
 const MIN_PREFIX: usize = 4;
@@ -28,7 +29,8 @@ pub fn describe(view: &View, key: MemberKey) -> String {
     label(&account(view, key).name, key)
 }
 
-pub(crate) fn only<T>(
+/// The one thing that was `found` by this name. If there are several, the error lists them.
+pub fn only<T>(
     what: &'static str,
     name: &str,
     mut found: Vec<T>,
@@ -140,6 +142,14 @@ pub fn invite(view: &View, text: &str) -> Result<InviteInfo> {
 pub fn event(view: &View, text: &str) -> Result<EventId> {
     let ids = view.authority().events().map(|event| event.id());
     pick("log entry", text, ids, |id| ("", id.to_string()))
+}
+
+/// A community that a home has files for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Listing {
+    pub id: CommunityId,
+    /// Empty while it is not known.
+    pub name: String,
 }
 
 pub fn community(listings: Vec<Listing>, text: &str) -> Result<Listing> {

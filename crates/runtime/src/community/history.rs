@@ -1,0 +1,74 @@
+//! Gives [`folkmoot_session::history`] a community's store, relays and clock.
+
+use folkmoot_client::{Command, Outcome};
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_session::history::{self, Connection, Coverage, Fetched, Request, Source, Stretch};
+use folkmoot_session::timeline::{Page, Post};
+
+use super::Community;
+use crate::driver::{Clock, SystemClock};
+use crate::{Error, Result, lock};
+
+impl Community {
+    /// A page with no holes, or with the reasons why it may have some. It fetches whatever the store may lack.
+    ///
+    /// `give_up` is called before each fetch, with the Unix second that the fetch goes back from. If the future that
+    /// it returns is ready before the relays have answered, the page is whatever the store has.
+    pub async fn history<F: Future>(
+        &self,
+        channel: ChannelId,
+        request: Request,
+        give_up: impl FnMut(Option<u64>) -> F,
+    ) -> Result<Stretch> {
+        history::read(&mut Channel { community: self, id: channel, give_up }, request).await
+    }
+
+    /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.
+    pub async fn fetch_history(
+        &self,
+        channel: ChannelId,
+        until: Option<u64>,
+        count: usize,
+    ) -> Result<Fetched> {
+        match self.task(Command::History { channel, until, count }).await? {
+            Outcome::History { next, locked, unanswered } => {
+                Ok(Fetched { next, locked, unanswered })
+            }
+            _ => unreachable!("history ends in its own outcome"),
+        }
+    }
+}
+
+struct Channel<'a, G> {
+    community: &'a Community,
+    id: ChannelId,
+    give_up: G,
+}
+
+impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
+    type Error = Error;
+
+    fn now_s(&self) -> u64 {
+        SystemClock::default().now().unix_ms / 1000
+    }
+
+    fn coverage<T>(&self, with: impl FnOnce(&mut Coverage) -> T) -> T {
+        with(lock(&self.community.0.dispatch.coverage).entry(self.id).or_default())
+    }
+
+    async fn connection(&mut self) -> Result<Connection> {
+        Ok(self.community.status().await?.into())
+    }
+
+    async fn stored(&mut self, page: Page, limit: usize) -> Result<Vec<Post>> {
+        self.community.page(self.id, page, limit).await
+    }
+
+    async fn fetch(&mut self, until: Option<u64>, count: usize) -> Result<Option<Fetched>> {
+        tokio::select! {
+            biased;
+            fetched = self.community.fetch_history(self.id, until, count) => fetched.map(Some),
+            _ = (self.give_up)(until) => Ok(None),
+        }
+    }
+}

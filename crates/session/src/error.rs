@@ -1,0 +1,20 @@
+use folkmoot_client::Refusal;
+
+/// What is wrong with a member's request, in words fit for the member.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    #[error("there is no {what} called {name:?}")]
+    Unknown { what: &'static str, name: String },
+    #[error("{name:?} could be more than one {what}: {}", candidates.join(", "))]
+    Ambiguous { what: &'static str, name: String, candidates: Vec<String> },
+    #[error("there is already a {what} called {name:?}")]
+    Taken { what: &'static str, name: String },
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl Error {
+    pub(crate) fn invalid(reason: impl Into<String>) -> Self {
+        Refusal::Invalid(reason.into()).into()
+    }
+}

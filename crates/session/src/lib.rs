@@ -1,0 +1,32 @@
+//! What a screen or a bot sees of a community. The app, the command line and bots all use it.
+//!
+//! It has no sockets, files, threads or clock, so that a browser can run it. The time and randomness are parameters,
+//! and [`history`] reaches the store and the relays through a trait.
+//!
+//! | Module | What it has |
+//! | --- | --- |
+//! | [`timeline`] | Posts, places among them, and the updates of an open community |
+//! | [`history`] | Reads a page that has no holes, or says why it may have some |
+//! | [`status`] | What the client is waiting for, in a member's words |
+//! | [`names`] | Finds the member, channel or role that someone typed |
+//! | [`staff`], [`audit`] | Staff work that takes several commands, the audit log, and undoing it |
+//! | [`api`] | The calls, answers and pushes of the app's API |
+//! | [`present`] | Turns a view of the community into those answers and pushes |
+//! | [`plan`] | Turns the API's calls into messages and staff commands |
+
+pub mod api;
+pub mod audit;
+mod error;
+pub mod history;
+mod limits;
+pub mod names;
+pub mod plan;
+pub mod present;
+pub mod staff;
+pub mod status;
+pub mod timeline;
+pub mod words;
+
+pub use error::Error;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;

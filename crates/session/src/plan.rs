@@ -1,0 +1,198 @@
+//! Turns the API's calls into what the client is asked to send or sign.
+
+use folkmoot_client::{InviteTerms, Setting, StaffCommand, View};
+use folkmoot_protocol::control::{Field, Rank};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::limits::MAX_MENTIONS;
+use rand::CryptoRng;
+
+use crate::api::{ChannelChange, Done, Id, RoleChange, SettingsChange, StaffCall, bare};
+use crate::present::{Roster, permission_bits};
+use crate::{Error, Result, audit, names, staff};
+
+type Edits = Vec<(Field, Setting)>;
+
+/// Whom a post mentions: those whom the caller picked, and the readers of the channel whose `@name` was only typed.
+pub fn mentions(
+    view: &View,
+    roster: &Roster,
+    channel: ChannelId,
+    text: &str,
+    picked: Vec<MemberKey>,
+) -> Result<Vec<MemberKey>> {
+    let readers = roster
+        .members
+        .iter()
+        .map(|listed| (listed.member.name.as_str(), listed.member.key))
+        .filter(|(_, key)| view.authority().is_member(channel.scope(), *key));
+    let mut mentions = names::mentioned(readers, text);
+    mentions.remove(&view.me());
+    mentions.extend(picked);
+    if mentions.len() > MAX_MENTIONS {
+        return Err(Error::invalid(format!(
+            "a message can mention at most {MAX_MENTIONS} members"
+        )));
+    }
+    Ok(Vec::from_iter(mentions))
+}
+
+/// What carries out a staff call.
+#[derive(Debug)]
+pub enum Work {
+    /// Handed over all at once and in order, so that a crash loses none.
+    Commands(Vec<StaffCommand>),
+    Relays {
+        relays: Vec<String>,
+        anyway: bool,
+    },
+}
+
+/// The client checks that this member may give these commands. The id of a new channel is put in `done`.
+pub fn staff(
+    view: &View,
+    call: StaffCall,
+    now_s: u64,
+    rng: &mut impl CryptoRng,
+    done: &mut Done,
+) -> Result<Work> {
+    let set = |field, setting| StaffCommand::Edit(vec![(field, setting)]);
+    let raise = |field| set(field, Setting::Flag(true));
+    let edit = |edits: Edits| {
+        if edits.is_empty() {
+            Err(Error::invalid("nothing was changed"))
+        } else {
+            Ok(StaffCommand::Edit(edits))
+        }
+    };
+    let command = match call {
+        StaffCall::SetRelays { relays, anyway } => return Ok(Work::Relays { relays, anyway }),
+        StaffCall::Grant { member, role } => {
+            let role = staff::roles(view).into_iter().find(|known| known.id == role.0);
+            staff::grant(member.0, &role.ok_or_else(|| Error::invalid("there is no such role"))?)
+        }
+        StaffCall::Demote { member } => StaffCommand::Demote(member.0),
+        StaffCall::Resign => StaffCommand::Resign,
+        StaffCall::Kick { members, channel, reason } => {
+            let scope = channel.map_or(Scope::Community, |channel| Scope::Channel(channel.0));
+            StaffCommand::Kick { scope, targets: bare(members), reason }
+        }
+        StaffCall::Ban { members, purge, revoke_invites, reason } => {
+            let targets = bare(members);
+            let invites = if revoke_invites == Some(true) {
+                staff::invites_used_by(view, &targets)
+            } else {
+                Vec::new()
+            };
+            let revocation = staff::revoke(view, &invites)?;
+            let ban = StaffCommand::Ban { targets, purge, reason };
+            return Ok(Work::Commands(revocation.into_iter().chain([ban]).collect()));
+        }
+        StaffCall::Unban { members } => StaffCommand::Unban(bare(members)),
+        StaffCall::Timeout { member, seconds: 0 } => {
+            set(Field::Timeout(member.0), Setting::Number(0))
+        }
+        StaffCall::Timeout { member, seconds } => {
+            set(Field::Timeout(member.0), Setting::Number(now_s + u64::from(seconds)))
+        }
+        StaffCall::RemovePost { author, post } => raise(Field::MessageRemoved(author.0, post.0)),
+        StaffCall::Rotate => StaffCommand::Rotate(Scope::Community),
+        StaffCall::Configure { change } => edit(settings(change, now_s))?,
+        StaffCall::CreateChannel { private, mut change } => {
+            let name = change.name.take().unwrap_or_default();
+            let (channel, commands) = staff::create_channel(view, &name, private, rng, |id| {
+                channel_fields(id, change, now_s)
+            })?;
+            done.channel = Some(Id(channel));
+            return Ok(Work::Commands(commands));
+        }
+        StaffCall::EditChannel { channel, mut change } => {
+            let name = change
+                .name
+                .take()
+                .map(|name| staff::name_channel(view, channel.0, &name))
+                .transpose()?;
+            edit(channel_fields(channel.0, change, now_s).into_iter().chain(name).collect())?
+        }
+        StaffCall::DeleteChannel { channel } => raise(Field::ChannelDeleted(channel.0)),
+        StaffCall::AddToChannel { channel, members } => {
+            StaffCommand::AddToChannel { channel: channel.0, members: bare(members) }
+        }
+        StaffCall::SaveRole { role: Some(role), change } => edit(role_fields(role.0, change))?,
+        StaffCall::SaveRole {
+            role: None,
+            change: RoleChange { name, rank, permissions, colour },
+        } => {
+            let (name, rank) = (name.unwrap_or_default(), Rank(rank.unwrap_or_default()));
+            staff::create_role(
+                view,
+                &name,
+                rank,
+                permission_bits(&permissions.unwrap_or_default()),
+                colour,
+                rng,
+            )?
+            .1
+        }
+        StaffCall::DeleteRole { role } => raise(Field::RoleDeleted(role.0)),
+        StaffCall::CreateInvite { seconds, max_uses, needs_approval, withholds_history } => {
+            StaffCommand::Invite(InviteTerms {
+                valid_for_s: seconds,
+                max_uses: Some(max_uses.unwrap_or(InviteTerms::DEFAULT_USES))
+                    .filter(|&uses| uses > 0),
+                needs_approval,
+                withholds_history,
+            })
+        }
+        StaffCall::RevokeInvite { invite } => raise(Field::InviteRevoked(invite.0)),
+        StaffCall::Approve { members } => StaffCommand::Approve(bare(members)),
+        StaffCall::Decline { members } => StaffCommand::Decline(bare(members)),
+        StaffCall::Reissue { action } => audit::reissue(view, action.0)?,
+        StaffCall::Undo { by, since } => {
+            return Ok(Work::Commands(audit::undo(view, by.0, since / 1000).commands));
+        }
+    };
+    Ok(Work::Commands(vec![command]))
+}
+
+fn given<const N: usize>(fields: [(Field, Option<Setting>); N]) -> Edits {
+    fields.into_iter().filter_map(|(field, setting)| Some((field, setting?))).collect()
+}
+
+/// For a rule that binds messages from the moment at which it is switched on.
+fn from_now(on: bool, now_s: u64) -> Setting {
+    Setting::Number(if on { now_s } else { 0 })
+}
+
+fn settings(change: SettingsChange, now_s: u64) -> Edits {
+    given([
+        (Field::Name, change.name.map(Setting::Text)),
+        (Field::Description, change.description.map(Setting::Text)),
+        (Field::WithholdHistory, change.withhold_history.map(Setting::Flag)),
+        (Field::SendQuorum, change.send_quorum.map(Setting::Number)),
+        (Field::Lockdown, change.locked_down.map(|on| from_now(on, now_s))),
+    ])
+}
+
+/// All but the name, which has to be checked against the other channels'.
+fn channel_fields(id: ChannelId, change: ChannelChange, now_s: u64) -> Edits {
+    given([
+        (Field::ChannelTopic(id), change.topic.map(Setting::Text)),
+        (Field::ChannelCategory(id), change.category.map(Setting::Text)),
+        (Field::ChannelPosition(id), change.position.map(Setting::Number)),
+        (
+            Field::ChannelAnnouncementOnly(id),
+            change.announcement_only.map(|on| from_now(on, now_s)),
+        ),
+        (Field::ChannelSlowMode(id), change.slow_mode_seconds.map(Setting::Number)),
+    ])
+}
+
+fn role_fields(id: RoleId, change: RoleChange) -> Edits {
+    let permissions = change.permissions.map(|names| permission_bits(&names).bits());
+    given([
+        (Field::RoleName(id), change.name.map(Setting::Text)),
+        (Field::RoleRank(id), change.rank.map(|rank| Setting::Number(rank.into()))),
+        (Field::RolePermissions(id), permissions.map(|bits| Setting::Number(bits.into()))),
+        (Field::RoleColour(id), change.colour.map(|colour| Setting::Number(colour.into()))),
+    ])
+}

@@ -1,0 +1,76 @@
+//! Gathers the updates that bear on posts, so that a flood is pushed to a screen in a few large steps.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use folkmoot_client::Progress;
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+
+use crate::limits::MAX_PUSHED_POSTS;
+use crate::timeline::{Post, Update};
+
+#[derive(Debug, Default)]
+pub struct ChannelNews {
+    pub new: Vec<Post>,
+    pub changed: Vec<Post>,
+}
+
+#[derive(Debug, Default)]
+pub struct Batch {
+    pub channels: HashMap<ChannelId, ChannelNews>,
+    pub mentions: Vec<Post>,
+    pub deliveries: Vec<(MessageId, ChannelId, Progress)>,
+}
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.channels.is_empty() && self.mentions.is_empty() && self.deliveries.is_empty()
+    }
+
+    /// Returns true if the screen's posts are stale, in a way that pushing this batch will not put right.
+    #[must_use]
+    pub fn add(&mut self, me: MemberKey, update: Update) -> bool {
+        match update {
+            Update::Posted { post, live } => {
+                if live && post.author != me && post.mentions.contains(&me) {
+                    self.mentions.push(Post::clone(&post));
+                }
+                !keep(&mut self.channels.entry(post.channel).or_default().new, post)
+            }
+            Update::Changed(post) => {
+                !keep(&mut self.channels.entry(post.channel).or_default().changed, post)
+            }
+            Update::Outbox { id, channel, progress } => {
+                self.deliveries.push((id, channel, progress));
+                false
+            }
+            Update::Control(event) => bears_on_posts(event.action()),
+            Update::Gap { .. } | Update::Lagged => true,
+            _ => false,
+        }
+    }
+}
+
+/// Returns whether there was room.
+fn keep(posts: &mut Vec<Post>, post: Arc<Post>) -> bool {
+    let has_room = posts.len() < MAX_PUSHED_POSTS;
+    if has_room {
+        posts.push(Arc::unwrap_or_clone(post));
+    }
+    has_room
+}
+
+/// Whether this may hide a post, show one again, or change the role beside its author's name.
+fn bears_on_posts(action: &Action) -> bool {
+    match action {
+        Action::Edit { edits } => edits.iter().any(|edit| {
+            matches!(
+                edit.field,
+                Field::MessageRemoved(..) | Field::RoleName(_) | Field::RoleColour(_)
+            )
+        }),
+        Action::Admit { .. } | Action::Merge { .. } | Action::Resign => false,
+        _ => true,
+    }
+}

@@ -1,0 +1,153 @@
+//! Answers to the calls that list people, invites, the audit log and relays.
+
+use std::cmp::Reverse;
+use std::num::NonZeroUsize;
+
+use folkmoot_client::{Applicant, QueuedWork, Status};
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{ChannelId, Scope};
+
+use super::{Describer, Listed};
+use crate::api::{self, Id, to_ms};
+use crate::audit;
+use crate::staff::Selection;
+
+pub fn people(
+    now: &Describer,
+    all: &[Listed],
+    channel: Option<ChannelId>,
+    query: Option<String>,
+    offset: usize,
+    limit: usize,
+) -> api::Roster {
+    let query = query.unwrap_or_default().trim().to_lowercase();
+    // A few hex digits would match keys by chance, and crowd out the names.
+    let by_key = query.len() >= 4 && query.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let private = channel.filter(|channel| channel.is_private());
+    let matches = |listed: &&Listed| {
+        let key = listed.member.key;
+        (listed.folded.contains(&query) || by_key && key.to_string().starts_with(&query))
+            && private.is_none_or(|channel| now.view.authority().is_member(channel.scope(), key))
+    };
+    let found: Vec<_> = all.iter().filter(matches).collect();
+    let groups = found.chunk_by(|a, b| a.role == b.role);
+    let page = found.iter().skip(offset).take(limit);
+    api::Roster {
+        groups: groups
+            .map(|group| api::Group { role: group[0].role.clone(), size: group.len() })
+            .collect(),
+        offset,
+        people: page
+            .map(|listed| now.named(listed.member.key, listed.member.name.clone()))
+            .collect(),
+    }
+}
+
+pub fn select(now: &Describer, selection: Selection) -> Vec<api::Member> {
+    let members = now.roster.members.iter().map(|listed| &listed.member);
+    let mut chosen: Vec<_> = members.filter(|member| selection.contains(member)).collect();
+    chosen.sort_by_key(|member| Reverse(member.joined_at));
+    chosen.into_iter().map(|member| now.member(member)).filter(|member| member.present).collect()
+}
+
+/// How many current members joined in each of `steps` equal parts of the time between two Unix milliseconds.
+pub fn arrivals(now: &Describer, since: u64, until: u64, steps: NonZeroUsize) -> Vec<usize> {
+    let mut counts = vec![0; steps.get()];
+    let step = until.saturating_sub(since).div_ceil(steps.get() as u64);
+    let times = now.roster.members.iter().map(|listed| to_ms(listed.member.joined_at));
+    for at in times.filter(|at| (since..until).contains(at)) {
+        counts[((at - since) / step) as usize] += 1;
+    }
+    counts
+}
+
+pub fn queued_work(now: &Describer, queued: Vec<QueuedWork>) -> Vec<api::QueuedWork> {
+    let describe = |work: QueuedWork| api::QueuedWork {
+        id: work.id.to_string(),
+        summary: audit::describe_command(&now.view, &work.command),
+        set_aside: work.set_aside,
+    };
+    queued.into_iter().map(describe).collect()
+}
+
+pub fn applicants(now: &Describer, applicants: Vec<Applicant>) -> Vec<api::Applicant> {
+    let describe = |applicant: Applicant| api::Applicant {
+        person: now.named(applicant.member, applicant.name),
+        invite: Id(applicant.invite),
+        asked_at: to_ms(applicant.asked_at),
+        invite_expired: applicant.invite_expired,
+        was_kicked: applicant.was_kicked,
+    };
+    applicants.into_iter().map(describe).collect()
+}
+
+pub fn lockout(now: &Describer, status: &Status) -> api::Lockout {
+    let log = now.view.authority();
+    let audience = log.epoch(Scope::Community).and_then(|epoch| log.audience(epoch));
+    let silenced =
+        audience.map_or(0, |audience| log.banned().filter(|key| audience.contains(*key)).count());
+    let confirmed = status.epoch == log.epoch(Scope::Community)
+        && status.rotation_reach.get(&Scope::Community).is_some_and(|reach| reach.locks_out());
+    let left_out = log.banned_count() - silenced;
+    let locked_out = if confirmed { left_out } else { 0 };
+    api::Lockout { silenced, unconfirmed: left_out - locked_out, locked_out }
+}
+
+pub fn invites(now: &Describer) -> Vec<api::Invite> {
+    let describe = |invite: folkmoot_client::InviteInfo| api::Invite {
+        id: Id(invite.id),
+        by: now.person(invite.by),
+        expires_at: invite.expires_at.map(to_ms),
+        max_uses: invite.max_uses,
+        uses: invite.uses,
+        needs_approval: invite.needs_approval,
+        withholds_history: invite.withholds_history,
+        revoked: invite.revoked,
+    };
+    now.view.invites().into_iter().map(describe).collect()
+}
+
+pub fn entries(now: &Describer, entries: Vec<audit::Entry>) -> Vec<api::AuditEntry> {
+    let grant = |id| {
+        let event = now.view.authority().event(id)?;
+        let &Action::Grant { rank, .. } = event.action() else { return None };
+        Some(api::Grant { id: Id(id), rank: rank.0, by: now.person(event.signer()) })
+    };
+    let describe = |entry: audit::Entry| api::AuditEntry {
+        id: Id(entry.id),
+        at: to_ms(entry.at),
+        by: now.person(entry.by),
+        under: entry.under.and_then(grant),
+        kind: entry.kind,
+        summary: entry.summary,
+        reason: entry.reason,
+        counts: entry.counts,
+        verdict: entry.verdict,
+        reissuable: entry.reissuable,
+    };
+    entries.into_iter().map(describe).collect()
+}
+
+pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
+    let log = now.view.authority();
+    let epoch = log.epoch(Scope::Community).and_then(|id| log.event(id));
+    let relay = |relay: folkmoot_client::RelayStatus| api::Relay {
+        url: relay.url,
+        connected: relay.connected,
+        caught_up: relay.caught_up,
+        primary: relay.primary,
+        round_trip_ms: relay.round_trip_ms,
+        withheld: relay.withheld,
+        damaged: relay.damaged,
+        refusal: relay.refusal,
+    };
+    api::Trust {
+        epoch: epoch.map(|event| Id(event.id())),
+        epoch_by: epoch.map(|event| now.person(event.signer())),
+        epoch_at: epoch.map(|event| to_ms(event.at())),
+        fingerprint: hex::encode(log.fingerprint()),
+        actions: log.events().count(),
+        address,
+        relays: status.relays.into_iter().map(relay).collect(),
+    }
+}

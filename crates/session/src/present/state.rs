@@ -1,0 +1,119 @@
+//! How a community stands, and its channels and roles.
+
+use folkmoot_client::{Joining, Membership, Reach, Setting, Status};
+use folkmoot_protocol::control::{Field, Permissions, Rank};
+use folkmoot_protocol::ids::{CommunityId, Scope};
+
+use super::Describer;
+use super::describe::{self, permission_names};
+use crate::api::{self, Id, Layout, to_ms};
+use crate::{names, staff};
+
+/// What the summary of a community needs that its log does not say.
+#[derive(Debug)]
+pub struct Local {
+    pub id: CommunityId,
+    /// What its invite or its files call it, for as long as its own name cannot be read.
+    pub known_as: String,
+    pub my_name: String,
+    pub applicants: usize,
+    pub disk_trouble: Option<String>,
+}
+
+pub fn summary(describer: &Describer, status: Status, local: Local) -> api::Community {
+    let view = &describer.view;
+    let (log, me) = (view.authority(), view.me());
+    let number =
+        |field| if let Some(Setting::Number(number)) = view.setting(field) { number } else { 0 };
+    let permissions = match log.rank(me) {
+        Rank::OWNER => Permissions::all(),
+        _ => log.terms(me).iter().map(|term| term.permissions).collect(),
+    };
+    let (membership, joining) = membership(status.membership);
+    // Only staff check a new key at once, so another member's count would be too low.
+    let reach = status.rotation_reach.get(&Scope::Community);
+    let reach = reach.filter(|reach| !reach.locks_out() && log.rank(me) > Rank::MEMBER);
+    api::Community {
+        id: Id(local.id),
+        name: Some(view.name()).filter(|name| !name.is_empty()).unwrap_or(local.known_as),
+        description: match view.setting(Field::Description) {
+            Some(Setting::Text(text)) => text,
+            _ => String::new(),
+        },
+        me: describer.named(me, local.my_name),
+        permissions: permission_names(permissions),
+        stepping_down: log.pending_resignations().contains(&me),
+        membership,
+        joining,
+        hold: status.hold.map(describe::hold),
+        caught_up: status.caught_up,
+        relays_reached: status.relays.iter().filter(|relay| relay.connected).count(),
+        relays: status.relays.into_iter().map(|relay| relay.url).collect(),
+        members: log.member_count(Scope::Community),
+        applicants: local.applicants,
+        awaiting_lockout: status.awaiting_lockout,
+        key_unconfirmed: reach.map(|&Reach { holders, needed, relays }| api::KeyReach {
+            holders,
+            needed,
+            relays,
+        }),
+        held_up_by: status.held_up_by.into_iter().map(|key| describer.person(key)).collect(),
+        set_aside: status.set_aside,
+        locked_down: number(Field::Lockdown) > 0,
+        timed_out_until: names::account(view, me).timed_out_until.map(to_ms),
+        withhold_history: view.setting(Field::WithholdHistory) == Some(Setting::Flag(true)),
+        send_quorum: number(Field::SendQuorum),
+        disk_trouble: local.disk_trouble,
+        revision: describer.roster.revision,
+    }
+}
+
+fn membership(membership: Membership) -> (api::Membership, Option<api::Joining>) {
+    let plain = match membership {
+        Membership::Joining(joining) => {
+            let needs_approval = joining == Joining::AwaitingApproval;
+            let joining = api::Joining {
+                reason: joining.to_string(),
+                waiting: joining.is_waiting(),
+                needs_approval,
+            };
+            return (api::Membership::Joining, Some(joining));
+        }
+        Membership::Unknown => api::Membership::Unknown,
+        Membership::Outside => api::Membership::Outside,
+        Membership::Member => api::Membership::Member,
+        Membership::Leaving => api::Membership::Leaving,
+        Membership::Left => api::Membership::Left,
+        Membership::Kicked => api::Membership::Kicked,
+        Membership::Banned => api::Membership::Banned,
+    };
+    (plain, None)
+}
+
+pub fn layout(Describer { view, roles, .. }: &Describer) -> Layout {
+    let channel = |channel: folkmoot_client::Channel| api::Channel {
+        id: Id(channel.id),
+        private: channel.id.is_private(),
+        readable: !channel.id.is_private()
+            || view.authority().is_member(channel.id.scope(), view.me()),
+        name: channel.name,
+        topic: channel.topic,
+        category: channel.category,
+        position: channel.position,
+        announcement_only: channel.announcement_only,
+        slow_mode_seconds: channel.slow_mode_s,
+    };
+    let mut channels: Vec<_> = view.channels().into_iter().map(channel).collect();
+    // Such a name is under a key that has not come yet, or that came after this member was removed.
+    channels.retain(|channel| !channel.name.is_empty());
+    channels.sort_by_key(|channel| (!channel.category.is_empty(), channel.position));
+    let role = |role: &folkmoot_client::Role| api::Role {
+        id: Id(role.id),
+        preset: staff::is_preset(role.id),
+        name: describe::title(roles, role.rank, Some(role.id)).unwrap_or_else(|| role.name.clone()),
+        rank: role.rank.0,
+        permissions: permission_names(role.permissions),
+        colour: role.colour,
+    };
+    Layout { channels, roles: roles.iter().map(role).collect() }
+}

@@ -1,0 +1,142 @@
+//! Messages as a member sees them, and the news of an open community.
+
+use std::sync::Arc;
+
+use folkmoot_client::Progress;
+use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
+use serde::{Deserialize, Serialize};
+
+/// A post with its edits, deletion and reactions applied.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Post {
+    pub id: MessageId,
+    pub channel: ChannelId,
+    pub author: MemberKey,
+    /// What the author went by at the time. Names are not unique.
+    pub name: String,
+    pub at_ms: u64,
+    /// Empty once deleted.
+    pub text: String,
+    pub reply_to: Option<MessageId>,
+    pub mentions: Vec<MemberKey>,
+    pub edited: bool,
+    pub deleted: bool,
+    /// Its author had been removed or restricted when this home fetched it. It claims to be from before that, but they
+    /// could have backdated it, so show it with a warning. Such posts are never announced, and never count as unread.
+    pub unverified: bool,
+    /// In the order of their emoji.
+    pub reactions: Vec<Reaction>,
+    /// For posts sent from this home.
+    pub saved: Option<Acks>,
+    /// Its place in the order in which this home stored posts.
+    #[serde(skip)]
+    pub serial: u64,
+    /// False if it was fetched as history.
+    #[serde(skip)]
+    pub live: bool,
+}
+
+impl Post {
+    pub fn cursor(&self) -> Cursor {
+        Cursor { at_ms: self.at_ms, id: self.id }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Reaction {
+    pub emoji: String,
+    pub by: Vec<MemberKey>,
+}
+
+/// How many of the community's relays have acknowledged a message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Acks {
+    pub acks: usize,
+    pub relays: usize,
+}
+
+/// A place in a timeline. The id orders the posts of one millisecond.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    pub at_ms: u64,
+    pub id: MessageId,
+}
+
+impl Cursor {
+    /// The Unix second, which is as finely as relays list messages.
+    pub fn second(self) -> u64 {
+        self.at_ms / 1000
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Page {
+    Newest,
+    Before(Cursor),
+    After(Cursor),
+}
+
+/// What the member has not read in a channel, among the posts that this home has stored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Mark {
+    pub channel: ChannelId,
+    pub read_ms: u64,
+    /// Others' posts since then. Counts up to 100.
+    pub unread: usize,
+    /// Those that mention the member. Counts up to 100.
+    pub mentions: usize,
+}
+
+/// What an open community tells its member.
+#[derive(Debug, Clone)]
+pub enum Update {
+    /// A post that this home had never stored, the member's own included. `live` is false for history.
+    Posted { post: Arc<Post>, live: bool },
+    /// A post was edited, deleted or reacted to.
+    Changed(Arc<Post>),
+    /// One of the member's own messages has moved on.
+    Outbox { id: MessageId, channel: ChannelId, progress: Progress },
+    /// This event is now part of the fold, whether or not it counts, so the view may have changed.
+    Control(Arc<ControlEvent>),
+    /// The member holds the key of the current epoch, which is now this one.
+    Adopted { scope: Scope, epoch: EventId },
+    /// The status or the approval queue has changed.
+    Status,
+    /// A followed channel's backlog is stored, and a quorum of relays is sending the rest.
+    Following(ChannelId),
+    /// More was said during an absence than is fetched unasked. The rest, from this Unix second back, is history.
+    Gap { until: u64 },
+    /// There is news in a channel given to `Command::WatchUnread`.
+    Unread(ChannelId),
+    /// Why the disk is refusing writes, or nothing once it takes them again.
+    Disk(Option<String>),
+    /// This subscriber fell behind and missed updates. The store has all that they said.
+    Lagged,
+}
+
+#[cfg(test)]
+impl Post {
+    /// A plain post whose id is made from `number`.
+    pub(crate) fn numbered(number: u32, at_ms: u64) -> Self {
+        let mut id = MessageId([0; _]);
+        id.0[..4].copy_from_slice(&number.to_be_bytes());
+        Self {
+            id,
+            channel: ChannelId([1; _]),
+            author: folkmoot_protocol::ids::PublicKey([1; _]),
+            name: String::new(),
+            at_ms,
+            text: String::new(),
+            reply_to: None,
+            mentions: Vec::new(),
+            edited: false,
+            deleted: false,
+            unverified: false,
+            reactions: Vec::new(),
+            saved: None,
+            serial: number.into(),
+            live: false,
+        }
+    }
+}
