@@ -27,6 +27,9 @@ pub const MAX_NAME_BYTES: usize = 48;
 /// A reaction. The longest emoji sequences take 35 bytes.
 pub const MAX_REACTION_BYTES: usize = 48;
 
+/// Different emoji that count from one member on one post. Each is sent to the screen whenever the post changes.
+pub const MAX_REACTIONS_PER_MEMBER: usize = 20;
+
 /// Members that one message notifies. Each is a tag, and relays limit tags.
 pub const MAX_MENTIONS: usize = 16;
 

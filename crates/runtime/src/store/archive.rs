@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use folkmoot_client::Arrival;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId};
+use folkmoot_protocol::limits::MAX_REACTIONS_PER_MEMBER;
 use folkmoot_protocol::message::Body;
 use folkmoot_session::timeline::Acks;
 use folkmoot_session::words;
@@ -34,7 +35,7 @@ const SCHEMA: &str = "
         author BLOB NOT NULL, written_ms INTEGER NOT NULL, unverified INTEGER NOT NULL, kind TEXT NOT NULL,
         text TEXT NOT NULL
     );
-    CREATE INDEX amendments_of ON amendments (target, channel, author);
+    CREATE INDEX amendments_of ON amendments (target, channel, author, kind);
     CREATE TABLE names (member BLOB PRIMARY KEY, name TEXT NOT NULL, at_ms INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE saved (id BLOB PRIMARY KEY, acks INTEGER NOT NULL, relays INTEGER NOT NULL) WITHOUT ROWID;
     CREATE TABLE marks (
@@ -67,6 +68,17 @@ macro_rules! or_clear_its_mark {
         " ON CONFLICT DO UPDATE SET unverified = 0 WHERE unverified > excluded.unverified"
     };
 }
+
+/// Keeps one member's last word on each emoji of one post, and only for the emoji that they used last. Whatever this
+/// deletes would be deleted again if it came again, so the order of arrival still cannot matter. It never deletes an
+/// older row together with the one just added, so no serial that has been announced is reused.
+const PRUNE_REACTIONS: &str = "
+    WITH theirs AS (
+        SELECT serial, written_ms, id, row_number() OVER (PARTITION BY text ORDER BY written_ms DESC, id DESC) AS age
+        FROM amendments WHERE (target, channel, author) = (?1, ?2, ?3) AND kind IN ('on', 'off')
+    )
+    DELETE FROM amendments WHERE serial IN (SELECT serial FROM theirs)
+        AND serial NOT IN (SELECT serial FROM theirs WHERE age = 1 ORDER BY written_ms DESC, id DESC LIMIT ?4)";
 
 /// SQLite's integers are signed, and a member may claim any time.
 pub(super) fn time(ms: u64) -> i64 {
@@ -137,7 +149,12 @@ impl Archive {
             }
             Body::React { .. } if unverified => (false, None),
             Body::React { to, emoji, on } => {
-                (amend(to, if *on { "on" } else { "off" }, emoji)?, None)
+                let new = amend(to, if *on { "on" } else { "off" }, emoji)?;
+                self.run(
+                    PRUNE_REACTIONS,
+                    params![to.0, channel, author, MAX_REACTIONS_PER_MEMBER],
+                )?;
+                (new, None)
             }
             Body::Edit { of, text } => (amend(of, "edit", text)?, Some(*of)),
             Body::Delete { of } => (amend(of, "delete", "")?, Some(*of)),

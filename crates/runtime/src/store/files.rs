@@ -10,7 +10,7 @@ use rusqlite::{Connection, TransactionBehavior};
 use crate::limits::{LOCK_PATIENCE, PAGE_BYTES};
 use crate::{Error, Result};
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 pub(crate) fn create_folder(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))?;

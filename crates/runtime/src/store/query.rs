@@ -1,6 +1,5 @@
 //! Reading `messages.db`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -197,15 +196,13 @@ impl Reader {
     }
 
     fn reactions(&self, post: &Post) -> Result<Vec<Reaction>> {
-        let sql = "SELECT text, author, kind = 'on' FROM amendments
-            WHERE target = ? AND channel = ? AND kind IN ('on', 'off') ORDER BY written_ms, id";
-        let toggle = |row: &Row<'_>| Ok(((row.get(0)?, PublicKey(row.get(1)?)), row.get(2)?));
-        let mut latest = BTreeMap::<(String, MemberKey), bool>::new();
-        latest.extend(self.rows::<(_, bool)>(sql, params![post.id.0, post.channel.0], toggle)?);
+        let sql =
+            "SELECT text, author FROM amendments WHERE target = ? AND channel = ? AND kind = 'on'
+            ORDER BY text, author";
+        let reaction = |row: &Row<'_>| Ok((row.get(0)?, PublicKey(row.get(1)?)));
+        let all = self.rows::<(String, _)>(sql, params![post.id.0, post.channel.0], reaction)?;
         let mut reactions: Vec<Reaction> = Vec::new();
-        for ((emoji, by), _) in
-            latest.into_iter().filter(|((_, by), on)| *on && !(self.hides)(*by, post.id))
-        {
+        for (emoji, by) in all.into_iter().filter(|(_, by)| !(self.hides)(*by, post.id)) {
             match reactions.last_mut() {
                 Some(last) if last.emoji == emoji => last.by.push(by),
                 _ => reactions.push(Reaction { emoji, by: vec![by] }),

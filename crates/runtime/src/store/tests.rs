@@ -178,6 +178,42 @@ async fn amendments_apply_in_any_order_and_only_from_the_author_in_the_channel()
 }
 
 #[tokio::test]
+async fn a_post_keeps_only_each_members_latest_reactions_in_any_order() {
+    let target = post(1, "announcement");
+    let to = target.message.id;
+    let react = |author, at_ms, emoji: u64, on| {
+        arrival(author, HALL, at_ms, Body::React { to, emoji: format!("{emoji:048}"), on })
+    };
+    let mut all = vec![target, react(ANA, 2, 0, true)];
+    all.extend((0..1_000).map(|number| react(BO, 10 + number, number, true)));
+    // Switching one emoji on and off pushes no other out. It ends off.
+    all.extend((0..100).map(|number| react(BO, 2_000 + number, 999, number % 2 == 0)));
+    let shown = |emoji: u64, by| Reaction { emoji: format!("{emoji:048}"), by: vec![by] };
+    let mut expected = vec![shown(0, ANA)];
+    expected.extend((980..999).map(|emoji| shown(emoji, BO)));
+    for seed in 0..5 {
+        let folder = tempdir().unwrap();
+        let mut process = Process::open(folder.path());
+        // Twice, as when history is fetched again.
+        for _ in 0..2 {
+            process.keep(all.clone()).await;
+            let reactions = process.reader.post(to).unwrap().unwrap().reactions;
+            assert_eq!(reactions.len(), expected.len(), "seed {seed}");
+            assert_eq!(reactions, expected, "seed {seed}");
+            all.shuffle(&mut rand::rngs::StdRng::seed_from_u64(seed));
+        }
+        // Every reading of the post goes through these rows.
+        let count = "SELECT count(*) FROM amendments";
+        let rows = process.reader.archive.database.query_row(count, [], |row| row.get(0));
+        assert_eq!(rows, Ok(21));
+
+        process.store.archivist.store(Job::Keep(react(BO, 3_000, 0, true))).await.unwrap();
+        let Ok(Update::Changed(changed)) = process.updates.try_recv() else { panic!("no news") };
+        assert_eq!((&changed.reactions[0].by[..], changed.reactions.len()), (&[ANA, BO][..], 19));
+    }
+}
+
+#[tokio::test]
 async fn the_removed_cannot_announce_posts_or_rewrite_old_ones_by_backdating() {
     let folder = tempdir().unwrap();
     let mut process = Process::open(folder.path());

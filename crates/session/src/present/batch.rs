@@ -13,6 +13,7 @@ use crate::timeline::{Post, Update};
 #[derive(Debug, Default)]
 pub struct ChannelNews {
     pub new: Vec<Post>,
+    /// Each once, as it last was.
     pub changed: Vec<Post>,
 }
 
@@ -39,7 +40,9 @@ impl Batch {
                 !keep(&mut self.channels.entry(post.channel).or_default().new, post)
             }
             Update::Changed(post) => {
-                !keep(&mut self.channels.entry(post.channel).or_default().changed, post)
+                let changed = &mut self.channels.entry(post.channel).or_default().changed;
+                changed.retain(|earlier| earlier.id != post.id);
+                !keep(changed, post)
             }
             Update::Outbox { id, channel, progress } => {
                 self.deliveries.push((id, channel, progress));
@@ -72,5 +75,21 @@ fn bears_on_posts(action: &Action) -> bool {
         }),
         Action::Admit { .. } | Action::Merge { .. } | Action::Resign => false,
         _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_post_that_changes_many_times_is_pushed_once_as_it_last_was() {
+        let (mut batch, post) = (Batch::default(), Post::numbered(1, 1));
+        for number in 0..10_000 {
+            let changed = Post { text: number.to_string(), ..post.clone() };
+            assert!(!batch.add(post.author, Update::Changed(Arc::new(changed))));
+        }
+        let changed = &batch.channels[&post.channel].changed;
+        assert_eq!(Vec::from_iter(changed.iter().map(|post| &*post.text)), ["9999"]);
     }
 }
