@@ -207,6 +207,15 @@ fn silent_relays_raise_a_doubt_once_they_could_hold_a_saved_message_alone() {
 }
 
 #[test]
+fn a_doubtful_fetch_does_not_pass_for_part_of_the_whole_one_beside_it() {
+    let mut channel = Channel::of(60);
+    channel.page(Page::Newest);
+    channel.relays = Relays::Silent(3);
+    assert!(channel.page(Page::Before(channel.cursor(39))).is_partial());
+    assert!(channel.page(Page::Before(channel.cursor(30))).is_partial());
+}
+
+#[test]
 fn without_the_relays_a_page_is_what_the_store_has_and_says_so() {
     for (relays, doubt) in
         [(Relays::Unreachable, Doubt::Offline), (Relays::Stalled, Doubt::TimedOut)]
