@@ -87,12 +87,15 @@ struct LimitArgs {
     /// Close a connection when nothing has passed either way for this long (0: never)
     #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
     idle_close_s: Duration,
-    /// Megabits a second sent to all clients together (0: no limit)
+    /// The most to send to all clients together, in megabits a second (0: find the link's speed)
     #[arg(long, value_name = "MBIT", default_value_t = 0.0)]
     egress_mbit: f64,
     /// Drop a reader that is this far behind the live events
     #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.max_backlog_bytes)]
     max_backlog_bytes: usize,
+    /// Memory for all that is held for clients. Beyond it, those that hold most are dropped
+    #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.client_memory_bytes)]
+    client_memory_bytes: usize,
     /// Memory for the newest envelopes. A feed that falls further behind skips
     #[arg(long, value_name = "BYTES", default_value_t = Limits::DEFAULT.feed_memory_bytes)]
     feed_memory_bytes: usize,
@@ -134,6 +137,7 @@ impl From<LimitArgs> for Limits {
             egress_mbit: unless_zero(args.egress_mbit),
             connections_per_client: unless_zero(args.connections_per_client),
             max_backlog_bytes: args.max_backlog_bytes,
+            client_memory_bytes: args.client_memory_bytes,
             feed_memory_bytes: args.feed_memory_bytes,
             max_future: Duration::from_secs(args.max_future_s),
             retention: unless_zero(args.retention_days),

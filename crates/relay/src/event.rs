@@ -155,6 +155,11 @@ impl Deref for Verified {
 }
 
 impl Verified {
+    pub fn memory(&self) -> usize {
+        let envelope = self.envelope.as_ref().map_or(0, |envelope| envelope.memory());
+        size_of::<Self>() + self.json.capacity() + self.terms.capacity() * Term::BYTES + envelope
+    }
+
     pub fn parse(json: &str, max_bytes: usize) -> Result<Self, Refusal> {
         let fields: Fields<'_> = serde_json::from_str(json)?;
         if fields.tags.len() > MAX_EVENT_TAGS {
@@ -165,6 +170,8 @@ impl Verified {
         if canonical.len() > max_bytes {
             return Err(Refusal::TooLarge(max_bytes));
         }
+        // The text that came may have been padded with any amount of white space.
+        canonical.shrink_to_fit();
         let event = fields.event(canonical)?;
 
         let has_write_tag =
@@ -186,6 +193,11 @@ impl Verified {
         };
         Ok(Self { event, envelope })
     }
+}
+
+/// This holder's part of the memory of something that it shares.
+pub fn part_of<T>(shared: &Arc<T>, memory: impl FnOnce(&T) -> usize) -> usize {
+    memory(shared).div_ceil(Arc::strong_count(shared))
 }
 
 impl Event {

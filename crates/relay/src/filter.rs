@@ -196,6 +196,12 @@ impl Filter {
         self.conditions().map(<[Term]>::len).sum()
     }
 
+    pub fn memory(&self) -> usize {
+        let ids = self.residue.ids.as_deref().map_or(0, size_of_val);
+        let conditions = self.conditions().map(|terms| size_of::<Condition>() + size_of_val(terms));
+        size_of::<Self>() + size_of::<Residue>() + ids + conditions.sum::<usize>()
+    }
+
     /// Equal only for filters whose newest `limit` matches are the same.
     pub fn fingerprint(&self, limit: usize) -> [u8; 32] {
         let mut hash = Sha256::new_with_prefix(self.residue.digest);

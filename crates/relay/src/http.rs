@@ -16,7 +16,7 @@ pub enum Answer {
     /// The request is not all there yet.
     Wait,
     /// Send `response`. What follows the request's `length` bytes is WebSocket frames.
-    Upgrade { response: String, length: usize, seat: Seat },
+    Upgrade { response: String, length: usize, client: IpAddr, seat: Seat },
     /// Send this and close.
     Final(String),
 }
@@ -45,8 +45,9 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         // A proxy appends what it saw. Anything before that is the client's own claim.
         let forwarded = shared.config.client_address_header.as_deref().and_then(header);
         let client = forwarded.and_then(|list| list.rsplit(',').next()?.trim().parse().ok());
+        let client = client.unwrap_or(peer);
         let limit = shared.config.limits.connections_per_client;
-        let Some(seat) = shared.clients.seat(client.unwrap_or(peer), limit) else {
+        let Some(seat) = shared.clients.seat(client, limit) else {
             return plain("429 Too Many Requests", "Too many connections from your address.\n");
         };
         let response = format!(
@@ -55,7 +56,7 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
             derive_accept_key(key.as_bytes()),
             httpdate::fmt_http_date(SystemTime::now()),
         );
-        return Answer::Upgrade { response, length, seat };
+        return Answer::Upgrade { response, length, client, seat };
     }
 
     match (request.method, request.path) {

@@ -24,6 +24,7 @@ mod filter;
 mod http;
 mod intake;
 mod limits;
+mod line;
 mod listener;
 mod mailbox;
 mod memory;
@@ -38,6 +39,7 @@ mod request;
 mod shard;
 mod socket;
 mod store;
+mod tcp;
 mod term;
 #[cfg(test)]
 mod tests;

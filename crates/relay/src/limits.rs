@@ -20,13 +20,16 @@ pub struct Limits {
     pub burst_events: u32,
     /// Closes a connection on which nothing has passed, in either direction, for this long.
     pub idle_close: Option<Duration>,
-    /// Shared by all connections.
+    /// The ceiling for all connections together. Below it the relay finds the speed of its link by itself.
     pub egress_mbit: Option<f64>,
     /// From one IPv4 address or IPv6 /64. The default allows for a campus behind one address.
     pub connections_per_client: Option<usize>,
     /// Live events waiting for a reader, beyond which it is dropped. Stored events never fill it,
     /// because they are read only as fast as the client takes them.
     pub max_backlog_bytes: usize,
+    /// For everything that is held for clients, the kernel's buffers included. With what the relay needs for itself, the
+    /// default keeps it under 1 GB.
+    pub client_memory_bytes: usize,
     /// The newest envelopes, from which feeds are served. The default holds half a minute at 3,000 a second.
     pub feed_memory_bytes: usize,
     /// How far ahead an event may be dated, or it would stay on top of every listing.
@@ -51,6 +54,7 @@ impl Limits {
         egress_mbit: None,
         connections_per_client: Some(256),
         max_backlog_bytes: 8 << 20,
+        client_memory_bytes: 384 << 20,
         feed_memory_bytes: 80 << 20,
         max_future: Duration::from_secs(900),
         retention: None,
@@ -123,8 +127,11 @@ pub const SYNC_FRAME_BYTES: u64 = 60_000;
 /// A connection is not read while this much of what it published awaits the disk.
 pub const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
 
-/// Events are refused while this much waits for the disk, or for any one shard.
-pub const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// Events are refused while this much waits for the disk, or for any one shard: 18 seconds of them at 3,000 a second.
+pub const MAX_QUEUED_BYTES: usize = 48 << 20;
+
+/// The index entries of one commit, each of which takes a few hundred bytes until it is done.
+pub const MAX_ENTRIES_PER_COMMIT: usize = 32_768;
 
 /// Events awaiting the disk that a query looks through while shards cannot add to them: about 30 µs.
 pub const PENDING_PER_LOOK: usize = 256;
@@ -136,8 +143,25 @@ pub const SLICE_BYTES: usize = 128 << 10;
 /// A request of the feeds extension loads this much from the disk at a time, and no more until that has been written.
 pub const LOAD_BYTES: usize = 32 << 10;
 
-/// A connection's records are made for one write of about this size. Whatever is more urgent can overtake the rest.
-pub const MESSAGE_BYTES: usize = 16 << 10;
+/// The most that is written to a connection and not yet acknowledged. Nothing more urgent can overtake those bytes.
+pub const WINDOW_BYTES: usize = 32 << 10;
+/// A round trip of over 60 ms needs more: 64 KB at 120 ms.
+pub const WINDOW_BYTES_PER_MS: usize = (64 << 10) / 120;
+pub const LARGEST_WINDOW_BYTES: usize = 128 << 10;
+/// Every connection's window while memory is short.
+pub const TIGHT_WINDOW_BYTES: usize = 8 << 10;
+
+/// An event of this size is written from where it lies, and not copied for each reader.
+pub const LARGE_EVENT_BYTES: usize = 2 << 10;
+
+/// Written to one connection before others get a turn, while the line has room.
+pub const BURST_BYTES: usize = 128 << 10;
+
+/// The kernel's buffer for what a client sends. This is where Linux starts, but it would grow the buffer to megabytes.
+pub const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
+
+/// The memory for one value by which a subscription or a feed is indexed, if no other has that value.
+pub const INDEXED_VALUE_BYTES: usize = 200;
 
 /// Index entries that a query may visit before others get a turn: about 10 ms.
 pub const SLICE_ENTRIES: usize = 32_768;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
-use crate::limits::{RESERVED_FILES, SPARE_SOCKETS};
+use crate::limits::{RECEIVE_BUFFER_BYTES, RESERVED_FILES, SPARE_SOCKETS};
 use crate::mailbox::Letter;
 use crate::relay::Shared;
 
@@ -33,6 +33,8 @@ impl Listener {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
+        // Connections inherit it. Linux doubles what it is given.
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES / 2)?;
         socket.bind(&address.into())?;
         // After a restart every client comes back at once.
         socket.listen(i32::MAX)?;
@@ -70,7 +72,11 @@ impl Listener {
                     Ok((stream, peer)) => {
                         let Some(seat) = sockets.seat(peer.ip(), most) else { continue };
                         shared.metrics.connections.add(1);
-                        shards.next().expect("a cycle").post([Letter::Connection(stream, seat)]);
+                        shards.next().expect("a cycle").post([Letter::Connection(
+                            stream,
+                            peer.ip(),
+                            seat,
+                        )]);
                     }
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                         timeout = None;
@@ -100,9 +106,6 @@ fn tune(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(120)))?;
-    // Otherwise the kernel queues megabytes of a catch-up, and live events wait behind them.
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(crate::limits::SLICE_BYTES as u32)?;
     Ok(stream)
 }
 

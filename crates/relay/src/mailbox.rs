@@ -1,5 +1,6 @@
 //! How other threads reach a shard.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use crate::error::Refusal;
 use crate::event::Verified;
 use crate::listener::Seat;
-use crate::reader::Slice;
+use crate::reader::{Slice, Ticket};
 use crate::shard::{ConnectionKey, Errand};
 use crate::writer::Receipt;
 
@@ -22,12 +23,12 @@ pub struct ReturnAddress {
 
 #[derive(Debug)]
 pub enum Letter {
-    Connection(TcpStream, Seat),
+    Connection(TcpStream, IpAddr, Seat),
     /// Published on another shard, or found by the writer to be new.
     Event(Arc<Verified>),
     Receipt(ConnectionKey, Receipt),
-    Slice(ConnectionKey, Slice),
-    Errand(ConnectionKey, Errand, Result<(), Refusal>),
+    Slice(Ticket, Slice),
+    Errand(Ticket, Errand, Result<(), Refusal>),
     Stop,
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use negentropy::{Negentropy, NegentropyStorageVector};
+use negentropy::{Negentropy, NegentropyStorageBase, NegentropyStorageVector};
 
 use crate::error::{Error, Refusal};
 use crate::event::Position;
@@ -38,6 +38,12 @@ struct Search {
 impl Search {
     fn new(filters: Arc<[Filter]>, cap: usize) -> Self {
         Self { filters, cap, finished_filters: 0, scan: None, found: vec![] }
+    }
+
+    fn memory(&self) -> usize {
+        self.found.capacity() * size_of::<Position>()
+            + self.scan.as_ref().map_or(0, |(scan, ..)| scan.memory())
+            + self.filters.iter().map(Filter::memory).sum::<usize>()
     }
 
     /// Returns the positions once it has them all.
@@ -132,6 +138,11 @@ impl Query {
         Ok(self.sent == results.len())
     }
 
+    pub fn memory(&self) -> usize {
+        let results = self.results.as_ref().map_or(0, Vec::capacity);
+        size_of::<Self>() + self.search.memory() + results * size_of::<Position>()
+    }
+
     pub fn has_sent(&self, position: &Position) -> bool {
         self.results.as_ref().is_some_and(|results| results.binary_search(position).is_ok())
     }
@@ -155,6 +166,14 @@ impl Reconciliation {
             events: None,
             message,
         }
+    }
+
+    pub fn memory(&self) -> usize {
+        let events = self.events.as_ref().and_then(|events| events.size().ok()).unwrap_or(0);
+        size_of::<Self>()
+            + self.search.memory()
+            + events * size_of::<Position>()
+            + self.message.capacity()
     }
 
     /// Returns whether the answer has been put into `frames`.

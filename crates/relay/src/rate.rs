@@ -1,4 +1,4 @@
-//! A token bucket, for each connection's events and for the relay's outgoing bytes.
+//! A token bucket, for each connection's events.
 
 use std::time::Instant;
 
@@ -29,9 +29,5 @@ impl Bucket {
     /// Takes `owed` even if there are not so many, so that nothing more is given until they are made up.
     pub fn charge(&mut self, owed: usize) {
         self.tokens -= owed as f64;
-    }
-
-    pub fn give_back(&mut self, unused: usize) {
-        self.tokens += unused as f64;
     }
 }

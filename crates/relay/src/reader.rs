@@ -9,6 +9,14 @@ use crate::relay::Shared;
 use crate::reply::Frames;
 use crate::shard::{Errand, SubscriptionKey, SyncKey};
 
+/// Goes to a reader with an order, and comes back with the result.
+#[derive(Debug, Clone, Copy)]
+pub struct Ticket {
+    pub from: ReturnAddress,
+    /// The memory that the order held when it left.
+    pub bytes: usize,
+}
+
 /// What a reader is asked to do: for NIP-01 and NIP-77, or for the feeds extension.
 #[derive(Debug)]
 pub enum Order {
@@ -23,6 +31,15 @@ pub enum Task {
     Sync(SyncKey, Box<Reconciliation>),
 }
 
+impl Task {
+    pub fn memory(&self) -> usize {
+        match self {
+            Self::Query(_, query) => query.memory(),
+            Self::Sync(_, reconciliation) => reconciliation.memory(),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct Slice {
     pub task: Task,
@@ -30,16 +47,16 @@ pub struct Slice {
     pub finished: Result<bool, Refusal>,
 }
 
-pub fn run(shared: &Shared, orders: &Receiver<(ReturnAddress, Order)>) {
-    for (from, order) in orders {
+pub fn run(shared: &Shared, orders: &Receiver<(Ticket, Order)>) {
+    for (ticket, order) in orders {
         let letter = match order {
-            Order::Task(task) => Letter::Slice(from.connection, slice(shared, task)),
+            Order::Task(task) => Letter::Slice(ticket, slice(shared, task)),
             Order::Errand(mut errand) => {
                 let outcome = errand.run(shared).map_err(refusal);
-                Letter::Errand(from.connection, errand, outcome)
+                Letter::Errand(ticket, errand, outcome)
             }
         };
-        shared.mailboxes[from.shard].post([letter]);
+        shared.mailboxes[ticket.from.shard].post([letter]);
     }
 }
 

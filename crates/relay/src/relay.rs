@@ -13,12 +13,11 @@ use crate::config::Config;
 use crate::error::{Error, Refusal};
 use crate::feeds::{Clock, Log};
 use crate::intake::Pending;
-use crate::limits::SLICE_BYTES;
+use crate::line::Line;
 use crate::listener::{Clients, Listener};
 use crate::mailbox::{Letter, Mailbox};
 use crate::memory::{Memory, Seen};
 use crate::metrics::Metrics;
-use crate::rate::Bucket;
 use crate::reader;
 use crate::shard::{self, Shard};
 use crate::store::{Incarnations, Store};
@@ -38,7 +37,7 @@ pub struct Shared {
     /// One for each shard.
     pub mailboxes: Vec<Mailbox>,
     pub clients: Clients,
-    pub egress: Option<Mutex<Bucket>>,
+    pub line: Mutex<Line>,
     pub metrics: Metrics,
 }
 
@@ -68,11 +67,8 @@ impl Relay {
             mailboxes.push(Mailbox::new(Waker::new(poll.registry(), shard::MAIL)?));
             polls.push(poll);
         }
-        let egress = config.limits.egress_mbit.map(|mbit| {
-            let per_second = mbit * 1e6 / 8.0;
-            let burst = (per_second / 20.0).max(SLICE_BYTES as f64);
-            Mutex::new(Bucket::full(per_second, burst, Instant::now()))
-        });
+        let ceiling = config.limits.egress_mbit.map(|mbit| mbit * 1e6 / 8.0);
+        let line = Mutex::new(Line::new(ceiling, config.threads.get(), Instant::now()));
         let shared = Arc::new(Shared {
             config,
             store,
@@ -84,7 +80,7 @@ impl Relay {
             storage_trouble: RwLock::default(),
             mailboxes,
             clients: Clients::default(),
-            egress,
+            line,
             metrics: Metrics::default(),
         });
         let mut relay =

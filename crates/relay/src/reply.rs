@@ -29,12 +29,10 @@ impl Frames {
         }
     }
 
-    /// One message of the feeds extension.
-    pub fn binary(&mut self, records: &[u8]) {
+    /// Begins a message of the feeds extension.
+    pub fn binary_header(&mut self, length: usize) {
         let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() };
-        self.0.reserve(header.len(records.len() as u64) + records.len());
-        header.format(records.len() as u64, &mut self.0).expect("a Vec takes any write");
-        self.0.extend_from_slice(records);
+        header.format(length as u64, &mut self.0).expect("a Vec takes any write");
     }
 
     pub fn event(&mut self, name: &Name, json: &[u8]) {
@@ -115,6 +113,10 @@ impl Haves {
             self.oldest = position.created_at();
         }
         self.ids.push(*short(&position.id));
+    }
+
+    pub fn memory(&self) -> usize {
+        self.ids.capacity() * size_of::<ShortId>()
     }
 
     pub fn count(&self) -> usize {

@@ -9,6 +9,8 @@ use tungstenite::{Bytes, Error, Message, Utf8Bytes};
 
 use crate::reply::Frames;
 
+const DECODER_BYTES: usize = 2 << 10;
+
 /// What the library takes for the network: it reads `input`, and its pongs go to `output`.
 struct Buffers<'a, 'b> {
     input: &'a mut &'b [u8],
@@ -51,9 +53,16 @@ pub struct WebSocket {
     decoder: Option<Box<WebSocketContext>>,
     /// Bytes given to the decoder, less the fewest that its messages can have taken.
     unaccounted: usize,
+    /// Bytes given to the decoder since it was made, up to the size of the largest message.
+    fed: usize,
 }
 
 impl WebSocket {
+    /// The decoder holds one frame and the start of a fragmented message, in buffers that grow by doubling.
+    pub fn memory(&self) -> usize {
+        self.decoder.as_ref().map_or(0, |_| DECODER_BYTES + 2 * self.fed)
+    }
+
     pub fn receive(
         &mut self,
         input: &mut &[u8],
@@ -61,8 +70,9 @@ impl WebSocket {
         max_bytes: usize,
     ) -> Received {
         let decoder = self.decoder.get_or_insert_with(|| {
+            self.fed = 0;
             let config = WebSocketConfig::default()
-                .read_buffer_size(2048)
+                .read_buffer_size(DECODER_BYTES)
                 .write_buffer_size(0)
                 .max_frame_size(Some(max_bytes))
                 .max_message_size(Some(max_bytes));
@@ -72,6 +82,7 @@ impl WebSocket {
             let before = input.len();
             let result = decoder.read(&mut Buffers { input, output });
             self.unaccounted += before - input.len();
+            self.fed = (self.fed + before - input.len()).min(max_bytes);
             if let Ok(message) = &result {
                 let masked = FrameHeader { mask: Some([0; 4]), ..FrameHeader::default() };
                 let least = masked.len(message.len() as u64) + message.len();

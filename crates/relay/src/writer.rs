@@ -10,6 +10,7 @@ use crate::error::{Error, Refusal};
 use crate::event::{Event, Id, Position, Verified, unix_now};
 use crate::feeds::Arrival;
 use crate::intake::Admission;
+use crate::limits::MAX_ENTRIES_PER_COMMIT;
 use crate::mailbox::{Letter, ReturnAddress};
 use crate::relay::Shared;
 use crate::store::{Outcome, Txn, Verdict};
@@ -88,16 +89,27 @@ impl<'a> Writer<'a> {
             let started = Instant::now();
             self.take_submissions();
             self.number_doubtful();
-            let group: Vec<_> =
-                self.queue.drain(..self.queue.len().min(MAX_EVENTS_PER_COMMIT)).collect();
+            let is_behind = self.group_length() < self.queue.len();
+            let group: Vec<_> = self.queue.drain(..self.group_length()).collect();
             self.save(&group);
             let lone = (group.len() == 1).then_some(group[0].from);
             // One client that waits for each OK before it sends again would only be slowed down.
             let in_lockstep = std::mem::replace(&mut last_lone, lone) == lone && lone.is_some();
-            if !in_lockstep && group.len() < MAX_EVENTS_PER_COMMIT {
+            if !in_lockstep && !is_behind {
                 std::thread::sleep(COMMIT_GAP.saturating_sub(started.elapsed()));
             }
         }
+    }
+
+    /// How many of the queued submissions the next commit takes.
+    fn group_length(&self) -> usize {
+        let mut entries = 0;
+        let fits = |submission: &&Submission| {
+            let before = entries;
+            entries += submission.event.entries();
+            before < MAX_ENTRIES_PER_COMMIT
+        };
+        self.queue.iter().take(MAX_EVENTS_PER_COMMIT).take_while(fits).count()
     }
 
     fn enqueue(&mut self, submission: Submission) {

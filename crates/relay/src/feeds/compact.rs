@@ -1,5 +1,9 @@
 //! Envelopes in the binary form of the extension. Each is encoded once, and copied for every reader.
 
+use std::ops::Range;
+use std::sync::Arc;
+use std::vec::Drain;
+
 use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
 use folkmoot_feeds::{
     Address, Envelope, Form, Key, NostrId, Reply, ShortId, Signature, encode, encode_event,
@@ -9,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Millis;
 use crate::error::Refusal;
 use crate::event::Position;
+use crate::limits::LARGE_EVENT_BYTES;
 
 /// An optional field that is left out.
 const ABSENT: u8 = 0;
@@ -100,8 +105,8 @@ impl Compact {
         }
     }
 
-    pub fn encoded_bytes(&self) -> usize {
-        self.encoded.len()
+    pub fn memory(&self) -> usize {
+        size_of::<Self>() + self.encoded.len() + size_of_val(&*self.addresses)
     }
 }
 
@@ -109,10 +114,26 @@ fn parse(json: &[u8]) -> Option<(NostrId, Envelope)> {
     Envelope::from_json(str::from_utf8(json).ok()?).ok()
 }
 
+/// The bulk of a large envelope, which a message refers to instead of copying it.
+#[derive(Debug)]
+pub struct Excerpt {
+    pub envelope: Arc<Compact>,
+    range: Range<usize>,
+}
+
+impl Excerpt {
+    pub fn bytes(&self) -> &[u8] {
+        &self.envelope.encoded[self.range.clone()]
+    }
+}
+
 /// Builds a message. Ids that follow each other share one record.
 #[derive(Debug, Default)]
 pub struct Records {
     bytes: Vec<u8>,
+    /// Each with the place in `bytes` where it belongs.
+    excerpts: Vec<(usize, Excerpt)>,
+    excerpt_bytes: usize,
     ids: Vec<ShortId>,
     /// The feed or request that `ids` are for.
     ids_for: u32,
@@ -120,7 +141,7 @@ pub struct Records {
 
 impl Records {
     pub fn len(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.ids[..])
+        self.bytes.len() + self.excerpt_bytes + size_of_val(&self.ids[..])
     }
 
     pub fn id(&mut self, number: u32, id: ShortId) {
@@ -131,17 +152,28 @@ impl Records {
         self.ids.push(id);
     }
 
-    pub fn event(&mut self, number: u32, envelope: &Compact, with_key: bool, with_signature: bool) {
+    pub fn event(
+        &mut self,
+        number: u32,
+        envelope: &Arc<Compact>,
+        with_key: bool,
+        with_signature: bool,
+    ) {
         self.end_ids();
         let all = &*envelope.encoded;
-        let end = if with_signature { all.len() } else { all.len() - SIGNATURE_BYTES };
-        match envelope.key_at.filter(|_| !with_key) {
-            None => encode_event(number, &all[..end], &mut self.bytes),
-            Some(key_at) => {
-                encode_event(number, &all[..key_at], &mut self.bytes);
-                self.bytes.push(ABSENT);
-                self.bytes.extend_from_slice(&all[key_at + KEY_BYTES..end]);
-            }
+        let mut rest = 0..if with_signature { all.len() } else { all.len() - SIGNATURE_BYTES };
+        let left_out = envelope.key_at.filter(|_| !with_key);
+        encode_event(number, &all[..left_out.unwrap_or(0)], &mut self.bytes);
+        if let Some(key_at) = left_out {
+            self.bytes.push(ABSENT);
+            rest.start = key_at + KEY_BYTES;
+        }
+        if rest.len() < LARGE_EVENT_BYTES {
+            self.bytes.extend_from_slice(&all[rest]);
+        } else {
+            self.excerpt_bytes += rest.len();
+            let excerpt = Excerpt { envelope: envelope.clone(), range: rest };
+            self.excerpts.push((self.bytes.len(), excerpt));
         }
         if !with_signature {
             self.bytes.push(ABSENT);
@@ -153,14 +185,14 @@ impl Records {
         encode(reply, &mut self.bytes);
     }
 
-    pub fn bytes(&mut self) -> &[u8] {
+    /// Gives the message's length, its own bytes and its excerpts to `take`, unless it is empty. Then starts a new message.
+    pub fn finish(&mut self, take: impl FnOnce(usize, &[u8], Drain<'_, (usize, Excerpt)>)) {
         self.end_ids();
-        &self.bytes
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.ids.clear();
+        if !self.bytes.is_empty() {
+            take(self.len(), &self.bytes, self.excerpts.drain(..));
+            self.bytes.clear();
+            self.excerpt_bytes = 0;
+        }
     }
 
     fn end_ids(&mut self) {

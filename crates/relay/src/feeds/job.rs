@@ -8,7 +8,7 @@ use folkmoot_feeds::{Cursor, Form, Range, Reply, ShortId};
 use super::page::Page;
 use super::{Compact, Records, Selector, Summary};
 use crate::error::Error;
-use crate::event::Position;
+use crate::event::{Position, part_of};
 use crate::limits::LOAD_BYTES;
 use crate::relay::Shared;
 
@@ -50,6 +50,17 @@ impl Job {
     pub fn list(number: u32, form: Form, selector: Selector, range: Range, limit: usize) -> Self {
         let page = Some(Box::new(Page::new(selector, range, limit)));
         Self { number, form, page, items: VecDeque::new(), rest: None }
+    }
+
+    pub fn memory(&self) -> usize {
+        let loaded = |item: &Item| match item {
+            Item::Loaded(envelope) => part_of(envelope, Compact::memory),
+            Item::Id(_) | Item::Wanted(..) => 0,
+        };
+        size_of::<Self>()
+            + self.page.as_ref().map_or(0, |page| page.memory())
+            + self.items.capacity() * size_of::<Item>()
+            + self.items.iter().map(loaded).sum::<usize>()
     }
 
     /// Writes records until `records` holds `room` bytes. Never reads the disk.
@@ -118,7 +129,7 @@ impl Job {
                     self.items.remove(index);
                     continue;
                 };
-                loaded += envelope.encoded_bytes();
+                loaded += envelope.memory();
                 *item = Item::Loaded(envelope);
             }
             index += 1;

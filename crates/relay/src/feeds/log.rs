@@ -15,8 +15,8 @@ use super::{Arrival, Compact, Past, Selector, Topic};
 use crate::event::unix_now;
 
 /// The memory that an envelope takes beside its bytes, and that each of its lanes takes if it is the only one there.
-const ENTRY_BYTES: usize = 400;
-const LANE_BYTES: usize = 160;
+const ENTRY_BYTES: usize = 200;
+const LANE_BYTES: usize = 144;
 
 /// Pasts that no feed uses are dropped when there are this many, about 10 MB.
 const SPARE_PASTS: usize = 65_536;
@@ -253,7 +253,7 @@ impl Log {
 }
 
 fn memory_of(envelope: &Compact) -> usize {
-    ENTRY_BYTES + envelope.encoded_bytes() + LANE_BYTES * envelope.addresses.len()
+    ENTRY_BYTES + envelope.memory() + LANE_BYTES * envelope.addresses.len()
 }
 
 /// The part of one lane that a merge has yet to give. The cursor whose turn it is compares as the greatest.

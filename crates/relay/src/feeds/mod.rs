@@ -10,7 +10,7 @@ mod page;
 mod past;
 mod selector;
 
-pub use self::compact::{Arrival, Compact, Records, Summary};
+pub use self::compact::{Arrival, Compact, Excerpt, Records, Summary};
 pub use self::job::{Job, Needs};
 pub use self::log::{Clock, Direction, Entry, Log, Millis};
 pub use self::page::SortKey;

@@ -85,6 +85,13 @@ impl Page {
         Self { selector, limit, start, end, cut: false, found, stage }
     }
 
+    pub fn memory(&self) -> usize {
+        let Selector { addresses, conditions, .. } = &self.selector;
+        // The nodes of the tree are at least half full.
+        let found = 2 * self.found.len() * size_of::<(SortKey, Summary)>();
+        size_of::<Self>() + size_of_val(&**addresses) + conditions.memory() + found
+    }
+
     fn covers(&self, key: SortKey) -> bool {
         std::ops::RangeBounds::contains(&(self.start, Bound::Included(self.end)), &key)
     }

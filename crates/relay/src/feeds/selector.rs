@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use super::log::Lane;
 use super::{Arrival, Log, Millis, Past, Summary, Topic};
 use crate::error::Refusal;
+use crate::limits::INDEXED_VALUE_BYTES;
 
 /// With more write keys than this, reading an address's one lane is quicker than reading a lane for each key.
 const FEW_KEYS: usize = 4;
@@ -60,6 +61,11 @@ impl Conditions {
 
     pub fn values(&self) -> usize {
         self.authors.len() + self.write_keys.len()
+    }
+
+    pub fn memory(&self) -> usize {
+        let lists = size_of_val(&*self.authors) + size_of_val(&*self.write_keys);
+        size_of::<Self>() + lists + self.pasts().count() * INDEXED_VALUE_BYTES
     }
 }
 

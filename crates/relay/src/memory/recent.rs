@@ -10,8 +10,8 @@ use crate::event::{Position, Verified, short};
 use crate::filter::Filter;
 use crate::term::Term;
 
-/// Of JSON: forty seconds at 3,000 events a second. Readers who have fallen behind must not send us to the disk.
-const CAPACITY_BYTES: usize = 96 << 20;
+/// Fifteen seconds at 3,000 events a second. Readers who have fallen behind must not send us to the disk.
+const CAPACITY_BYTES: usize = 64 << 20;
 
 #[derive(Debug, Default)]
 pub struct Recent(RwLock<Events>);
@@ -30,7 +30,7 @@ fn key(position: &Position) -> Term {
 
 impl Recent {
     pub fn insert(&self, event: Arc<Verified>) {
-        let (key, size) = (key(&event.position), event.json.len());
+        let (key, size) = (key(&event.position), event.memory());
         let mut events = self.0.write();
         events.by_short_id.insert(key, event);
         events.arrivals.push_back((key, size));

@@ -1,10 +1,12 @@
 //! What a shard knows of one connection, and how a connection ends.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use slotmap::SlotMap;
+use socket2::SockRef;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::feeds::Agenda;
@@ -17,6 +19,10 @@ use crate::rate::Bucket;
 use crate::reader::Task;
 use crate::request::Name;
 use crate::socket::{WebSocket, close_frame};
+use crate::tcp;
+
+/// The kernel goes on trying to send what a closed socket held, where no budget counts it. More than this is thrown away.
+const MOST_LEFT_BEHIND: usize = 4 << 10;
 
 #[derive(Debug)]
 pub enum Phase {
@@ -39,6 +45,8 @@ pub struct OpenSync {
 #[derive(Debug)]
 pub struct Connection {
     pub stream: TcpStream,
+    /// The peer's, or what a trusted proxy gave as the client's.
+    pub address: IpAddr,
     pub phase: Phase,
     pub output: Output,
     /// Present once it has used the feeds extension.
@@ -63,12 +71,20 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream, seat: Seat, limits: &Limits, now: Instant) -> Self {
+    pub fn new(
+        stream: TcpStream,
+        address: IpAddr,
+        seat: Seat,
+        limits: &Limits,
+        now: Instant,
+    ) -> Self {
         let allowance = |rate| Bucket::full(rate, limits.burst_events.into(), now);
+        let round_trip = tcp::progress(&stream).map(|progress| progress.least_round_trip);
         Self {
             stream,
+            address,
             phase: Phase::Http(vec![]),
-            output: Output::new(now),
+            output: Output::new(round_trip.unwrap_or_default(), now),
             agenda: None,
             _socket_seat: seat,
             seat: None,
@@ -83,6 +99,18 @@ impl Connection {
             tasks: VecDeque::new(),
             task_is_out: false,
         }
+    }
+
+    /// Of its input, its queries and its reconciliations.
+    pub fn memory(&self) -> usize {
+        let input = match &self.phase {
+            Phase::Http(received) => received.capacity(),
+            Phase::Open(socket) => socket.memory(),
+            Phase::Closing => 0,
+        };
+        let syncs = self.syncs.iter().flat_map(|syncs| syncs.values());
+        let syncs = syncs.filter_map(|sync| sync.waiting.as_deref()).map(Reconciliation::memory);
+        input + syncs.chain(self.tasks.iter().map(Task::memory)).sum::<usize>()
     }
 
     pub fn is_open(&self) -> bool {
@@ -115,7 +143,14 @@ impl Shard<'_> {
 
     pub(super) fn remove(&mut self, key: ConnectionKey) {
         self.end_subscriptions(key);
-        self.connections.remove(key);
+        self.leave_line(key);
+        if let Some(Connection { stream, .. }) = self.connections.remove(key)
+            && self.stop_by.is_none()
+            && tcp::buffered(&stream).sent > MOST_LEFT_BEHIND
+            && let Err(error) = SockRef::from(&stream).set_linger(Some(Duration::ZERO))
+        {
+            tracing::debug!(%error, "cannot reset a connection");
+        }
         self.shared.metrics.connections.subtract(1);
     }
 

@@ -11,7 +11,7 @@ use super::connection::Connection;
 use super::output::{Schedule, Urgency};
 use super::subscriptions::{Subscription, Subscriptions};
 use super::{ConnectionKey, Shard, SubscriptionKey};
-use crate::event::Verified;
+use crate::event::{ShortId, Verified};
 use crate::limits::{MAX_IDS_PER_HAVE, SLICE_BYTES};
 use crate::query::Query;
 
@@ -79,6 +79,9 @@ struct Fanout<'a> {
     events: usize,
     ids: usize,
     roused: u32,
+    /// The memory that has been added, and how much may be before connections with a backlog are dropped.
+    added: usize,
+    most_added: usize,
 }
 
 impl Fanout<'_> {
@@ -92,6 +95,7 @@ impl Fanout<'_> {
             (subscription.have, &subscription.held, event.is_ephemeral())
         {
             self.ids += 1;
+            self.added += 2 * size_of::<ShortId>();
             subscription.haves.push(&event.position);
             match subscription.haves.count() {
                 1 => {
@@ -106,15 +110,21 @@ impl Fanout<'_> {
             return;
         }
         let output = &mut self.connections[subscription.connection].output;
+        if self.added > self.most_added && output.unsent() > 2 * event.json.len() {
+            self.schedule.overflow(subscription.connection, output);
+        }
         if output.is_overflowing() {
             return;
         }
         if let Some(held) = &mut subscription.held {
             output.held += event.json.len();
+            self.added += 2 * size_of_val(event);
             held.push(event.clone());
         } else {
             self.events += 1;
+            let before = output.queue.own_memory();
             output.queue.event(&subscription.name, event);
+            self.added += output.queue.own_memory() - before;
             if let Some(linger) = subscription.linger.filter(|_| output.unsent() < SLICE_BYTES) {
                 if subscription.lingering {
                     return;
@@ -159,13 +169,17 @@ impl Shard<'_> {
             events: 0,
             ids: 0,
             roused: 0,
+            added: 0,
+            most_added: self.budget.most_for_one_event(),
         };
         run(&mut fanout, &mut self.subscriptions);
+        self.budget.add(fanout.added);
         self.shared.metrics.delivered_events.add(fanout.events);
         self.shared.metrics.announced_ids.add(fanout.ids);
     }
 
     pub(super) fn deliver(&mut self, event: &Arc<Verified>) {
+        self.budget.add(event.memory());
         self.fan_out(|fanout, subscriptions| {
             subscriptions
                 .each_match(event, |key, subscription| fanout.send(key, subscription, event));

@@ -3,16 +3,21 @@
 //! Each turn of its loop reads what has arrived, matches every new event against its own
 //! subscriptions, and only then writes: once for each connection, however many frames there are.
 
+mod acks;
+mod budget;
 mod connection;
 mod deliver;
 mod feeds;
+mod gate;
 mod output;
 mod serve;
 mod subscriptions;
 pub mod unsent;
+mod write;
 
 use std::collections::VecDeque;
 use std::io::{self, Read};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,18 +27,21 @@ use mio::{Events, Interest, Poll, Token};
 use slotmap::{Key, KeyData, SlotMap, new_key_type};
 use tungstenite::protocol::frame::coding::CloseCode;
 
+use self::acks::Acks;
+use self::budget::Budget;
 use self::connection::{Connection, Phase};
 use self::deliver::HaveTimers;
 pub use self::feeds::Errand;
 use self::feeds::Feeds;
+use self::gate::Gate;
 use self::output::Schedule;
 use self::subscriptions::Subscriptions;
 use crate::event::Verified;
 use crate::http::{self, Answer};
 use crate::limits::{HANDSHAKE_TIMEOUT, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE};
 use crate::listener::Seat;
-use crate::mailbox::{Letter, ReturnAddress};
-use crate::reader::Order;
+use crate::mailbox::Letter;
+use crate::reader::{Order, Ticket};
 use crate::relay::Shared;
 use crate::socket::{Received, WebSocket};
 use crate::writer::Submission;
@@ -58,7 +66,7 @@ pub struct Shard<'a> {
     shared: &'a Shared,
     poll: Poll,
     to_writer: Sender<Submission>,
-    to_readers: Sender<(ReturnAddress, Order)>,
+    to_readers: Sender<(Ticket, Order)>,
     connections: SlotMap<ConnectionKey, Connection>,
     subscriptions: Subscriptions,
     feeds: Feeds,
@@ -67,6 +75,11 @@ pub struct Shard<'a> {
     /// Published here, and not yet passed to the other shards.
     published: Vec<Arc<Verified>>,
     schedule: Schedule,
+    acks: Acks,
+    budget: Budget,
+    /// Apart, so that feeds do not wait behind every query of NIP-01.
+    task_gate: Gate,
+    errand_gate: Gate,
     have_timers: HaveTimers,
     now: Instant,
     next_sweep: Instant,
@@ -79,7 +92,7 @@ impl<'a> Shard<'a> {
         shared: &'a Shared,
         poll: Poll,
         to_writer: Sender<Submission>,
-        to_readers: Sender<(ReturnAddress, Order)>,
+        to_readers: Sender<(Ticket, Order)>,
     ) -> Self {
         let now = Instant::now();
         Self {
@@ -94,6 +107,13 @@ impl<'a> Shard<'a> {
             readable: VecDeque::new(),
             published: vec![],
             schedule: Schedule::new(&shared.config, now),
+            acks: Acks::new(now),
+            budget: Budget::new(
+                shared.config.limits.client_memory_bytes / shared.mailboxes.len(),
+                now,
+            ),
+            task_gate: Gate::default(),
+            errand_gate: Gate::default(),
             have_timers: HaveTimers::new(now),
             now,
             next_sweep: now,
@@ -130,6 +150,8 @@ impl<'a> Shard<'a> {
             if self.next_sweep <= self.now {
                 self.sweep();
             }
+            self.watch_acks();
+            self.watch_budget();
             self.write_turn();
             self.report_tally();
             writing = self.now.elapsed();
@@ -137,9 +159,10 @@ impl<'a> Shard<'a> {
     }
 
     fn next_deadline(&self) -> Instant {
-        let reading = (!self.readable.is_empty()).then_some(self.now);
+        let busy = (!self.readable.is_empty() || self.budget.is_counting()).then_some(self.now);
         let deadlines = [
-            reading,
+            busy,
+            self.acks.deadline(),
             self.schedule.deadline(self.now),
             self.have_timers.deadline(),
             self.next_tick(),
@@ -181,6 +204,9 @@ impl<'a> Shard<'a> {
 
     fn read(&mut self, key: ConnectionKey, buffer: &mut [u8]) {
         let Some(connection) = self.connections.get_mut(key) else { return };
+        if connection.output.is_overflowing() {
+            return self.drop_overflowing(key);
+        }
         let closing = matches!(connection.phase, Phase::Closing);
         if !closing
             && (connection.unacknowledged > MAX_UNACKNOWLEDGED_BYTES || self.stop_by.is_some())
@@ -205,8 +231,12 @@ impl<'a> Shard<'a> {
             connection.last_active = self.now;
         }
         self.shared.metrics.received_bytes.add(length);
-        let lingering = connection.output.unsent();
+        let (lingering, memory) =
+            (connection.output.unsent(), connection.output.queue.own_memory());
         self.receive(key, &buffer[..length]);
+        let replies = self.connections[key].output.queue.own_memory().saturating_sub(memory);
+        self.budget.add(2 * length + replies);
+        self.keep_to_budget();
         if self.connections[key].output.unsent() > lingering {
             self.flush_soon(key);
         }
@@ -236,18 +266,17 @@ impl<'a> Shard<'a> {
         let connection = &mut self.connections[key];
         let Phase::Http(received) = &mut connection.phase else { return };
         received.extend_from_slice(input);
-        let Ok(peer) = connection.stream.peer_addr() else { return self.begin_closing(key) };
-        match http::answer(received, peer.ip(), self.shared) {
+        match http::answer(received, connection.address, self.shared) {
             Answer::Wait => {}
             Answer::Final(response) => {
                 connection.output.queue.frames.0 = response.into();
                 self.begin_closing(key);
             }
-            Answer::Upgrade { response, length, seat } => {
+            Answer::Upgrade { response, length, client, seat } => {
                 let early = received.split_off(length);
                 connection.output.queue.frames.0 = response.into();
                 connection.phase = Phase::Open(WebSocket::default());
-                connection.seat = Some(seat);
+                (connection.address, connection.seat) = (client, Some(seat));
                 self.receive(key, &early);
             }
         }
@@ -256,21 +285,24 @@ impl<'a> Shard<'a> {
     fn open_mail(&mut self) {
         for letter in self.shared.mailboxes[self.index].take() {
             match letter {
-                Letter::Connection(stream, seat) => self.adopt(stream, seat),
+                Letter::Connection(stream, peer, seat) => self.adopt(stream, peer, seat),
                 Letter::Event(event) => self.deliver(&event),
                 Letter::Receipt(key, receipt) => self.acknowledge(key, &receipt),
-                Letter::Slice(key, slice) => self.take_slice(key, slice),
-                Letter::Errand(key, errand, outcome) => self.take_errand(key, errand, outcome),
+                Letter::Slice(ticket, slice) => self.take_slice(ticket, slice),
+                Letter::Errand(ticket, errand, outcome) => {
+                    self.take_errand(ticket, errand, outcome)
+                }
                 Letter::Stop => {
                     self.stop_by = Some(self.now + SHUTDOWN_GRACE);
                     self.next_sweep = self.now;
                 }
             }
+            self.keep_to_budget();
         }
     }
 
-    fn adopt(&mut self, stream: TcpStream, seat: Seat) {
-        let connection = Connection::new(stream, seat, &self.shared.config.limits, self.now);
+    fn adopt(&mut self, stream: TcpStream, peer: IpAddr, seat: Seat) {
+        let connection = Connection::new(stream, peer, seat, &self.shared.config.limits, self.now);
         let key = self.connections.insert(connection);
         let token = Token(key.data().as_ffi() as usize);
         let interest = Interest::READABLE | Interest::WRITABLE;

@@ -1,21 +1,17 @@
-//! When and how a connection's frames are written.
+//! When a connection's frames are written.
 //!
 //! A write costs as much as copying dozens of events, so a quiet connection is written to at once,
 //! and a busy one on a tick that all of the shard's busy connections share.
 
-use std::collections::VecDeque;
-use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
-use super::connection::Phase;
 use super::unsent::Unsent;
 use super::{ConnectionKey, Shard};
 use crate::config::Config;
-use crate::limits::{MESSAGE_BYTES, SLICE_BYTES, STALL_TIMEOUT};
+use crate::limits::{SLICE_BYTES, STALL_TIMEOUT};
+use crate::line::{Class, TURN_TIME};
+use crate::tcp::Window;
 
-/// Under an egress limit, connections take turns of this many bytes.
-const THROTTLED_WRITE_BYTES: usize = 16 << 10;
-const THROTTLED_RETRY: Duration = Duration::from_millis(2);
 /// An empty buffer is kept for this long after a write.
 const KEEP_BUFFER: Duration = Duration::from_millis(200);
 
@@ -29,14 +25,21 @@ pub enum Urgency {
 
 /// What a connection's frames are waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Wait {
+pub enum Wait {
+    /// Or only for a turn on the line.
     Nothing,
     Tick,
     EndOfTurn,
     Socket,
-    Egress,
     /// Too much has piled up, and the connection is dropped at the end of the turn.
     Overflow,
+}
+
+/// A connection's place in the line's queue for one class.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Standing {
+    pub is_waiting: bool,
+    pub paid: u64,
 }
 
 #[derive(Debug)]
@@ -44,13 +47,34 @@ pub struct Output {
     pub queue: Unsent,
     /// Bytes of live events that its subscriptions hold back until their EOSE.
     pub held: usize,
-    wait: Wait,
-    last_write: Instant,
+    pub wait: Wait,
+    pub last_write: Instant,
+    /// Bytes written since the connection began.
+    pub written: u64,
+    /// How much of `queue` was made in a turn of the bulk class. Everything else in it is urgent.
+    pub unsent_bulk: usize,
+    pub turns: [Standing; Class::ALL.len()],
+    /// The shortest that is known.
+    pub round_trip: Duration,
+    /// As the kernel was last told.
+    pub window: Option<Window>,
+    pub next_probe: Instant,
 }
 
 impl Output {
-    pub fn new(now: Instant) -> Self {
-        Self { queue: Unsent::default(), held: 0, wait: Wait::Nothing, last_write: now }
+    pub fn new(round_trip: Duration, now: Instant) -> Self {
+        Self {
+            queue: Unsent::default(),
+            held: 0,
+            wait: Wait::Nothing,
+            last_write: now,
+            written: 0,
+            unsent_bulk: 0,
+            turns: Default::default(),
+            round_trip,
+            window: None,
+            next_probe: now,
+        }
     }
 
     pub fn unsent(&self) -> usize {
@@ -84,7 +108,9 @@ pub struct Schedule {
     next_tick: Instant,
     on_tick: Vec<ConnectionKey>,
     at_end_of_turn: Vec<ConnectionKey>,
-    throttled: VecDeque<ConnectionKey>,
+    /// Whether the line has a rate, and whether any of this shard's connections may be waiting for a turn on it.
+    pub takes_turns: bool,
+    pub waits_for_line: bool,
 }
 
 impl Schedule {
@@ -93,8 +119,15 @@ impl Schedule {
         // Stored events can take this much more, and must never get a reader dropped.
         let stored = limits.max_event_bytes.saturating_add(3 * SLICE_BYTES);
         let max_backlog = limits.max_backlog_bytes.saturating_add(stored);
-        let (on_tick, at_end_of_turn, throttled) = Default::default();
-        Self { batch_delay, max_backlog, next_tick: now, on_tick, at_end_of_turn, throttled }
+        Self {
+            batch_delay,
+            max_backlog,
+            next_tick: now,
+            on_tick: vec![],
+            at_end_of_turn: vec![],
+            takes_turns: limits.egress_mbit.is_some(),
+            waits_for_line: false,
+        }
     }
 
     pub fn request(
@@ -105,10 +138,7 @@ impl Schedule {
         now: Instant,
     ) {
         match (output.wait, urgency) {
-            _ if output.unsent() + output.held > self.max_backlog => {
-                output.wait = Wait::Overflow;
-                self.at_end_of_turn.push(key);
-            }
+            _ if output.unsent() + output.held > self.max_backlog => self.overflow(key, output),
             _ if output.unsent() == 0 => {}
             (Wait::Nothing, Urgency::Live) if output.since_write(now) < self.batch_delay => {
                 if self.on_tick.is_empty() {
@@ -123,6 +153,22 @@ impl Schedule {
             }
             _ => {}
         }
+    }
+
+    /// Frees the connection's output now, and has it dropped in the next write turn.
+    pub fn overflow(&mut self, key: ConnectionKey, output: &mut Output) {
+        (output.queue, output.unsent_bulk) = Default::default();
+        if std::mem::replace(&mut output.wait, Wait::Overflow) != Wait::Overflow {
+            self.at_end_of_turn.push(key);
+        }
+    }
+
+    pub fn take_due(&mut self, now: Instant) -> Vec<ConnectionKey> {
+        let mut due = std::mem::take(&mut self.at_end_of_turn);
+        if self.next_tick <= now {
+            due.append(&mut self.on_tick);
+        }
+        due
     }
 
     /// The connection may have records to make.
@@ -144,7 +190,7 @@ impl Schedule {
         let deadlines = [
             (!self.at_end_of_turn.is_empty()).then_some(now),
             (!self.on_tick.is_empty()).then_some(self.next_tick),
-            (!self.throttled.is_empty()).then_some(now + THROTTLED_RETRY),
+            self.waits_for_line.then_some(now + TURN_TIME / 2),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -153,81 +199,5 @@ impl Schedule {
 impl Shard<'_> {
     pub(super) fn flush_soon(&mut self, key: ConnectionKey) {
         self.schedule.request(key, &mut self.connections[key].output, Urgency::Reply, self.now);
-    }
-
-    pub(super) fn write_turn(&mut self) {
-        let mut due = std::mem::take(&mut self.schedule.at_end_of_turn);
-        if self.schedule.next_tick <= self.now {
-            due.append(&mut self.schedule.on_tick);
-        }
-        for key in due {
-            let Some(connection) = self.connections.get_mut(key) else { continue };
-            match connection.output.wait {
-                Wait::Tick | Wait::EndOfTurn if self.shared.egress.is_some() => {
-                    connection.output.wait = Wait::Egress;
-                    self.schedule.throttled.push_back(key);
-                }
-                Wait::Tick | Wait::EndOfTurn => _ = self.write(key, usize::MAX),
-                // The client learns from the lost connection that it has to ask again.
-                Wait::Overflow => {
-                    self.shared.metrics.slow_readers.add(1);
-                    self.remove(key);
-                }
-                Wait::Nothing | Wait::Socket | Wait::Egress => {}
-            }
-        }
-
-        let Some(egress) = &self.shared.egress else { return };
-        while let Some(&key) = self.schedule.throttled.front() {
-            let unsent =
-                self.connections.get(key).map_or(0, |connection| connection.output.unsent());
-            let records = if self.has_records(key) { MESSAGE_BYTES } else { 0 };
-            let wanted = (unsent + records).min(THROTTLED_WRITE_BYTES);
-            let allowed = egress.lock().take(wanted, self.now);
-            if allowed < wanted {
-                return egress.lock().give_back(allowed);
-            }
-            self.schedule.throttled.pop_front();
-            let written = self.write(key, allowed);
-            egress.lock().give_back(allowed - written);
-        }
-    }
-
-    /// Makes one system call, and returns how many bytes it took.
-    fn write(&mut self, key: ConnectionKey, most: usize) -> usize {
-        self.announce_early(key);
-        let Some(connection) = self.connections.get(key) else { return 0 };
-        self.make_records(key, most.min(MESSAGE_BYTES).saturating_sub(connection.output.unsent()));
-        let has_records = self.has_records(key);
-        let connection = &mut self.connections[key];
-        let output = &mut connection.output;
-        let Ok((offered, written)) = output.queue.write(&mut connection.stream, most) else {
-            self.remove(key);
-            return 0;
-        };
-        self.shared.metrics.socket_writes.add((offered > 0).into());
-        self.shared.metrics.sent_bytes.add(written);
-        if written > 0 {
-            output.last_write = self.now;
-        }
-        let has_more = output.unsent() > 0 || has_records;
-        output.wait = if written < offered {
-            Wait::Socket
-        } else if has_more && self.shared.egress.is_none() {
-            self.schedule.at_end_of_turn.push(key);
-            Wait::EndOfTurn
-        } else if has_more {
-            self.schedule.throttled.push_back(key);
-            Wait::Egress
-        } else {
-            Wait::Nothing
-        };
-        let finished = output.wait == Wait::Nothing && matches!(connection.phase, Phase::Closing);
-        if finished && connection.stream.shutdown(Shutdown::Write).is_err() {
-            self.remove(key);
-        } else {
-            self.dispatch(key);
-        }
-        written
     }
 }

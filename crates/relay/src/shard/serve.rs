@@ -15,7 +15,7 @@ use crate::limits::{
 };
 use crate::mailbox::ReturnAddress;
 use crate::query::{Query, Reach, Reconciliation};
-use crate::reader::{Order, Slice, Task};
+use crate::reader::{Order, Slice, Task, Ticket};
 use crate::reply::Frames;
 use crate::request::{Name, Request, sync_message};
 use crate::store::{Outcome, Verdict};
@@ -84,6 +84,7 @@ impl Shard<'_> {
         if is_new {
             self.deliver(&event);
             self.published.push(event);
+            self.keep_to_budget();
         }
         Ok(())
     }
@@ -154,6 +155,7 @@ impl Shard<'_> {
                 query = Some(Box::new(started));
             }
         }
+        self.budget.add(subscription.memory() + query.as_deref().map_or(0, Query::memory));
         let subscription = self.subscriptions.insert(subscription);
         connection.subscriptions.push(subscription);
         self.shared.metrics.subscriptions.add(1);
@@ -207,6 +209,7 @@ impl Shard<'_> {
         }
         let filter = Filter::parse(filter, &self.shared.config.limits)?;
         let reconciliation = Reconciliation::new(name.clone(), filter, sync_message(message)?);
+        self.budget.add(reconciliation.memory());
         let sync = syncs.insert(OpenSync { name: name.clone(), waiting: None });
         connection.tasks.push_back(Task::Sync(sync, Box::new(reconciliation)));
         self.dispatch(key);
@@ -243,14 +246,27 @@ impl Shard<'_> {
         let connection = &mut self.connections[key];
         if !connection.task_is_out
             && connection.output.unsent() < SLICE_BYTES
+            && !connection.tasks.is_empty()
+            && self.task_gate.admits(key)
             && let Some(task) = connection.tasks.pop_front()
         {
             let from = ReturnAddress { shard: self.index, connection: key };
-            connection.task_is_out = self.to_readers.send((from, Order::Task(task))).is_ok();
+            let ticket = Ticket { from, bytes: task.memory() };
+            self.task_gate.sent(ticket.bytes);
+            connection.task_is_out = self.to_readers.send((ticket, Order::Task(task))).is_ok();
         }
     }
 
-    pub(super) fn take_slice(&mut self, key: ConnectionKey, slice: Slice) {
+    pub(super) fn take_slice(&mut self, ticket: Ticket, slice: Slice) {
+        self.task_gate.returned(ticket.bytes);
+        while let Some(waiting) = self.task_gate.next() {
+            if self.connections.contains_key(waiting) {
+                self.dispatch(waiting);
+            }
+        }
+        self.budget
+            .add(slice.task.memory().saturating_sub(ticket.bytes) + 2 * slice.frames.0.len());
+        let key = ticket.from.connection;
         let Some(connection) = self.connections.get_mut(key) else { return };
         connection.task_is_out = false;
         let Slice { task, mut frames, finished } = slice;

@@ -8,8 +8,9 @@ use foldhash::HashMap;
 use slotmap::SlotMap;
 
 use super::{ConnectionKey, SubscriptionKey};
-use crate::event::{Event, Verified};
+use crate::event::{Event, Verified, part_of};
 use crate::filter::{Filter, Residue};
+use crate::limits::INDEXED_VALUE_BYTES;
 use crate::reply::Haves;
 use crate::request::Name;
 use crate::term::Term;
@@ -71,6 +72,20 @@ impl Subscription {
 
     pub fn values(&self) -> usize {
         self.filters.iter().map(Filter::values).sum()
+    }
+
+    pub fn memory(&self) -> usize {
+        let filter = |filter: &Filter| {
+            filter.memory() + filter.lookup().map_or(1, <[Term]>::len) * INDEXED_VALUE_BYTES
+        };
+        let held = self.held.iter().flatten();
+        size_of::<Self>()
+            + self.name.json().len()
+            + self.filters.iter().map(filter).sum::<usize>()
+            + self.haves.memory()
+            + held
+                .map(|event| 2 * size_of_val(event) + part_of(event, Verified::memory))
+                .sum::<usize>()
     }
 
     /// Where it is indexed: for each filter its terms, or `None` if it has to see every event.

@@ -7,19 +7,35 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
 use std::sync::Arc;
 
-use crate::event::Verified;
+use crate::event::{Verified, part_of};
+use crate::feeds::{Compact, Excerpt, Records};
+use crate::limits::LARGE_EVENT_BYTES;
 use crate::reply::Frames;
 use crate::request::Name;
 
-const LARGE_EVENT_BYTES: usize = 2 << 10;
 /// Well under the system's limit for one write.
 const MOST_SLICES: usize = 256;
+
+#[derive(Debug)]
+enum Large {
+    Event(Arc<Verified>),
+    Envelope(Excerpt),
+}
+
+impl Large {
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Event(event) => &event.json,
+            Self::Envelope(excerpt) => excerpt.bytes(),
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Unsent {
     pub frames: Frames,
-    /// Each with the place in `frames` where it belongs, which is never the end.
-    large: VecDeque<(usize, Arc<Verified>)>,
+    /// Each with the place in `frames` where it belongs.
+    large: VecDeque<(usize, Large)>,
     /// How much of `frames` has gone, and of the first large event.
     written: (usize, usize),
     /// What is left of all the large events.
@@ -31,11 +47,37 @@ impl Unsent {
         self.frames.0.len() - self.written.0 + self.large_bytes
     }
 
+    pub fn memory(&self) -> usize {
+        let shared = self.large.iter().map(|(_, large)| match large {
+            Large::Event(event) => part_of(event, Verified::memory),
+            Large::Envelope(excerpt) => part_of(&excerpt.envelope, Compact::memory),
+        });
+        self.own_memory() + shared.sum::<usize>()
+    }
+
+    /// Without the large events.
+    pub fn own_memory(&self) -> usize {
+        self.frames.0.capacity() + self.large.capacity() * size_of::<(usize, Large)>()
+    }
+
+    /// Adds `records` as one message, and leaves them empty.
+    pub fn records(&mut self, records: &mut Records) {
+        records.finish(|length, bytes, excerpts| {
+            self.frames.binary_header(length);
+            for (place, excerpt) in excerpts {
+                self.large_bytes += excerpt.bytes().len();
+                self.large.push_back((self.frames.0.len() + place, Large::Envelope(excerpt)));
+            }
+            self.frames.0.extend_from_slice(bytes);
+        });
+    }
+
     pub fn event(&mut self, name: &Name, event: &Arc<Verified>) {
         if event.json.len() < LARGE_EVENT_BYTES {
             return self.frames.event(name, &event.json);
         }
-        self.large.push_back((self.frames.event_without(name, event.json.len()), event.clone()));
+        let place = self.frames.event_without(name, event.json.len());
+        self.large.push_back((place, Large::Event(event.clone())));
         self.large_bytes += event.json.len();
     }
 
@@ -63,12 +105,13 @@ impl Unsent {
         let tail = &self.frames.0[self.large.back().map_or(from, |&(place, _)| place)..];
         let parts = self.large.iter().flat_map(|(place, event)| {
             let before = &self.frames.0[std::mem::replace(&mut from, *place)..*place];
-            [before, &event.json[std::mem::take(&mut gone)..]]
+            [before, &event.bytes()[std::mem::take(&mut gone)..]]
         });
-        let cut = parts.chain([tail]).take(MOST_SLICES).map(|part| {
+        let cut = parts.chain([tail]).take(MOST_SLICES).map_while(|part| {
+            (most > 0).then_some(())?;
             let part = &part[..part.len().min(most)];
             most -= part.len();
-            IoSlice::new(part)
+            Some(IoSlice::new(part))
         });
         cut.collect()
     }
@@ -76,10 +119,10 @@ impl Unsent {
     fn advance(&mut self, mut length: usize) {
         while let Some((place, event)) = self.large.front() {
             let before = length.min(place - self.written.0);
-            let within = (length - before).min(event.json.len() - self.written.1);
+            let within = (length - before).min(event.bytes().len() - self.written.1);
             self.written = (self.written.0 + before, self.written.1 + within);
             (length, self.large_bytes) = (length - before - within, self.large_bytes - within);
-            if self.written.1 < event.json.len() {
+            if self.written.1 < event.bytes().len() {
                 break;
             }
             self.written.1 = 0;

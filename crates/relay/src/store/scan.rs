@@ -43,6 +43,10 @@ impl Scan {
         }
     }
 
+    pub fn memory(&self) -> usize {
+        (self.found.capacity() + self.walking.capacity()) * size_of::<Position>()
+    }
+
     pub fn into_found(self) -> Vec<Position> {
         self.found
     }

@@ -7,6 +7,8 @@ mod feeds_fuzz;
 mod fuzz;
 mod have;
 mod limits;
+mod line;
+mod memory;
 mod nips;
 mod positions;
 mod transfer;

@@ -5,6 +5,7 @@ use folkmoot_feeds::Priority;
 use super::index::{FeedKey, Index};
 use super::ticks::Ticks;
 use crate::feeds::{Job, Millis};
+use crate::line::Class;
 use crate::shard::ConnectionKey;
 
 /// The time of an alarm that is not set.
@@ -57,6 +58,15 @@ impl Agenda {
         Self { turns: vec![], alarm: NEVER, phase, feeds: vec![], values: 0, away: None }
     }
 
+    pub fn memory(&self, index: &Index) -> usize {
+        let jobs = self.turns.iter().map(|turn| match &turn.work {
+            Work::Request(_, job) => job.memory(),
+            Work::Feed(_) | Work::Sync { .. } => 0,
+        });
+        let feeds = self.feeds.iter().map(|&(_, key)| index.memory(key));
+        self.turns.capacity() * size_of::<Turn>() + jobs.chain(feeds).sum::<usize>()
+    }
+
     pub fn feed(&self, number: u32) -> Option<FeedKey> {
         self.feeds.iter().find(|(open, _)| *open == number).map(|&(_, key)| key)
     }
@@ -70,9 +80,10 @@ impl Agenda {
         here.chain(if let Some(Away::Request(request)) = self.away { Some(request) } else { None })
     }
 
-    /// The place in `turns` of the most urgent work that can be written now.
-    pub fn next(&self, index: &Index, now: Millis) -> Option<usize> {
+    /// The place in `turns` of the most urgent work that can be written now: in `class`, or in any.
+    pub fn next(&self, index: &Index, class: Option<Class>, now: Millis) -> Option<usize> {
         let is_ready = |turn: &Turn| match turn.work {
+            _ if class.is_some_and(|class| class != Class::of(turn.priority)) => false,
             Work::Sync { offset, .. } => !self.lags(index, turn.priority, offset),
             _ => matches!(turn.waiting, Waiting::Until(due) if due <= now),
         };

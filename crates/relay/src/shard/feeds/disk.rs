@@ -8,7 +8,7 @@ use super::agenda::{Away, Turn, Waiting, Work};
 use crate::error::{Error, Refusal};
 use crate::feeds::{Job, Past};
 use crate::mailbox::ReturnAddress;
-use crate::reader::Order;
+use crate::reader::{Order, Ticket};
 use crate::relay::Shared;
 use crate::shard::{ConnectionKey, Shard};
 
@@ -22,6 +22,13 @@ pub enum Errand {
 }
 
 impl Errand {
+    fn memory(&self) -> usize {
+        match self {
+            Self::Pasts(pasts) => size_of_val(&pasts[..]),
+            Self::Request(_, _, job) => job.memory(),
+        }
+    }
+
     /// Runs on a reader thread.
     pub fn run(&mut self, shared: &Shared) -> Result<(), Error> {
         match self {
@@ -41,6 +48,9 @@ impl Shard<'_> {
         let Some((place, first)) = waiting.clone().min_by_key(|(_, turn)| turn.priority) else {
             return;
         };
+        if !self.errand_gate.admits(key) {
+            return;
+        }
         let errand = if let Work::Feed(_) = first.work {
             let feeds = waiting.filter_map(|(_, turn)| match turn.work {
                 Work::Feed(feed) => Some(&self.feeds.index.feeds[feed]),
@@ -59,17 +69,27 @@ impl Shard<'_> {
             Errand::Request(number, priority, job)
         };
         let from = ReturnAddress { shard: self.index, connection: key };
-        if self.to_readers.send((from, Order::Errand(errand))).is_err() {
+        let ticket = Ticket { from, bytes: errand.memory() };
+        self.errand_gate.sent(ticket.bytes);
+        if self.to_readers.send((ticket, Order::Errand(errand))).is_err() {
             tracing::error!("the reader threads have stopped");
         }
     }
 
     pub(in crate::shard) fn take_errand(
         &mut self,
-        key: ConnectionKey,
+        ticket: Ticket,
         errand: Errand,
         outcome: Result<(), Refusal>,
     ) {
+        self.errand_gate.returned(ticket.bytes);
+        while let Some(waiting) = self.errand_gate.next() {
+            if self.connections.contains_key(waiting) {
+                self.send_errand(waiting);
+            }
+        }
+        self.budget.add(errand.memory());
+        let key = ticket.from.connection;
         let connection = self.connections.get_mut(key);
         let Some(agenda) = connection.and_then(|connection| connection.agenda.as_mut()) else {
             return;

@@ -91,7 +91,7 @@ impl Feed {
 
         let with_key = self.selector.conditions.write_keys().len() != 1;
         while let Some(entry) = matches.next_if(|_| records.len() < room) {
-            let envelope = &*entry.envelope;
+            let envelope = &entry.envelope;
             if envelope.ephemeral || (envelope.summary.goes_whole(self.form) && !entry.refilled) {
                 let with_signature = envelope.ephemeral || self.form.signatures;
                 records.event(self.number, envelope, with_key, with_signature);

@@ -14,6 +14,7 @@ use slotmap::{SecondaryMap, SlotMap, new_key_type};
 
 use super::feed::Feed;
 use crate::feeds::{Conditions, Entry, Log, Selector};
+use crate::limits::INDEXED_VALUE_BYTES;
 
 new_key_type! {
     pub struct FeedKey;
@@ -34,7 +35,7 @@ pub struct Index {
     pub feeds: SlotMap<FeedKey, Feed>,
     asleep: SecondaryMap<FeedKey, ()>,
     fingerprints: SecondaryMap<FeedKey, Fingerprint>,
-    by_address: HashMap<Address, HashMap<Fingerprint, Audience>>,
+    by_address: HashMap<Address, Vec<Audience>>,
     /// Each with the number of feeds that have them.
     conditions: HashMap<Fingerprint, (Arc<Conditions>, usize)>,
 }
@@ -57,9 +58,14 @@ impl Index {
         let key = self.feeds.insert(feed(Selector::new(filter, conditions.clone())));
         self.fingerprints.insert(key, fingerprint);
         for &address in &filter.addresses {
-            let new = || Audience { conditions: conditions.clone(), feeds: HashSet::default() };
-            let audiences = self.by_address.entry(address).or_default();
-            audiences.entry(fingerprint).or_insert_with(new).feeds.insert(key);
+            let audiences = self.by_address.entry(address).or_insert_with(|| Vec::with_capacity(1));
+            match audiences.iter_mut().find(|each| Arc::ptr_eq(&each.conditions, conditions)) {
+                Some(audience) => _ = audience.feeds.insert(key),
+                None => {
+                    let feeds = HashSet::from_iter([key]);
+                    audiences.push(Audience { conditions: conditions.clone(), feeds });
+                }
+            }
         }
         key
     }
@@ -69,16 +75,17 @@ impl Index {
         self.asleep.remove(key);
         for &address in &feed.selector.addresses {
             let Slot::Occupied(mut audiences) = self.by_address.entry(address) else { continue };
-            if let Slot::Occupied(mut audience) = audiences.get_mut().entry(fingerprint) {
-                let feeds = &mut audience.get_mut().feeds;
+            let left = audiences.get_mut();
+            let is_own = |each: &Audience| Arc::ptr_eq(&each.conditions, &feed.selector.conditions);
+            if let Some(place) = left.iter().position(is_own) {
+                let feeds = &mut left[place].feeds;
                 feeds.remove(&key);
                 if feeds.is_empty() {
-                    audience.remove();
+                    left.swap_remove(place);
                 } else if feeds.len() < feeds.capacity() / 4 {
                     feeds.shrink_to_fit();
                 }
             }
-            let left = audiences.get_mut();
             if left.is_empty() {
                 audiences.remove();
             } else if left.len() < left.capacity() / 4 {
@@ -94,6 +101,16 @@ impl Index {
         Some(feed)
     }
 
+    /// A feed's own memory, and its part of the conditions that it shares.
+    pub fn memory(&self, key: FeedKey) -> usize {
+        let feed = &self.feeds[key];
+        let (conditions, users) = &self.conditions[&self.fingerprints[key]];
+        let values = feed.selector.addresses.len() + feed.pasts.as_deref().map_or(0, <[_]>::len);
+        size_of::<(Feed, Fingerprint)>()
+            + values * INDEXED_VALUE_BYTES
+            + (INDEXED_VALUE_BYTES + conditions.memory()) / users
+    }
+
     pub fn is_asleep(&self, key: FeedKey) -> bool {
         self.asleep.contains_key(key)
     }
@@ -106,7 +123,7 @@ impl Index {
     pub fn wake_matching(&mut self, entry: &Entry, mut woken: impl FnMut(FeedKey, &Feed)) {
         let Entry { arrival, envelope, .. } = entry;
         let audiences = envelope.addresses.iter().filter_map(|each| self.by_address.get(each));
-        let audiences = audiences.flat_map(HashMap::values);
+        let audiences = audiences.flatten();
         for audience in
             audiences.filter(|each| each.conditions.accepts(&envelope.summary, *arrival))
         {

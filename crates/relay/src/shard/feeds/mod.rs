@@ -22,6 +22,7 @@ use self::index::{FeedKey, Index};
 use self::ticks::Ticks;
 use super::{ConnectionKey, Shard};
 use crate::feeds::{Entry, Needs, Records};
+use crate::line::Class;
 
 #[derive(Debug)]
 pub struct Feeds {
@@ -94,21 +95,21 @@ impl Shard<'_> {
         }
     }
 
-    pub(super) fn has_records(&self, key: ConnectionKey) -> bool {
+    pub(super) fn has_records(&self, key: ConnectionKey, class: Option<Class>) -> bool {
         let agenda = self.connections.get(key).and_then(|connection| connection.agenda.as_ref());
         let now = self.shared.clock.at(self.now);
-        agenda.is_some_and(|agenda| agenda.next(&self.feeds.index, now).is_some())
+        agenda.is_some_and(|agenda| agenda.next(&self.feeds.index, class, now).is_some())
     }
 
     /// Adds one message to the connection's output. It ends with the first record that takes it to `room` bytes.
-    pub(super) fn make_records(&mut self, key: ConnectionKey, room: usize) {
+    pub(super) fn make_records(&mut self, key: ConnectionKey, class: Option<Class>, room: usize) {
         let connection = &mut self.connections[key];
         let Some(agenda) = &mut connection.agenda else { return };
         let Feeds { index, ticks, records, tally, .. } = &mut self.feeds;
         let now = self.shared.clock.at(self.now);
         let mut wants_disk = false;
         while records.len() < room
-            && let Some(place) = agenda.next(index, now)
+            && let Some(place) = agenda.next(index, class, now)
         {
             let mut turn = agenda.turns.remove(place);
             let needs = match &mut turn.work {
@@ -120,7 +121,11 @@ impl Shard<'_> {
                     }
                     if caught_up { Needs::Nothing } else { Needs::Room }
                 }
-                Work::Request(_, job) => job.send(self.shared, room, records),
+                Work::Request(_, job) => {
+                    let needs = job.send(self.shared, room, records);
+                    self.budget.add(job.memory());
+                    needs
+                }
                 &mut Work::Sync { request, offset } => {
                     records.reply(&Reply::Synced { request, offset });
                     Needs::Nothing
@@ -141,13 +146,14 @@ impl Shard<'_> {
             agenda.alarm = NEVER;
             agenda.set_alarm(due, key, ticks);
         }
-        if records.len() > 0 {
-            connection.output.queue.frames.binary(records.bytes());
-            records.clear();
-        }
+        connection.output.queue.records(records);
         if wants_disk {
             self.send_errand(key);
         }
+    }
+
+    pub(super) fn feeds_memory(&self, key: ConnectionKey) -> usize {
+        self.connections[key].agenda.as_ref().map_or(0, |agenda| agenda.memory(&self.feeds.index))
     }
 
     pub(super) fn report_tally(&mut self) {

@@ -44,6 +44,8 @@ impl Shard<'_> {
         }
         self.flush_replies(key);
         self.send_errand(key);
+        // The first drops a client that asks and asks without reading.
+        self.flush_soon(key);
         self.schedule.offer(key, &mut self.connections[key].output);
     }
 
@@ -114,6 +116,9 @@ impl Shard<'_> {
         priority: Priority,
         work: Work,
     ) -> Result<(), Refusal> {
+        if let Work::Request(_, job) = &work {
+            self.budget.add(job.memory());
+        }
         let agenda = self.agenda(key);
         if agenda.requests().count() >= MAX_REQUESTS {
             return Err(Refusal::TooManyOpen("unanswered requests", MAX_REQUESTS));
@@ -176,6 +181,7 @@ impl Shard<'_> {
         agenda.feeds.push((number, feed_key));
         agenda.values += filter.values();
         agenda.turns.push(Turn { priority, waiting, work: Work::Feed(feed_key) });
+        self.budget.add(self.feeds.index.memory(feed_key));
         shared.metrics.feeds.add(1);
         let position = Position { offset, ..shared.incarnations.present() };
         self.feeds.records.reply(&Reply::Opened { feed: number, position });
@@ -211,10 +217,6 @@ impl Shard<'_> {
 
     /// OPENED and REFUSED do not wait for a turn, since they mark where a feed's records begin and end.
     pub(super) fn flush_replies(&mut self, key: ConnectionKey) {
-        let records = &mut self.feeds.records;
-        if records.len() > 0 {
-            self.connections[key].output.queue.frames.binary(records.bytes());
-            records.clear();
-        }
+        self.connections[key].output.queue.records(&mut self.feeds.records);
     }
 }

@@ -1,0 +1,132 @@
+//! Watches TCP's acknowledgements on a shard's connections, and reports them to the line's [`Speed`](crate::line::Speed).
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+
+use super::{ConnectionKey, Shard};
+use crate::line::{LATE_BY, REVIEW_EVERY, Verdict};
+use crate::tcp;
+
+/// A shard watches one write in this time, and at most one for each connection between two reviews.
+const PROBE_EVERY: Duration = Duration::from_millis(3);
+
+/// A receiver may hold its acknowledgement of less than two full packets for this long, on Linux.
+const DELAYED_ACK: Duration = Duration::from_millis(45);
+const TWO_PACKETS: u64 = 2_700;
+
+/// A write that is being watched.
+#[derive(Debug)]
+struct Probe {
+    connection: ConnectionKey,
+    /// The bytes written to the connection before it.
+    from: u64,
+    allowed_for_delayed_ack: bool,
+}
+
+#[derive(Debug)]
+struct Measuring {
+    /// The connections with unacknowledged bytes, and how many of each one's have been counted as delivered.
+    counted: HashMap<ConnectionKey, u64>,
+    since: Instant,
+}
+
+#[derive(Debug)]
+pub struct Acks {
+    /// By when each is judged.
+    probes: BTreeMap<(Instant, ConnectionKey), Probe>,
+    next_probe: Instant,
+    measuring: Option<Measuring>,
+}
+
+impl Acks {
+    pub fn new(now: Instant) -> Self {
+        Self { probes: BTreeMap::new(), next_probe: now, measuring: None }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let probe = self.probes.first_key_value().map(|(&(due, _), _)| due);
+        probe.into_iter().chain(self.measuring.as_ref().map(|each| each.since + REVIEW_EVERY)).min()
+    }
+}
+
+impl Shard<'_> {
+    /// The connection has just been written to. It had been sent `from` bytes before.
+    pub(super) fn watch_write(&mut self, key: ConnectionKey, from: u64) {
+        if let Some(measuring) = &mut self.acks.measuring {
+            measuring.counted.entry(key).or_insert(from);
+        }
+        let output = &mut self.connections[key].output;
+        if self.acks.next_probe.max(output.next_probe) <= self.now {
+            // A long turn may have begun well before this write.
+            let now = Instant::now();
+            (self.acks.next_probe, output.next_probe) = (now + PROBE_EVERY, now + REVIEW_EVERY);
+            let probe = Probe { connection: key, from, allowed_for_delayed_ack: false };
+            self.acks.probes.insert((now + output.round_trip + LATE_BY, key), probe);
+        }
+    }
+
+    /// Judges the probes that are due, and lets the line review its speed.
+    pub(super) fn watch_acks(&mut self) {
+        let mut verdicts = vec![];
+        while let Some(first) = self.acks.probes.first_entry().filter(|it| it.key().0 <= self.now) {
+            let probe = first.remove();
+            verdicts.extend(self.judge(probe));
+        }
+        let delivered = self.count_delivered();
+
+        let mut line = self.shared.line.lock();
+        verdicts.into_iter().for_each(|verdict| line.speed.report(verdict));
+        delivered.into_iter().for_each(|rate| line.speed.report_delivered(self.index, rate));
+        line.speed.review(self.now);
+        let (rate, is_measuring) = (line.rate(), line.speed.is_measuring(self.now));
+        drop(line);
+        self.schedule.takes_turns = rate.is_some();
+        self.shared.metrics.line_bytes_per_second.set(rate.unwrap_or(0.0) as usize);
+        if is_measuring != self.acks.measuring.is_some() {
+            let all = self.connections.iter().filter_map(|(key, connection)| {
+                let acknowledged = tcp::progress(&connection.stream)?.acknowledged_bytes;
+                (acknowledged < connection.output.written).then_some((key, acknowledged))
+            });
+            self.acks.measuring =
+                is_measuring.then(|| Measuring { counted: all.collect(), since: self.now });
+        }
+    }
+
+    fn judge(&mut self, probe: Probe) -> Option<Verdict> {
+        let connection = self.connections.get_mut(probe.connection)?;
+        let progress = tcp::progress(&connection.stream)?;
+        connection.output.round_trip = progress.least_round_trip;
+        let unacknowledged = connection.output.written.saturating_sub(progress.acknowledged_bytes);
+        let arrived = progress.acknowledged_bytes > probe.from;
+        if arrived && !probe.allowed_for_delayed_ack {
+            Some(Verdict::OnTime)
+        } else if arrived || !progress.has_packets_in_flight {
+            Some(Verdict::Unclear)
+        } else if unacknowledged < TWO_PACKETS && !probe.allowed_for_delayed_ack {
+            let due = (self.now + DELAYED_ACK, probe.connection);
+            self.acks.probes.insert(due, Probe { allowed_for_delayed_ack: true, ..probe });
+            None
+        } else {
+            let delay = progress.smoothed_round_trip.saturating_sub(progress.least_round_trip);
+            Some(Verdict::Late(delay.max(LATE_BY)))
+        }
+    }
+
+    /// The bytes a second that were acknowledged since the last count, if it is time for one.
+    fn count_delivered(&mut self) -> Option<f64> {
+        let measuring = self.acks.measuring.as_mut();
+        let measuring = measuring.filter(|measuring| measuring.since + REVIEW_EVERY <= self.now)?;
+        let mut delivered = 0;
+        measuring.counted.retain(|&key, counted| {
+            let Some(connection) = self.connections.get(key) else { return false };
+            let Some(progress) = tcp::progress(&connection.stream) else { return false };
+            delivered += progress.acknowledged_bytes.saturating_sub(*counted);
+            *counted = progress.acknowledged_bytes.max(*counted);
+            *counted < connection.output.written
+        });
+        let elapsed = self.now - std::mem::replace(&mut measuring.since, self.now);
+        Some(delivered as f64 / elapsed.as_secs_f64())
+    }
+}

@@ -1,0 +1,178 @@
+//! Writes to the connections whose time has come: at once while the line has room, and otherwise in its turns.
+
+use std::io;
+use std::net::Shutdown;
+
+use super::connection::Phase;
+use super::output::Wait;
+use super::{ConnectionKey, Shard};
+use crate::limits::{BURST_BYTES, TIGHT_WINDOW_BYTES};
+use crate::line::{Account, Class};
+use crate::tcp::{Sender, Window};
+
+/// The kernel's own memory for each write that it holds.
+const KERNEL_BYTES_PER_WRITE: usize = 1 << 10;
+
+impl Shard<'_> {
+    pub(super) fn write_turn(&mut self) {
+        for key in self.schedule.take_due(self.now) {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            match connection.output.wait {
+                Wait::Tick | Wait::EndOfTurn if self.schedule.takes_turns => self.join_line(key),
+                Wait::Tick | Wait::EndOfTurn => self.write_burst(key),
+                Wait::Overflow => self.drop_overflowing(key),
+                Wait::Nothing | Wait::Socket => {}
+            }
+            self.keep_to_budget();
+        }
+        self.take_turns();
+    }
+
+    /// The client learns from the lost connection that it has to ask again.
+    pub(super) fn drop_overflowing(&mut self, key: ConnectionKey) {
+        self.shared.metrics.slow_readers.add(1);
+        self.remove(key);
+    }
+
+    fn write_burst(&mut self, key: ConnectionKey) {
+        self.connections[key].output.wait = Wait::Nothing;
+        let mut burst = 0;
+        loop {
+            let Ok(written) = self.write(key, None, usize::MAX) else { return self.remove(key) };
+            burst += written;
+            if self.connections[key].output.wait == Wait::Socket || !self.has_output(key, None) {
+                break;
+            } else if burst >= BURST_BYTES {
+                self.schedule.offer(key, &mut self.connections[key].output);
+                break;
+            }
+        }
+        self.after_write(key);
+    }
+
+    /// Has the connection wait for a turn in each class in which it has something to write.
+    fn join_line(&mut self, key: ConnectionKey) {
+        self.connections[key].output.wait = Wait::Nothing;
+        // This makes no records, but sets the alarm for those that are not due yet.
+        self.make_records(key, None, 0);
+        for class in Class::ALL {
+            if !self.connections[key].output.turns[class as usize].is_waiting
+                && self.has_output(key, Some(class))
+            {
+                let connection = &mut self.connections[key];
+                let account = Account::new(connection.address, class);
+                let standing = &mut connection.output.turns[class as usize];
+                let mut line = self.shared.line.lock();
+                standing.paid = line.queue.join(self.index, account, key, standing.paid);
+                (standing.is_waiting, self.schedule.waits_for_line) = (true, true);
+            }
+        }
+    }
+
+    pub(super) fn leave_line(&mut self, key: ConnectionKey) {
+        let connection = &mut self.connections[key];
+        for (class, standing) in Class::ALL.into_iter().zip(&mut connection.output.turns) {
+            if std::mem::take(&mut standing.is_waiting) {
+                let account = Account::new(connection.address, class);
+                self.shared.line.lock().queue.leave(self.index, account, key, standing.paid);
+            }
+        }
+    }
+
+    fn take_turns(&mut self) {
+        while self.schedule.waits_for_line {
+            let mut line = self.shared.line.lock();
+            let Some((turn, most)) = line.next_turn(self.index, self.now) else {
+                self.schedule.waits_for_line = line.queue.has_waiting(self.index);
+                return;
+            };
+            drop(line);
+            let (key, class) = (turn.connection, turn.account.class);
+            let can_write = |shard: &Self| {
+                !matches!(shard.connections[key].output.wait, Wait::Socket | Wait::Overflow)
+            };
+            let written = if can_write(self) { self.write(key, Some(class), most) } else { Ok(0) };
+            let again = written.is_ok() && can_write(self) && self.has_output(key, Some(class));
+            let bytes = *written.as_ref().unwrap_or(&0);
+            let standing = &mut self.connections[key].output.turns[class as usize];
+            standing.paid = self.shared.line.lock().end_turn(turn, bytes, again);
+            standing.is_waiting = again;
+            if written.is_err() {
+                self.remove(key);
+                continue;
+            } else if can_write(self) {
+                // Something of the other class may have become due.
+                self.join_line(key);
+            }
+            self.after_write(key);
+            self.keep_to_budget();
+        }
+    }
+
+    /// Whether the connection has something to write now: in `class`, or in any.
+    fn has_output(&self, key: ConnectionKey, class: Option<Class>) -> bool {
+        let output = &self.connections[key].output;
+        let unsent = match class {
+            None => output.unsent(),
+            Some(Class::Urgent) => output.unsent().saturating_sub(output.unsent_bulk),
+            Some(Class::Bulk) => output.unsent_bulk,
+        };
+        unsent > 0 || self.has_records(key, class)
+    }
+
+    /// Makes one system call of at most `most` bytes, and returns how many it took.
+    fn write(
+        &mut self,
+        key: ConnectionKey,
+        class: Option<Class>,
+        most: usize,
+    ) -> io::Result<usize> {
+        let most = most.min(self.fit_window(key)?.write_bytes());
+        self.announce_early(key);
+        let before = self.connections[key].output.unsent();
+        // The last record runs over, and should seldom need a write of its own.
+        self.make_records(key, class, (most / 4 * 3).saturating_sub(before));
+        let connection = &mut self.connections[key];
+        let output = &mut connection.output;
+        if class == Some(Class::Bulk) {
+            output.unsent_bulk += output.unsent() - before;
+        }
+        let (offered, written) = output.queue.write(&mut Sender(&connection.stream), most)?;
+        output.unsent_bulk = output.unsent_bulk.saturating_sub(written);
+        if written < offered {
+            output.wait = Wait::Socket;
+        }
+        self.shared.metrics.socket_writes.add((offered > 0).into());
+        self.budget.add(offered + KERNEL_BYTES_PER_WRITE);
+        if written > 0 {
+            self.shared.metrics.sent_bytes.add(written);
+            let from = output.written;
+            (output.last_write, output.written) = (self.now, from + written as u64);
+            self.watch_write(key, from);
+        }
+        Ok(written)
+    }
+
+    fn fit_window(&mut self, key: ConnectionKey) -> io::Result<Window> {
+        let connection = &mut self.connections[key];
+        let window = match self.budget.is_tight() {
+            true => Window(TIGHT_WINDOW_BYTES),
+            false => Window::for_round_trip(connection.output.round_trip),
+        };
+        if connection.output.window.replace(window) != Some(window) {
+            window.apply(&connection.stream)?;
+        }
+        Ok(window)
+    }
+
+    fn after_write(&mut self, key: ConnectionKey) {
+        let connection = &self.connections[key];
+        let finished =
+            matches!(connection.phase, Phase::Closing) && connection.output.unsent() == 0;
+        if finished && connection.stream.shutdown(Shutdown::Write).is_err() {
+            self.remove(key);
+        } else {
+            self.dispatch(key);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What the kernel holds for a connection, and what it knows of the path. Only Linux tells.
+
+use std::io::{self, IoSlice, Write};
+use std::time::Duration;
+
+use mio::net::TcpStream;
+use socket2::SockRef;
+
+use crate::limits::{LARGEST_WINDOW_BYTES, WINDOW_BYTES, WINDOW_BYTES_PER_MS};
+
+/// The most that may be written to a connection and not yet acknowledged.
+///
+/// The kernel enforces it, and says when there is room again. It takes a write while its send buffer is not full, so the
+/// window is shared between that buffer and one more write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Window(pub usize);
+
+impl Window {
+    pub fn for_round_trip(round_trip: Duration) -> Self {
+        let needed = (round_trip.as_millis() as usize).saturating_mul(WINDOW_BYTES_PER_MS);
+        Self(needed.clamp(WINDOW_BYTES, LARGEST_WINDOW_BYTES))
+    }
+
+    /// Two writes must fit, because a receiver may wait 40 ms before it acknowledges a single one.
+    pub fn write_bytes(self) -> usize {
+        self.0 * 3 / 8
+    }
+
+    pub fn apply(self, stream: &TcpStream) -> io::Result<()> {
+        // Linux doubles what it is given.
+        SockRef::from(stream).set_send_buffer_size((self.0 - self.write_bytes()) / 2)
+    }
+}
+
+/// Writes so that the kernel does not add to an earlier write, which it would do even when the send buffer is full.
+#[derive(Debug)]
+pub struct Sender<'a>(pub &'a TcpStream);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        SockRef::from(self.0).send_with_flags(bytes, system::SEND_FLAGS)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        SockRef::from(self.0).send_vectored_with_flags(slices, system::SEND_FLAGS)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Progress {
+    pub acknowledged_bytes: u64,
+    /// False if the reader has no room, so that whatever waits is not in the network.
+    pub has_packets_in_flight: bool,
+    pub least_round_trip: Duration,
+    pub smoothed_round_trip: Duration,
+}
+
+/// The kernel's memory for a socket's two queues, with its own overhead.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Buffered {
+    pub received: usize,
+    pub sent: usize,
+}
+
+pub use system::{buffered, progress};
+
+#[cfg(target_os = "linux")]
+mod system {
+    use nix::sys::socket::getsockopt;
+    use nix::{getsockopt_impl, libc, sockopt_impl};
+
+    use super::{Buffered, Duration, Progress, TcpStream};
+
+    pub const SEND_FLAGS: i32 = libc::MSG_EOR | libc::MSG_NOSIGNAL;
+
+    /// The start of `struct tcp_info` in linux/tcp.h, as it has been since Linux 4.6. The whole grows with each kernel.
+    #[repr(C)]
+    #[derive(Debug, Clone, Copy)]
+    pub struct TcpInfoStart {
+        _before_unacked: [u32; 6],
+        unacked: u32,
+        _before_rtt: [u32; 10],
+        rtt: u32,
+        _before_bytes_acked: [u32; 12],
+        bytes_acked: u64,
+        _before_min_rtt: [u32; 5],
+        min_rtt: u32,
+    }
+
+    /// The start of the array that `SK_MEMINFO_*` in linux/sock_diag.h index.
+    #[repr(C)]
+    #[derive(Debug, Clone, Copy)]
+    pub struct MemInfoStart {
+        rmem_alloc: u32,
+        _before_wmem_queued: [u32; 4],
+        wmem_queued: u32,
+    }
+
+    // These macros are how nix lets a program read an option that it does not list.
+    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfoStart);
+    sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, MemInfoStart);
+
+    /// `None` if the connection has failed, which reading or writing it reports.
+    pub fn progress(stream: &TcpStream) -> Option<Progress> {
+        let info = getsockopt(stream, TcpInfo).ok().filter(|info| info.min_rtt != u32::MAX)?;
+        Some(Progress {
+            acknowledged_bytes: info.bytes_acked,
+            has_packets_in_flight: info.unacked > 0,
+            least_round_trip: Duration::from_micros(info.min_rtt.into()),
+            smoothed_round_trip: Duration::from_micros(info.rtt.into()),
+        })
+    }
+
+    pub fn buffered(stream: &TcpStream) -> Buffered {
+        getsockopt(stream, MemInfo).map_or(Buffered::default(), |info| Buffered {
+            received: info.rmem_alloc as usize,
+            sent: info.wmem_queued as usize,
+        })
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    use super::{Buffered, Progress, TcpStream};
+
+    pub const SEND_FLAGS: i32 = 0;
+
+    pub fn progress(_: &TcpStream) -> Option<Progress> {
+        None
+    }
+
+    pub fn buffered(_: &TcpStream) -> Buffered {
+        Buffered::default()
+    }
+}
