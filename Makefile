@@ -3,7 +3,7 @@ NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
 
-.PHONY: bench plots bench-relay build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
+.PHONY: bench plots bench-relay bench-relay-link build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: blackbox test-blackbox web test-web bench-web browser screenshots fuzz
 
 # Builds bin/moot, with the web app inside it.
@@ -67,6 +67,12 @@ $(PLOTTER):
 # Our relay beside two others, on 4 cores each. About six minutes; ARGS='--help' lists the choices.
 bench-relay: build $(NOSTR_RS_RELAY)
 	cargo bench --locked -p folkmoot-relay --bench relays -- --moot $(abspath bin/moot) --nostr-rs-relay $(NOSTR_RS_RELAY) $(ARGS)
+
+# The relay on a slow link that it is not told of, in a network namespace of its own.
+bench-relay-link: build
+	cargo bench --locked -p folkmoot-relay --bench relays --no-run
+	unshare --map-root-user --net sh -ec 'ip link set lo up; \
+	  cargo bench --frozen -p folkmoot-relay --bench relays -- --moot $(abspath bin/moot) --workloads narrow-link $(ARGS)'
 
 $(NOSTR_RS_RELAY): | tools
 	scripts/need protoc protobuf-compiler

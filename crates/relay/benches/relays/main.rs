@@ -3,9 +3,12 @@
 //! Each relay is a process of its own, held to the same few cores, with a fresh database for each
 //! workload. The load comes from the other cores. It needs Linux.
 
+mod hostile;
+mod narrow_link;
 mod subject;
 mod throughput;
 mod tidewater;
+mod tidewater_feeds;
 mod traffic;
 
 use std::path::PathBuf;
@@ -14,6 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 
+use crate::hostile::Attack;
 use crate::subject::{Software, Subject};
 
 #[derive(Debug, Parser)]
@@ -22,8 +26,11 @@ struct Options {
     #[arg(long, value_delimiter = ',', default_value = "moot,nostr-rs-relay,nostr-relay-builder")]
     relays: Vec<Software>,
     #[arg(long, value_delimiter = ',')]
-    #[arg(default_value = "ingest,one-tag-each,ten-tags-each,same-tag,tidewater")]
+    #[arg(default_value = "ingest,one-tag-each,ten-tags-each,same-tag,tidewater,tidewater-feeds")]
     workloads: Vec<Workload>,
+    /// Instead of the workloads, measure memory under these attacks, or under all
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    attacks: Option<Vec<Attack>>,
     /// How many cores a relay may use
     #[arg(long, default_value_t = 4)]
     cores: usize,
@@ -60,6 +67,10 @@ enum Workload {
     SameTag,
     /// One relay's part in Tidewater Commons at peak
     Tidewater,
+    /// The same with the feeds extension, which only our relay has
+    TidewaterFeeds,
+    /// Chat and greedy strangers on a slow link, also with feeds
+    NarrowLink,
 }
 
 fn main() -> Result<()> {
@@ -69,9 +80,21 @@ fn main() -> Result<()> {
     }
     let relay_cores = subject::set_cores_aside(options.cores)?;
     let runtime = tokio::runtime::Runtime::new()?;
+    if let Some(chosen) = &options.attacks {
+        for &attack in if chosen.is_empty() { Attack::value_variants() } else { chosen } {
+            let subject = Subject::start(Software::Moot, &options, &relay_cores)?;
+            let length = Duration::from_secs(options.seconds);
+            println!(
+                "{}",
+                runtime.block_on(hostile::run(&subject, attack, options.scale, length))?
+            );
+        }
+        return Ok(());
+    }
     for &workload in &options.workloads {
         println!("{}", name(&workload));
-        for &software in &options.relays {
+        let needs_feeds = matches!(workload, Workload::TidewaterFeeds | Workload::NarrowLink);
+        for &software in options.relays.iter().filter(|&&it| it == Software::Moot || !needs_feeds) {
             let subject = Subject::start(software, &options, &relay_cores)?;
             let report = runtime.block_on(measure(workload, &subject, &options));
             let report = report.unwrap_or_else(|error| format!("failed: {error:#}"));
@@ -90,6 +113,8 @@ async fn measure(workload: Workload, subject: &Subject, options: &Options) -> Re
         Workload::TenTagsEach => throughput::run(subject, audience(1_000, 100, 10), length).await,
         Workload::SameTag => throughput::run(subject, audience(1_000, 1, 1), length).await,
         Workload::Tidewater => tidewater::run(subject, options.scale, length).await,
+        Workload::TidewaterFeeds => tidewater_feeds::run(subject, options.scale, length).await,
+        Workload::NarrowLink => narrow_link::run(subject, length).await,
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -89,23 +90,54 @@ impl Subject {
         Ok(subject)
     }
 
+    fn read(&self, file: &str) -> Result<String> {
+        Ok(fs::read_to_string(format!("/proc/{}/{file}", self.process.id()))?)
+    }
+
+    fn field(&self, file: &str, name: &str) -> Result<f64> {
+        number_after(&self.read(file)?, name)
+    }
+
+    pub fn resident_mb(&self) -> Result<f64> {
+        Ok(self.field("status", "VmRSS:")? / 1e3)
+    }
+
+    /// What the kernel holds for the relay's sockets: received, reserved, and waiting to be sent or acknowledged.
+    pub fn kernel_mb(&self) -> Result<f64> {
+        let own = format!("src {}", self.url.trim_start_matches("ws://"));
+        let listing = Command::new("ss").args(["-tnmH", &own]).output().context("cannot run ss")?;
+        let listing = String::from_utf8(listing.stdout)?;
+        let sockets = listing.split("skmem:(").skip(1).filter_map(|rest| rest.split(')').next());
+        let parts = sockets.flat_map(|fields| fields.split(','));
+        let bytes =
+            parts.filter_map(|part| part.strip_prefix(['r', 'f', 'w'])?.parse::<f64>().ok());
+        Ok(bytes.sum::<f64>() / 1e6)
+    }
+
+    pub fn metric(&self, name: &str) -> Result<u64> {
+        let (mut stream, mut page) =
+            (TcpStream::connect(self.url.trim_start_matches("ws://"))?, String::new());
+        stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n")?;
+        stream.read_to_string(&mut page)?;
+        Ok(number_after(&page, &format!("\nmoot_relay_{name} "))? as u64)
+    }
+
     pub fn usage(&self) -> Result<Usage> {
-        let read = |file| fs::read_to_string(format!("/proc/{}/{file}", self.process.id()));
-        let field = |file, name| -> Result<f64> {
-            let text = read(file)?;
-            let value = text.split_once(name).and_then(|(_, rest)| rest.split_whitespace().next());
-            Ok(value.context("/proc has changed")?.parse()?)
-        };
-        let stat = read("stat")?;
+        let stat = self.read("stat")?;
         let ticks = stat.rsplit(')').take(1).flat_map(str::split_whitespace).skip(11).take(2);
         let ticks: f64 = ticks.map(str::parse::<f64>).sum::<Result<_, _>>()?;
         Ok(Usage {
             at: Instant::now(),
             cpu_s: ticks / rustix::param::clock_ticks_per_second() as f64,
-            disk_bytes: field("io", "\nwrite_bytes:")?,
-            peak_kb: field("status", "VmHWM:")?,
+            disk_bytes: self.field("io", "\nwrite_bytes:")?,
+            peak_kb: self.field("status", "VmHWM:")?,
         })
     }
+}
+
+fn number_after(text: &str, name: &str) -> Result<f64> {
+    let value = text.split_once(name).and_then(|(_, rest)| rest.split_whitespace().next());
+    Ok(value.with_context(|| format!("{name} is missing"))?.parse()?)
 }
 
 impl Drop for Subject {

@@ -24,25 +24,27 @@ use crate::traffic::{
     Count, Socket, address, connect, publication, receive, request, stamp, subscribe,
 };
 
-const CHANNELS: usize = 1_200;
-const CONTROL: usize = CHANNELS;
-const STAFF: usize = 231;
-const CONTROL_PER_S: f64 = 15.0;
+pub const CHANNELS: usize = 1_200;
+pub const CONTROL: usize = CHANNELS;
+pub const STAFF: usize = 231;
+pub const CONTROL_PER_S: f64 = 15.0;
 /// The share of a chatting client's HAVE frames that name something it then fetches.
-const FETCH_SHARE: f64 = 0.02;
+pub const FETCH_SHARE: f64 = 0.02;
 /// How often a chatting client looks into the past.
-const QUERY_EVERY: Duration = Duration::from_secs(5);
+pub const QUERY_EVERY: Duration = Duration::from_secs(5);
 /// For what is still in flight at the end, and for the slowest HAVE frames.
-const SETTLE: Duration = Duration::from_secs(4);
+pub const SETTLE: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
-struct Tally {
-    acknowledged: Count,
-    delivered: Count,
-    announced: Count,
-    answered: Count,
+pub struct Tally {
+    pub acknowledged: Count,
+    pub delivered: Count,
+    pub announced: Count,
+    pub answered: Count,
+    pub received_bytes: Count,
+    pub last_rotation_ms: Mutex<u64>,
     /// Microseconds from an event's time on the schedule until a reader has it.
-    latencies: Mutex<Vec<u64>>,
+    pub latencies: Mutex<Vec<u64>>,
 }
 
 struct Client {
@@ -107,39 +109,56 @@ pub async fn run(subject: &Subject, scale: f64, length: Duration) -> Result<Stri
     }
 
     let start = Instant::now() + Duration::from_millis(500);
-    let mut tasks: JoinSet<_> =
-        clients.into_iter().map(|client| client.play(start, length)).collect();
-    sleep_until(start).await;
-    let before = subject.usage()?;
-    sleep_until(start + length).await;
-    let cost = Cost(before, subject.usage()?);
-    sleep_until(start + length + SETTLE).await;
-    let mut failures = vec![];
-    while let Some(ended) = tasks.try_join_next() {
-        failures.extend(ended?.err());
+    let tasks: JoinSet<_> = clients.into_iter().map(|client| client.play(start, length)).collect();
+    tally.watch(subject, tasks, start, length, events, owed).await
+}
+
+impl Tally {
+    /// The median latency and the 99th percentile.
+    pub fn percentiles_ms(&self) -> [f64; 2] {
+        let mut latencies = self.latencies.lock();
+        latencies.sort_unstable();
+        [0.5, 0.99].map(|share| {
+            let sample = latencies.get((latencies.len() as f64 * share) as usize);
+            sample.map_or(f64::INFINITY, |&micros| micros as f64 / 1e3)
+        })
     }
 
-    let mut latencies = std::mem::take(&mut *tally.latencies.lock());
-    latencies.sort_unstable();
-    let ms = |share: f64| {
-        let sample = latencies.get((latencies.len() as f64 * share) as usize);
-        sample.map_or(f64::INFINITY, |&micros| micros as f64 / 1e3)
-    };
-    let rate = |count: &Count| count.get() as f64 / length.as_secs_f64();
-    Ok(format!(
-        "{} of {events} saved, {} of {owed} delivered ({:.0}/s in full, {:.0}/s as ids), \
-         {:.0} queries/s; p50 {:.1} ms, p99 {:.1} ms; {cost}{}",
-        tally.acknowledged.get(),
-        tally.delivered.get() + tally.announced.get(),
-        rate(&tally.delivered),
-        rate(&tally.announced),
-        rate(&tally.answered),
-        ms(0.5),
-        ms(0.99),
-        failures
-            .first()
-            .map_or(String::new(), |why| format!("; {} clients failed: {why}", failures.len())),
-    ))
+    /// Waits for the clients to play their schedules, and reports.
+    pub async fn watch(
+        &self,
+        subject: &Subject,
+        mut tasks: JoinSet<Result<()>>,
+        start: Instant,
+        length: Duration,
+        events: usize,
+        owed: usize,
+    ) -> Result<String> {
+        sleep_until(start).await;
+        let before = subject.usage()?;
+        sleep_until(start + length).await;
+        let cost = Cost(before, subject.usage()?);
+        sleep_until(start + length + SETTLE).await;
+        let mut failures = vec![];
+        while let Some(ended) = tasks.try_join_next() {
+            failures.extend(ended?.err());
+        }
+
+        let [p50, p99] = self.percentiles_ms();
+        let rate = |count: &Count| count.get() as f64 / length.as_secs_f64();
+        Ok(format!(
+            "{} of {events} saved, {} of {owed} delivered ({:.0}/s in full, {:.0}/s as ids), \
+         {:.0} queries/s; p50 {p50:.1} ms, p99 {p99:.1} ms; {cost}{}",
+            self.acknowledged.get(),
+            self.delivered.get() + self.announced.get(),
+            rate(&self.delivered),
+            rate(&self.announced),
+            rate(&self.answered),
+            failures
+                .first()
+                .map_or(String::new(), |why| format!("; {} clients failed: {why}", failures.len())),
+        ))
+    }
 }
 
 /// A client's live subscriptions, each with how long its short ids may wait.

@@ -3,9 +3,11 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, bail};
+use folkmoot_feeds::{Address, Envelope, Form, Request, WriteProof, encode};
 use futures_util::{SinkExt, StreamExt};
 use nostr::{EventBuilder, JsonUtil, Keys, Kind, Tag, Timestamp};
 use rand::Rng;
+use secp256k1::{Keypair, SECP256K1};
 use serde_json::Value;
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -39,6 +41,47 @@ pub fn publication(
         .sign_with_keys(keys)
         .expect("signing with a key at hand");
     format!(r#"["EVENT",{}]"#, event.as_json()).into()
+}
+
+pub const WHOLE: Form = Form { whole_below: u32::MAX, signatures: true };
+
+pub fn binary_address(number: usize) -> Address {
+    Address((number as u128).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835).to_be_bytes())
+}
+
+pub fn random_keys() -> Keypair {
+    Keypair::from_seckey_slice(SECP256K1, &rand::random::<[u8; 32]>()).expect("almost any bytes")
+}
+
+/// An EVENT message with an envelope that feeds can carry, by `author` or a new key. Its content opens with `stamp`.
+pub fn sealed(
+    author: Option<&Keypair>,
+    addresses: &[usize],
+    write_key: Option<&Keypair>,
+    content_bytes: usize,
+    created_at: u64,
+    stamp: u64,
+) -> Utf8Bytes {
+    let author = author.copied().unwrap_or_else(random_keys);
+    let mut content = stamp.to_be_bytes().to_vec();
+    content.resize_with(content_bytes, rand::random);
+    let envelope = Envelope {
+        ephemeral: false,
+        author: (&author).into(),
+        created_at,
+        addresses: addresses.iter().copied().map(binary_address).collect(),
+        write: write_key.map(|key| WriteProof::new(key, (&author).into())),
+        bucket: rand::random(),
+        content,
+        signature: None,
+    };
+    format!(r#"["EVENT",{}]"#, envelope.signed(&author).to_json().expect("it is signed")).into()
+}
+
+pub fn message(requests: impl IntoIterator<Item = Request>) -> Message {
+    let mut records = vec![];
+    requests.into_iter().for_each(|request| encode(&request, &mut records));
+    Message::binary(records)
 }
 
 pub fn stamp(frame: &str) -> Option<u64> {
