@@ -34,6 +34,7 @@ pub const TARGETS: &[Target] = &[
     client::CLIENT,
     client::RECORDS,
     relay::MESSAGES,
+    relay::RECORDS,
     relay::NEGENTROPY,
     relay::SOCKET,
     feeds::RELAY_FEEDS,

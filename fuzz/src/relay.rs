@@ -5,6 +5,10 @@ use std::net::TcpStream;
 use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
 
+use folkmoot_feeds::{
+    Address, Envelope, Filter, Form, Key, Priority, Range, Reply, Request, ShortId, Start,
+    WriteKey, decode, encode,
+};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_relay::{Config, Limits, Relay};
 use serde_json::{Value, json};
@@ -23,10 +27,16 @@ const SHORT_WAIT: Duration = Duration::from_millis(20);
 /// Enough that a reconciliation splits its ranges.
 const STORED_EVENTS: u64 = 80;
 const PAGE: usize = 20;
+/// So that half of the envelopes are only on disk.
+const FEED_MEMORY_BYTES: usize = 25_000;
 
 pub static RELAY: LazyLock<(Relay, TempDir)> = LazyLock::new(|| {
     let data = tempfile::tempdir().unwrap();
-    let limits = Limits { max_results_per_query: PAGE, ..Limits::UNTHROTTLED };
+    let limits = Limits {
+        max_results_per_query: PAGE,
+        feed_memory_bytes: FEED_MEMORY_BYTES,
+        ..Limits::UNTHROTTLED
+    };
     let config = Config {
         limits,
         batch_delay: Duration::ZERO,
@@ -37,8 +47,10 @@ pub static RELAY: LazyLock<(Relay, TempDir)> = LazyLock::new(|| {
     let mut socket = connect(&relay);
     for date in 0..STORED_EVENTS {
         let event = signed(&event(1, date / 2, json!([["z", date.to_string()]]))).unwrap();
-        socket.send(Message::text(format!(r#"["EVENT",{event}]"#))).unwrap();
-        assert_eq!(receive(&mut socket)[2], true);
+        for event in [event, envelope(date)] {
+            socket.send(Message::text(format!(r#"["EVENT",{event}]"#))).unwrap();
+            assert_eq!(receive(&mut socket)[2], true);
+        }
     }
     (relay, data)
 });
@@ -79,6 +91,100 @@ pub const MESSAGES: Target = Target {
         filters.iter().cycle().zip(events).map(seed).chain([sync.into()]).collect()
     },
 };
+
+/// The input is one message of the feeds extension.
+pub const RECORDS: Target = Target {
+    name: "relay_records",
+    run: |input| {
+        let requests: Result<Vec<Request>, _> = decode(input).collect();
+        let asked = requests.iter().flatten().filter_map(|request| match *request {
+            Request::Fetch { request, .. }
+            | Request::List { request, .. }
+            | Request::Sync { request, .. } => Some(request),
+            Request::Open { .. } | Request::Close { .. } => None,
+        });
+        let (mut socket, mut unanswered) = (connect(&RELAY.0), Vec::from_iter(asked));
+        socket.send(Message::binary(input.to_vec())).ok()?;
+        socket.send(Message::Ping(Vec::new().into())).ok()?;
+        let mut has_read_all = false;
+        while !has_read_all || !unanswered.is_empty() {
+            let records = match socket.read().expect("the relay answers") {
+                Message::Binary(records) => records,
+                Message::Pong(_) => {
+                    has_read_all = true;
+                    continue;
+                }
+                _ => return None,
+            };
+            for reply in decode(&records).map(|reply| reply.expect("replies are well formed")) {
+                let (number, is_answer) = match reply {
+                    Reply::End { request, .. } | Reply::Synced { request, .. } => (request, true),
+                    Reply::Refused { number, .. } => (number, false),
+                    _ => continue,
+                };
+                // A refusal may be of a feed, whose number a request uses afterwards.
+                match unanswered.iter().position(|&request| request == number) {
+                    Some(place) if is_answer || !opens(&requests, number) => {
+                        _ = unanswered.remove(place)
+                    }
+                    Some(_) => return None,
+                    None => assert!(!is_answer, "{reply:?} answers nothing"),
+                }
+            }
+        }
+        assert!(requests.is_ok(), "a malformed message did not end the connection");
+        Some(())
+    },
+    seeds: || {
+        let (priority, form) = (Priority::Chat, Form { whole_below: 9, signatures: true });
+        let all = Filter::at([Address([0; 16]), Address([1; 16])]);
+        let write_keys = [(Key([2; 32]), WriteKey::ClosedBy(Address([1; 16])))].into();
+        let narrow = Filter {
+            authors: [Key([3; 32])].into(),
+            write_keys,
+            since: 1,
+            until: Some(9),
+            ..all.clone()
+        };
+        let ranges = [Range::Offsets { from: 1, to: 99 }, Range::Dates { after: None }];
+        let stored = Envelope::from_json(&envelope(0)).expect("it is an envelope").0.short();
+        let seed = |(filter, range): (Filter, Range)| {
+            let (start, ids, mut message) =
+                (Start::Beginning, vec![stored, ShortId([0; 12])], vec![]);
+            let requests = [
+                Request::Open {
+                    feed: 0,
+                    priority,
+                    form,
+                    interval_ms: 10,
+                    start,
+                    filter: filter.clone(),
+                },
+                Request::List { request: 1, priority, form, limit: 7, range, filter },
+                Request::Fetch { request: 2, priority, signatures: false, ids },
+                Request::Sync { request: 3, priority },
+                Request::Close { feed: 4 },
+            ];
+            requests.iter().for_each(|request| encode(request, &mut message));
+            message
+        };
+        [all.clone(), all, narrow].into_iter().zip(ranges.into_iter().cycle()).map(seed).collect()
+    },
+};
+
+fn opens<E>(requests: &Result<Vec<Request>, E>, number: u32) -> bool {
+    let is_it =
+        |request: &Request| matches!(request, Request::Open { feed, .. } if *feed == number);
+    requests.iter().flatten().any(is_it)
+}
+
+/// A signed event that feeds carry.
+fn envelope(number: u64) -> String {
+    let tags =
+        json!([["z", Address([(number % 2) as u8; 16]).to_tag()], ["y", format!("{number:02x}")]]);
+    signed(&event(4747, number / 4, tags).replace(r#""content":"x""#, r#""content":"eA==""#))
+        .unwrap()
+}
 
 /// The input is a NIP-77 message, which is sent to open a reconciliation and again to continue it.
 pub const NEGENTROPY: Target = Target {

@@ -1,7 +1,7 @@
 //! `moot relay`: runs a relay, or moves events in and out of its data directory.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -24,6 +24,9 @@ pub struct Args {
     /// Before serving, fetch from this relay whatever is missing here. May be repeated
     #[arg(long, value_name = "URL")]
     mirror: Vec<String>,
+    /// Let the client at this IP address list everything, as --mirror needs to. May be repeated
+    #[arg(long, value_name = "IP")]
+    allow_mirror: Vec<IpAddr>,
     /// Threads that serve connections [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -176,6 +179,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         threads: args.threads.unwrap_or(cores.min(most)),
         batch_delay: Duration::from_millis(args.batch_delay_ms),
         client_address_header: args.client_address_header,
+        allowed_mirrors: args.allow_mirror,
         name: args.name,
         description: args.description,
         contact: args.contact,

@@ -164,11 +164,11 @@ fn events_pass_through_import_a_mirror_and_export() {
     assert!(!output.status.success());
     assert_eq!(output.stdout, b"100 stored, 0 skipped, 1 invalid\n");
 
-    let upstream = Process::start(source.path(), &[]);
+    let upstream = Process::start(source.path(), &["--allow-mirror=127.0.0.1"]);
     let without_tls = upstream.url.replace("ws:", "wss:");
     let mirror =
         Process::start(copy.path(), &["--mirror", &without_tls, "--mirror", &upstream.url]);
-    assert_eq!(Client::connect(&mirror.url).query(json!({})).len(), 100);
+    assert_eq!(Client::connect(&mirror.url).query(json!({ "#z": ["a"] })).len(), 100);
     drop((upstream, mirror));
     assert_eq!(export(copy.path()), export(source.path()));
 }

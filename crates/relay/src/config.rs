@@ -1,10 +1,11 @@
 //! What an operator chooses.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::filter::Asker;
 use crate::limits::Limits;
 
 #[derive(Debug, Clone)]
@@ -19,6 +20,8 @@ pub struct Config {
     pub batch_delay: Duration,
     /// The header in which a trusted reverse proxy gives the client's address.
     pub client_address_header: Option<String>,
+    /// The clients that may list envelopes without knowing their addresses.
+    pub allowed_mirrors: Vec<IpAddr>,
     /// Shown in the NIP-11 document, as are `description` and `contact`.
     pub name: String,
     pub description: Option<String>,
@@ -30,6 +33,11 @@ impl Config {
     pub const BATCH_DELAY_MS: u64 = 10;
     pub const NAME: &str = "Folkmoot relay";
 
+    pub(crate) fn asker(&self, address: IpAddr) -> Asker {
+        let is_it = |mirror: &IpAddr| mirror.to_canonical() == address.to_canonical();
+        if self.allowed_mirrors.iter().any(is_it) { Asker::Mirror } else { Asker::Anyone }
+    }
+
     /// A relay with one thread and the default limits, on a free loopback port.
     pub fn new(data: impl Into<PathBuf>) -> Self {
         Self {
@@ -38,6 +46,7 @@ impl Config {
             threads: NonZeroUsize::MIN,
             batch_delay: Duration::from_millis(Self::BATCH_DELAY_MS),
             client_address_header: None,
+            allowed_mirrors: vec![],
             name: Self::NAME.into(),
             description: None,
             contact: None,

@@ -49,6 +49,10 @@ pub enum Refusal {
     TooManyOpen(&'static str, usize),
     #[error("blocked: more than {0} events match; narrow the dates")]
     SyncTooLarge(usize),
+    #[error(
+        "restricted: events of this kind are given only by address or id, or to an allowed mirror"
+    )]
+    NeedsAddress,
     #[error("closed: no such reconciliation is waiting for a message")]
     NoSuchSync,
     #[error("rate-limited: too many events; slow down")]

@@ -15,6 +15,8 @@ use crate::feeds::Compact;
 use crate::limits::MAX_EVENT_TAGS;
 use crate::term::{Field, Term};
 
+pub const ENVELOPE_KINDS: [u16; 2] = [folkmoot_feeds::KIND, folkmoot_feeds::EPHEMERAL_KIND];
+
 pub type Id = [u8; 32];
 pub type ShortId = [u8; 12];
 pub type Author = [u8; 32];
@@ -213,7 +215,7 @@ impl Event {
     }
 
     pub fn has_envelope_kind(&self) -> bool {
-        [folkmoot_feeds::KIND, folkmoot_feeds::EPHEMERAL_KIND].contains(&self.kind)
+        ENVELOPE_KINDS.contains(&self.kind)
     }
 
     pub fn is_ephemeral(&self) -> bool {
@@ -239,7 +241,7 @@ impl Fields<'_> {
     fn event(&self, json: Vec<u8>) -> Result<Event, Refusal> {
         let id = from_hex(&self.id.0)?;
         let author = from_hex(&self.pubkey.0)?;
-        let mut terms = Vec::with_capacity(3 + self.tags.len());
+        let mut terms = Vec::with_capacity(4 + self.tags.len());
         terms.extend([
             Term::short_id(short(&id)),
             Term::new(Field::AUTHOR, &author),
@@ -247,6 +249,7 @@ impl Fields<'_> {
         ]);
         let indexed = self.tags().filter_map(|(name, value)| Some((Field::of_tag(name)?, value)));
         terms.extend(indexed.map(|(field, value)| Term::new(field, value.as_bytes())));
+        terms.extend((!ENVELOPE_KINDS.contains(&self.kind)).then_some(Term::LISTABLE));
         terms.sort_unstable();
         terms.dedup();
         let position = Position::new(self.created_at, id);

@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use crate::error::Refusal;
-use crate::event::{Event, Id, Text, from_hex, short};
+use crate::event::{ENVELOPE_KINDS, Event, Id, Text, from_hex, short};
 use crate::limits::{Limits, MAX_HAVE_MS};
 use crate::term::{Field, Term};
 
@@ -29,6 +29,15 @@ enum Breadth {
     /// Values of a few characters cannot tell many events apart.
     ShortTag,
     Kind,
+    Listable,
+}
+
+/// Who is asking.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Asker {
+    Anyone,
+    /// One that the operator allows to list everything.
+    Mirror,
 }
 
 impl Condition {
@@ -133,6 +142,27 @@ impl Residue {
         Ok(())
     }
 
+    /// Whoever could list envelopes would learn every address, and could follow a community wherever it moves.
+    fn keep_envelopes_unlisted(&mut self) -> Result<(), Refusal> {
+        let fields = [Some(Field::SHORT_ID), Field::of_tag("z")];
+        // A condition with no values matches nothing.
+        let is_narrow = |each: &Condition| {
+            each.terms.first().is_none_or(|term| fields.contains(&Some(term.field())))
+        };
+        if self.conditions.iter().any(is_narrow) {
+            return Ok(());
+        }
+        let hidden = ENVELOPE_KINDS.map(Term::kind);
+        match self.conditions.iter().find(|each| each.breadth.0 == Breadth::Kind) {
+            Some(kinds) if hidden.iter().any(|kind| kinds.terms.contains(kind)) => {
+                return Err(Refusal::NeedsAddress);
+            }
+            Some(_) => {}
+            None => self.require(Breadth::Listable, [Term::LISTABLE]),
+        }
+        Ok(())
+    }
+
     fn require(&mut self, breadth: Breadth, terms: impl IntoIterator<Item = Term>) {
         self.conditions.push(Condition::new(breadth, terms));
     }
@@ -151,7 +181,7 @@ pub struct Filter {
 }
 
 impl Filter {
-    pub fn parse(json: &str, limits: &Limits) -> Result<Self, Refusal> {
+    pub fn parse(json: &str, limits: &Limits, asker: Asker) -> Result<Self, Refusal> {
         let (mut since, mut until, mut limit) = (0, u64::MAX, None);
         let (mut have, mut linger) = (None, None);
         let wait = |json| match serde_json::from_str(json)? {
@@ -169,6 +199,9 @@ impl Filter {
                 "linger" => linger = wait(json)?,
                 _ => residue.add(&name, json, limits)?,
             }
+        }
+        if asker == Asker::Anyone {
+            residue.keep_envelopes_unlisted()?;
         }
         residue.conditions.sort_by_key(|condition| Reverse(condition.breadth));
         let lookup = residue.conditions.pop();

@@ -55,6 +55,7 @@ metrics! {
     counter expired_events "Events removed for their age."
     counter delivered_events "Live events sent in full."
     counter announced_ids "Live events sent as short ids."
+    counter refused_subscriptions "Subscriptions refused."
     counter queries "Subscriptions that asked for stored events."
     counter queries_from_memory "Of those, the ones answered without the store."
     counter stored_results "Stored events and short ids sent."

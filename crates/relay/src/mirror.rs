@@ -50,6 +50,8 @@ pub fn mirror(data: &Path, url: &str, limits: &Limits) -> Result<Imported, Mirro
     let socket = connect(url)?;
     store.tables()?.begin_incarnation()?;
     let mut mirror = Mirror { socket, store, limits, imported: Imported::default() };
+    // A relay that does not allow us refuses this. In answer to the filters below it would only leave envelopes out.
+    mirror.copy(json!({ "kinds": [folkmoot_feeds::KIND], "until": 0, "limit": 1 }))?;
     let mut windows = vec![limits.dates(unix_now())];
     while let Some(window) = windows.pop() {
         let (since, until) = (*window.start(), *window.end());

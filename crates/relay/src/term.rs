@@ -15,6 +15,7 @@ impl Field {
     pub const SHORT_ID: Self = Self(0);
     pub const AUTHOR: Self = Self(1);
     pub const KIND: Self = Self(2);
+    const LISTABLE: Self = Self(3);
 
     /// NIP-01 indexes the tags that are named by one letter.
     pub fn of_tag(name: &str) -> Option<Self> {
@@ -37,6 +38,9 @@ impl Term {
     pub const BYTES: usize = 16;
     /// Sorts before every tag, and after every other term.
     pub const FIRST_TAG: Self = Self((b'A' as u128) << 120);
+
+    /// Every event has it but those of the envelopes' kinds, which may be asked for only by address or id.
+    pub const LISTABLE: Self = Self((Field::LISTABLE.0 as u128) << 120);
 
     pub fn new(field: Field, value: &[u8]) -> Self {
         let mut bytes = [field.0; Self::BYTES];

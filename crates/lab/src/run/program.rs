@@ -57,7 +57,8 @@ impl RelayProgram {
             ("threads", self.relay_threads.map(|threads| threads.get() as f64)),
         ]);
         let mut args: Vec<OsString> = vec!["relay".into(), format!("--listen={listen}").into()];
-        args.extend(["--data".into(), data.clone().into()]);
+        // A lying front replays whatever its relay holds.
+        args.extend(["--allow-mirror=127.0.0.1".into(), "--data".into(), data.clone().into()]);
         args.extend(flags.filter_map(|(name, n)| Some(format!("--{name}={}", n?).into())));
         Ok(RelayProcess::new(moot().await?.into(), args, listen, data))
     }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
 use folkmoot_protocol::wire::{Place, Received};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -51,14 +52,22 @@ fn relays_that_come_back_empty_are_refilled() {
 
     // Requests are answered once and then done with. Every other event must come back, under its own id.
     let desk = address.parse::<Address>().unwrap().control.address(Place::Desk);
+    let parsed = |relay: &Relay| -> Vec<_> {
+        relay.events().iter().map(|event| Received::parse(event).unwrap()).collect()
+    };
     let kept = |relay: &Relay| -> BTreeSet<_> {
-        let events = relay.events();
-        let events = events.iter().map(|event| Received::parse(event).unwrap());
+        let events = parsed(relay).into_iter();
         events.filter(|event| !event.addresses.contains(&desk)).map(|event| event.id).collect()
     };
     let steward = olive.steward();
     for relay in &mut world.relays {
-        let held = kept(relay);
+        // Nor need the two messages with which `create` tried this relay. The larger is the largest event here.
+        let events = parsed(relay);
+        let largest = events.iter().max_by_key(|event| event.content.len()).unwrap();
+        let trials = events.iter().filter(|event| event.addresses == largest.addresses);
+        let trials = BTreeSet::from_iter(trials.map(|event| event.id));
+        assert!(trials.len() == 2 && largest.content.len() > MAX_PAYLOAD_BYTES);
+        let held = &kept(relay) - &trials;
         assert!(!held.is_empty());
         relay.restore(&[]);
         until("the relay has been refilled", || kept(relay).is_superset(&held));
@@ -93,7 +102,8 @@ fn the_quorum_is_a_majority_unless_the_community_settles_for_three() {
 
 #[test]
 fn a_relay_that_is_out_of_reach_is_neither_created_on_nor_added() {
-    let mut world = World::empty(Kind::Ours, 2);
+    // Ours would keep the test messages, since it deletes no envelope.
+    let mut world = World::empty(Kind::Stock, 2);
     world.only([0]);
     let (olive, good, dead) = (&world.owner, world.relays[0].url(), world.relays[1].url());
     let fault = format!("{dead} cannot be reached");

@@ -40,6 +40,8 @@ impl Shard<'_> {
                 }
                 self.unsubscribe(key, &name);
                 if let Err(why) = self.subscribe(key, &name, &filters) {
+                    tracing::debug!(connection = ?key, %why, "refusing a subscription");
+                    self.shared.metrics.refused_subscriptions.add(1);
                     self.frames(key).closed(&name, &why);
                 }
             }
@@ -134,7 +136,8 @@ impl Shard<'_> {
             1..=MAX_FILTERS => {}
             _ => return Err(Refusal::TooMany("filters", MAX_FILTERS)),
         }
-        let filters = filters.iter().map(|json| Filter::parse(json, limits));
+        let asker = self.shared.config.asker(connection.address);
+        let filters = filters.iter().map(|json| Filter::parse(json, limits, asker));
         let filters: Arc<[Filter]> = filters.collect::<Result<_, _>>()?;
         let mut subscription = Subscription::new(key, name.clone(), filters.clone(), self.now);
         let open = connection.subscriptions.iter().map(|&other| &self.subscriptions.all[other]);
@@ -207,7 +210,8 @@ impl Shard<'_> {
         if syncs.len() >= MAX_SYNCS {
             return Err(Refusal::TooManyOpen("reconciliations", MAX_SYNCS));
         }
-        let filter = Filter::parse(filter, &self.shared.config.limits)?;
+        let config = &self.shared.config;
+        let filter = Filter::parse(filter, &config.limits, config.asker(connection.address))?;
         let reconciliation = Reconciliation::new(name.clone(), filter, sync_message(message)?);
         self.budget.add(reconciliation.memory());
         let sync = syncs.insert(OpenSync { name: name.clone(), waiting: None });

@@ -13,7 +13,7 @@ use crate::feeds::{Arrival, Clock, Compact};
 use crate::term::{Field, Term};
 
 /// An index entry repeats at most this many terms, or an event's entries would grow quadratically.
-const MAX_REPEATED_TERMS: usize = 6;
+const MAX_REPEATED_TERMS: usize = 7;
 
 pub(super) const DELETED: &[u8] = b"d";
 
@@ -281,8 +281,9 @@ impl<'a> Txn<'a> {
     }
 }
 
+/// Envelopes cannot be deleted, or whoever stole a member's key could erase that member's part of a group's history.
 fn is_deletable(event: &Event) -> bool {
-    !matches!(event.class, Class::Deletion(_))
+    !matches!(event.class, Class::Deletion(_)) && !event.has_envelope_kind()
 }
 
 /// What a filter that looks up `term` could also ask about. Empty means "load the event".

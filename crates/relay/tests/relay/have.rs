@@ -170,7 +170,7 @@ fn fetches_empty_tags_and_repeated_questions_are_answered_from_memory() {
     assert!(client.query(json!({ "#z": ["control"], "since": 7 })).is_empty());
     assert_eq!(from_memory(), 4);
 
-    let new = sign(&author, 4747, 4, &[["z", "control"]], "");
+    let new = sign(&author, 1, 4, &[["z", "control"]], "");
     client.publish(&new).unwrap();
     assert_eq!(client.query(probe.clone()), [short_ids([&old, &new])]);
     client.publish(&sign(&author, 5, 9, &[["e", new["id"].as_str().unwrap()]], "")).unwrap();

@@ -12,7 +12,9 @@ mod memory;
 mod nips;
 mod positions;
 mod transfer;
+mod unlisted;
 
+use std::net::Ipv4Addr;
 use std::num::NonZeroUsize;
 
 use folkmoot_relay::{Config, Limits, Relay};
@@ -21,7 +23,7 @@ use tempfile::TempDir;
 use crate::client::Client;
 use crate::feed_client::Reader;
 
-/// A relay with two shards, so that neighbouring connections are on different ones.
+/// A relay with two shards, so that neighbouring connections are on different ones. 127.0.0.1 may list everything.
 struct Fixture {
     relay: Relay,
     data: TempDir,
@@ -38,10 +40,9 @@ impl Fixture {
 
     fn open(data: TempDir, limits: Limits) -> Self {
         let threads = NonZeroUsize::new(2).unwrap();
-        Self {
-            relay: Relay::start(Config { threads, limits, ..Config::new(data.path()) }).unwrap(),
-            data,
-        }
+        let allowed_mirrors = vec![Ipv4Addr::LOCALHOST.into()];
+        let config = Config { threads, limits, allowed_mirrors, ..Config::new(data.path()) };
+        Self { relay: Relay::start(config).unwrap(), data }
     }
 
     fn stop(self) -> TempDir {

@@ -75,6 +75,7 @@ impl Relay {
                     "relay",
                     "--threads",
                     "1",
+                    "--allow-mirror=127.0.0.1",
                     "--listen",
                     &listen,
                     "--data",
@@ -148,7 +149,7 @@ impl Relay {
         kill_process(Pid::from_child(child), signal).unwrap();
     }
 
-    /// Every event that it holds, as anyone could fetch them. Nothing while it is down.
+    /// Every event that it holds, as its operator could fetch them. Nothing while it is down.
     pub fn events(&self) -> Vec<String> {
         const PAGE: usize = 500;
         let Ok((mut socket, _)) = tungstenite::connect(&self.url) else { return Vec::new() };
