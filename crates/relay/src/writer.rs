@@ -16,8 +16,7 @@ use crate::relay::Shared;
 use crate::store::{Outcome, Txn, Verdict};
 use crate::term::Term;
 
-/// When several publishers are at work, commits start at least this far apart: a sync costs far
-/// more than an event does, and readers do not wait for it.
+/// Commits start at least this far apart: a sync costs far more than an event does, and readers do not wait for it.
 const COMMIT_GAP: Duration = Duration::from_millis(20);
 const MAX_EVENTS_PER_COMMIT: usize = 4_096;
 /// How often the disk's state and the age of events are looked at.
@@ -74,7 +73,6 @@ impl<'a> Writer<'a> {
     }
 
     pub fn run(mut self) {
-        let mut last_lone = None;
         loop {
             if self.next_upkeep <= Instant::now() {
                 self.upkeep();
@@ -89,15 +87,9 @@ impl<'a> Writer<'a> {
             let started = Instant::now();
             self.take_submissions();
             self.number_doubtful();
-            let is_behind = self.group_length() < self.queue.len();
             let group: Vec<_> = self.queue.drain(..self.group_length()).collect();
             self.save(&group);
-            let lone = (group.len() == 1).then_some(group[0].from);
-            // One client that waits for each OK before it sends again would only be slowed down.
-            let in_lockstep = std::mem::replace(&mut last_lone, lone) == lone && lone.is_some();
-            if !in_lockstep && !is_behind {
-                std::thread::sleep(COMMIT_GAP.saturating_sub(started.elapsed()));
-            }
+            std::thread::sleep(COMMIT_GAP.saturating_sub(started.elapsed()));
         }
     }
 

@@ -40,6 +40,16 @@ fn the_defaults_let_a_steward_publish_a_full_rebuild_at_once() {
 }
 
 #[test]
+fn no_publisher_makes_the_relay_sync_more_often_than_every_20_ms() {
+    let fixture = Fixture::new();
+    let (mut client, events) =
+        (fixture.connect(), Vec::from_iter((0..50).map(|date| envelope("a", date, 1))));
+    let began = Instant::now();
+    events.iter().for_each(|event| _ = client.publish(event).unwrap());
+    assert!(u128::from(fixture.metric("commits_total")) <= began.elapsed().as_millis() / 20 + 1);
+}
+
+#[test]
 fn a_connection_that_spends_its_burst_has_to_wait() {
     let limits =
         Limits { events_per_connection_s: Some(0.001), burst_events: 2, ..Limits::DEFAULT };
