@@ -54,7 +54,13 @@ impl Mailbox {
         }));
         let first = was_empty && !letters.is_empty();
         drop(letters);
-        if first && let Err(error) = self.waker.wake() {
+        if first {
+            self.wake();
+        }
+    }
+
+    pub fn wake(&self) {
+        if let Err(error) = self.waker.wake() {
             tracing::error!(%error, "cannot wake a shard");
         }
     }

@@ -75,6 +75,8 @@ struct ShardQueue<C> {
     order: BTreeSet<(u64, Account)>,
     shares: HashMap<Account, Share<C>>,
     forget_at: usize,
+    /// Bytes written before their turn since the connection that was first of all last had one.
+    early_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -86,7 +88,7 @@ pub struct FairQueue<C> {
 impl<C: Ord + Copy> FairQueue<C> {
     pub fn new(shards: usize) -> Self {
         let (order, shares, forget_at) = (BTreeSet::new, HashMap::default, SPARE_ACCOUNTS);
-        let queue = |_| ShardQueue { order: order(), shares: shares(), forget_at };
+        let queue = |_| ShardQueue { order: order(), shares: shares(), forget_at, early_bytes: 0 };
         Self { shards: (0..shards).map(queue).collect(), time: 0 }
     }
 
@@ -121,13 +123,17 @@ impl<C: Ord + Copy> FairQueue<C> {
         }
     }
 
-    /// This shard's first connection, unless that is more than `lead` bytes ahead of another shard's.
+    /// This shard's first connection, unless another shard's comes before it, and this shard or account is `lead` bytes ahead.
     pub fn next(&mut self, shard: usize, lead: usize) -> Option<Turn<C>> {
         let &(paid, account) = self.shards[shard].order.first()?;
         let &(least, behind) = self.shards.iter().filter_map(|each| each.order.first()).min()?;
         self.time = self.time.max(least);
         let &(_, connection) = self.shards[shard].shares[&account].waiting.first()?;
-        let may_go = paid - least <= (lead as u64).saturating_mul(behind.class.charge());
+        if paid == least {
+            self.shards.iter_mut().for_each(|queue| queue.early_bytes = 0);
+        }
+        let may_go = self.shards[shard].early_bytes < lead
+            && paid - least <= (lead as u64).saturating_mul(behind.class.charge());
         may_go.then_some(Turn { connection, account, shard })
     }
 
@@ -140,6 +146,7 @@ impl<C: Ord + Copy> FairQueue<C> {
         // An address gains nothing by having connections on several shards.
         let shards = self.shards.iter().filter(waits).count() as u64;
         let queue = &mut self.shards[shard];
+        queue.early_bytes += bytes;
         let share = queue.shares.get_mut(&account).expect("a share is kept during its turn");
         let (place, _) = share.waiting.pop_first().expect("a connection waits during its turn");
         queue.order.remove(&(share.paid, account));
@@ -188,6 +195,22 @@ mod tests {
             ("2001:db8:0:3::1", Class::Urgent, 1, 2_800),
         ]);
         assert_near(&found, &[0.5, 0.125, 0.125, 0.25]);
+    }
+
+    #[test]
+    fn a_light_reader_does_not_wait_for_a_round_of_another_shards_heavy_ones() {
+        let account = |host| Account::new([192, 0, 2, host].into(), Class::Urgent);
+        let mut queue = FairQueue::new(2);
+        for heavy in 1..=100 {
+            queue.join(0, account(heavy), heavy, 0);
+            let turn = queue.next(0, usize::MAX).unwrap();
+            queue.end_turn(turn, 2_800, true);
+        }
+        queue.join(1, account(0), 0, 0);
+        let turns = std::iter::from_fn(|| {
+            queue.next(0, 5_600).map(|turn| queue.end_turn(turn, 2_800, true))
+        });
+        assert!(turns.count() <= 2);
     }
 
     #[test]

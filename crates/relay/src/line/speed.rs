@@ -21,6 +21,9 @@ const WELL_ABOVE: f64 = 1.25;
 /// The best rate counts for this much less after each review that was late at half of it, in case the link has become slower.
 const BEST_FADES: f64 = 0.99;
 
+/// The weight of a new count of what was delivered. Acknowledgements come in bunches, and one high count must not become the best.
+const SMOOTHING: f64 = 0.3;
+
 /// In bytes a second: 1 Mbit/s.
 const LEAST_RATE: f64 = 125_000.0;
 
@@ -76,7 +79,8 @@ impl Speed {
     }
 
     pub fn report_delivered(&mut self, shard: usize, rate: f64) {
-        self.delivered[shard] = Some(rate);
+        let smoothed = self.delivered[shard].get_or_insert(rate);
+        *smoothed += (rate - *smoothed) * SMOOTHING;
     }
 
     pub fn report(&mut self, verdict: Verdict) {
@@ -108,15 +112,28 @@ impl Speed {
         if !self.is_measuring(now) {
             self.delivered.fill(None);
         }
+        let delivered: Option<f64> = self.delivered.iter().copied().sum();
         let is_full = on_time == 0 && late >= LEAST_WITNESSES.max(unclear);
+        tracing::trace!(
+            on_time,
+            late,
+            unclear,
+            ?least_delay,
+            held_back,
+            rate = self.found,
+            delivered,
+            "reviewing the link"
+        );
         if let Some(delay) = least_delay.filter(|_| is_full) {
             self.last_full = Some(now);
-            if let Some(delivered) = self.delivered.iter().copied().sum() {
+            if let Some(delivered) = delivered {
                 self.slow_down(delivered, delay);
             }
         } else if self.last_full.is_some_and(|full| now > full + REMEMBER_FOR) {
             (self.found, self.best, self.last_full) = (None, 0.0, None);
-        } else if let Some(rate) = self.found.as_mut().filter(|_| held_back) {
+        } else if let Some(rate) =
+            self.found.as_mut().filter(|_| held_back && (on_time > 0 || late == 0))
+        {
             *rate *= if *rate > self.best * WELL_ABOVE { FAST_GROWTH } else { GROWTH };
         }
     }
@@ -125,14 +142,15 @@ impl Speed {
         self.best = self.best.max(delivered);
         // At this rate the queue in the network is gone in a second.
         let draining = delivered * (1.0 - delay.as_secs_f64());
-        if delivered < self.best / 2.0 {
+        if draining < self.best / 2.0 {
             self.best *= BEST_FADES;
         }
-        let rate = draining.max(self.best / 2.0).max(LEAST_RATE);
+        let rate =
+            self.found.unwrap_or(f64::MAX).min(draining).max(self.best / 2.0).max(LEAST_RATE);
         if self.found.is_none() {
             tracing::info!(mbit = rate * 8e-6, "the network link is full, so writes take turns");
         }
-        self.found = Some(self.found.map_or(rate, |found| found.min(rate)));
+        self.found = Some(rate);
     }
 }
 

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 
 use super::{ConnectionKey, Shard};
 use crate::line::{LATE_BY, REVIEW_EVERY, Verdict};
+use crate::mailbox::Mailbox;
 use crate::tcp;
 
 /// A shard watches one write in this time, and at most one for each connection between two reviews.
@@ -82,6 +83,10 @@ impl Shard<'_> {
         line.speed.review(self.now);
         let (rate, is_measuring) = (line.rate(), line.speed.is_measuring(self.now));
         drop(line);
+        if is_measuring && self.acks.measuring.is_none() {
+            // The line needs a count from every shard, even from one that has nothing else to wake it.
+            self.shared.mailboxes.iter().for_each(Mailbox::wake);
+        }
         self.schedule.takes_turns = rate.is_some();
         self.shared.metrics.line_bytes_per_second.set(rate.unwrap_or(0.0) as usize);
         if is_measuring != self.acks.measuring.is_some() {
