@@ -163,6 +163,8 @@ impl Shard<'_> {
             }
             tracing::debug!(connection = ?key, bytes, "dropping a connection for its memory");
             self.schedule.overflow(key, &mut self.connections[key].output);
+            // Its socket goes in the next write turn, which may be far off. All else must go now, since it is no longer counted.
+            self.begin_closing(key);
             self.shared.metrics.dropped_for_memory.add(1);
             left -= bytes;
         }

@@ -151,6 +151,9 @@ impl Subscriptions {
                 audiences.remove();
             }
         }
+        if self.by_term.len() < self.by_term.capacity() / 4 {
+            self.by_term.shrink_to(2 * self.by_term.len());
+        }
         Some(subscription)
     }
 

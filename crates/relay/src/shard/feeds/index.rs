@@ -92,6 +92,9 @@ impl Index {
                 left.shrink_to_fit();
             }
         }
+        if self.by_address.len() < self.by_address.capacity() / 4 {
+            self.by_address.shrink_to(2 * self.by_address.len());
+        }
         if let Slot::Occupied(mut shared) = self.conditions.entry(fingerprint) {
             shared.get_mut().1 -= 1;
             if shared.get().1 == 0 {
