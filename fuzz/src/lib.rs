@@ -37,6 +37,7 @@ pub const TARGETS: &[Target] = &[
     pool::BINARY,
     pool::TEXT,
     relay::MESSAGES,
+    relay::RECORDS,
     relay::NEGENTROPY,
     relay::SOCKET,
     feeds::RELAY_FEEDS,

@@ -15,6 +15,8 @@ use crate::feeds::Compact;
 use crate::limits::MAX_EVENT_TAGS;
 use crate::term::{Field, Term};
 
+pub const ENVELOPE_KINDS: [u16; 2] = [folkmoot_feeds::KIND, folkmoot_feeds::EPHEMERAL_KIND];
+
 pub type Id = [u8; 32];
 pub type ShortId = [u8; 12];
 pub type Author = [u8; 32];
@@ -155,6 +157,11 @@ impl Deref for Verified {
 }
 
 impl Verified {
+    pub fn memory(&self) -> usize {
+        let envelope = self.envelope.as_ref().map_or(0, |envelope| envelope.memory());
+        size_of::<Self>() + self.json.capacity() + self.terms.capacity() * Term::BYTES + envelope
+    }
+
     pub fn parse(json: &str, max_bytes: usize) -> Result<Self, Refusal> {
         let fields: Fields<'_> = serde_json::from_str(json)?;
         if fields.tags.len() > MAX_EVENT_TAGS {
@@ -165,6 +172,8 @@ impl Verified {
         if canonical.len() > max_bytes {
             return Err(Refusal::TooLarge(max_bytes));
         }
+        // The text that came may have been padded with any amount of white space.
+        canonical.shrink_to_fit();
         let event = fields.event(canonical)?;
 
         let has_write_tag =
@@ -188,6 +197,11 @@ impl Verified {
     }
 }
 
+/// This holder's part of the memory of something that it shares.
+pub fn part_of<T>(shared: &Arc<T>, memory: impl FnOnce(&T) -> usize) -> usize {
+    memory(shared).div_ceil(Arc::strong_count(shared))
+}
+
 impl Event {
     /// Reads an event back from the store, which only ever took verified ones.
     pub fn from_stored(json: &[u8]) -> Option<Self> {
@@ -201,7 +215,7 @@ impl Event {
     }
 
     pub fn has_envelope_kind(&self) -> bool {
-        [folkmoot_feeds::KIND, folkmoot_feeds::EPHEMERAL_KIND].contains(&self.kind)
+        ENVELOPE_KINDS.contains(&self.kind)
     }
 
     pub fn is_ephemeral(&self) -> bool {
@@ -227,7 +241,7 @@ impl Fields<'_> {
     fn event(&self, json: Vec<u8>) -> Result<Event, Refusal> {
         let id = from_hex(&self.id.0)?;
         let author = from_hex(&self.pubkey.0)?;
-        let mut terms = Vec::with_capacity(3 + self.tags.len());
+        let mut terms = Vec::with_capacity(4 + self.tags.len());
         terms.extend([
             Term::short_id(short(&id)),
             Term::new(Field::AUTHOR, &author),
@@ -235,6 +249,7 @@ impl Fields<'_> {
         ]);
         let indexed = self.tags().filter_map(|(name, value)| Some((Field::of_tag(name)?, value)));
         terms.extend(indexed.map(|(field, value)| Term::new(field, value.as_bytes())));
+        terms.extend((!ENVELOPE_KINDS.contains(&self.kind)).then_some(Term::LISTABLE));
         terms.sort_unstable();
         terms.dedup();
         let position = Position::new(self.created_at, id);

@@ -1,18 +1,18 @@
 //! Reading `messages.db`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
+use folkmoot_session::timeline::{Acks, Mark, Page, Post, Reaction};
+use folkmoot_session::words::spaced;
 use rusqlite::{OptionalExtension, Params, Row, params};
 
+use super::Archive;
 use super::archive::time;
-use super::{Acks, Archive, Mark, Page, Post, Reaction};
 use crate::Result;
 use crate::limits::MAX_UNREAD_COUNTED;
-use crate::words::spaced;
 
 /// Whether staff have since hidden this author's message. Asked at every reading, because a ban can turn out void.
 pub(crate) type Hides = Arc<dyn Fn(MemberKey, MessageId) -> bool + Send + Sync>;
@@ -196,15 +196,13 @@ impl Reader {
     }
 
     fn reactions(&self, post: &Post) -> Result<Vec<Reaction>> {
-        let sql = "SELECT text, author, kind = 'on' FROM amendments
-            WHERE target = ? AND channel = ? AND kind IN ('on', 'off') ORDER BY written_ms, id";
-        let toggle = |row: &Row<'_>| Ok(((row.get(0)?, PublicKey(row.get(1)?)), row.get(2)?));
-        let mut latest = BTreeMap::<(String, MemberKey), bool>::new();
-        latest.extend(self.rows::<(_, bool)>(sql, params![post.id.0, post.channel.0], toggle)?);
+        let sql =
+            "SELECT text, author FROM amendments WHERE target = ? AND channel = ? AND kind = 'on'
+            ORDER BY text, author";
+        let reaction = |row: &Row<'_>| Ok((row.get(0)?, PublicKey(row.get(1)?)));
+        let all = self.rows::<(String, _)>(sql, params![post.id.0, post.channel.0], reaction)?;
         let mut reactions: Vec<Reaction> = Vec::new();
-        for ((emoji, by), _) in
-            latest.into_iter().filter(|((_, by), on)| *on && !(self.hides)(*by, post.id))
-        {
+        for (emoji, by) in all.into_iter().filter(|(_, by)| !(self.hides)(*by, post.id)) {
             match reactions.last_mut() {
                 Some(last) if last.emoji == emoji => last.by.push(by),
                 _ => reactions.push(Reaction { emoji, by: vec![by] }),
