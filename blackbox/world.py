@@ -39,6 +39,7 @@ class World:
         self.keys, self.channels, self.hoard, self.first_seen, self.servers, self.others = {}, {}, [], {}, [], []
         self.community, self.said, self.relays, self.sick, self.polluted = None, 0, {}, set(), 0
         self.fronts, self.relay_options, self.link = [], [], None
+        self.slowness = collections.defaultdict(list)  # How late each heartbeat was, by ten seconds of the run.
         self.spawning = 0  # How many processes are starting, and not yet in `owners`.
         self.liars = self.rng.sample(range(8), args.liars)
         self.stock = random.Random(f"stock {args.seed}").sample(range(8), args.stock)
@@ -184,6 +185,7 @@ class World:
             await sleep(0.1)
             if self.now() - before > 0.6:
                 self.log("lag", seconds=round(self.now() - before, 2))
+            self.slowness[int(before // 10) * 10].append(self.now() - before - 0.1)
 
     def summary(self):
         """The last line of the record, with what the checker needs to decrypt the rest."""
@@ -193,6 +195,7 @@ class World:
             seed=self.args.seed,
             liars=self.liars,
             stock=self.stock,
+            mean_lag={start: round(sum(late) / len(late), 2) for start, late in self.slowness.items()},
             told={" in ".join(key): count for key, count in sorted(self.told.items())},
             polluted=self.polluted,
             link=self.link,
