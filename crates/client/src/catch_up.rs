@@ -35,6 +35,8 @@ enum Phase {
 struct Pass {
     phase: Phase,
     search: SearchId,
+    /// It began before any junk had turned up.
+    by_anyone: bool,
     /// The log's finds and frontier when the pass began.
     from: (u64, u64),
 }
@@ -179,7 +181,12 @@ impl CatchUp {
     }
 
     fn search(&mut self, core: &mut Core, log: &mut Log) {
-        let Some(Pass { phase, search, from }) = self.pass else {
+        // Junk has turned up, so the search is made again for the staff's envelopes alone.
+        if let Some(pass) = self.pass.take_if(|pass| pass.by_anyone && !core.authors.is_empty()) {
+            core.net.cancel(pass.search);
+            self.begin(core, log, pass.phase, pass.from);
+        }
+        let Some(Pass { phase, search, from, .. }) = self.pass else {
             if !core.net.open().is_empty() && core.io.due(self.next_pass) {
                 let phase =
                     if core.settled && self.effort == 0 { Phase::Glance } else { Phase::Packs };
@@ -294,7 +301,12 @@ impl CatchUp {
             |event: &Arc<ControlEvent>| matches!(event.action(), Action::Rotate { .. });
         let is_urgent = core.settled && core.authority.waiting().any(is_rotation);
         let search = if is_urgent { search.at(Priority::Rotation) } else { search };
-        self.pass = Some(Pass { phase, search: core.net.search(search, &core.io), from });
+        self.pass = Some(Pass {
+            phase,
+            by_anyone: core.authors.is_empty(),
+            search: core.net.search(search, &core.io),
+            from,
+        });
     }
 
     /// What staff events wait for comes first.
@@ -346,7 +358,7 @@ impl CatchUp {
 
 /// How long a missing parent has to arrive by itself.
 fn grace(core: &Core) -> Duration {
-    GAP_GRACE + 2 * core.net.round_trip()
+    GAP_GRACE + core.net.control_interval() + 2 * core.net.round_trip()
 }
 
 fn by_id(core: &Core, ids: Vec<EventId>) -> Search {

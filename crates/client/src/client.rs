@@ -296,6 +296,11 @@ impl Client {
     fn listen_to_staff(&mut self) {
         let core = &mut self.core;
         let version = Some(core.authority.staff_version());
+        core.net.set_control_batch(match self.steward.is_staff() {
+            true => STAFF_CONTROL,
+            false if self.following.is_idle() => IDLE_CONTROL,
+            false => READER_CONTROL,
+        });
         let is_whole = !self.catch_up.is_searching(core);
         if is_whole {
             core.net.confirm_staff(self.staff_version == version);

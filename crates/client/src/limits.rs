@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_pool::Allowance;
+use folkmoot_pool::{Allowance, Batch};
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -31,6 +31,13 @@ pub const FILTER_AUTHORS: usize = 900;
 pub const LYING_RELAYS: usize = 3;
 /// Ranks whose control events have streams of their own. Any more share the last.
 pub const RANK_TIERS: u8 = 8;
+/// How long relays may gather control events. Each goes to every member, so in a ban wave their writes would cost more than all
+/// the chat. The first event after a quiet spell never waits, and nor does any before a send. Staff who heard of each
+/// other's events late would fork the log more. A reader must stop showing a banned author within a second. Its intervals
+/// are multiples of those of chat, so that they share its writes.
+pub const STAFF_CONTROL: Batch = Batch { whole: ms(20), ids: ms(250) };
+pub const READER_CONTROL: Batch = Batch { whole: ms(100), ids: ms(500) };
+pub const IDLE_CONTROL: Batch = Batch { whole: ms(500), ids: secs(3) };
 /// The longest that a change of staff waits for the relays to be synced after the last one.
 pub const STAFF_CHANGE_WAIT: Duration = secs(2);
 /// The newest control events of each tier, and the newest rotations, that are taken from a relay after an absence. Older

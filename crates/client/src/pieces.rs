@@ -60,11 +60,14 @@ impl PieceStore {
     }
 
     pub fn drive(&mut self, core: &mut Core) {
-        let ended: Vec<_> = self
-            .searches
-            .extract_if(.., |(search, _)| core.net.finished(*search).is_some())
-            .collect();
-        for (_, names) in ended {
+        // Whatever else is at their addresses is junk, so a search ends as soon as its pieces are here.
+        let is_over = |(search, names): &mut (SearchId, Vec<PieceName>)| {
+            names.iter().all(|name| !self.needs.contains_key(name))
+                || core.net.finished(*search).is_some()
+        };
+        let ended: Vec<_> = self.searches.extract_if(.., is_over).collect();
+        for (search, names) in ended {
+            core.net.cancel(search);
             for name in names {
                 let Some(need) = self.needs.get_mut(&name) else { continue };
                 let wait = if need.attempts == 0 {
@@ -111,6 +114,8 @@ impl PieceStore {
                 names.iter().map(|&name| core.address.control.piece_address(name)).collect(),
             );
             let relays = if retry { RelaySet::ALL } else { core.net.thrifty(self.searches.len()) };
+            // Most pieces are by sitting staff, whom no junk can bury.
+            let search = if retry { search } else { search.by(core.authors.clone()) };
             let search = core.net.search(search.at(Priority::Rotation).on(relays), &core.io);
             self.searches.push((search, names));
         }

@@ -16,6 +16,7 @@ pub struct Arrivals {
     arrived: Recent<RelaySet>,
     /// Kept apart, so that invented ids cannot push out the real ones.
     missing: Recent<Missing>,
+    releases: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -41,6 +42,7 @@ impl Arrivals {
         Self {
             arrived: Recent::new(context.config.remembered_ids, hasher.clone()),
             missing: Recent::new(context.config.max_wants, hasher),
+            releases: 0,
         }
     }
 
@@ -64,6 +66,21 @@ impl Arrivals {
 
     pub fn ask(&mut self, id: ShortId, now: Duration) {
         self.missing.entry(id).asked = Some(now);
+    }
+
+    /// The relay that was asked for it has answered. If it is still missing, which this returns, no other need wait.
+    pub fn release(&mut self, id: &ShortId) -> bool {
+        let is_missing = !self.has(id);
+        if is_missing {
+            self.missing.entry(*id).asked = None;
+            self.releases += 1;
+        }
+        is_missing
+    }
+
+    /// How many ids have been released.
+    pub fn releases(&self) -> u64 {
+        self.releases
     }
 
     /// A relay sent the envelope.

@@ -33,8 +33,11 @@ pub struct Config {
     pub stale_after: Duration,
     /// The primary is replaced once this many more envelopes came late under it than under some other relay.
     pub primary_margin: u32,
-    /// Envelopes in one fetch. Few, so that a relay which stalls holds up few.
+    /// Envelopes in a relay's first fetch. Few, so that a relay which stalls holds up few.
     pub fetch_size: usize,
+    /// A fetch doubles in size while its answers have at most this many bytes, and take at most a round trip and this long.
+    pub fetch_bytes: usize,
+    pub prompt_within: Duration,
     /// Ids in one page of a list.
     pub page_size: u32,
     /// Missing ids kept for one stream and relay. More are forgotten, and listed again later.
@@ -73,6 +76,8 @@ impl Default for Config {
             stale_after: secs(2),
             primary_margin: 32,
             fetch_size: 4,
+            fetch_bytes: 24 << 10,
+            prompt_within: ms(100),
             page_size: 128,
             max_wants: 8_192,
             remembered_ids: 57_000,

@@ -38,6 +38,8 @@ pub struct Pending {
     /// What has come so far: the ids, and how many ids and whole envelopes together.
     pub ids: Vec<ShortId>,
     pub count: u32,
+    /// Of the whole envelopes.
+    pub bytes: usize,
 }
 
 impl Pending {
@@ -142,7 +144,7 @@ impl Channel {
     ) {
         let number = self.take_number();
         self.pending[priority as usize] =
-            Some(Pending { number, purpose, ids: Vec::new(), count: 0 });
+            Some(Pending { number, purpose, ids: Vec::new(), count: 0, bytes: 0 });
         self.send(make(number), context);
     }
 

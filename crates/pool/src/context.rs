@@ -32,6 +32,10 @@ impl Timers {
         self.0 = Some(self.0.map_or((at, timer), |earliest| earliest.min((at, timer))));
     }
 
+    pub fn first(&self) -> Option<(Duration, Timer)> {
+        self.0
+    }
+
     pub fn earliest(&self) -> Option<Duration> {
         self.0.map(|(at, _)| at)
     }

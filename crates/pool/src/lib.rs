@@ -32,4 +32,4 @@ pub use config::Config;
 pub use pool::{Pool, UsageError};
 pub use query::{Depth, Query, QueryId, QueryStatus, Retrieval};
 pub use relay_set::{RelayId, RelaySet};
-pub use stream::{Backlog, Bookmark, Class, Stream, StreamId};
+pub use stream::{Backlog, Batch, Bookmark, Class, Stream, StreamId};

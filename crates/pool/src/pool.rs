@@ -65,6 +65,7 @@ impl Pool {
             queries: BTreeMap::new(),
             primary: Primary::new(&mut context.rng),
             sync_from: Duration::ZERO,
+            revision: 0,
         };
         Self { context, relays: BTreeMap::new(), reading, serial: 0 }
     }
@@ -103,7 +104,8 @@ impl Pool {
     }
 
     /// Starts a stream, or changes one. Whatever its filter gains is read from the stream's backlog on.
-    pub fn listen(&mut self, id: StreamId, stream: Stream) -> Result<(), UsageError> {
+    pub fn listen(&mut self, id: StreamId, mut stream: Stream) -> Result<(), UsageError> {
+        self.reading.revision += 1;
         check(&stream.filter)?;
         let others = self.reading.streams.iter().filter(|(other, _)| **other != id);
         let values: usize = others.clone().map(|(_, other)| other.filter.values()).sum();
@@ -111,6 +113,10 @@ impl Pool {
             return Err(UsageError::TooManyStreams);
         }
         let old = self.reading.streams.get(&id);
+        // Each flush compares filters, which is quick only if equal ones are the same allocation.
+        if let Some(old) = old.filter(|old| old.filter == stream.filter) {
+            stream.filter = old.filter.clone();
+        }
         let widened = old.is_none_or(|old| !covers(&old.filter, &stream.filter));
         let narrowed = old.is_some_and(|old| !covers(&stream.filter, &old.filter));
         for (&relay_id, relay) in &mut self.relays {
@@ -144,6 +150,7 @@ impl Pool {
     }
 
     pub fn unlisten(&mut self, id: StreamId) {
+        self.reading.revision += 1;
         self.reading.streams.remove(&id);
         self.relays.values_mut().for_each(|relay| relay.unsubscribe(id, &mut self.context));
     }
@@ -161,6 +168,7 @@ impl Pool {
 
     /// Has a stream deliver again those of `dropped` that are dated from `since` on, within its backlog.
     pub fn redeliver(&mut self, id: StreamId, dropped: &[ShortId], since: u64) {
+        self.reading.revision += 1;
         let Some(stream) = self.reading.streams.get(&id) else { return };
         dropped.iter().for_each(|id| self.reading.arrivals.forget(id));
         for relay in self.relays.values_mut() {
@@ -170,23 +178,32 @@ impl Pool {
 
     /// Charges a delivery that yielded nothing to its stream's budget on the relay that sent it.
     pub fn report_junk(&mut self, receipt: Receipt) {
+        self.reading.revision += 1;
         let Source::Stream(id) = receipt.source else { return };
         trace!(stream = ?id, relay = ?receipt.relay, envelope = ?receipt.id, "an envelope was junk");
         self.reading.arrivals.condemn(receipt.id.short());
-        receipt.late_for.into_iter().for_each(|relay| self.reading.primary.forgive(relay));
+        self.excuse(receipt);
         let relay = self.relays.get_mut(&receipt.relay);
         if let Some(subscription) = relay.and_then(|relay| relay.subscriptions.get_mut(&id)) {
             subscription.charge_junk(receipt.bytes, &self.reading.streams[&id], &self.context);
         }
     }
 
+    /// Does not hold a delivery's lateness against the primary, and charges nobody. It is for an envelope that the caller
+    /// cannot judge yet, which an honest primary may never have had.
+    pub fn excuse(&mut self, receipt: Receipt) {
+        receipt.late_for.into_iter().for_each(|relay| self.reading.primary.forgive(relay));
+    }
+
     /// Asks every relay whether it has a control event that we lack. [`Self::synced_since`] has the answers.
     pub fn sync(&mut self, now: Now) {
+        self.reading.revision += 1;
         self.context.advance(now);
         self.reading.sync_from = self.context.now;
     }
 
     pub fn query(&mut self, query: Query) -> Result<QueryId, UsageError> {
+        self.reading.revision += 1;
         check(&query.filter)?;
         self.serial += 1;
         let id = QueryId(self.serial);
@@ -223,6 +240,7 @@ impl Pool {
         priority: Priority,
         relays: RelaySet,
     ) -> Result<NostrId, UsageError> {
+        self.reading.revision += 1;
         let (id, json) = (envelope.id(), envelope.to_json().ok_or(UsageError::Unsigned)?);
         self.serial += 1;
         let publication = Publication {

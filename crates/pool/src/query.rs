@@ -253,12 +253,13 @@ impl Running {
         }
     }
 
-    pub fn fetched(&mut self, relay: RelayId) {
-        if let Some(part) = self.parts.get_mut(&relay) {
+    pub fn fetched(&mut self, relay: RelayId, bytes: usize, context: &mut Context) {
+        let Some(part) = self.parts.get_mut(&relay) else { return };
+        if part.wants.answered(bytes, &mut self.arrivals, context) > 0 {
+            part.state = State::Flawed;
+            self.refused(relay, context);
+        } else {
             part.retry = Retry::default();
-            if part.wants.answered(&self.arrivals) > 0 {
-                part.state = State::Flawed;
-            }
         }
     }
 
@@ -268,7 +269,7 @@ impl Running {
 
     pub fn refused(&mut self, relay: RelayId, context: &mut Context) {
         let Some(part) = self.parts.get_mut(&relay) else { return };
-        part.wants.refused();
+        part.wants.refused(&mut self.arrivals);
         part.retry.failed(context.config.refused, context.now, &mut context.rng);
         if part.retry.failures >= MAX_REFUSALS {
             self.end(relay, State::Failed, context);

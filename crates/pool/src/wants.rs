@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use folkmoot_feeds::ShortId;
+use folkmoot_feeds::limits::MAX_FETCH;
 
 use crate::arrivals::Arrivals;
 use crate::context::{Context, Timer};
@@ -25,6 +26,11 @@ pub struct Wants {
     asked_elsewhere: VecDeque<Want>,
     /// In this relay's unanswered fetch.
     asked: Vec<Want>,
+    asked_at: Duration,
+    /// How often the size of a fetch has doubled.
+    doublings: u32,
+    /// [`Arrivals::releases`] when we last looked for ids that another relay failed to serve.
+    releases: u64,
 }
 
 impl Wants {
@@ -53,10 +59,17 @@ impl Wants {
     }
 
     /// Adds to the next fetch the ids that are due, and that no relay has been asked for.
-    /// The relay has `each` longer to deliver an id for each one that is ahead of it in the fetch.
+    /// The relay has `each` longer to deliver an id for each one that is ahead of it in a fetch of the first size.
     pub fn ask_new(&mut self, each: Duration, arrivals: &mut Arrivals, context: &mut Context) {
         while self.asked_elsewhere.pop_front_if(|want| arrivals.has(&want.id)).is_some() {}
-        while self.asked.len() < context.config.fetch_size
+        if std::mem::replace(&mut self.releases, arrivals.releases()) != self.releases {
+            let (released, asked) =
+                self.asked_elsewhere.drain(..).partition(|want| arrivals.asked(&want.id).is_none());
+            self.asked_elsewhere = asked;
+            let later = std::mem::replace(&mut self.new, released);
+            self.new.extend(later);
+        }
+        while self.asked.len() < self.fetch_size(context)
             && let Some(want) = self.new.pop_front()
         {
             if arrivals.has(&want.id) {
@@ -72,15 +85,21 @@ impl Wants {
         }
     }
 
+    fn fetch_size(&self, context: &Context) -> usize {
+        context.config.fetch_size << self.doublings
+    }
+
     fn ask(&mut self, want: Want, each: Duration, arrivals: &mut Arrivals, context: &Context) {
-        arrivals.ask(want.id, context.now + each * self.asked.len() as u32);
+        // A larger fetch is of smaller envelopes, and gets no more time in all.
+        arrivals.ask(want.id, context.now + each * (self.asked.len() as u32 >> self.doublings));
+        self.asked_at = context.now;
         self.asked.push(want);
     }
 
     /// Adds to the next fetch the ids that another relay has had long enough to deliver.
     pub fn ask_again(&mut self, each: Duration, arrivals: &mut Arrivals, context: &mut Context) {
         let patience = context.patience();
-        while self.asked.len() < context.config.fetch_size
+        while self.asked.len() < self.fetch_size(context)
             && let Some(want) = self.asked_elsewhere.pop_front()
         {
             let asked = arrivals.asked(&want.id).map(|asked| asked.max(context.resumed));
@@ -100,13 +119,28 @@ impl Wants {
         (!self.asked.is_empty()).then(|| self.asked.iter().map(|want| want.id).collect())
     }
 
-    /// The fetch was answered. Returns how many ids the relay named and then did not serve.
-    pub fn answered(&mut self, arrivals: &Arrivals) -> usize {
-        self.asked.drain(..).filter(|want| !arrivals.has(&want.id)).count()
+    /// The fetch was answered with so many bytes. Returns how many ids the relay named and then did not serve.
+    ///
+    /// A relay that served a full fetch of small envelopes promptly is asked for twice as many next time. A slow answer
+    /// brings the size back down, so an overloaded relay is never asked for more.
+    pub fn answered(&mut self, bytes: usize, arrivals: &mut Arrivals, context: &Context) -> usize {
+        let was_full = self.asked.len() == self.fetch_size(context);
+        let was_prompt =
+            context.now <= self.asked_at + context.round_trip + context.config.prompt_within;
+        let unserved = self.asked.drain(..).filter(|want| arrivals.release(&want.id)).count();
+        if unserved > 0 || !was_prompt || bytes > 2 * context.config.fetch_bytes {
+            self.doublings = 0;
+        } else if was_full
+            && bytes <= context.config.fetch_bytes
+            && self.fetch_size(context) * 2 <= MAX_FETCH
+        {
+            self.doublings += 1;
+        }
+        unserved
     }
 
-    /// The fetch was refused, so its ids are still wanted.
-    pub fn refused(&mut self) {
-        self.asked_elsewhere.extend(self.asked.drain(..));
+    /// The fetch was refused, so its ids are still wanted, and may be asked of any relay at once.
+    pub fn refused(&mut self, arrivals: &mut Arrivals) {
+        self.asked_elsewhere.extend(self.asked.drain(..).filter(|want| arrivals.release(&want.id)));
     }
 }

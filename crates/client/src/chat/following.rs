@@ -136,6 +136,10 @@ impl Following {
         self.heard.until().filter(|_| running && !queued).map(|second| second * 1000)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.channels.is_empty()
+    }
+
     /// The secret behind the addresses that `scope` now uses, as far as we know.
     pub fn address(&self, scope: Scope) -> Option<&Secret> {
         self.scopes.get(&scope).map(|secrets| &secrets.current)

@@ -125,13 +125,18 @@ impl Reader {
             self.history_ids.insert(event.id.short());
         }
         let Ok(key) = KeyRef::of(&event.content, &core.address.control) else {
+            core.net.excuse(incoming);
             return self.junk += 1;
         };
         // Until we have read the log, we cannot tell who has been silenced.
         if core.informed && (self.keys.contains_key(&key) || self.find_key(core, key).is_ok()) {
             let opened = self.open(core, key, event.id, &event.content);
+            if opened.is_none() {
+                core.net.excuse(incoming);
+            }
             return self.take(core, catch_up, opened, way);
         }
+        core.net.excuse(incoming);
         let envelope = Locked {
             id: event.id,
             date: event.created_at,

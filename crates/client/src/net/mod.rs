@@ -345,6 +345,11 @@ impl Net {
         self.pool.report_junk(incoming.receipt);
     }
 
+    /// For an envelope that may be junk. Its lateness is not held against the primary.
+    pub fn excuse(&mut self, incoming: &Incoming) {
+        self.pool.excuse(incoming.receipt);
+    }
+
     /// Takes in what has happened in the pool, up to the next envelope that it has delivered.
     pub fn poll_incoming(&mut self, io: &Io) -> Option<Incoming> {
         while let Some(event) = self.pool.poll_event() {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_feeds::Filter;
-use folkmoot_pool::{Backlog, Class, RelayId, RelaySet, Stream, StreamId};
+use folkmoot_pool::{Backlog, Batch, Class, RelayId, RelaySet, Stream, StreamId};
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{ControlKey, Place, ShortId, Tag};
 use tracing::warn;
@@ -63,7 +63,7 @@ impl Topic {
         }
     }
 
-    fn stream(self, filter: Filter, backlog: Backlog) -> Stream {
+    fn stream(self, filter: Filter, backlog: Backlog, control: Batch) -> Stream {
         let (class, most, junk) = match self {
             Self::Rotations => (Class::Rotations, NEWEST_ROTATIONS, STRANGERS_JUNK),
             // What was pushed while we were away is fetched by name, if it is needed.
@@ -74,13 +74,8 @@ impl Topic {
             Self::Chat => (Class::Chat, CHAT_BACKLOG, OPEN_JUNK),
             Self::Mentions => (Class::Chat, MENTIONS_BACKLOG, OPEN_JUNK),
         };
-        Stream {
-            filter: filter.into(),
-            class,
-            backlog: Backlog { most, ..backlog },
-            junk,
-            batch: None,
-        }
+        let batch = matches!(self, Self::Control(_)).then_some(control);
+        Stream { filter: filter.into(), class, backlog: Backlog { most, ..backlog }, junk, batch }
     }
 }
 
@@ -105,6 +100,7 @@ pub struct Streams {
     /// The staff by rank, seniors first.
     tiers: Vec<Vec<MemberKey>>,
     staff_changed: Option<Duration>,
+    control_batch: Batch,
     chat_addresses: BTreeSet<Tag>,
     /// Some chat was too far back to be read.
     chat_incomplete: bool,
@@ -120,6 +116,7 @@ impl Streams {
             rotations_address: control.address(Place::Rotations),
             tiers: Vec::new(),
             staff_changed: None,
+            control_batch: IDLE_CONTROL,
             chat_addresses: BTreeSet::new(),
             chat_incomplete: false,
             next_reread: Duration::ZERO,
@@ -136,7 +133,9 @@ impl Net {
     fn set_stream(&mut self, topic: Topic, filter: Filter, backlog: Backlog) {
         if filter.addresses.is_empty() {
             self.pool.unlisten(topic.id());
-        } else if let Err(error) = self.pool.listen(topic.id(), topic.stream(filter, backlog)) {
+        } else if let Err(error) =
+            self.pool.listen(topic.id(), topic.stream(filter, backlog, self.streams.control_batch))
+        {
             warn!(?topic, %error, "cannot listen");
         }
     }
@@ -161,8 +160,25 @@ impl Net {
         }
         self.streams.staff_changed = Some(io.now);
         self.sync(io);
+        self.streams.tiers = tiers;
+        self.open_control_streams();
+    }
+
+    /// How long relays may gather control events for us.
+    pub fn set_control_batch(&mut self, batch: Batch) {
+        if std::mem::replace(&mut self.streams.control_batch, batch) != batch {
+            self.open_control_streams();
+        }
+    }
+
+    /// How long the primary may take to send a control event.
+    pub fn control_interval(&self) -> Duration {
+        self.streams.control_batch.whole
+    }
+
+    fn open_control_streams(&mut self) {
         for tier in 0..RANK_TIERS {
-            let staff = tiers.get(usize::from(tier)).into_iter().flatten();
+            let staff = self.streams.tiers.get(usize::from(tier)).into_iter().flatten();
             let authors: BTreeSet<_> = staff.map(|&key| key.into()).collect();
             let address = (!authors.is_empty()).then(|| self.streams.control_address.into());
             self.set_stream(
@@ -171,7 +187,6 @@ impl Net {
                 Backlog::default(),
             );
         }
-        self.streams.tiers = tiers;
     }
 
     pub fn listen_to_former_staff(&mut self, former: impl Iterator<Item = MemberKey>) {

@@ -99,6 +99,10 @@ impl Steward {
         self.desk.version
     }
 
+    pub fn is_staff(&self) -> bool {
+        self.is_staff
+    }
+
     pub fn has_company(&self, core: &Core) -> bool {
         self.presence.has_company(core)
     }

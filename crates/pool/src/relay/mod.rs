@@ -29,6 +29,8 @@ pub struct Reading {
     pub primary: Primary,
     /// The caller wants an answer to a sync that was sent at this time or later.
     pub sync_from: Duration,
+    /// Counts the caller's changes to any of this, or to what is being published.
+    pub revision: u64,
 }
 
 #[derive(Debug)]
@@ -44,6 +46,16 @@ struct Open {
     sync: Sync,
     since: Duration,
     last_heard: Duration,
+    /// Set while nothing that other relays do can give this one work.
+    rest: Option<Rest>,
+}
+
+/// A busy reader is flushed for every write of its primary. The other relays are passed over until one of these changes.
+#[derive(Debug, Clone, Copy)]
+struct Rest {
+    until: (Duration, Timer),
+    revision: u64,
+    is_primary: bool,
 }
 
 #[derive(Debug)]
@@ -148,7 +160,7 @@ impl Relay {
         let State::Connecting { connection, .. } = self.state else { return };
         debug!(relay = self.url, feeds = info.feeds, "connected");
         let (channel, now) = (Channel::new(connection, info), context.now);
-        let open = Open { channel, sync: Sync::default(), since: now, last_heard: now };
+        let open = Open { channel, sync: Sync::default(), since: now, last_heard: now, rest: None };
         self.state = State::Open(Box::new(open));
         context.events.push_back(Event::Connected(self.id));
     }
@@ -219,24 +231,50 @@ impl Relay {
     }
 
     pub fn flush(&mut self, reading: &mut Reading, context: &mut Context) {
-        if let State::Open(open) = &mut self.state {
-            let channel = &mut open.channel;
-            self.publisher.flush(channel, context);
-            // Someone is waiting for a query, so it goes before the streams' gaps of the same priority.
-            reading.queries.values_mut().for_each(|query| query.flush(self.id, channel, context));
-            let whole = reading.primary.current() == Some(self.id) || !channel.has_feeds();
-            for (id, subscription) in &mut self.subscriptions {
-                let stream = &reading.streams[id];
-                subscription.flush(stream, whole, &mut reading.arrivals, channel, context);
-            }
-            if open.sync.settle(&self.subscriptions, reading) {
-                context.events.push_back(Event::Synced(self.id));
-            }
-            open.sync.flush(&self.subscriptions, reading, channel, context);
-            channel.flush(context);
+        let is_primary = reading.primary.current() == Some(self.id);
+        let is_valid = |rest: &Rest| {
+            rest.until.0 > context.now
+                && (rest.revision, rest.is_primary) == (reading.revision, is_primary)
+        };
+        if let Some(Rest { until: (at, timer), .. }) =
+            self.open().and_then(|open| open.rest).filter(is_valid)
+        {
+            return context.timers.set(timer, at);
         }
+        let others = std::mem::take(&mut context.timers);
+        self.act(is_primary, reading, context);
         if let Some((at, _)) = self.deadline(context) {
             context.timers.set(Timer::GiveUp, at);
         }
+        let until = std::mem::replace(&mut context.timers, others).first();
+        until.into_iter().for_each(|(at, timer)| context.timers.set(timer, at));
+        if let State::Open(open) = &mut self.state {
+            let is_resting = reading.queries.is_empty()
+                && !open.sync.is_settling()
+                && self.subscriptions.values().all(Subscription::is_resting);
+            open.rest = until.filter(|_| is_resting).map(|until| Rest {
+                until,
+                revision: reading.revision,
+                is_primary,
+            });
+        }
+    }
+
+    fn act(&mut self, is_primary: bool, reading: &mut Reading, context: &mut Context) {
+        let State::Open(open) = &mut self.state else { return };
+        let channel = &mut open.channel;
+        self.publisher.flush(channel, context);
+        // Someone is waiting for a query, so it goes before the streams' gaps of the same priority.
+        reading.queries.values_mut().for_each(|query| query.flush(self.id, channel, context));
+        let whole = is_primary || !channel.has_feeds();
+        for (subscription, stream) in self.subscriptions.values_mut().zip(reading.streams.values())
+        {
+            subscription.flush(stream, whole, &mut reading.arrivals, channel, context);
+        }
+        if open.sync.settle(&self.subscriptions, reading) {
+            context.events.push_back(Event::Synced(self.id));
+        }
+        open.sync.flush(&self.subscriptions, reading, channel, context);
+        channel.flush(context);
     }
 }

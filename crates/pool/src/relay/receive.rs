@@ -73,7 +73,7 @@ impl Relay {
         context: &'a mut Context,
     ) -> Option<Receiver<'a>> {
         let State::Open(open) = &mut self.state else { return None };
-        open.last_heard = context.now;
+        (open.last_heard, open.rest) = (context.now, None);
         let (subscriptions, refusal) = (&mut self.subscriptions, &mut self.refusal);
         Some(Receiver {
             relay: self.id,
@@ -175,7 +175,7 @@ impl Receiver<'_> {
         }
         let has_feeds = self.open.channel.has_feeds();
         let Some(pending) = self.open.channel.pending(number) else { return false };
-        pending.count = pending.count.saturating_add(1);
+        (pending.count, pending.bytes) = (pending.count.saturating_add(1), pending.bytes + bytes);
         // Without feeds, one request is many pages, and each of those has its own limit.
         if has_feeds && pending.count > MAX_PAGE {
             return false;
@@ -265,8 +265,12 @@ impl Receiver<'_> {
         match &pending.purpose {
             Purpose::StreamFetch(id, queue) => {
                 if let Some(subscription) = self.subscriptions.get_mut(id) {
-                    *self.unserved +=
-                        subscription.fetched(*queue, &streams[id], arrivals, self.context) as u64;
+                    *self.unserved += subscription.fetched(
+                        (*queue, pending.bytes),
+                        &streams[id],
+                        arrivals,
+                        self.context,
+                    ) as u64;
                 }
             }
             Purpose::StreamPage(id, page) => {
@@ -276,7 +280,7 @@ impl Receiver<'_> {
             }
             Purpose::QueryFetch(id) => {
                 if let Some(query) = queries.get_mut(id) {
-                    query.fetched(self.relay);
+                    query.fetched(self.relay, pending.bytes, self.context);
                 }
             }
             Purpose::QueryPage(id) => {
@@ -312,8 +316,11 @@ impl Receiver<'_> {
                 _ => None,
             };
             match pending.purpose.source() {
-                Source::Stream(id) => (self.subscriptions.get_mut(&id).into_iter())
-                    .for_each(|subscription| subscription.refused(queue, self.context)),
+                Source::Stream(id) => {
+                    (self.subscriptions.get_mut(&id).into_iter()).for_each(|subscription| {
+                        subscription.refused(queue, &mut self.reading.arrivals, self.context)
+                    })
+                }
                 Source::Query(id) => (self.reading.queries.get_mut(&id).into_iter())
                     .for_each(|query| query.refused(self.relay, self.context)),
             }

@@ -48,6 +48,10 @@ impl Sync {
         self.unanswered.map(|question| question.at)
     }
 
+    pub fn is_settling(&self) -> bool {
+        self.unsettled.is_some()
+    }
+
     pub fn forget(&mut self) {
         self.synced_at = None;
     }

@@ -30,8 +30,15 @@ pub struct Stream {
     pub backlog: Backlog,
     /// For each relay. When it is used up, the stream pauses on that relay, and later reads what it missed.
     pub junk: Allowance,
-    /// Lets relays gather envelopes for this long, for a reader who is not looking. A sync cuts the wait short.
-    pub batch: Option<Duration>,
+    /// Lets relays gather envelopes for longer, for a reader who is not looking. A sync cuts the wait short.
+    pub batch: Option<Batch>,
+}
+
+/// How long relays may gather envelopes, in place of the usual intervals of a stream's class.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Batch {
+    pub whole: Duration,
+    pub ids: Duration,
 }
 
 /// What a stream carries, which decides its priorities and how it is read.
@@ -119,8 +126,9 @@ impl Stream {
             (Class::Rotations, _) | (_, true) => config.large_bytes,
             (_, false) => 0,
         };
+        let batch = self.batch.map(|batch| if whole { batch.whole } else { batch.ids });
         let form = Form { whole_below, signatures: self.class.is_urgent() };
-        Mode { priority, form, interval: self.batch.unwrap_or(interval).min(MAX_INTERVAL) }
+        Mode { priority, form, interval: batch.unwrap_or(interval).min(MAX_INTERVAL) }
     }
 
     /// How long the primary has to deliver what another relay has announced.

@@ -77,6 +77,13 @@ impl Subscription {
         self.progress.as_ref().map(Progress::filter)
     }
 
+    /// Whether it has nothing to fetch or list, so that only its own relay can give it work.
+    pub fn is_resting(&self) -> bool {
+        !self.behind
+            && self.late.len() + self.gap.len() == 0
+            && self.progress.as_ref().is_none_or(|progress| !progress.has_gap_below(u64::MAX))
+    }
+
     pub fn is_closed(&self) -> bool {
         matches!(self.feed, Feed::Closed)
     }
@@ -168,10 +175,14 @@ impl Subscription {
             context.events.push_back(Event::Flooded { stream: self.stream, relay: self.relay });
         }
         let resume_at = junk_allowed_at.max(self.retry.at);
+        if resume_at <= context.now || matches!(self.feed, Feed::Open(_)) {
+            self.open(stream, stream.mode(whole, &context.config), channel, context);
+        }
         if resume_at > context.now {
             return context.timers.set(Timer::Resume, resume_at);
+        } else if self.is_resting() {
+            return;
         }
-        self.open(stream, stream.mode(whole, &context.config), channel, context);
         // Until the relay has resolved our position, our offsets may belong to a history that it has lost.
         if matches!(self.feed, Feed::Open(_) | Feed::Opening(Asked { start: Start::Continue, .. }))
         {
@@ -334,7 +345,7 @@ impl Subscription {
         let rest = match rest {
             None => page.offsets.start,
             Some(Cursor::Offset(rest)) if rest < page.offsets.end => rest.max(page.offsets.start),
-            Some(_) => return self.refused(None, context),
+            Some(_) => return self.back_off(context),
         };
         self.retry = Retry::default();
         let (due, offsets) = (context.now, rest..page.offsets.end);
@@ -353,31 +364,42 @@ impl Subscription {
         }
     }
 
-    /// Returns how many ids the relay named and then did not serve.
+    /// A fetch for `queue` has ended. Returns how many ids the relay named and then did not serve.
     pub fn fetched(
         &mut self,
-        queue: Queue,
+        (queue, bytes): (Queue, usize),
         stream: &Stream,
-        arrivals: &Arrivals,
-        context: &Context,
+        arrivals: &mut Arrivals,
+        context: &mut Context,
     ) -> usize {
-        self.retry = Retry::default();
-        let unserved = self.wants(queue).answered(arrivals);
+        let unserved = self.wants(queue).answered(bytes, arrivals, context);
         if unserved > 0 {
             debug!(stream = ?self.stream, relay = ?self.relay, unserved, "a relay did not serve what it named");
             self.charge_junk(unserved * EMPTY_ANSWER_BYTES, stream, context);
+            self.back_off(context);
+        } else {
+            self.retry = Retry::default();
         }
         unserved
     }
 
     /// A page was refused, or else the fetch for `queue`.
-    pub fn refused(&mut self, queue: Option<Queue>, context: &mut Context) {
-        queue.into_iter().for_each(|queue| self.wants(queue).refused());
+    pub fn refused(
+        &mut self,
+        queue: Option<Queue>,
+        arrivals: &mut Arrivals,
+        context: &mut Context,
+    ) {
+        queue.into_iter().for_each(|queue| self.wants(queue).refused(arrivals));
+        self.back_off(context);
+    }
+
+    fn back_off(&mut self, context: &mut Context) {
         self.retry.failed(context.config.refused, context.now, &mut context.rng);
     }
 
     pub fn feed_refused(&mut self, context: &mut Context) {
         self.feed = Feed::Closed;
-        self.refused(None, context);
+        self.back_off(context);
     }
 }

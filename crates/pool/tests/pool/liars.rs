@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_feeds::{Cursor, Envelope, NostrId, Reply, ShortId, encode};
-use folkmoot_pool::{Event, Frame, Stream};
+use folkmoot_pool::{Batch, Event, Frame, Stream};
 
 use crate::world::*;
 
@@ -203,7 +203,13 @@ fn a_relay_is_synced_only_once_what_it_announced_has_arrived() {
 #[test]
 fn a_sync_cuts_an_idle_readers_wait_short() {
     let mut world = World::new(2, 1);
-    world.pool().listen(SENIORS, Stream { batch: Some(secs(5)), ..control_by(&[1]) }).unwrap();
+    world
+        .pool()
+        .listen(
+            SENIORS,
+            Stream { batch: Some(Batch { whole: secs(5), ids: secs(5) }), ..control_by(&[1]) },
+        )
+        .unwrap();
     let bans = [(); 2].map(|()| {
         world.run(secs(1));
         let ban = by(&mut world, 1, 100);
