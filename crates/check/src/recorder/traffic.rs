@@ -18,7 +18,7 @@ pub struct Bytes {
     /// Frames and records with chat envelopes, and how many there were. Only an independent client counts them.
     pub chat: u64,
     pub chat_frames: u64,
-    /// Records of ids and of positions, but for those of the control log.
+    /// Records of ids, but for those of the control log, and the positions that follow them or chat.
     pub announcements: u64,
     /// Messages, not bytes.
     pub shown: u64,
@@ -90,34 +90,36 @@ impl Traffic {
         if !self.sorts {
             return;
         }
-        let mut record = Vec::new();
+        // A position follows the envelopes or ids that it covers, and counts if they did.
+        let (mut record, mut counted) = (Vec::new(), false);
         for reply in decode::<Reply>(message).map_while(Result::ok) {
             record.clear();
             encode(&reply, &mut record);
-            match reply {
+            counted = match reply {
                 Reply::Event { envelope, .. } => {
-                    self.count_envelope(stage, &envelope.content, record.len())
+                    counted = self.count_envelope(stage, &envelope.content, record.len());
+                    continue;
                 }
-                Reply::Ids { number, .. }
-                | Reply::Reached { feed: number, .. }
-                | Reply::Skipped { feed: number, .. }
-                    if !self.control_numbers.contains(&(relay, number)) =>
-                {
-                    self.bytes.announcements += record.len() as u64;
-                }
-                _ => {}
-            }
+                Reply::Ids { number, .. } => !self.control_numbers.contains(&(relay, number)),
+                Reply::Reached { .. } => counted,
+                _ => false,
+            };
+            self.bytes.announcements += if counted { record.len() as u64 } else { 0 };
         }
     }
 
+    /// Counts an envelope if it is chat, and says whether it was.
+    ///
     /// Chat is whatever does not open as a parcel. Its first bytes name its epoch, which spares trying more than once.
-    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) {
+    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) -> bool {
         let control = &stage.script().address.control;
-        let Ok(key) = KeyRef::of(content, control) else { return };
-        if self.epochs.contains(&key.community) || control.open(content).is_err() {
+        let Ok(key) = KeyRef::of(content, control) else { return false };
+        let is_chat = self.epochs.contains(&key.community) || control.open(content).is_err();
+        if is_chat {
             self.epochs.insert(key.community);
             self.bytes.chat += bytes as u64;
             self.bytes.chat_frames += 1;
         }
+        is_chat
     }
 }
