@@ -94,7 +94,9 @@ impl Standing {
     pub fn refusal(&self) -> Option<Refusal> {
         match self.membership {
             Membership::Banned => Some(Refusal::Banned),
-            Membership::Outside | Membership::Left | Membership::Kicked => Some(Refusal::NotMember),
+            Membership::Outside | Membership::Left | Membership::Kicked | Membership::Unbanned => {
+                Some(Refusal::NotMember)
+            }
             Membership::Joining(joining) if !joining.is_waiting() => Some(Refusal::NotMember),
             _ => None,
         }
@@ -126,6 +128,7 @@ impl Standing {
                 core.io.unix_s(),
             )),
             _ if rules::was_kicked(authority, me) => Membership::Kicked,
+            _ if rules::last_removal_is_a_ban(authority, me) => Membership::Unbanned,
             _ if rules::round(authority, me) > 0 => Membership::Left,
             _ if core.settled => Membership::Outside,
             _ => Membership::Unknown,

@@ -136,6 +136,11 @@ pub fn was_kicked(authority: &Authority, member: MemberKey) -> bool {
     })
 }
 
+pub fn last_removal_is_a_ban(authority: &Authority, member: MemberKey) -> bool {
+    let removals = authority.removals(Scope::Community, member);
+    removals.last().is_some_and(|removal| matches!(removal.event.action(), Action::Ban { .. }))
+}
+
 /// The staff in benches of equal rank, seniors first. Whoever removes a member of staff sits on an earlier bench,
 /// unless there are more ranks than benches.
 pub fn benches(authority: &Authority) -> Vec<Vec<MemberKey>> {

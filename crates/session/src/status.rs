@@ -20,6 +20,6 @@ pub fn obstacle(status: &Status) -> String {
 
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.
 pub fn out_of_date(status: &Status) -> Option<String> {
-    (!status.caught_up || status.hold == Some(Hold::NoKey))
+    (!status.caught_up || matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp)))
         .then(|| format!("{}, so what is known here may be out of date", obstacle(status)))
 }

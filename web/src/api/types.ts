@@ -84,7 +84,7 @@ diskTrouble: string | null,
  */
 revision: number, };
 
-export type Membership = "unknown" | "outside" | "joining" | "member" | "leaving" | "left" | "kicked" | "banned";
+export type Membership = "unknown" | "outside" | "joining" | "member" | "leaving" | "left" | "kicked" | "banned" | "unbanned";
 
 export type Joining = { reason: string, 
 /**

@@ -42,6 +42,8 @@ function standing({ membership, diskTrouble }: Community): Notice | undefined {
       "You were removed from this community.",
       `${AFTERWARDS} A new invite lets you ask to return.`,
     );
+  if (membership === "unbanned")
+    return waiting(DoorOpen, "Your ban was lifted.", `${AFTERWARDS} An invite lets you join again.`);
   if (membership === "left") return waiting(DoorOpen, "You left this community.", AFTERWARDS);
   if (membership === "leaving")
     return waiting(DoorOpen, "You are leaving.", "It takes effect when a moderator’s app is next online.");

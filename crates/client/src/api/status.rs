@@ -66,6 +66,8 @@ pub enum Membership {
     Left,
     Kicked,
     Banned,
+    /// The ban was lifted, which lets the account ask to join again.
+    Unbanned,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -102,6 +104,8 @@ pub struct RelayStatus {
     pub connected: bool,
     /// Not connected, but no attempt to connect has failed yet.
     pub connecting: bool,
+    /// It has sent its newest control events, if it has any.
+    pub answered: bool,
     /// It has shown the current epoch and its newest control events, so it counts toward the quorum.
     pub caught_up: bool,
     /// It sends whole events, where the others send only ids.

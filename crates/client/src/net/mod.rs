@@ -250,6 +250,7 @@ impl Net {
         let describe = |status: folkmoot_pool::RelayStatus| RelayStatus {
             connected: status.connected,
             connecting: !status.connected && in_reach.contains(status.relay),
+            answered: self.read().contains(status.relay),
             caught_up: vouching.contains(status.relay),
             primary: status.connected && (status.primary || !status.feeds),
             round_trip_ms: status.round_trip.map(|time| time.as_millis() as u64),

@@ -8,7 +8,7 @@ use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_runtime::{Duty, Home};
 use folkmoot_session::names;
 use folkmoot_session::status::obstacle;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::output::{count, note, table};
 use super::status::standing;
@@ -169,7 +169,15 @@ async fn recover(session: &Session<'_>, home: &Home) -> Result<()> {
         })
         .await?;
     let status = session.community.status().await?;
-    ensure!(status.membership == Membership::Member, "cannot recover: {}", standing(&status));
+    if status.membership != Membership::Member {
+        ensure!(!status.caught_up && !is_forged(&status), "cannot recover: {}", standing(&status));
+        let log = session.community.view().await?.authority().clone();
+        let is_found = log.genesis().is_some() || log.waiting().next().is_some();
+        let all_answered = status.relays.iter().all(|relay| relay.answered);
+        ensure!(is_found || !all_answered, "cannot recover: no relay has this community");
+        session.doubt(obstacle(&status));
+        return Err(session.not_known_yet("you are a member", Value::Null).into());
+    }
     if status.hold.is_some() {
         note(format_args!("warning: {}", obstacle(&status)));
     }

@@ -56,7 +56,7 @@ impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         match self {
             Self::Read { channel, follow: true, limit, .. } => {
-                let channel = session.channel(&channel).await?;
+                let channel = session.channel_to_read(&channel).await?;
                 tokio::select! {
                     () = crate::interrupted()? => Ok(()),
                     result = follow(session, &channel, limit) => result,
@@ -68,7 +68,8 @@ impl Command {
                     None => Page::Newest,
                 };
                 let posts =
-                    backlog(session, session.channel(&channel).await?.id, page, limit).await?;
+                    backlog(session, session.channel_to_read(&channel).await?.id, page, limit)
+                        .await?;
                 let lines: Vec<_> = posts.iter().map(line).collect();
                 session.answer(&posts, lines.join("\n"))
             }
@@ -216,7 +217,10 @@ async fn follow(session: &Session<'_>, channel: &Channel, limit: Option<usize>) 
                 let status = community.status().await?;
                 if matches!(
                     status.membership,
-                    Membership::Banned | Membership::Kicked | Membership::Left
+                    Membership::Banned
+                        | Membership::Kicked
+                        | Membership::Left
+                        | Membership::Unbanned
                 ) {
                     bail!("{}", standing(&status));
                 }
@@ -248,8 +252,13 @@ async fn search(
     let limit = asked.unwrap_or(USUAL_SEARCH_LIMIT);
     let mut only = None;
     if let Some(name) = channel {
-        fetch(session, *only.insert(session.channel(&name).await?.id), Page::Newest, usize::MAX)
-            .await?;
+        fetch(
+            session,
+            *only.insert(session.channel_to_read(&name).await?.id),
+            Page::Newest,
+            usize::MAX,
+        )
+        .await?;
     } else {
         note(
             "Searching only what this device has fetched. --channel fetches a whole channel first.",

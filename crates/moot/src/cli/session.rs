@@ -165,8 +165,10 @@ impl<'a> Session<'a> {
             let awaited =
                 |relay: &RelayStatus| relay.connecting || relay.connected && !relay.caught_up;
             let pending = matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp));
-            status.caught_up && !pending
-                || !status.relays.iter().any(awaited) && began.elapsed() >= CATCH_UP_GRACE
+            // The client's own wait for the slower relays is short, and ends by itself.
+            let is_nearly_done = status.caught_up && status.hold == Some(Hold::CatchingUp);
+            let is_moving = is_nearly_done || status.relays.iter().any(awaited);
+            status.caught_up && !pending || !is_moving && began.elapsed() >= CATCH_UP_GRACE
         };
         self.until(self.patience(), settled).await?;
         if let Some(reason) = out_of_date(&self.community.status().await?) {
@@ -196,6 +198,12 @@ impl<'a> Session<'a> {
         }
         ensure!(reasons.is_empty(), Incomplete { reasons, partial: json!(json) });
         Ok(())
+    }
+
+    /// For a question that has no answer at all until the relays have been read. `empty` has the shape of one.
+    pub fn not_known_yet(&self, whether: impl Display, empty: serde_json::Value) -> Incomplete {
+        self.doubt(format!("it is not known yet whether {whether}"));
+        Incomplete { reasons: self.take_doubts(), partial: empty }
     }
 
     pub async fn queued(&self) -> Result<Queued> {
@@ -246,6 +254,17 @@ impl<'a> Session<'a> {
             }
             (found, _) => Ok(found?),
         }
+    }
+
+    /// A channel whose messages are asked for. One that this device has yet to hear of may still exist.
+    pub async fn channel_to_read(&self, name: &str) -> Result<Channel> {
+        self.channel(name).await.map_err(|error| match error.downcast_ref() {
+            Some(folkmoot_session::Error::Unknown { .. }) if !self.doubts.borrow().is_empty() => {
+                let whether = format_args!("there is a channel called {name:?}");
+                self.not_known_yet(whether, json!([])).into()
+            }
+            _ => error,
+        })
     }
 
     pub async fn members(&self, who: &[String]) -> Result<Vec<MemberKey>> {

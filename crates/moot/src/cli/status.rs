@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use folkmoot_client::{Hold, Membership, RelayStatus, Status};
+use folkmoot_client::{Membership, RelayStatus, Status};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_session::status::obstacle;
 use folkmoot_session::{names, staff};
@@ -27,8 +27,7 @@ pub enum Command {
 /// The member's position, in a sentence.
 pub fn standing(status: &Status) -> String {
     match (status.membership, status.hold) {
-        (Membership::Unknown, Some(Hold::Offline { .. })) => obstacle(status),
-        (Membership::Unknown, _) => "no relay in reach has this community".into(),
+        (Membership::Unknown, _) => obstacle(status),
         (Membership::Outside, _) => "you are not a member of this community".into(),
         (Membership::Joining(joining), _) => joining.to_string(),
         (Membership::Member, None) => "ready".into(),
@@ -37,6 +36,9 @@ pub fn standing(status: &Status) -> String {
         (Membership::Left, _) => "you have left this community".into(),
         (Membership::Kicked, _) => "you were kicked from this community".into(),
         (Membership::Banned, _) => "you are banned from this community".into(),
+        (Membership::Unbanned, _) => {
+            "your ban was lifted, and an invite lets you join again".into()
+        }
     }
 }
 
@@ -50,6 +52,7 @@ fn keyword(membership: Membership) -> &'static str {
         Membership::Left => "left",
         Membership::Kicked => "kicked",
         Membership::Banned => "banned",
+        Membership::Unbanned => "unbanned",
     }
 }
 

@@ -8,6 +8,7 @@ mod links;
 mod names;
 mod promises;
 mod queued;
+mod reasons;
 mod recovery;
 mod relays;
 mod staff;

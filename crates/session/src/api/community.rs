@@ -62,6 +62,7 @@ pub enum Membership {
     Left,
     Kicked,
     Banned,
+    Unbanned,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]

@@ -84,6 +84,7 @@ fn membership(membership: Membership) -> (api::Membership, Option<api::Joining>)
         Membership::Member => api::Membership::Member,
         Membership::Leaving => api::Membership::Leaving,
         Membership::Left => api::Membership::Left,
+        Membership::Unbanned => api::Membership::Unbanned,
         Membership::Kicked => api::Membership::Kicked,
         Membership::Banned => api::Membership::Banned,
     };

@@ -39,6 +39,8 @@ pub struct Relay {
     address: SocketAddr,
     url: String,
     data: PathBuf,
+    /// More options for `moot relay`.
+    options: &'static [&'static str],
     server: Option<Server>,
     /// LMDB can be opened only once in a process.
     lmdb: Option<std::sync::Arc<NostrLMDB>>,
@@ -49,8 +51,15 @@ impl Relay {
         // The port is claimed until the relay listens, so that no two relays starting together get the same.
         let claim = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let address = SocketAddr::from((host, claim.local_addr().unwrap().port()));
-        let mut relay =
-            Self { kind, address, url: format!("ws://{address}"), data, server: None, lmdb: None };
+        let mut relay = Self {
+            kind,
+            address,
+            url: format!("ws://{address}"),
+            data,
+            options: &[],
+            server: None,
+            lmdb: None,
+        };
         relay.start();
         relay
     }
@@ -71,8 +80,7 @@ impl Relay {
         self.server = Some(match (self.kind, std::env::var_os(NOSTR_RS_RELAY)) {
             (Kind::Ours, _) => {
                 let listen = self.address.to_string();
-                self.spawn(Command::new(MOOT).args([
-                    "relay",
+                self.spawn(Command::new(MOOT).arg("relay").args(self.options).args([
                     "--threads",
                     "1",
                     "--allow-mirror=127.0.0.1",
@@ -128,6 +136,12 @@ impl Relay {
             _ = child.kill();
             _ = child.wait();
         }
+    }
+
+    pub fn restart_with(&mut self, options: &'static [&'static str]) {
+        self.kill();
+        self.options = options;
+        self.start();
     }
 
     /// Comes back at once, with only these events.
