@@ -27,6 +27,9 @@ Instead there is one more final state. *Refused* is said only of a message that 
 restart. For the fourth case, the record holds how often its author had been removed, and the message is given up if that has grown. That does not
 cover a removal which later turns out void.
 
+That left the first case true but unhelpful: testing from outside saw a message go from saved to queued to unconfirmed, in 20 runs of 20. So the
+record is now written again at the third acknowledgement. Nothing waits for that write, and if it is lost the answer is *unconfirmed* as before.
+
 ## Staff commands
 
 A stored command now holds the heads of the log when it was given. After a restart it is checked against the events outside their past

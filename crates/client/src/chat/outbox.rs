@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Content, EpochRef, KeyRef, Message, Sealing, epoch_ref};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::NostrId;
+use folkmoot_protocol::{codec_enum, codec_struct};
 
 use super::Following;
 use crate::core::Core;
@@ -26,15 +26,29 @@ pub struct Stored {
     content: Content,
     /// The author's [`rules::round`] at the time of writing.
     round: u32,
-    /// See [`Outbox::provisional`].
-    provisional: bool,
+    stage: Stage,
 }
 
-codec_struct!(Stored { content, round, provisional });
+codec_struct!(Stored { content, round, stage });
+
+/// How far a stored message is known to have got. It may have got further since the disk was last written.
+#[derive(Debug, Clone, Copy)]
+enum Stage {
+    Unsaved,
+    /// The member has been told that it is saved, but no majority has it yet.
+    Saved {
+        acks: u32,
+        relays: u32,
+    },
+    /// See [`Outbox::provisional`].
+    Provisional,
+}
+
+codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => Provisional });
 
 impl Stored {
-    fn new(core: &Core, content: Content, provisional: bool) -> Self {
-        Self { content, round: rules::round(&core.authority, core.key()), provisional }
+    fn new(core: &Core, content: Content, stage: Stage) -> Self {
+        Self { content, round: rules::round(&core.authority, core.key()), stage }
     }
 }
 
@@ -148,9 +162,16 @@ impl Intent {
 impl Outbox {
     pub fn restore(&mut self, mut messages: Vec<Stored>) {
         messages.sort_by_key(|stored| stored.content.written_ms);
-        for Stored { content, round, provisional } in messages {
-            let queue = if provisional { &mut self.provisional } else { &mut self.queued };
-            queue.push_back(Intent::new(content, Exposure::Restored { round }));
+        for Stored { content, round, stage } in messages {
+            let intent = Intent::new(content, Exposure::Restored { round });
+            match stage {
+                Stage::Unsaved => self.queued.push_back(intent),
+                Stage::Saved { acks, relays } => {
+                    let told = Progress::Saved { acks: acks as usize, relays: relays as usize };
+                    self.queued.push_back(Intent { told: Some(told), ..intent });
+                }
+                Stage::Provisional => self.provisional.push_back(intent),
+            }
         }
     }
 
@@ -159,7 +180,7 @@ impl Outbox {
             return Err(Refusal::OutboxFull);
         }
         let id = content.id();
-        let stored = Stored::new(core, content, false);
+        let stored = Stored::new(core, content, Stage::Unsaved);
         core.io.put(Key::Outbox(id), &stored);
         self.queued.push_back(Intent::new(stored.content, Exposure::NeverSealed));
         Ok(id)
@@ -317,6 +338,9 @@ impl Outbox {
             let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
             if acks >= core.saved_acks() {
                 if flight.intent.acks().is_none() {
+                    let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
+                    let stored = Stored::new(core, flight.intent.content.clone(), stage);
+                    core.io.put(Key::Outbox(flight.intent.id), &stored);
                     if core.io.now < flight.sealed + SLOW_SAVE {
                         self.window = self
                             .window
@@ -360,7 +384,8 @@ impl Outbox {
                 && (flight.prompt_acks >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED)
             {
                 if reach <= core.net.most_liars() && self.provisional.len() < OUTBOX {
-                    let stored = Stored::new(core, flight.intent.content.clone(), true);
+                    let stored =
+                        Stored::new(core, flight.intent.content.clone(), Stage::Provisional);
                     core.io.put(Key::Outbox(flight.intent.id), &stored);
                     self.provisional.push_back(Intent::new(stored.content, Exposure::Sealed));
                 } else {

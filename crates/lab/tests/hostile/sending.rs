@@ -228,6 +228,24 @@ fn nor_is_one_that_was_saved_after_the_last_write_to_the_disk() {
     assert_eq!(last_told(&moot, XAN), Progress::Unconfirmed(Refusal::Banned));
 }
 
+/// Three relays have saved it, so it stays in the outbox until a majority has.
+#[test]
+fn a_saved_message_is_still_saved_after_a_restart_and_a_ban() {
+    let mut moot = Moot::on(8, true);
+    moot.swallowing = HONEST.collect();
+    say(&mut moot, XAN, "saved");
+    moot.wait(1);
+    let saved = Progress::Saved { acks: 3, relays: 8 };
+    assert_eq!(last_told(&moot, XAN), saved);
+    moot.members[XAN].running = false;
+    moot.swallowing.clear();
+    moot.ban(OWNER, moot.key(XAN));
+    moot.restart_with_records(XAN);
+    assert!(moot.members[XAN].client.outbox().is_empty(), "it is listed as queued");
+    moot.wait(5);
+    assert_eq!(last_told(&moot, XAN), saved);
+}
+
 #[test]
 fn a_backup_does_not_send_a_refused_message_once_its_author_is_back() {
     let mut moot = Moot::on(8, true);
