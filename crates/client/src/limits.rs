@@ -255,6 +255,8 @@ pub const EPOCHS_PER_ADDRESS: usize = 64;
 pub const FLOOD: u64 = 10_000;
 /// How long after citing an event its signer is left to publish it, before we look whether the relays have it.
 pub const CITED: Duration = secs(1);
+/// How long until we look again, if too few relays answered.
+pub const CITED_AGAIN: Duration = secs(5);
 /// Unpacked control events that are worth a pack, in number and in bytes.
 pub const PACK_AT: (usize, usize) = (128, 40_000);
 /// How long heads stay apart before a steward cites them together, so that nobody can miss one.

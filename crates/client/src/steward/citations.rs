@@ -41,10 +41,14 @@ impl Citations {
         if let Some((search, id)) = self.checking {
             let Some(found) = core.net.finished(search) else { return };
             self.checking = None;
-            let unsaved = found.holders.len() < core.net.majority()
-                && !(found.answered - found.holders).is_empty()
-                && self.published.insert(id);
-            if let Some(event) = core.authority.event(id).filter(|_| unsaved).cloned() {
+            let is_saved = found.holders.len() >= core.net.majority();
+            if !is_saved && (found.answered - found.holders).is_empty() {
+                // Too few answered to say either way.
+                self.unchecked.push_back((id, core.io.now + CITED_AGAIN));
+            } else if !is_saved
+                && self.published.insert(id)
+                && let Some(event) = core.authority.event(id).cloned()
+            {
                 publish_again(core, &event, None, Priority::Control);
                 self.note(&event, core.io.now);
             }

@@ -3,6 +3,7 @@
 mod backlog;
 mod batches;
 mod churn;
+mod citations;
 mod deletions;
 mod eclipse;
 mod evictions;
