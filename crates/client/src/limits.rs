@@ -142,6 +142,9 @@ pub const PIECES_KEPT: usize = 96 << 10;
 pub const EPOCHS_AT_ONCE: usize = 64;
 /// Losing epochs that a member opens at a time to learn their addresses, and void ones that it opens at all.
 pub const RIVALS: usize = 8;
+/// How far outside the dates in the log a void rotation may still have been used. It allows for wrong clocks, and for a
+/// rotation that was published some time after it was signed.
+pub const VOID_EPOCH_MARGIN: Duration = secs(600);
 /// Delivered secrets kept until their rotations arrive.
 pub const EARLY_SECRETS: usize = 8_192;
 /// Requests for a key before a client stops, unless it comes to want that key again. It may not be meant to have it.

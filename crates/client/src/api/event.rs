@@ -122,5 +122,7 @@ pub enum Outcome {
         locked: usize,
         /// Relays that did not answer in full. Messages that only they hold are missing.
         unanswered: usize,
+        /// A void rotation that this member cannot open may have moved the channel during the time that the page covers.
+        unknown_address: bool,
     },
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::wire::Tag;
 
-use super::Reader;
+use super::{Reader, void_epochs};
 use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
@@ -184,7 +184,10 @@ impl Page {
         let keyless = core.scopes.contains(&scope)
             && !core.keyring.unlinked(&core.authority, scope).is_empty();
         let locked = (locked + reader.overflowed).max(keyless.into());
-        Outcome::History { next, locked, unanswered }
+        let seconds = next.unwrap_or(0)..=self.until.unwrap_or(u64::MAX);
+        let unknown_address =
+            core.scopes.contains(&scope) && void_epochs::may_hide_messages(core, scope, seconds);
+        Outcome::History { next, locked, unanswered, unknown_address }
     }
 }
 

@@ -8,6 +8,7 @@ mod outbox;
 mod reader;
 mod restrictions;
 mod unread;
+mod void_epochs;
 
 pub use following::Following;
 pub use history::History;

@@ -2,11 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster, SignedHeader};
+use folkmoot_protocol::keys::{Forest, Header, PieceName, Repairs, ScopeRoster, SignedHeader};
 
 use crate::moot::*;
 
@@ -179,4 +181,95 @@ fn a_channel_is_marked_unread_for_a_message_at_an_address_since_left() {
     moot.command(YUL, Command::WatchUnread(vec![(channel, read_ms)]));
     moot.wait(60);
     assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Unread(_))));
+}
+
+/// Meg rotates and Xan speaks, while Yul is away. The owner then demotes Meg without having seen that, and rotates.
+/// Everyone else goes offline. Gives the void epoch.
+fn talk_under_a_void_rotation(moot: &mut Moot) -> EventId {
+    let (mut fold, keyring) =
+        ((*moot.fold(OWNER)).clone(), moot.members[OWNER].client.view().keyring().clone());
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(MEG) });
+    moot.members[YUL].running = false;
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    let void = moot.epoch();
+    moot.post(XAN, "under the void one", moot.now().unix_ms);
+    moot.wait(1);
+    (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+
+    let owner = moot.secret_key(OWNER);
+    _ = fold.insert(Arc::new(demotion.clone().sign(&owner).unwrap()));
+    let parents = vec![moot.forge(OWNER, demotion)];
+    let roster = ScopeRoster(&fold, Scope::Community);
+    let inheritance = keyring.inheritance(&fold, Scope::Community, false);
+    let next = Forest::default()
+        .rotate(&roster, &owner, &Repairs::default(), &inheritance, &mut moot.rng)
+        .unwrap();
+    for (_, piece) in &next.pieces {
+        moot.publish(OWNER, |publisher, rng| publisher.piece(piece, None, rng));
+    }
+    let draft = moot.draft(OWNER, Action::Rotate { scope: Scope::Community, keys: next.keys() });
+    moot.forge(OWNER, Draft { parents, ..draft });
+    void
+}
+
+/// Meg signs rotations that do not cite her demotion. No relay has their keys.
+fn backdate_rotations(moot: &mut Moot, like: EventId, count: u8) {
+    let like = moot.fold(OWNER).event(like).unwrap().clone();
+    let header = SignedHeader::of(&like).unwrap().header;
+    for number in 0..count {
+        let header = Header {
+            top: Some(Codec::from_bytes(&[number; size_of::<PieceName>()]).unwrap()),
+            ..header.clone()
+        };
+        let rotate = Action::Rotate { scope: Scope::Community, keys: header.to_bytes().into() };
+        let (under, parents) = (like.under(), vec![like.id()]);
+        moot.forge(MEG, Draft { under, parents, ..moot.draft(MEG, rotate) });
+    }
+}
+
+/// Whether Yul's newest page of so many messages says that some may be at an address that he does not know.
+fn doubts_a_page(moot: &mut Moot, count: usize) -> bool {
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count });
+    moot.wait(30);
+    let doubt = moot.members[YUL].events.iter().find_map(|event| match event {
+        Event::Finished { result: Ok(Outcome::History { unknown_address, .. }), .. } => {
+            Some(*unknown_address)
+        }
+        _ => None,
+    });
+    doubt.unwrap()
+}
+
+#[test]
+fn history_is_incomplete_while_the_keys_of_a_void_rotation_are_out_of_reach() {
+    let mut moot = Moot::on(8, true);
+    let void = talk_under_a_void_rotation(&mut moot);
+    let withheld = withhold_keys(&mut moot, void);
+    moot.wake(YUL);
+    moot.wait(10);
+    assert!(doubts_a_page(&mut moot, 50));
+    assert!(moot.shown(YUL).is_empty());
+
+    withheld.set(false);
+    moot.wait(120);
+    assert!(!doubts_a_page(&mut moot, 50));
+    assert_eq!(moot.shown(YUL), ["under the void one"]);
+}
+
+#[test]
+fn made_up_void_rotations_cast_doubt_on_their_signers_term_and_not_on_later_pages() {
+    let mut moot = Moot::on(8, true);
+    let void = talk_under_a_void_rotation(&mut moot);
+    moot.wait(1_200);
+    backdate_rotations(&mut moot, void, 9);
+    moot.wake(YUL);
+    moot.wait(10);
+    assert!(doubts_a_page(&mut moot, 50));
+
+    for _ in 0..5 {
+        moot.post(YUL, "later", moot.now().unix_ms);
+        moot.wait(2);
+    }
+    assert!(!doubts_a_page(&mut moot, 2));
 }

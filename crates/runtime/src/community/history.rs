@@ -31,8 +31,8 @@ impl Community {
         count: usize,
     ) -> Result<Fetched> {
         match self.task(Command::History { channel, until, count }).await? {
-            Outcome::History { next, locked, unanswered } => {
-                Ok(Fetched { next, locked, unanswered })
+            Outcome::History { next, locked, unanswered, unknown_address } => {
+                Ok(Fetched { next, locked, unanswered, unknown_address })
             }
             _ => unreachable!("history ends in its own outcome"),
         }

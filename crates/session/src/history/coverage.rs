@@ -13,21 +13,25 @@ pub(super) struct Span {
     pub locked: usize,
     /// Relays that did not answer for it in full.
     pub unanswered: usize,
+    /// See [`Fetched::unknown_address`].
+    pub unknown_address: bool,
 }
 
 impl Span {
     /// What a fetch back from the second `until`, or else from the present, has covered.
-    pub fn of(until: Option<u64>, Fetched { next, locked, unanswered }: Fetched) -> Self {
+    pub fn of(until: Option<u64>, fetched: Fetched) -> Self {
+        let Fetched { next, locked, unanswered, unknown_address } = fetched;
         let first = next.map_or(0, |next| next.saturating_add(1));
-        Self { first, last: until.unwrap_or(u64::MAX), locked, unanswered }
+        Self { first, last: until.unwrap_or(u64::MAX), locked, unanswered, unknown_address }
     }
 
-    /// One span for both, if no second lies between them and they are equally certain. A span with locked messages
+    /// One span for both, if no second lies between them and they are equally certain. A span that lacks a key
     /// joins no other, so that it is fetched again, when the key may have come.
     fn join(self, other: Self) -> Option<Self> {
         let touch = self.first <= other.last.saturating_add(1)
             && other.first <= self.last.saturating_add(1);
-        let alike = self.unanswered == other.unanswered && self.locked == 0 && other.locked == 0;
+        let has_keys = |span: Self| span.locked == 0 && !span.unknown_address;
+        let alike = self.unanswered == other.unanswered && has_keys(self) && has_keys(other);
         let (first, last) = (self.first.min(other.first), self.last.max(other.last));
         (touch && alike).then_some(Self { first, last, ..self })
     }

@@ -27,6 +27,8 @@ pub struct Fetched {
     pub locked: usize,
     /// Relays that did not answer in full. Messages that only they hold are missing.
     pub unanswered: usize,
+    /// A void rotation that the member cannot open may have moved the channel, so messages may be where nobody looked.
+    pub unknown_address: bool,
 }
 
 /// The parts of the client's status that bear on history.
@@ -87,6 +89,8 @@ pub enum Doubt {
     TimedOut,
     /// Something is locked, and the member is still waiting for the current key.
     NoKey,
+    /// See [`Fetched::unknown_address`].
+    UnknownAddress,
     /// This many relays did not answer, and all that saved some message could be among them.
     Unanswered(usize),
 }
@@ -102,6 +106,12 @@ impl fmt::Display for Doubt {
             }
             Self::NoKey => {
                 write!(f, "you do not have the newest key yet, so messages may be missing")
+            }
+            Self::UnknownAddress => {
+                write!(
+                    f,
+                    "a key from that time was withdrawn and you do not have it, so messages may be missing"
+                )
             }
             Self::Unanswered(count) => {
                 let relays = if *count == 1 { "relay" } else { "relays" };
@@ -248,6 +258,9 @@ impl<S: Source> Reading<'_, S> {
     fn rely_on(&mut self, span: Span) {
         self.locked += span.locked;
         self.unanswered = self.unanswered.max(span.unanswered);
+        if span.unknown_address && !self.doubts.contains(&Doubt::UnknownAddress) {
+            self.doubts.push(Doubt::UnknownAddress);
+        }
     }
 
     fn is_enough(&self, stretch: &Stretch) -> bool {

@@ -36,6 +36,7 @@ struct Channel {
     followed: bool,
     relays: Relays,
     locked: usize,
+    unknown_address: bool,
     hold: Option<Hold>,
     fetches: usize,
 }
@@ -83,7 +84,12 @@ impl Source for Channel {
             self.relays = Relays::Honest;
             self.skip_a_post();
         }
-        Ok(Some(Fetched { next: (start > 0).then(|| first - 1), locked: self.locked, unanswered }))
+        Ok(Some(Fetched {
+            next: (start > 0).then(|| first - 1),
+            locked: self.locked,
+            unanswered,
+            unknown_address: self.unknown_address,
+        }))
     }
 }
 
@@ -241,6 +247,15 @@ fn locked_messages_are_counted_once_and_are_a_doubt_only_while_the_key_is_awaite
     assert_eq!(stretch.doubts, [Doubt::NoKey]);
     // The first stretch is fetched again, since its key may have come.
     assert_eq!(channel.page(Page::Before(channel.cursor(55))).locked, 2);
+}
+
+#[test]
+fn a_page_that_may_have_messages_at_an_unknown_address_is_partial_until_it_is_fetched_again() {
+    let mut channel = Channel { unknown_address: true, ..Channel::of(60) };
+    assert_eq!(channel.page(Page::Newest).doubts, [Doubt::UnknownAddress]);
+    channel.unknown_address = false;
+    assert!(channel.page(Page::Before(channel.cursor(55))).is_partial());
+    assert!(!channel.page(Page::Newest).is_partial());
 }
 
 #[derive(Debug, Clone)]

@@ -1,0 +1,62 @@
+//! When messages may have been sent under a void rotation that we cannot open.
+//!
+//! Without its key we cannot tell whether it moved the channels, or where to. Nor can we tell it from a rotation that
+//! former staff made up and backdated. So it casts doubt only on the time in which it can have been current.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use folkmoot_protocol::authority::{Authority, Verdict, Void};
+use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::SignedHeader;
+
+use crate::core::Core;
+use crate::limits::VOID_EPOCH_MARGIN;
+
+/// Whether a message from these Unix seconds may be at the address of a void rotation, which we do not know.
+pub fn may_hide_messages(core: &Core, scope: Scope, seconds: RangeInclusive<u64>) -> bool {
+    let (authority, margin) = (&*core.authority, VOID_EPOCH_MARGIN.as_secs());
+    let mut replacements = BTreeMap::new();
+    let rotations = authority.rotations(scope).filter(|rotation| !rotation.verdict.counts());
+    rotations.map(|rotation| rotation.event).any(|void| {
+        let Some((grant, ending)) = ended_term(authority, void) else { return false };
+        let is_known = core.keyring.text_key(void.id()).is_some();
+        if is_known || authority.in_past(ending.id(), void.id()) {
+            return false;
+        }
+        // Its signer chose its date, but not the dates of the term.
+        let first = void.at().min(ending.at()).max(grant.at()).saturating_sub(margin);
+        let last = replacements
+            .entry(ending.id())
+            .or_insert_with(|| first_rotation_after(authority, ending.id()))
+            .map_or(u64::MAX, |at| at.saturating_add(margin));
+        first <= *seconds.end() && *seconds.start() <= last && SignedHeader::of(void).is_ok()
+    })
+}
+
+/// The grant and the ending of the term whose end made `event` void. That may be the term of whoever appointed its signer.
+fn ended_term<'a>(
+    authority: &'a Authority,
+    mut event: &'a ControlEvent,
+) -> Option<(&'a ControlEvent, &'a ControlEvent)> {
+    loop {
+        let grant = authority.event(event.under()?)?;
+        match authority.verdict(event.id())? {
+            Verdict::Void(Void::TermEnded(ending)) => {
+                return Some((grant, authority.event(ending)?));
+            }
+            Verdict::Void(Void::GrantIsVoid) => event = grant,
+            _ => return None,
+        }
+    }
+}
+
+/// The date of the first rotation that follows `ending`. Whoever adopts that one knows what the ending made void.
+fn first_rotation_after(authority: &Authority, ending: EventId) -> Option<u64> {
+    let mut rotations = authority.rotations(Scope::Community);
+    let first = rotations.find(|rotation| {
+        rotation.verdict.counts() && authority.in_past(ending, rotation.event.id())
+    });
+    first.map(|rotation| rotation.event.at())
+}
