@@ -149,6 +149,9 @@ pub const PIECES_KEPT: usize = 96 << 10;
 pub const EPOCHS_AT_ONCE: usize = 64;
 /// Losing epochs that a member opens at a time to learn their addresses, and void ones that it opens at all.
 pub const RIVALS: usize = 8;
+/// How far outside the dates in the log a void rotation may still have been used. It allows for wrong clocks, and for a
+/// rotation that was published some time after it was signed.
+pub const VOID_EPOCH_MARGIN: Duration = secs(600);
 /// Delivered secrets kept until their rotations arrive.
 pub const EARLY_SECRETS: usize = 8_192;
 /// Requests for a key before a client stops, unless it comes to want that key again. It may not be meant to have it.
@@ -262,6 +265,8 @@ pub const EPOCHS_PER_ADDRESS: usize = 64;
 pub const FLOOD: u64 = 10_000;
 /// How long after citing an event its signer is left to publish it, before we look whether the relays have it.
 pub const CITED: Duration = secs(1);
+/// How long until we look again, if too few relays answered.
+pub const CITED_AGAIN: Duration = secs(5);
 /// Unpacked control events that are worth a pack, in number and in bytes.
 pub const PACK_AT: (usize, usize) = (128, 40_000);
 /// How long heads stay apart before a steward cites them together, so that nobody can miss one.
