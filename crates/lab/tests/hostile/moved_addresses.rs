@@ -5,10 +5,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::keys::{Forest, Header, PieceName, Repairs, ScopeRoster, SignedHeader};
+use folkmoot_protocol::keys::{
+    Forest, Header, Keyring, PieceName, Repairs, ScopeRoster, SignedHeader,
+};
 
 use crate::moot::*;
 
@@ -90,8 +93,14 @@ fn talk_under_a_loser(moot: &mut Moot) -> EventId {
     moot.wait(1);
     (OWNER..YUL).for_each(|member| moot.members[member].running = false);
 
-    let (roster, owner) = (ScopeRoster(&before, Scope::Community), moot.secret_key(OWNER));
-    let inheritance = keyring.inheritance(&before, Scope::Community, false);
+    rotate_after(moot, &before, &keyring);
+    loser
+}
+
+/// Publishes a rotation by an owner who holds only these events and keys.
+fn rotate_after(moot: &mut Moot, fold: &Authority, keyring: &Keyring) {
+    let (roster, owner) = (ScopeRoster(fold, Scope::Community), moot.secret_key(OWNER));
+    let inheritance = keyring.inheritance(fold, Scope::Community, false);
     let winner = Forest::default()
         .rotate(&roster, &owner, &Repairs::default(), &inheritance, &mut moot.rng)
         .unwrap();
@@ -99,8 +108,7 @@ fn talk_under_a_loser(moot: &mut Moot) -> EventId {
         moot.publish(OWNER, |publisher, rng| publisher.piece(piece, None, rng));
     }
     let draft = moot.draft(OWNER, Action::Rotate { scope: Scope::Community, keys: winner.keys() });
-    moot.forge(OWNER, Draft { parents: before.heads().collect(), ..draft });
-    loser
+    moot.forge(OWNER, Draft { parents: fold.heads().collect(), ..draft });
 }
 
 /// No relay shows Yul the keys of `epoch` until the flag is cleared.
@@ -196,19 +204,9 @@ fn talk_under_a_void_rotation(moot: &mut Moot) -> EventId {
     moot.wait(1);
     (OWNER..YUL).for_each(|member| moot.members[member].running = false);
 
-    let owner = moot.secret_key(OWNER);
-    _ = fold.insert(Arc::new(demotion.clone().sign(&owner).unwrap()));
-    let parents = vec![moot.forge(OWNER, demotion)];
-    let roster = ScopeRoster(&fold, Scope::Community);
-    let inheritance = keyring.inheritance(&fold, Scope::Community, false);
-    let next = Forest::default()
-        .rotate(&roster, &owner, &Repairs::default(), &inheritance, &mut moot.rng)
-        .unwrap();
-    for (_, piece) in &next.pieces {
-        moot.publish(OWNER, |publisher, rng| publisher.piece(piece, None, rng));
-    }
-    let draft = moot.draft(OWNER, Action::Rotate { scope: Scope::Community, keys: next.keys() });
-    moot.forge(OWNER, Draft { parents, ..draft });
+    _ = fold.insert(Arc::new(demotion.clone().sign(&moot.secret_key(OWNER)).unwrap()));
+    moot.forge(OWNER, demotion);
+    rotate_after(moot, &fold, &keyring);
     void
 }
 
