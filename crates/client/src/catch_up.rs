@@ -351,7 +351,10 @@ impl CatchUp {
         rumours.retain(|&id| !core.authority.holds(id));
         if !rumours.is_empty() && core.settled {
             self.rumours_due = core.io.now + RUMOUR;
-            self.rumour_search = Some(core.net.search(by_id(core, rumours), &core.io));
+            // Anyone can name an id and fill its address with junk, so only a few envelopes are taken.
+            let count = 2 * rumours.len() as u32;
+            let search = by_id(core, rumours).by(core.authors.clone()).sample(count);
+            self.rumour_search = Some(core.net.search(search, &core.io));
         }
     }
 }

@@ -62,6 +62,8 @@ pub struct Channel {
     next_number: u32,
     feeds: Vec<(u32, StreamId)>,
     pending: [Option<Pending>; Priority::ALL.len()],
+    /// The last request for control events or keys was a query's.
+    query_went_last: bool,
     /// Records that will go out in one message.
     unsent: Vec<u8>,
 }
@@ -74,6 +76,7 @@ impl Channel {
             next_number: 0,
             feeds: Vec::new(),
             pending: Default::default(),
+            query_went_last: false,
             unsent: Vec::new(),
         }
     }
@@ -122,6 +125,10 @@ impl Channel {
         }
     }
 
+    pub fn query_went_last(&self) -> bool {
+        self.query_went_last
+    }
+
     pub fn is_free(&self, priority: Priority) -> bool {
         self.pending[priority as usize].is_none()
     }
@@ -142,6 +149,9 @@ impl Channel {
         make: impl FnOnce(u32) -> Request,
         context: &mut Context,
     ) {
+        if priority <= Priority::Control {
+            self.query_went_last = matches!(purpose.source(), Source::Query(_));
+        }
         let number = self.take_number();
         self.pending[priority as usize] =
             Some(Pending { number, purpose, ids: Vec::new(), count: 0, bytes: 0 });

@@ -219,6 +219,12 @@ impl Running {
         let middle =
             rests.get(rests.len() / 2).filter(|_| self.search.is_page && self.cut.is_none());
         let Some(&middle) = middle else { return false };
+        if self.search.until == Some(0) {
+            // There is no earlier second for a next page to start at.
+            self.queries.iter().for_each(|&query| pool.deepen(query, Depth::newest(u32::MAX)));
+            (self.search.is_page, self.majority_at) = (false, None);
+            return true;
+        }
         let cut = self.search.until.map_or(middle, |until| middle.min(until.saturating_sub(1)));
         let depth = Depth { count: self.search.count, after: Some(cut) };
         self.queries.iter().for_each(|&query| pool.deepen(query, depth));

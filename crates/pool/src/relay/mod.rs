@@ -264,9 +264,16 @@ impl Relay {
         let State::Open(open) = &mut self.state else { return };
         let channel = &mut open.channel;
         self.publisher.flush(channel, context);
-        // Someone is waiting for a query, so it goes before the streams' gaps of the same priority.
-        reading.queries.values_mut().for_each(|query| query.flush(self.id, channel, context));
         let whole = is_primary || !channel.has_feeds();
+        // Someone is waiting for a query, so it goes before chat's gaps. But it takes turns with the streams that a sync
+        // waits for, or junk that it has to wade through would stop every send.
+        if channel.query_went_last() && !reading.queries.is_empty() {
+            let all = self.subscriptions.values_mut().zip(reading.streams.values());
+            for (subscription, stream) in all.filter(|(_, stream)| stream.class.is_synced()) {
+                subscription.flush(stream, whole, &mut reading.arrivals, channel, context);
+            }
+        }
+        reading.queries.values_mut().for_each(|query| query.flush(self.id, channel, context));
         for (subscription, stream) in self.subscriptions.values_mut().zip(reading.streams.values())
         {
             subscription.flush(stream, whole, &mut reading.arrivals, channel, context);

@@ -223,6 +223,7 @@ impl Receiver<'_> {
         }
         let nostr_id = envelope.id();
         let explained = !subscription.is_closed();
+        let is_replayed = subscription.is_replaying(envelope.created_at, self.context.now);
         match self.reading.arrivals.receive(nostr_id.short(), self.relay) {
             Known::Arrived => explained,
             Known::Repeated if self.open.channel.has_feeds() => self.junk(source, bytes),
@@ -238,7 +239,7 @@ impl Receiver<'_> {
                 let late_for =
                     late_for.and_then(|announced| self.reading.primary.count_late(announced));
                 let receipt = Receipt { source, relay: self.relay, id: nostr_id, bytes, late_for };
-                let live = fed || missing.announced.is_some();
+                let live = (fed || missing.announced.is_some()) && !is_replayed;
                 self.deliver(Delivery { id: nostr_id, envelope, live, receipt });
                 explained
             }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use folkmoot_feeds::{Filter, Position};
+use folkmoot_feeds::{DateCursor, Filter, Position};
 use serde::{Deserialize, Serialize};
 
 use super::Backlog;
@@ -30,6 +30,8 @@ struct Gap {
     filter: Arc<Filter>,
     /// How many more of its envelopes are wanted. A gap that has run out is kept, in case the filter narrows.
     wanted: u32,
+    /// Where its next page starts, if it is being listed by date.
+    after: Option<DateCursor>,
 }
 
 /// A request for the newest part of a gap.
@@ -38,6 +40,7 @@ pub struct Page {
     pub offsets: Range<u64>,
     pub filter: Arc<Filter>,
     pub limit: u32,
+    pub after: Option<DateCursor>,
 }
 
 impl Progress {
@@ -65,7 +68,7 @@ impl Progress {
             let Some(rest) = within(&gap.filter, &filter) else { return false };
             if rest != *gap.filter {
                 // Someone who is no longer wanted may have filled the gap, to bury what lies under it.
-                (gap.filter, gap.wanted) = (rest.into(), backlog.most);
+                (gap.filter, gap.wanted, gap.after) = (rest.into(), backlog.most, None);
             }
             !gap.offsets.is_empty()
         });
@@ -98,6 +101,7 @@ impl Progress {
                 offsets: 0..self.position.offset,
                 filter: filter.into(),
                 wanted: backlog.most,
+                after: None,
             });
         }
     }
@@ -106,7 +110,7 @@ impl Progress {
         if offsets.is_empty() {
             return;
         } else if offsets.start > 0 {
-            return self.insert(Gap { offsets, filter, wanted: backlog.most });
+            return self.insert(Gap { offsets, filter, wanted: backlog.most, after: None });
         }
         // No position bounds it, so the dates must.
         let mut by_date = BTreeMap::<_, BTreeSet<_>>::new();
@@ -116,7 +120,12 @@ impl Progress {
         }
         for (since, addresses) in by_date {
             let filter = Arc::new(Filter { since, addresses, ..Filter::clone(&filter) });
-            self.insert(Gap { offsets: offsets.clone(), filter, wanted: backlog.most });
+            self.insert(Gap {
+                offsets: offsets.clone(),
+                filter,
+                wanted: backlog.most,
+                after: None,
+            });
         }
     }
 
@@ -127,6 +136,7 @@ impl Progress {
             let (oldest, next) = (self.gaps.remove(0), &mut self.gaps[0]);
             next.offsets.start = next.offsets.start.min(oldest.offsets.start);
             next.wanted = next.wanted.saturating_add(oldest.wanted);
+            next.after = None;
             let since = next.filter.since.min(oldest.filter.since);
             next.filter = Filter { since, ..Filter::clone(&self.filter) }.into();
         }
@@ -140,7 +150,20 @@ impl Progress {
     pub fn next_page(&self, size: u32) -> Option<Page> {
         let gap = self.gaps.iter().rfind(|gap| gap.wanted > 0)?;
         let (offsets, filter) = (gap.offsets.clone(), gap.filter.clone());
-        Some(Page { offsets, filter, limit: gap.wanted.min(size) })
+        Some(Page { offsets, filter, limit: gap.wanted.min(size), after: gap.after })
+    }
+
+    /// The relay listed `count` envelopes of `page` by date, and may have more after `rest`.
+    pub fn listed_by_date(&mut self, page: &Page, rest: Option<DateCursor>, count: u32) {
+        self.gaps.retain_mut(|gap| {
+            if (&gap.offsets, &gap.filter, gap.after) != (&page.offsets, &page.filter, page.after)
+                || gap.wanted == 0
+            {
+                return true;
+            }
+            (gap.wanted, gap.after) = (gap.wanted.saturating_sub(count), rest);
+            rest.is_some()
+        });
     }
 
     /// The relay listed `count` envelopes of `page`, down to the offset `rest`. Gaps may have changed since it was asked.

@@ -12,10 +12,13 @@ use crate::budget::{Budget, Retry};
 use crate::connection::{Channel, Purpose};
 use crate::context::{Context, Timer};
 use crate::wants::{Want, Wants};
-use crate::{Allowance, Event, RelayId};
+use crate::{Allowance, Event, Now, RelayId};
 
 /// What is charged for a request and an answer that brought nothing.
 const EMPTY_ANSWER_BYTES: usize = 128;
+
+/// A resumed feed has replayed the absence by this time, or has skipped the rest.
+const REPLAY_TIME: Duration = Duration::from_secs(5);
 
 /// The two queues of missing ids, which may have different priorities.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,6 +58,8 @@ pub struct Subscription {
     /// The feed has opened or skipped since we last reported that it had caught up.
     behind: bool,
     retry: Retry,
+    /// When the feed last resumed from a position, by both clocks.
+    resumed: Option<Now>,
 }
 
 impl Subscription {
@@ -69,6 +74,7 @@ impl Subscription {
             junk: Budget::default(),
             behind: true,
             retry: Retry::default(),
+            resumed: None,
         }
     }
 
@@ -82,6 +88,12 @@ impl Subscription {
         !self.behind
             && self.late.len() + self.gap.len() == 0
             && self.progress.as_ref().is_none_or(|progress| !progress.has_gap_below(u64::MAX))
+    }
+
+    /// Whether an envelope of this date is probably from the absence that the feed is replaying, and so is not live.
+    pub fn is_replaying(&self, created_at: u64, now: Duration) -> bool {
+        self.resumed
+            .is_some_and(|at| now < at.elapsed + REPLAY_TIME && created_at < at.unix_ms / 1000)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -162,6 +174,14 @@ impl Subscription {
     ) {
         let cutoff = context.now.saturating_sub(context.config.stale_after);
         self.late.age(cutoff, &mut self.gap, arrivals);
+        // The relay names far more than anyone delivers, or is not to be asked for a while.
+        if self.late.len() + self.gap.len() > context.config.max_wants
+            || (self.retry.at > context.now && self.late.len() > context.config.page_size as usize)
+        {
+            let missing = self.missing(arrivals).count();
+            self.charge_junk(missing * size_of::<ShortId>(), stream, context);
+            self.forget_wants(stream, arrivals);
+        }
         if self.behind && self.is_caught_up(stream, arrivals) {
             self.behind = false;
             context.events.push_back(Event::CaughtUp { stream: self.stream, relay: self.relay });
@@ -252,7 +272,10 @@ impl Subscription {
             let fetch = |request| Request::Fetch { request, priority, signatures, ids };
             channel.ask(priority, Purpose::StreamFetch(self.stream, queue), fetch, context);
         } else if let Some(page) = page {
-            let range = Range::Offsets { from: page.offsets.start, to: page.offsets.end };
+            let range = match is_by_date(&page, stream) {
+                true => Range::Dates { after: page.after },
+                false => Range::Offsets { from: page.offsets.start, to: page.offsets.end },
+            };
             let (form, limit, filter) = (Form::IDS, page.limit, Filter::clone(&page.filter));
             let list = |request| Request::List { request, priority, form, limit, range, filter };
             channel.ask(priority, Purpose::StreamPage(self.stream, page), list, context);
@@ -275,6 +298,9 @@ impl Subscription {
                 return false;
             }
         };
+        if asked.start != Start::Continue {
+            self.resumed = Some(Now { elapsed: context.now, unix_ms: context.unix_ms });
+        }
         if matches!(asked.start, Start::At(ours) if position.offset < ours.offset) {
             debug!(relay = ?self.relay, ?position, "a relay has lost envelopes");
             context.events.push_back(Event::Lost(self.relay));
@@ -325,12 +351,6 @@ impl Subscription {
                 Known::Repeated => self.charge_junk(size_of::<ShortId>(), stream, context),
             }
         }
-        // The relay announces far more than anyone delivers.
-        if self.late.len() + self.gap.len() > context.config.max_wants {
-            let missing = self.missing(arrivals).count();
-            self.charge_junk(missing * size_of::<ShortId>(), stream, context);
-            self.forget_wants(stream, arrivals);
-        }
     }
 
     /// A page of a gap has ended. It had `count` envelopes, of which `ids` came as ids and the rest whole.
@@ -342,9 +362,13 @@ impl Subscription {
         arrivals: &mut Arrivals,
         context: &mut Context,
     ) {
-        let rest = match rest {
-            None => page.offsets.start,
-            Some(Cursor::Offset(rest)) if rest < page.offsets.end => rest.max(page.offsets.start),
+        let by_date = is_by_date(page, stream);
+        let (rest, rest_date) = match rest {
+            None => (page.offsets.start, None),
+            Some(Cursor::Date(date)) if by_date => (0, Some(date)),
+            Some(Cursor::Offset(rest)) if !by_date && rest < page.offsets.end => {
+                (rest.max(page.offsets.start), None)
+            }
             Some(_) => return self.back_off(context),
         };
         self.retry = Retry::default();
@@ -359,7 +383,13 @@ impl Subscription {
         if count < page.limit {
             self.charge_junk(EMPTY_ANSWER_BYTES, stream, context);
         }
-        if self.progress.as_mut().is_some_and(|progress| progress.listed(page, rest, count)) {
+        let Some(progress) = &mut self.progress else { return };
+        if by_date {
+            progress.listed_by_date(page, rest_date, count);
+        } else if progress.listed(page, rest, count) {
+            if stream.class.is_urgent() {
+                progress.reopen(0..u64::MAX, &stream.backlog.on(self.relay));
+            }
             context.events.push_back(Event::Incomplete { stream: self.stream, relay: self.relay });
         }
     }
@@ -402,4 +432,10 @@ impl Subscription {
         self.feed = Feed::Closed;
         self.back_off(context);
     }
+}
+
+/// With no position, the newest control events are the newest by date. The order of arrival will not do: a refill copies the
+/// oldest last, and anyone can replay old envelopes to a relay that lacks them.
+fn is_by_date(page: &Page, stream: &Stream) -> bool {
+    stream.class.is_urgent() && page.offsets.start == 0
 }

@@ -127,7 +127,7 @@ fn a_query_goes_on_after_a_lost_connection_and_not_while_it_is_paused() {
     let mut world = World::new(1, 1);
     (0..100).for_each(|_| _ = world.say());
     let query = ask(&mut world, u32::MAX, Retrieval::Once);
-    world.run(ms(200));
+    world.run(ms(120));
     world.pool().set_paused(query, true);
     world.cut(0);
     world.restart(0);

@@ -1,7 +1,7 @@
 //! Positions: nothing is missed across a lost connection, a restart, a damaged disk or a change of filter.
 
-use folkmoot_feeds::{Filter, WriteKey};
-use folkmoot_pool::{Bookmark, Class, Event, Stream};
+use folkmoot_feeds::{Filter, Priority, WriteKey};
+use folkmoot_pool::{Bookmark, Class, Depth, Event, Query, RelaySet, Retrieval, Stream};
 
 use crate::world::*;
 
@@ -169,4 +169,62 @@ fn a_connection_that_died_in_silence_is_replaced() {
         (Box::new(|reply| vec![reply]), None);
     world.run(secs(2));
     assert!(world.has(&id));
+}
+
+#[test]
+fn old_control_events_that_arrive_after_a_ban_do_not_bury_it() {
+    for has_position in [false, true] {
+        let mut world = World::new(1, 1);
+        let mut newest = control_by(&[1]);
+        newest.backlog.most = 16;
+        let old: Vec<_> = (0..60).map(|_| world.envelope(CONTROL)).collect();
+        if has_position {
+            let first = world.envelope(CONTROL);
+            world.put(&first, [0]);
+            world.pool().listen(SENIORS, newest.clone()).unwrap();
+        }
+        world.run(secs(5));
+        world.cut(0);
+        let ban = world.envelope(CONTROL);
+        [&ban].into_iter().chain(&old).for_each(|envelope| _ = world.put(envelope, [0]));
+        world.run(secs(5));
+        world.relays[0].up = true;
+        world.pool().listen(SENIORS, newest).unwrap();
+        while world.pool().synced_since(secs(0)).is_empty() {
+            world.run(TICK);
+        }
+        assert!(world.has(&ban.id()), "has a position: {has_position}");
+    }
+}
+
+#[test]
+fn what_a_resumed_feed_replays_is_not_live() {
+    let mut world = World::chatting(1);
+    world.run(ms(900));
+    world.cut(0);
+    world.say();
+    world.run(ms(200));
+    world.relays[0].up = true;
+    world.run(secs(1));
+    world.say();
+    world.run(secs(1));
+    assert_eq!((world.reader().deliveries, world.reader().live_deliveries), (2, 1));
+}
+
+#[test]
+fn a_long_query_does_not_hold_up_a_sync() {
+    let mut world = World::new(1, 1);
+    (0..5_000).for_each(|_| _ = world.say());
+    let (filter, depth) = (Filter::at([CHANNEL]), Depth::newest(u32::MAX));
+    let (priority, retrieval) = (Priority::Control, Retrieval::Once);
+    world
+        .pool()
+        .query(Query { filter, priority, relays: RelaySet::ALL, depth, retrieval })
+        .unwrap();
+    world.pool().listen(SENIORS, control_by(&[1])).unwrap();
+    world.run(ms(500));
+    assert!(world.pool().synced_since(secs(0)).len() == 1 && world.reader().deliveries < 5_000);
+    // At four envelopes a round trip, this would take 40 s.
+    world.run(secs(6));
+    assert_eq!(world.reader().deliveries, 5_000);
 }

@@ -63,6 +63,7 @@ pub struct Reader {
     /// When each envelope was delivered.
     pub delivered: BTreeMap<NostrId, Duration>,
     pub deliveries: usize,
+    pub live_deliveries: usize,
     /// All but the deliveries.
     pub events: Vec<Event>,
     pub bytes: usize,
@@ -161,7 +162,15 @@ impl World {
             pool.add_relay(&relay.to_string()).unwrap();
         }
         let (delivered, events) = Default::default();
-        self.readers.push(Reader { pool, delivered, deliveries: 0, events, bytes: 0, woken: true });
+        self.readers.push(Reader {
+            pool,
+            delivered,
+            deliveries: 0,
+            live_deliveries: 0,
+            events,
+            bytes: 0,
+            woken: true,
+        });
     }
 
     /// The last reader's, which is flushed at the next tick.
@@ -452,6 +461,7 @@ impl Reader {
                 Event::Delivered(delivery) => {
                     self.delivered.entry(delivery.id).or_insert(now);
                     self.deliveries += 1;
+                    self.live_deliveries += usize::from(delivery.live);
                 }
                 other => self.events.push(other),
             }
