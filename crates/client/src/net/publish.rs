@@ -234,6 +234,11 @@ impl Net {
         (self.pool.owing(&(*id).into()) & self.open()).is_empty()
     }
 
+    /// Whether most relays are in reach and have yet to answer.
+    pub fn is_awaiting_most(&self, id: &NostrId) -> bool {
+        (self.pool.owing(&(*id).into()) & self.open()).len() >= self.majority()
+    }
+
     /// Whether each envelope can still get `count` acknowledgements, from relays in reach that have yet to answer for it.
     pub fn may_reach(&self, ids: &[NostrId], count: usize) -> bool {
         let open = self.open();

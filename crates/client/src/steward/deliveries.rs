@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::keys;
+use folkmoot_protocol::wire::NostrId;
 use tracing::debug;
 
 use crate::batching::Batches;
@@ -15,6 +16,8 @@ use crate::limits::BATCH_INTERVAL;
 pub struct Deliveries {
     owed: BTreeMap<MemberKey, BTreeSet<EventId>>,
     batches: Batches,
+    /// The last envelope of the last batch.
+    last: Option<NostrId>,
 }
 
 impl Deliveries {
@@ -28,7 +31,11 @@ impl Deliveries {
     }
 
     pub fn drive(&mut self, core: &mut Core, priority: Priority) {
-        if self.is_empty() || !core.io.due(self.batches.next(&core.net, BATCH_INTERVAL)) {
+        // Members who wait ask again. Here their requests merge, whereas in the relays' queues they would pile up.
+        if self.is_empty()
+            || !core.io.due(self.batches.next(&core.net, BATCH_INTERVAL))
+            || self.last.is_some_and(|last| core.net.is_awaiting_most(&last))
+        {
             return;
         }
         self.batches.published(core.io.now);
@@ -55,6 +62,7 @@ impl Deliveries {
         }
         let (publisher, rng) = core.as_staff();
         for envelope in publisher.deliveries(sealed, rng) {
+            self.last = Some(envelope.id);
             core.post(priority, envelope);
         }
     }

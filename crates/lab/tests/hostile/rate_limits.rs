@@ -10,7 +10,11 @@ use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::Body;
-use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::request::{Ask, Endorsement};
+use folkmoot_protocol::wire::{Parcel, Received};
+use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::keys::open_delivery;
+use folkmoot_client::InviteTerms;
 
 use crate::moot::*;
 use crate::throttle::Throttle;
@@ -218,4 +222,75 @@ fn a_slow_answer_brings_no_second_envelope() {
     held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, MEG, frame));
     moot.tick();
     assert!(matches!(answers(&moot, MEG)[..], [Ok(Outcome::Saved(_))]));
+}
+
+/// Admits so many accounts that have no clients, and gives their keys and the invite.
+fn admit_crowd(moot: &mut Moot, count: usize) -> (Vec<SecretKey>, Invite) {
+    let terms = InviteTerms { max_uses: None, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let keys: Vec<_> = (0..count).map(|_| SecretKey::random(&mut moot.rng)).collect();
+    for key in &keys {
+        let endorse = |by| Box::new(Endorsement::new(by, invite.address.community, key.public()));
+        let (invite, identity) = (endorse(&invite.key()), endorse(key));
+        moot.ask_as(key, Ask::Join { invite, identity, name: "Zed".into() });
+    }
+    moot.wait(5);
+    (keys, *invite)
+}
+
+#[test]
+fn joiners_share_envelopes_and_earlier_keys_go_apart_from_the_current_one() {
+    let mut moot = Moot::on(3, true);
+    (0..40).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    let (keys, _) = admit_crowd(&mut moot, 70);
+    let (mut current, mut earlier) = (Vec::new(), 0);
+    for json in moot.relays[0].as_ref().unwrap().events() {
+        let parcel = moot.address.control.open(&Received::parse(json).unwrap().content);
+        let Ok(Parcel::Delivery(sealed)) = parcel else { continue };
+        let open = |(to, payload): &(MemberKey, Box<[u8]>)| {
+            let key = keys.iter().find(|key| key.public() == *to)?;
+            Some(open_delivery(moot.address.community, key, payload).unwrap())
+        };
+        let epochs: Vec<_> = sealed.iter().filter_map(open).flatten().map(|(id, _)| id).collect();
+        if epochs.contains(&moot.epoch()) {
+            assert!(epochs.iter().all(|&epoch| epoch == moot.epoch()));
+            current.push(epochs.len());
+        } else {
+            earlier += epochs.len();
+        }
+    }
+    current.sort_unstable();
+    assert_eq!(current, [10, 30, 30]);
+    assert!(earlier >= 70 * 3, "{earlier} earlier keys");
+}
+
+#[test]
+fn a_crowd_that_keeps_asking_for_the_key_does_not_keep_a_newcomer_out() {
+    let mut moot = Moot::on(3, true);
+    let (keys, invite) = admit_crowd(&mut moot, 300);
+    moot.throttle = Some(Throttle::new(1, 30));
+    let mut newcomer = None;
+    for second in (0..120).step_by(5) {
+        let epochs = vec![moot.epoch()];
+        for key in &keys {
+            moot.ask_as(key, Ask::Keys { epochs: epochs.clone(), rubbish: false });
+        }
+        newcomer = newcomer.or_else(|| (second == 70).then(|| moot.arrive(&invite)));
+        moot.wait(5);
+    }
+    assert_eq!(moot.members[newcomer.unwrap()].client.status().hold, None);
+}
+
+#[test]
+fn copies_of_a_former_moderators_events_finish_on_one_event_a_second() {
+    let mut moot = Moot::on(3, true);
+    let field = Field::ChannelSlowMode(moot.general());
+    (0..60).for_each(|_| moot.set(MEG, field, Setting::Number(0)));
+    moot.throttle = Some(Throttle::new(1, 5));
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    let is_idle = (0..150).any(|_| {
+        moot.wait(1);
+        !moot.members[OWNER].client.status().busy
+    });
+    assert!(is_idle);
 }
