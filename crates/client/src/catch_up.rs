@@ -177,7 +177,10 @@ impl CatchUp {
             // Someone new is waiting, who should not suffer for the last one's gap.
             self.next_pass = self.next_pass.min(core.io.now + GAP_GRACE);
         }
-        !core.settled || !by_staff.is_empty()
+        // Before that, a signer whom we do not know may be new staff. But in a flood it is mostly junk that will never have a
+        // past, and the grant of any real signer is found through the events of the staff whom we do know.
+        let may_be_staff = !log.is_flooded() || authority.genesis().is_none() || log.has_stash();
+        (!core.settled && may_be_staff) || !by_staff.is_empty()
     }
 
     fn search(&mut self, core: &mut Core, log: &mut Log) {
@@ -290,7 +293,9 @@ impl CatchUp {
             Phase::Loose => {
                 Search::new(Purpose::Control, buckets(Place::Loose, loose)).by(core.authors.clone())
             }
-            Phase::Glance => by_id(core, self.missing(core, log)).on(thrifty),
+            Phase::Glance => {
+                by_id(core, self.missing(core, log)).on(thrifty).by(core.authors.clone())
+            }
             // Whoever signed a cited event may be staff no longer, so the authors can be narrowed only now and then.
             Phase::Parents if self.passes.is_multiple_of(2) => {
                 by_id(core, self.missing(core, log)).by(core.authors.clone())

@@ -49,8 +49,8 @@ pub struct Client {
     pub(crate) last_written_ms: u64,
     /// The scopes whose keys we listen for.
     pub(crate) key_scopes: Option<Vec<Scope>>,
-    /// The version of the staff that searches are limited to, once junk has turned up.
-    pub(crate) flooded_staff: Option<[u8; 32]>,
+    /// The version of the staff that searches are limited to, once junk has turned up, and whether it has pushed events out.
+    pub(crate) flooded_staff: Option<([u8; 32], bool)>,
     /// The version of the staff that we listen to.
     pub(crate) staff_version: Option<[u8; 32]>,
     pub(crate) reported: Option<Summary>,
@@ -280,10 +280,13 @@ impl Client {
                 .map(|address| (address, 0.into()));
             core.net.listen(Topic::Keys, addresses.collect());
         }
-        let flooded = self.signer.log.is_flooded().then(|| core.authority.staff_version());
+        let log = &self.signer.log;
+        let flooded = log.is_flooded().then(|| (core.authority.staff_version(), log.has_dropped));
         if std::mem::replace(&mut self.flooded_staff, flooded) != flooded {
-            // The flood may have pushed out events whose signers we did not yet know to be staff.
-            core.net.reread_control();
+            if log.has_dropped {
+                // The flood may have pushed out events whose signers we did not yet know to be staff.
+                core.net.reread_control();
+            }
             let named = [core.address.owner]
                 .into_iter()
                 .chain(core.address.staff.iter().copied().filter(|_| !core.settled));

@@ -75,6 +75,8 @@ pub struct Log {
     /// Void events go to disk only once something authorised cites them, or anyone could fill it. The fold bounds them.
     unstored: BTreeSet<EventId>,
     junk: u32,
+    /// Whether the fold has ever had no room for an event.
+    pub has_dropped: bool,
     /// Goes up whenever an authorised event is placed or a missing one arrives. Junk must not look like progress.
     pub finds: u64,
 }
@@ -198,7 +200,7 @@ impl Log {
     fn recover_dropped(&mut self, core: &mut Core, signers: &BTreeSet<MemberKey>) {
         // From now on we ask only for what staff published, and read their newest events again whenever the staff
         // changes. That recovers the events of signers whose grants we have yet to see.
-        self.junk = JUNK;
+        (self.junk, self.has_dropped) = (JUNK, true);
         if signers.iter().any(|&signer| rules::is_staff(&core.authority, signer)) {
             core.net.reread_control();
         }

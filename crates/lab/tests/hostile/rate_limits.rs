@@ -5,16 +5,16 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use folkmoot_client::InviteTerms;
 use folkmoot_client::{Command, Event, Outcome, Refusal, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::keys::open_delivery;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::{Ask, Endorsement};
 use folkmoot_protocol::wire::{Parcel, Received};
-use folkmoot_protocol::invite::Invite;
-use folkmoot_protocol::keys::open_delivery;
-use folkmoot_client::InviteTerms;
 
 use crate::moot::*;
 use crate::throttle::Throttle;
