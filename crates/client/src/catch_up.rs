@@ -108,6 +108,9 @@ impl CatchUp {
             core.settled = false;
             self.waited_for.clear();
         }
+        if !core.settled {
+            log.notice_waiting_junk(core);
+        }
         let gap = self.survey(core, log);
         if !gap {
             if let Some(pass) = self.pass.take() {

@@ -135,6 +135,8 @@ pub const CLIMB_BUCKETS: (u64, u64) = (512, 32);
 pub const STASH_BYTES: usize = 32 << 20;
 /// Envelopes from outside the staff after which a client asks for staff authors only.
 pub const JUNK: u32 = 8;
+/// The same for events by unknown signers that wait for their past. It is twice what stewards leave unpacked.
+pub const WAITING_BY_STRANGERS: usize = 256;
 /// The time between searches for a control event that only a message has named.
 pub const RUMOUR: Duration = secs(2);
 

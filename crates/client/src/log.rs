@@ -232,6 +232,19 @@ impl Log {
         }
     }
 
+    /// A newcomer cannot judge an event before it has its past, but it can tell when there are too many by strangers.
+    pub fn notice_waiting_junk(&mut self, core: &mut Core) {
+        let is_known = |signer| {
+            signer == core.address.owner
+                || core.address.staff.contains(&signer)
+                || rules::is_staff(&core.authority, signer)
+        };
+        let mut strange = core.authority.waiting().filter(|event| !is_known(event.signer()));
+        if !self.is_flooded() && strange.nth(WAITING_BY_STRANGERS).is_some() {
+            (self.junk, core.net.stirred) = (JUNK, true);
+        }
+    }
+
     pub fn is_flooded(&self) -> bool {
         self.junk >= JUNK
     }
