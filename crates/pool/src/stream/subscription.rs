@@ -14,6 +14,10 @@ use crate::context::{Context, Timer};
 use crate::wants::{Want, Wants};
 use crate::{Allowance, Event, RelayId};
 
+/// Charged when junk pauses a feed of rotations. Every relay sends those whole, so each reopening brings a window of the junk
+/// that came meanwhile. The staff's own rotations still arrive as control events.
+const REOPENING_BYTES: usize = 16 << 10;
+
 /// What is charged for a request and an answer that brought nothing.
 const EMPTY_ANSWER_BYTES: usize = 128;
 
@@ -166,15 +170,17 @@ impl Subscription {
             self.behind = false;
             context.events.push_back(Event::CaughtUp { stream: self.stream, relay: self.relay });
         }
-        let junk_allowed_at = self.junk.available_at(stream.junk);
-        if junk_allowed_at > context.now && matches!(self.feed, Feed::Open(_)) {
+        if self.junk.available_at(stream.junk) > context.now && matches!(self.feed, Feed::Open(_)) {
             debug!(stream = ?self.stream, relay = ?self.relay, "pausing a stream that has had too much junk");
             let feed = channel.feed_number(self.stream);
             channel.send(Request::Close { feed }, context);
             self.feed = Feed::Closed;
+            if stream.class == crate::Class::Rotations {
+                self.charge_junk(REOPENING_BYTES, stream, context);
+            }
             context.events.push_back(Event::Flooded { stream: self.stream, relay: self.relay });
         }
-        let resume_at = junk_allowed_at.max(self.retry.at);
+        let resume_at = self.junk.available_at(stream.junk).max(self.retry.at);
         if resume_at <= context.now || matches!(self.feed, Feed::Open(_)) {
             self.open(stream, stream.mode(whole, &context.config), channel, context);
         }
