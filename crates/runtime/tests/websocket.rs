@@ -6,8 +6,8 @@ use std::net::{TcpListener, TcpStream};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use folkmoot_runtime::client::RelayInfo;
-use folkmoot_runtime::driver::{Connector, Transport, WebSocket, WebSockets};
+use folkmoot_runtime::client::{self, RelayInfo};
+use folkmoot_runtime::driver::{Connector, Inbound, Transport, WebSocket, WebSockets};
 use tungstenite::Message;
 use tungstenite::protocol::frame::Frame;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
@@ -38,7 +38,13 @@ async fn connect(info: &'static str, serve: fn(Server)) -> (WebSocket, RelayInfo
 }
 
 async fn next(socket: &mut WebSocket) -> std::io::Result<String> {
-    Ok(poll_fn(|cx| socket.poll_frame(cx)).await?.to_string())
+    loop {
+        match poll_fn(|cx| socket.poll_frame(cx)).await? {
+            Inbound::Text(text) => return Ok(text.to_string()),
+            Inbound::Binary(_) => panic!("the server sends only text"),
+            Inbound::Control(_) => {}
+        }
+    }
 }
 
 fn texts() -> impl Iterator<Item = String> {
@@ -94,7 +100,9 @@ async fn what_a_slow_relay_has_yet_to_take_is_kept_in_order() {
         }
     })
     .await;
-    (0..300).for_each(|number| socket.send(format!("{number:60000}").into()).unwrap());
+    for number in 0..300 {
+        socket.send(client::Frame::Text(format!("{number:60000}").into())).unwrap();
+    }
     poll_fn(|cx| socket.poll_flush(cx)).await.unwrap();
     server.join().unwrap();
 }
@@ -111,7 +119,7 @@ async fn a_relay_cannot_make_either_buffer_grow_without_end() {
         }
     })
     .await;
-    let frame: std::sync::Arc<str> = "x".repeat(60_000).into();
+    let frame = client::Frame::Text("x".repeat(60_000).into());
     assert!((0..2_000).any(|_| socket.send(frame.clone()).is_err()));
 }
 
@@ -120,7 +128,8 @@ async fn the_relays_limits_and_clock_come_with_the_connection() {
     let answer = "HTTP/1.1 200 OK\r\nDate: Fri, 01 Jan 2027 00:00:00 GMT\r\nTransfer-Encoding: chunked\r\n\r\n\
                   1f\r\n{\"limitation\":{\"max_limit\":77}}\r\n0\r\n\r\n";
     let (_, info, _) = connect(answer, drop).await;
-    assert_eq!(info.max_limit, Some(77));
+    assert_eq!(info.features, RelayInfo::from_nip11(r#"{"limitation":{"max_limit":77}}"#).features);
+    assert_ne!(info.features, RelayInfo::default().features);
     assert!((1_798_761_600_000..1_798_761_660_000).contains(&info.unix_ms.unwrap()));
     assert_eq!(connect("not HTTP at all\r\n\r\n", drop).await.1, RelayInfo::default());
 }

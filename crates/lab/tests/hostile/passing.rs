@@ -1,6 +1,6 @@
 //! What a test sees of the traffic between a relay and a member, whether the relay has feeds or is a stock one.
 
-use folkmoot_feeds::{Address, Envelope, Filter, Key, Reply, Request, ShortId};
+use folkmoot_feeds::{Address, Envelope, Filter, Reply, Request, ShortId};
 use folkmoot_protocol::wire::{FromRelay, NostrId, Tag};
 
 /// What a member sent: one NIP-01 frame, or one record of the feeds extension.
@@ -48,12 +48,6 @@ impl Asked {
         }
     }
 
-    /// The envelope of an `EVENT` frame.
-    pub fn published(&self) -> Option<Envelope> {
-        let json = self.text().strip_prefix("[\"EVENT\",")?.strip_suffix(']')?;
-        Some(Envelope::from_json(json).ok()?.1)
-    }
-
     /// The name of a `REQ`, or the number of a record.
     pub fn number(&self) -> Option<u32> {
         match *self {
@@ -73,12 +67,6 @@ impl Asked {
     pub fn reads(&self, address: Tag) -> bool {
         self.is_req_with(&address.to_string())
             || self.filter().is_some_and(|filter| filter.addresses.contains(&Address(address.0)))
-    }
-
-    /// Whether it is a `REQ`, an `OPEN` or a `LIST` that names this author.
-    pub fn names_author(&self, author: [u8; 32]) -> bool {
-        self.is_req_with(&Key(author).to_hex())
-            || self.filter().is_some_and(|filter| filter.authors.contains(&Key(author)))
     }
 
     /// Whether it asks for envelopes by their ids.
@@ -202,17 +190,5 @@ impl Passing<'_> {
             Said::Record(Reply::Ids { ids, .. }) => ids.clone(),
             _ => self.envelope().iter().map(|envelope| envelope.id().short()).collect(),
         }
-    }
-
-    /// The frame without the events that `hides` picks, be they whole or ids.
-    pub fn without(mut self, mut hides: impl FnMut(ShortId) -> bool) -> Vec<Said> {
-        let keeps = match &mut self.frame {
-            Said::Record(Reply::Ids { ids, .. }) => {
-                ids.retain(|&id| !hides(id));
-                !ids.is_empty()
-            }
-            _ => !self.ids().into_iter().any(hides),
-        };
-        Vec::from_iter(keeps.then_some(self.frame))
     }
 }

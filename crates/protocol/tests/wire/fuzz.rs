@@ -53,12 +53,11 @@ proptest! {
     fn text_from_relays_and_people(bytes in damaged(texts())) {
         let text = String::from_utf8_lossy(&bytes);
         _ = (text.parse::<Invite>(), text.parse::<Address>(), Tag::parse(&text));
-        if let Some(FromRelay::Event { json, .. }) = FromRelay::parse(&text) {
-            _ = Received::claimed_id(json);
-            if let Ok(event) = Received::parse(json) {
-                prop_assert_eq!(event.id, envelope(&sealing(Body::text("hello"))).id);
-                _ = event.authenticate();
-            }
+        if let Some(FromRelay::Event { json, .. }) = FromRelay::parse(&text)
+            && let Ok(event) = Received::parse(json)
+        {
+            prop_assert_eq!(event.id, envelope(&sealing(Body::text("hello"))).id);
+            _ = event.authenticate();
         }
     }
 

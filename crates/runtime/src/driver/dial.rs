@@ -86,7 +86,7 @@ impl Connector for WebSockets {
                 tokio::try_join!(sockets.handshake(&url), answer).map_err(io::Error::other)?;
             let Ok(Ok((info, at))) = answer else { return Ok((socket, RelayInfo::default())) };
             let unix_ms = info.unix_ms.map(|then| then + at.elapsed().as_millis() as u64);
-            Ok((socket, RelayInfo { unix_ms, ..info.clone() }))
+            Ok((socket, RelayInfo { unix_ms, ..*info }))
         })
     }
 }
