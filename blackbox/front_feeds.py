@@ -133,11 +133,7 @@ class FeedLiar:
             like = next((event for event in reversed(hoard[-60:]) if matches(asked, event)), None)
             if like and self.lying("junk"):
                 count = min(asked.limit, 200) if asked.kind == "LIST" else 200
-                junk = [self.link.forgery(like) for _ in range(count)]
-                if self.offer(asked, like).kind == "IDS":
-                    yield record("IDS", number, ids=list(map(short, junk)))
-                else:
-                    yield from (self.offer(asked, event) for event in junk)
+                yield from (self.offer(asked, self.link.forgery(like)) for _ in range(count))
         if asked.kind == "LIST" and self.lying("phantom"):
             yield self.phantoms(number)
         if self.lying("dump"):

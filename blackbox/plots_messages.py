@@ -180,7 +180,7 @@ async def removed_while_down(w, lie, relays):
     await sleep(10)
     print("in all, the sender was told:", told())
     states = [line["state"] for line in told()]
-    return "refused" not in states and states[-1] in ("saved", "unconfirmed")
+    return "refused" not in states and states[-1] in (["saved"] if "saved" in states else ["unconfirmed"])
 
 
 async def saved_then_refused(w):
