@@ -1,0 +1,56 @@
+# The journal
+
+Each file records one design decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses.
+An entry describes the code as it was then, and may use [older names](../docs/glossary.md). Those under "Replaced" describe mechanisms that are gone.
+
+## Authority and keys
+
+- [Ordering concurrent edits](ordering-concurrent-edits.md)
+- [Key distribution](key-distribution.md), and [dealing cohorts ahead](dealing-ahead.md)
+- [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
+- [Five answers prove nothing](five-answers-prove-nothing.md)
+- [Messages under a rotation that turns out void](messages-under-a-void-rotation.md)
+- [Judging a message that was sent before a restriction](judging-older-messages.md)
+- [Copying what former staff signed](copying-what-former-staff-signed.md)
+- [What a link is trusted with](what-a-link-is-trusted-with.md), and [safe defaults for invites](safe-defaults-for-invites.md)
+
+## Transport
+
+- [Positions and feeds](positions-and-feeds.md), which is the place to start
+- [Publishing under a rate limit](publishing-under-a-rate-limit.md)
+- [Catching up without a clock](catching-up.md), and [what a client drops](what-a-client-drops.md)
+- [How often channel addresses move](channel-addresses.md)
+- [Refilling a relay](refilling-a-relay.md), and [checking new relays](checking-new-relays.md)
+- [Relays that push on a tick](relays-that-push-on-a-tick.md)
+- [Signature cost](signature-cost.md)
+
+## The relay
+
+- [Fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), and [the storage engine](relay-storage-engine.md)
+
+## The client, the command line and the app
+
+- [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)
+- [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
+- [One reader of history](one-reader-of-history.md), and [incomplete answers](incomplete-answers.md)
+- [Unread marks and mentions](unread-marks-and-mentions.md)
+- [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
+
+## Testing and measuring
+
+- [Checking the promises](checking-the-promises.md), and [a lab without a coordinator](a-lab-without-a-coordinator.md)
+- [What the simulator missed](what-the-simulator-missed.md), and [testing from outside](testing-from-outside.md)
+- Bugs found [by simulation](bugs-found-by-simulation.md), [by fault scenarios](bugs-found-by-faults.md) and [by fuzzing](fuzzing.md)
+- Hostile reviews of [the protocol](hostile-review-of-the-protocol.md), [the client](hostile-review-of-the-client.md), and [the relay and runtime](hostile-review-of-the-relay-and-runtime.md)
+- [Lying in feeds](lying-in-feeds.md), and [what the hostile tests found in the pool](hostile-tests-on-the-pool.md)
+- [The baseline](baseline.md), [carrying Tidewater](carrying-tidewater.md), and [room to spare](room-to-spare.md), all measured on the first transport
+- [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
+
+## Replaced
+
+[Positions and feeds](positions-and-feeds.md) replaced the mechanisms in these.
+
+- [How readers listen](how-readers-listen.md)
+- [Recovering from overload](recovering-from-overload.md)
+- [When a relay comes back](when-a-relay-comes-back.md)
+- [Trouble at our own end](trouble-at-our-own-end.md)
