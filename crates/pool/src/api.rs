@@ -133,7 +133,7 @@ pub enum Source {
 pub struct Delivery {
     pub id: NostrId,
     pub envelope: Envelope,
-    /// Some relay offered it as it arrived there, and not out of its past.
+    /// A feed sent it, or announced it a moment ago. What was fetched from a gap is not live.
     pub live: bool,
     pub receipt: Receipt,
 }

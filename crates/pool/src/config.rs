@@ -38,7 +38,7 @@ pub struct Config {
     /// A fetch doubles in size while its answers have at most this many bytes, and take at most a round trip and this long.
     pub fetch_bytes: usize,
     pub prompt_within: Duration,
-    /// Ids in one page of a list.
+    /// Ids in one page of a gap.
     pub page_size: u32,
     /// Missing ids kept for one stream and relay. More are forgotten, and listed again later.
     pub max_wants: usize,

@@ -22,6 +22,12 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    /// For a stream's fetch, the queue that its ids came from.
+    pub fn queue(&self) -> Option<Queue> {
+        let Self::StreamFetch(_, queue) = *self else { return None };
+        Some(queue)
+    }
+
     pub fn source(&self) -> Source {
         match *self {
             Self::StreamFetch(stream, _) | Self::StreamPage(stream, _) => Source::Stream(stream),
@@ -64,6 +70,8 @@ pub struct Channel {
     pending: [Option<Pending>; Priority::ALL.len()],
     /// The last request for control events or keys was a query's.
     query_went_last: bool,
+    /// How often the size of a fetch of history has doubled. It outlasts each query, since many come one after another.
+    pub history_doublings: u32,
     /// Records that will go out in one message.
     unsent: Vec<u8>,
 }
@@ -77,6 +85,7 @@ impl Channel {
             feeds: Vec::new(),
             pending: Default::default(),
             query_went_last: false,
+            history_doublings: 0,
             unsent: Vec::new(),
         }
     }

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_feeds::limits::MAX_PAGE;
 use folkmoot_feeds::{Cursor, DateCursor, Filter, Form, Priority, Range, Request, ShortId};
 
 use crate::arrivals::{Arrivals, Known};
@@ -20,6 +21,9 @@ const MAX_REFUSALS: u32 = 3;
 
 /// It also fails after this many pages that list nothing and promise more.
 const MAX_EMPTY_PAGES: u32 = 64;
+
+/// The first page past a query's count is this many times smaller than the count.
+const FIRST_EXTRA_PAGE_DIVISOR: u32 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId(pub(crate) u64);
@@ -194,6 +198,9 @@ impl Running {
         // Queries bring packs, which take a while each. Only a rotation is worth downloading twice to save that time.
         let is_patient = priority != Priority::Rotation;
         let each = if is_patient { context.config.ask_elsewhere_after } else { Duration::ZERO };
+        if priority == Priority::History {
+            part.wants.doublings = channel.history_doublings;
+        }
         part.wants.ask_new(each, &mut self.arrivals, context);
         let next_page = next_page.filter(|_| part.wants.len() < context.config.max_wants / 2);
         if part.wants.fetch().is_none() && next_page.is_none() {
@@ -206,9 +213,12 @@ impl Running {
         } else if let Some(range) = next_page {
             let whole_below = if retrieval == Retrieval::Whole { u32::MAX } else { 0 };
             let (form, filter) = (Form { whole_below, signatures }, self.query.filter.clone());
-            // Past the count, each page is as large as all before it, so that a full second takes few.
-            let left = depth.count.checked_sub(part.listed).filter(|&left| left > 0);
-            let limit = left.unwrap_or(part.listed).clamp(1, context.config.page_size);
+            // Past the count, pages start small and double, so that little is read twice and a full second takes few.
+            let limit = match part.listed.checked_sub(depth.count) {
+                Some(beyond) => beyond.max(depth.count / FIRST_EXTRA_PAGE_DIVISOR),
+                None => depth.count - part.listed,
+            };
+            let limit = limit.clamp(1, MAX_PAGE);
             let list = |request| Request::List { request, priority, form, limit, range, filter };
             channel.ask(priority, Purpose::QueryPage(self.id), list, context);
         }
@@ -253,9 +263,20 @@ impl Running {
         }
     }
 
-    pub fn fetched(&mut self, relay: RelayId, bytes: usize, context: &mut Context) {
+    pub fn fetched(
+        &mut self,
+        relay: RelayId,
+        bytes: usize,
+        channel: &mut Channel,
+        context: &mut Context,
+    ) {
         let Some(part) = self.parts.get_mut(&relay) else { return };
-        if part.wants.answered(bytes, &mut self.arrivals, context) > 0 {
+        let unserved =
+            part.wants.answered((bytes, self.query.priority), &mut self.arrivals, context);
+        if self.query.priority == Priority::History {
+            channel.history_doublings = part.wants.doublings;
+        }
+        if unserved > 0 {
             part.state = State::Flawed;
             self.refused(relay, context);
         } else {

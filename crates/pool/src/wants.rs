@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use folkmoot_feeds::ShortId;
 use folkmoot_feeds::limits::MAX_FETCH;
+use folkmoot_feeds::{Priority, ShortId};
 
 use crate::arrivals::Arrivals;
 use crate::context::{Context, Timer};
@@ -28,7 +28,7 @@ pub struct Wants {
     asked: Vec<Want>,
     asked_at: Duration,
     /// How often the size of a fetch has doubled.
-    doublings: u32,
+    pub doublings: u32,
     /// [`Arrivals::releases`] when we last looked for ids that another relay failed to serve.
     releases: u64,
 }
@@ -122,11 +122,18 @@ impl Wants {
     /// The fetch was answered with so many bytes. Returns how many ids the relay named and then did not serve.
     ///
     /// A relay that served a full fetch of small envelopes promptly is asked for twice as many next time. A slow answer
-    /// brings the size back down, so an overloaded relay is never asked for more.
-    pub fn answered(&mut self, bytes: usize, arrivals: &mut Arrivals, context: &Context) -> usize {
+    /// brings the size back down, so an overloaded relay is never asked for more. History is never too slow: the relay
+    /// sends it last anyway, and a small fetch on a long or lossy line would only add round trips.
+    pub fn answered(
+        &mut self,
+        (bytes, priority): (usize, Priority),
+        arrivals: &mut Arrivals,
+        context: &Context,
+    ) -> usize {
         let was_full = self.asked.len() == self.fetch_size(context);
-        let was_prompt =
-            context.now <= self.asked_at + context.round_trip + context.config.prompt_within;
+        let was_prompt = context.now
+            <= self.asked_at + context.round_trip + context.config.prompt_within
+            || priority == Priority::History;
         let unserved = self.asked.drain(..).filter(|want| arrivals.release(&want.id)).count();
         if unserved > 0 || !was_prompt || bytes > 2 * context.config.fetch_bytes {
             self.doublings = 0;

@@ -225,7 +225,8 @@ impl Running {
             (self.search.is_page, self.majority_at) = (false, None);
             return true;
         }
-        let cut = self.search.until.map_or(middle, |until| middle.min(until.saturating_sub(1)));
+        // Within a second relays list by id, so any of the newest messages may be in the rest of that second.
+        let cut = middle.min(self.search.until.unwrap_or(u64::MAX)).saturating_sub(1);
         let depth = Depth { count: self.search.count, after: Some(cut) };
         self.queries.iter().for_each(|&query| pool.deepen(query, depth));
         (self.cut, self.majority_at) = (Some(cut), None);

@@ -13,6 +13,7 @@ mod gaps;
 mod groundwork;
 mod held_messages;
 mod invites;
+mod late_reading;
 mod links;
 mod mentions;
 mod moot;

@@ -12,7 +12,7 @@ use crate::arrivals::Known;
 use crate::connection::{Pending, Purpose};
 use crate::context::Context;
 use crate::stock::{Input, Text, shorten};
-use crate::stream::Subscription;
+use crate::stream::{Queue, Subscription};
 use crate::{Delivery, Event, Receipt, RelayId, Retrieval, Source, Stream, StreamId};
 
 /// More than a record takes apart from its ids or content, and more than a NIP-01 frame that holds no event.
@@ -20,6 +20,13 @@ const RECORD_BYTES: usize = 256;
 
 /// A relay without feeds has to repeat itself, because its pages and subscriptions overlap. So its repeats cost it less.
 const STOCK_REPEAT_DISCOUNT: usize = 16;
+
+/// How an envelope of a stream came.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Feed,
+    Request(Queue),
+}
 
 /// What is being received, with the parts of its relay that it may change.
 struct Receiver<'a> {
@@ -131,8 +138,10 @@ impl Receiver<'_> {
             Reply::Event { number, envelope } => self.event(number, envelope, bytes),
             Reply::Ids { number, ids } => self.ids(number, &ids),
             Reply::Opened { feed, position } => {
-                self.feed(feed).is_some_and(|(subscription, stream, context)| {
-                    subscription.opened(position, stream, context)
+                let Some(id) = self.open.channel.stream_of(feed) else { return false };
+                let Reading { streams, arrivals, .. } = &*self.reading;
+                self.subscriptions.get_mut(&id).is_some_and(|subscription| {
+                    subscription.opened(position, &streams[&id], arrivals, self.context)
                 })
             }
             Reply::Reached { feed, offset } => {
@@ -171,7 +180,7 @@ impl Receiver<'_> {
 
     fn event(&mut self, number: u32, envelope: Envelope, bytes: usize) -> bool {
         if let Some(id) = self.open.channel.stream_of(number) {
-            return self.stream_event(id, envelope, bytes, true);
+            return self.stream_event(id, envelope, bytes, Route::Feed);
         }
         let has_feeds = self.open.channel.has_feeds();
         let Some(pending) = self.open.channel.pending(number) else { return false };
@@ -181,7 +190,10 @@ impl Receiver<'_> {
             return false;
         }
         match pending.purpose.source() {
-            Source::Stream(id) => self.stream_event(id, envelope, bytes, false),
+            Source::Stream(id) => {
+                let queue = pending.purpose.queue().unwrap_or(Queue::Gap);
+                self.stream_event(id, envelope, bytes, Route::Request(queue))
+            }
             source @ Source::Query(id) => {
                 let Some(running) = self.reading.queries.get_mut(&id) else { return false };
                 let (id, retrieval) = (envelope.id(), running.query.retrieval);
@@ -204,7 +216,7 @@ impl Receiver<'_> {
         id: StreamId,
         mut envelope: Envelope,
         bytes: usize,
-        fed: bool,
+        route: Route,
     ) -> bool {
         let source = Source::Stream(id);
         let (Some(subscription), Some(stream)) =
@@ -212,6 +224,7 @@ impl Receiver<'_> {
         else {
             return false;
         };
+        let fed = route == Route::Feed;
         let filter = subscription.filter().filter(|_| fed).unwrap_or(&stream.filter);
         if let Some(proof) = &mut envelope.write {
             proof.key = proof.key.or(filter.only_write_key());
@@ -239,7 +252,8 @@ impl Receiver<'_> {
                 let late_for =
                     late_for.and_then(|announced| self.reading.primary.count_late(announced));
                 let receipt = Receipt { source, relay: self.relay, id: nostr_id, bytes, late_for };
-                let live = (fed || missing.announced.is_some()) && !is_replayed;
+                // The caller judges what is live by its own clock, which would be wrong for what has waited in a gap.
+                let live = route != Route::Request(Queue::Gap) && !is_replayed;
                 self.deliver(Delivery { id: nostr_id, envelope, live, receipt });
                 explained
             }
@@ -281,7 +295,7 @@ impl Receiver<'_> {
             }
             Purpose::QueryFetch(id) => {
                 if let Some(query) = queries.get_mut(id) {
-                    query.fetched(self.relay, pending.bytes, self.context);
+                    query.fetched(self.relay, pending.bytes, &mut self.open.channel, self.context);
                 }
             }
             Purpose::QueryPage(id) => {
@@ -312,10 +326,7 @@ impl Receiver<'_> {
 
     fn refused(&mut self, number: u32, reason: String) -> bool {
         if let Some(pending) = self.open.channel.end(number) {
-            let queue = match pending.purpose {
-                Purpose::StreamFetch(_, queue) => Some(queue),
-                _ => None,
-            };
+            let queue = pending.purpose.queue();
             match pending.purpose.source() {
                 Source::Stream(id) => {
                     (self.subscriptions.get_mut(&id).into_iter()).for_each(|subscription| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use folkmoot_feeds::{Cursor, Filter, Form, Position, Range, Request, ShortId, Start};
 use tracing::debug;
 
-use super::{Mode, Page, Progress, Stream, StreamId};
+use super::{Mode, Page, Progress, Stream, StreamId, covers};
 use crate::arrivals::{Arrivals, Known};
 use crate::budget::{Budget, Retry};
 use crate::connection::{Channel, Purpose};
@@ -215,7 +215,9 @@ impl Subscription {
             self.request(Queue::Late, stream, arrivals, channel, context);
             // Gaps may use only half of the budget, or old junk would keep the feed closed long after a flood.
             let half = Allowance { burst_bytes: stream.junk.burst_bytes / 2, ..stream.junk };
-            match self.junk.available_at(half) {
+            // Where only the relay can write junk, it is no loss to close the feed, and a sync waits for the gaps.
+            let allowance = if stream.class.is_synced() { stream.junk } else { half };
+            match self.junk.available_at(allowance) {
                 at if at > context.now => context.timers.set(Timer::Resume, at),
                 _ => self.request(Queue::Gap, stream, arrivals, channel, context),
             }
@@ -296,7 +298,13 @@ impl Subscription {
     }
 
     /// Returns whether we were waiting for it.
-    pub fn opened(&mut self, position: Position, stream: &Stream, context: &mut Context) -> bool {
+    pub fn opened(
+        &mut self,
+        position: Position,
+        stream: &Stream,
+        arrivals: &Arrivals,
+        context: &mut Context,
+    ) -> bool {
         let asked = match std::mem::replace(&mut self.feed, Feed::Closed) {
             Feed::Opening(asked) => asked,
             other => {
@@ -310,6 +318,10 @@ impl Subscription {
         if matches!(asked.start, Start::At(ours) if position.offset < ours.offset) {
             debug!(relay = ?self.relay, ?position, "a relay has lost envelopes");
             context.events.push_back(Event::Lost(self.relay));
+        }
+        // Some of what was named under a wider filter would now be refused, and the relay blamed for it.
+        if self.filter().is_some_and(|old| !covers(&asked.filter, old)) {
+            self.forget_wants(stream, arrivals);
         }
         match &mut self.progress {
             Some(progress) => {
@@ -378,6 +390,10 @@ impl Subscription {
             Some(_) => return self.back_off(context),
         };
         self.retry = Retry::default();
+        if !covers(&stream.filter, &page.filter) {
+            // The filter has narrowed since we asked, so the gap stays, to be listed under the new one.
+            return self.charge_junk(EMPTY_ANSWER_BYTES + size_of_val(ids), stream, context);
+        }
         let (due, offsets) = (context.now, rest..page.offsets.end);
         for &id in ids {
             match arrivals.name(id, self.relay, None) {
@@ -408,10 +424,15 @@ impl Subscription {
         arrivals: &mut Arrivals,
         context: &mut Context,
     ) -> usize {
-        let unserved = self.wants(queue).answered(bytes, arrivals, context);
+        let priority = stream.class.priority(queue);
+        let unserved = self.wants(queue).answered((bytes, priority), arrivals, context);
         if unserved > 0 {
             debug!(stream = ?self.stream, relay = ?self.relay, unserved, "a relay did not serve what it named");
             self.charge_junk(unserved * EMPTY_ANSWER_BYTES, stream, context);
+            // Its other ids may be as false, and a sync would wait for each. One page settles them all.
+            if stream.class.is_synced() {
+                self.forget_wants(stream, arrivals);
+            }
             self.back_off(context);
         } else {
             self.retry = Retry::default();

@@ -125,7 +125,7 @@ fn a_copy_with_a_wrong_signature_does_not_stand_in_for_the_real_one() {
 #[test]
 fn a_query_goes_on_after_a_lost_connection_and_not_while_it_is_paused() {
     let mut world = World::new(1, 1);
-    (0..100).for_each(|_| _ = world.say());
+    (0..1_000).for_each(|_| _ = world.say());
     let query = ask(&mut world, u32::MAX, Retrieval::Once);
     world.run(ms(120));
     world.pool().set_paused(query, true);
@@ -133,10 +133,10 @@ fn a_query_goes_on_after_a_lost_connection_and_not_while_it_is_paused() {
     world.restart(0);
     let before = world.reader().deliveries;
     world.run(secs(2));
-    assert!((1..100).contains(&before) && world.reader().deliveries == before);
+    assert!((1..1_000).contains(&before) && world.reader().deliveries == before);
     world.pool().set_paused(query, false);
     world.run(secs(2));
-    assert_eq!(world.reader().deliveries, 100);
+    assert_eq!(world.reader().deliveries, 1_000);
 }
 
 #[test]
