@@ -6,12 +6,13 @@ use anyhow::{Context, Result, ensure};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
+use folkmoot_runtime::Sent;
 use folkmoot_session::names;
 use folkmoot_session::timeline::{Acks, Post};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
 
-use super::output::count;
+use super::output::{count, note};
 use super::{Queued, Session};
 
 #[derive(Debug, clap::Subcommand)]
@@ -121,8 +122,30 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
 
 async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> Result<()> {
     let queue = bodies.into_iter().map(|body| session.community.send_tracked(channel, body));
-    for sent in join_all(queue).await {
-        let mut sent = sent?;
+    let (mut accepted, mut failed) = (Vec::new(), Vec::new());
+    for (place, result) in (1_usize..).zip(join_all(queue).await) {
+        match result {
+            Ok(sent) => accepted.push(sent),
+            Err(error) => failed.push((place, error)),
+        }
+    }
+    let is_partial = !accepted.is_empty();
+    let places = Vec::from_iter(failed.iter().map(|(place, _)| place.to_string()));
+    let outcome = await_saved(session, accepted).await;
+    // A failure comes before "queued", which would promise that every message is on the disk.
+    let Some((_, error)) = failed.into_iter().next() else { return outcome };
+    if let Err(other) = outcome {
+        note(format_args!("the other messages: {other:#}"));
+    }
+    let error = anyhow::Error::from(error);
+    Err(match is_partial {
+        true => error.context(format!("only some messages failed (number {})", places.join(", "))),
+        false => error,
+    })
+}
+
+async fn await_saved(session: &Session<'_>, messages: Vec<Sent>) -> Result<()> {
+    for mut sent in messages {
         let Some(saved) = session.wait(session.patience(), sent.saved()).await? else {
             let reason =
                 sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());

@@ -139,6 +139,19 @@ fn keys_are_private_and_a_passphrase_protects_them() {
 }
 
 #[test]
+fn a_line_that_is_refused_is_not_reported_as_queued_with_the_others() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    world.only([]);
+    let lines = format!("first\n{}\nthird", "x".repeat(100_000));
+    let send = ["--timeout", "1s", "send", "general", "-", "--lines"];
+    let errors = olive.start(send).input(&lines).exits(1).errors();
+    assert!(errors.contains("only some messages failed (number 2)"), "{errors}");
+    assert!(errors.contains("the other messages: queued"), "{errors}");
+    assert_eq!(olive.status()["queued"], 2);
+}
+
+#[test]
 fn a_full_disk_refuses_a_send_and_keeps_what_was_queued() {
     let mut world = World::on(Kind::Ours, 3);
     let olive = world.owner.clone();
