@@ -14,7 +14,7 @@ id!(
     32
 );
 id!(
-    /// The start of a Nostr event's id, as the `have` extension lists it.
+    /// The start of a Nostr event's id, as a feed lists it.
     ShortId,
     12
 );

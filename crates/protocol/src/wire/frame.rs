@@ -1,13 +1,12 @@
-//! NIP-01 frames as a client sees them, with the optional `have` extension of `docs/relay.md`.
+//! NIP-01 frames as a client sees them.
 
 use std::fmt::Write;
 use std::ops::RangeInclusive;
 
-use base64_simd::{Out, STANDARD};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-use super::{EPHEMERAL_KIND, KIND, NostrId, ShortId, Tag};
+use super::{EPHEMERAL_KIND, KIND, NostrId, Tag};
 use crate::ids::PublicKey;
 
 /// What to ask a relay for. An empty list sets no condition.
@@ -21,11 +20,6 @@ pub struct Filter {
     pub until: Option<u64>,
     pub limit: Option<usize>,
     pub ephemeral_too: bool,
-    /// Asks for short ids instead of events, live ones at most this many milliseconds late.
-    pub have: Option<u64>,
-    /// Lets whole events, or with `have` acknowledgements, wait this many milliseconds to be written together.
-    pub linger: Option<u64>,
-    pub short_ids: Vec<ShortId>,
 }
 
 impl Filter {
@@ -39,21 +33,10 @@ impl Filter {
         let buckets = self.buckets.clone().into_iter().flatten();
         write_list(out, "#y", buckets, |out, bucket| _ = write!(out, "\"{bucket:02x}\""));
         let limit = self.limit.map(|limit| limit as u64);
-        for (name, number) in [
-            ("since", self.since),
-            ("until", self.until),
-            ("limit", limit),
-            ("have", self.have),
-            ("linger", self.linger),
-        ] {
+        for (name, number) in [("since", self.since), ("until", self.until), ("limit", limit)] {
             if let Some(number) = number {
                 let _ = write!(out, ",\"{name}\":{number}");
             }
-        }
-        if !self.short_ids.is_empty() {
-            out.push_str(",\"short_ids\":\"");
-            self.short_ids.iter().for_each(|id| STANDARD.encode_append(id.0, out));
-            out.push('"');
         }
         out.push('}');
     }
@@ -88,17 +71,6 @@ pub fn req_frame<'a>(subscription: u64, filters: impl IntoIterator<Item = &'a Fi
     out
 }
 
-pub fn close_frame(subscription: u64) -> String {
-    format!("[\"CLOSE\",\"{subscription}\"]")
-}
-
-fn short_ids(text: &str) -> Option<Vec<ShortId>> {
-    let mut ids = vec![[0; _]; text.len() / 16];
-    (text.len() == ids.len() * 16).then_some(())?;
-    let decoded = STANDARD.decode(text.as_bytes(), Out::from_slice(ids.as_flattened_mut())).ok()?;
-    (decoded.len() == text.len() / 4 * 3).then(|| ids.into_iter().map(ShortId).collect())
-}
-
 /// A frame from a relay.
 #[derive(Debug, PartialEq, Eq)]
 pub enum FromRelay<'a> {
@@ -106,11 +78,6 @@ pub enum FromRelay<'a> {
     Event {
         subscription: u64,
         json: &'a str,
-    },
-    Have {
-        subscription: u64,
-        ids: Vec<ShortId>,
-        oldest: u64,
     },
     EndOfStored {
         subscription: u64,
@@ -129,8 +96,7 @@ pub enum FromRelay<'a> {
 impl<'a> FromRelay<'a> {
     /// `None` for notices, for what is malformed and for what answers nothing that we could have asked.
     pub fn parse(frame: &'a str) -> Option<Self> {
-        let compact = Self::parse_compact_event(frame).or_else(|| Self::parse_compact_have(frame));
-        compact.or_else(|| Self::parse_any(frame))
+        Self::parse_compact_event(frame).or_else(|| Self::parse_any(frame))
     }
 
     /// Nearly every frame is an event without white space, and most of the cost of parsing it can be left for later.
@@ -138,13 +104,6 @@ impl<'a> FromRelay<'a> {
         let (subscription, rest) = frame.strip_prefix("[\"EVENT\",\"")?.split_once('"')?;
         let json = rest.strip_prefix(',')?.strip_suffix(']')?;
         Some(Self::Event { subscription: subscription.parse().ok()?, json })
-    }
-
-    fn parse_compact_have(frame: &str) -> Option<Self> {
-        let (subscription, rest) = frame.strip_prefix("[\"HAVE\",\"")?.split_once('"')?;
-        let (ids, oldest) = rest.strip_prefix(",\"")?.strip_suffix(']')?.rsplit_once(',')?;
-        let (ids, oldest) = (short_ids(ids.strip_suffix('"')?)?, oldest.parse().ok()?);
-        Some(Self::Have { subscription: subscription.parse().ok()?, ids, oldest })
     }
 
     fn parse_any(frame: &'a str) -> Option<Self> {
@@ -160,10 +119,6 @@ impl<'a> FromRelay<'a> {
         let subscription = || text(subject)?.parse().ok();
         Some(match (text(verb)?, rest) {
             ("EVENT", [event]) => Self::Event { subscription: subscription()?, json: event.get() },
-            ("HAVE", [ids, oldest]) => {
-                let ids = short_ids(text(ids)?)?;
-                Self::Have { subscription: subscription()?, ids, oldest: field(oldest)? }
-            }
             ("EOSE", _) => Self::EndOfStored { subscription: subscription()? },
             ("CLOSED", _) => Self::Closed { subscription: subscription()?, reason: reason(rest) },
             ("OK", [accepted, rest @ ..]) => Self::Ok {

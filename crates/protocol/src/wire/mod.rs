@@ -8,6 +8,6 @@ mod tag;
 pub use envelope::{
     EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, NostrId, Received, ShortId, pad, unpad,
 };
-pub use frame::{Filter, FromRelay, close_frame, req_frame};
+pub use frame::{Filter, FromRelay, req_frame};
 pub use parcel::{ControlKey, OFFSET_BUCKET_BYTES, Parcel, Place};
 pub use tag::Tag;

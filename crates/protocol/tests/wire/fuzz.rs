@@ -32,7 +32,7 @@ fn texts() -> Vec<Vec<u8>> {
         format!(r#"["EVENT","17",{}]"#, envelope.json()),
         format!(r#"[ "EVENT", "17", {} ]"#, envelope.json()),
         format!(r#"["OK","{}",false,"rate-limited: slow down"]"#, envelope.id),
-        r#"["HAVE","3","AAAAAAAAAAAAAAAA",1800000000]"#.to_owned(),
+        r#"["EOSE","3"]"#.to_owned(),
         r#"["CLOSED","3","error: no"]"#.to_owned(),
         invite().to_string(),
         invite().address.to_string(),
