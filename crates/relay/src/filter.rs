@@ -1,16 +1,14 @@
-//! NIP-01 filters, with the `have`, `linger` and `short_ids` fields.
+//! NIP-01 filters.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
 use crate::error::Refusal;
 use crate::event::{ENVELOPE_KINDS, Event, Id, Text, from_hex, short};
-use crate::limits::{Limits, MAX_HAVE_MS};
 use crate::term::{Field, Term};
 
 /// Met by an event that has any of these terms, which are sorted and of one field.
@@ -101,24 +99,13 @@ impl Residue {
             && self.ids.as_ref().is_none_or(|ids| ids.binary_search(id).is_ok())
     }
 
-    fn add(&mut self, name: &str, json: &str, limits: &Limits) -> Result<(), Refusal> {
+    fn add(&mut self, name: &str, json: &str) -> Result<(), Refusal> {
         match name {
             "ids" => {
                 let mut ids = keys(json)?;
                 ids.sort_unstable();
                 self.require(Breadth::Id, ids.iter().map(|id| Term::short_id(short(id))));
                 self.ids = Some(ids.into());
-            }
-            "short_ids" => {
-                let text: Text<'_> = serde_json::from_str(json)?;
-                let bytes = base64_simd::STANDARD.decode_to_vec(&*text.0);
-                let Ok((ids, [])) = bytes.as_deref().map(<[u8]>::as_chunks) else {
-                    return Err(Refusal::malformed("short ids are 16 base64 characters each"));
-                };
-                if ids.len() > limits.max_results_per_query {
-                    return Err(Refusal::TooMany("short ids", limits.max_results_per_query));
-                }
-                self.require(Breadth::Id, ids.iter().map(Term::short_id));
             }
             "authors" => {
                 let terms = keys(json)?.into_iter().map(|key| Term::new(Field::AUTHOR, &key));
@@ -176,18 +163,11 @@ pub struct Filter {
     pub since: u64,
     pub until: u64,
     pub limit: Option<usize>,
-    pub have: Option<Duration>,
-    pub linger: Option<Duration>,
 }
 
 impl Filter {
-    pub fn parse(json: &str, limits: &Limits, asker: Asker) -> Result<Self, Refusal> {
+    pub fn parse(json: &str, asker: Asker) -> Result<Self, Refusal> {
         let (mut since, mut until, mut limit) = (0, u64::MAX, None);
-        let (mut have, mut linger) = (None, None);
-        let wait = |json| match serde_json::from_str(json)? {
-            ms @ 0..=MAX_HAVE_MS => Ok(Some(Duration::from_millis(ms))),
-            _ => Err(Refusal::TooMany("ms in `have` or `linger`", MAX_HAVE_MS as usize)),
-        };
         let mut residue = Residue::default();
         for (name, value) in serde_json::from_str::<BTreeMap<String, Option<&RawValue>>>(json)? {
             let Some(json) = value.map(RawValue::get) else { continue };
@@ -195,9 +175,7 @@ impl Filter {
                 "since" => since = serde_json::from_str(json)?,
                 "until" => until = serde_json::from_str(json)?,
                 "limit" => limit = Some(serde_json::from_str(json)?),
-                "have" => have = wait(json)?,
-                "linger" => linger = wait(json)?,
-                _ => residue.add(&name, json, limits)?,
+                _ => residue.add(&name, json)?,
             }
         }
         if asker == Asker::Anyone {
@@ -205,7 +183,7 @@ impl Filter {
         }
         residue.conditions.sort_by_key(|condition| Reverse(condition.breadth));
         let lookup = residue.conditions.pop();
-        Ok(Self { lookup, residue: residue.finish(), since, until, limit, have, linger })
+        Ok(Self { lookup, residue: residue.finish(), since, until, limit })
     }
 
     /// Every match has one of these terms. `None` if the filter asks only about dates.

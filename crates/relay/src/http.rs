@@ -102,7 +102,7 @@ fn information(config: &Config) -> String {
         "software": "folkmoot",
         "version": env!("CARGO_PKG_VERSION"),
         "supported_nips": [1, 9, 11, 77],
-        "supported_extensions": ["have", folkmoot_feeds::EXTENSION],
+        "supported_extensions": [folkmoot_feeds::EXTENSION],
         "limitation": {
             "max_message_length": limits.max_message_bytes(),
             "max_event_bytes": limits.max_event_bytes,
@@ -112,7 +112,6 @@ fn information(config: &Config) -> String {
             "max_subid_length": MAX_SUBSCRIPTION_ID_CHARS,
             "max_limit": limits.max_results_per_query,
             "default_limit": limits.max_results_per_query,
-            "max_have_limit": limits.max_have_limit(),
             "created_at_upper_limit": limits.max_future.as_secs(),
             "auth_required": false,
             "payment_required": false,

@@ -80,11 +80,6 @@ impl Limits {
         }
     }
 
-    /// Short ids returned for one filter. Each costs a fortieth of a small event.
-    pub(crate) fn max_have_limit(&self) -> usize {
-        self.max_results_per_query.saturating_mul(10).min(5_000)
-    }
-
     /// Well above the event limit, so that an oversized event is refused by name and not by a
     /// closed connection, and a request can name thousands of authors.
     pub(crate) fn max_message_bytes(&self) -> usize {
@@ -106,14 +101,6 @@ pub const MAX_EVENT_TAGS: usize = 2_000;
 
 /// For every so many entries an event counts once more against the rate: one writer serves everyone. Chat has fewer.
 pub const ENTRIES_PER_EVENT: usize = 32;
-
-/// The longest that a subscriber may have short ids held back.
-pub const MAX_HAVE_MS: u64 = 10_000;
-
-/// Keeps a HAVE frame under 64 KB.
-pub const MAX_IDS_PER_HAVE: usize = 4_000;
-/// The acknowledgements that may wait for such a frame, about a dozen. More would slow a client that limits what it has in flight.
-pub const WAITING_ACK_BYTES: usize = 1 << 10;
 
 /// A reconciliation holds 40 bytes for each event. A client with more narrows its dates.
 pub const MAX_SYNC_EVENTS: usize = 250_000;

@@ -58,7 +58,7 @@ metrics! {
     counter refused_subscriptions "Subscriptions refused."
     counter queries "Subscriptions that asked for stored events."
     counter queries_from_memory "Of those, the ones answered without the store."
-    counter stored_results "Stored events and short ids sent."
+    counter stored_results "Stored events sent."
     counter feed_requests "Fetches, lists and syncs taken on."
     counter feed_refusals "Feeds, fetches, lists and syncs refused."
     counter feed_skips "Times that a feed skipped, and left its reader a gap to list."

@@ -7,12 +7,10 @@ use negentropy::{Negentropy, NegentropyStorageBase, NegentropyStorageVector};
 use crate::error::{Error, Refusal};
 use crate::event::Position;
 use crate::filter::Filter;
-use crate::limits::{
-    Limits, MAX_IDS_PER_HAVE, MAX_SYNC_EVENTS, SLICE_BYTES, SLICE_ENTRIES, SYNC_FRAME_BYTES,
-};
+use crate::limits::{Limits, MAX_SYNC_EVENTS, SLICE_BYTES, SLICE_ENTRIES, SYNC_FRAME_BYTES};
 use crate::memory::{Memory, Moment};
 use crate::relay::Shared;
-use crate::reply::{Frames, Haves};
+use crate::reply::Frames;
 use crate::request::Name;
 use crate::store::Scan;
 
@@ -89,7 +87,6 @@ impl Search {
 #[derive(Debug)]
 pub struct Query {
     name: Name,
-    ids_only: bool,
     search: Search,
     results: Option<Vec<Position>>,
     sent: usize,
@@ -97,9 +94,8 @@ pub struct Query {
 
 impl Query {
     pub fn new(name: Name, filters: Arc<[Filter]>, limits: &Limits) -> Self {
-        let ids_only = filters.iter().any(|filter| filter.have.is_some());
-        let cap = if ids_only { limits.max_have_limit() } else { limits.max_results_per_query };
-        Self { name, ids_only, search: Search::new(filters, cap), results: None, sent: 0 }
+        let search = Search::new(filters, limits.max_results_per_query);
+        Self { name, search, results: None, sent: 0 }
     }
 
     /// Returns whether every result has been put into `frames`.
@@ -115,15 +111,7 @@ impl Query {
         let Some(results) = &self.results else { return Ok(false) };
         let sent_before = self.sent;
         while self.sent < results.len() && frames.0.len() < SLICE_BYTES {
-            let rest = &results[self.sent..];
-            if self.ids_only {
-                let mut haves = Haves::default();
-                rest.iter().take(MAX_IDS_PER_HAVE).for_each(|position| haves.push(position));
-                self.sent += haves.count();
-                frames.have(&self.name, &mut haves);
-                continue;
-            }
-            let next = &rest[0];
+            let next = &results[self.sent];
             if let Some(event) = shared.memory.recent.get(next).or_else(|| shared.pending.get(next))
             {
                 frames.event(&self.name, &event.json);

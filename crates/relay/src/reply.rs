@@ -1,11 +1,10 @@
 //! What the relay sends, framed straight into a connection's buffer so that one write takes many.
 
-use base64_simd::STANDARD;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::error::Refusal;
-use crate::event::{Id, Position, ShortId, short, to_hex};
+use crate::event::{Id, to_hex};
 use crate::request::Name;
 use crate::store::{Outcome, Verdict};
 
@@ -45,22 +44,6 @@ impl Frames {
         self.0.len() - 1
     }
 
-    /// Leaves `haves` empty.
-    pub fn have(&mut self, name: &Name, haves: &mut Haves) {
-        let (ids, mut digits) = (haves.ids.as_flattened(), itoa::Buffer::new());
-        let end = [b"\",", digits.format(haves.oldest).as_bytes(), b"]"];
-        let rest = STANDARD.encoded_length(ids.len()) + end.map(<[u8]>::len).iter().sum::<usize>();
-        self.text_without([br#"["HAVE","#, name.json(), b",\""], rest);
-        STANDARD.encode_append(ids, &mut self.0);
-        end.into_iter().for_each(|part| self.0.extend_from_slice(part));
-        // The next frame will be much like this one, but one burst must not hold memory for ever.
-        let usual = 2 * haves.ids.len();
-        haves.ids.clear();
-        if haves.ids.capacity() > 2 * usual {
-            haves.ids.shrink_to(usual);
-        }
-    }
-
     pub fn end_of_stored(&mut self, name: &Name) {
         self.text([br#"["EOSE","#, name.json(), b"]"]);
     }
@@ -98,28 +81,4 @@ impl Frames {
 
 fn quoted(refusal: &Refusal) -> String {
     serde_json::Value::from(refusal.to_string()).to_string()
-}
-
-/// The contents of one HAVE frame.
-#[derive(Debug, Default)]
-pub struct Haves {
-    ids: Vec<ShortId>,
-    oldest: u64,
-}
-
-impl Haves {
-    pub fn push(&mut self, position: &Position) {
-        if self.ids.is_empty() || position.created_at() < self.oldest {
-            self.oldest = position.created_at();
-        }
-        self.ids.push(*short(&position.id));
-    }
-
-    pub fn memory(&self) -> usize {
-        self.ids.capacity() * size_of::<ShortId>()
-    }
-
-    pub fn count(&self) -> usize {
-        self.ids.len()
-    }
 }

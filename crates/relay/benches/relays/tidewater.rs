@@ -1,7 +1,6 @@
 //! What one of Tidewater Commons's eight relays carries at peak, on a schedule that never waits.
 //!
-//! 13,000 clients follow the control address and 1,000 of them also chat. A fifth take events in
-//! full. The rest take short ids from a relay that offers them, and everything from one that does not.
+//! 13,000 clients follow the control address and 1,000 of them also chat. All take whole events, by NIP-01 alone.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
-use crate::subject::{Cost, Software, Subject};
+use crate::subject::{Cost, Subject};
 use crate::traffic::{
     Count, Socket, address, connect, publication, receive, request, stamp, subscribe,
 };
@@ -28,11 +27,11 @@ pub const CHANNELS: usize = 1_200;
 pub const CONTROL: usize = CHANNELS;
 pub const STAFF: usize = 231;
 pub const CONTROL_PER_S: f64 = 15.0;
-/// The share of a chatting client's HAVE frames that name something it then fetches.
+/// The share of a chatting client's batches of ids that name something it then fetches.
 pub const FETCH_SHARE: f64 = 0.02;
 /// How often a chatting client looks into the past.
 pub const QUERY_EVERY: Duration = Duration::from_secs(5);
-/// For what is still in flight at the end, and for the slowest HAVE frames.
+/// For what is still in flight at the end, and for the slowest batches of ids.
 pub const SETTLE: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
@@ -53,13 +52,11 @@ struct Client {
     /// The last is due first.
     schedule: Vec<(Duration, Utf8Bytes)>,
     tally: Arc<Tally>,
-    has_have: bool,
 }
 
 pub async fn run(subject: &Subject, scale: f64, length: Duration) -> Result<String> {
     let scaled = |full: f64| (full * scale).ceil() as usize;
     let (connected, chatting) = (scaled(13_000.0), scaled(1_000.0));
-    let has_have = subject.software == Software::Moot;
     let zipf = WeightedIndex::new((1..=CHANNELS).map(|rank| 1.0 / rank as f64))?;
     let staff: Vec<_> = (0..STAFF).map(|_| Keys::generate()).collect();
     let authors: Vec<_> = staff.iter().map(|keys| keys.public_key().to_hex()).collect();
@@ -77,14 +74,11 @@ pub async fn run(subject: &Subject, scale: f64, length: Duration) -> Result<Stri
         let channels: Vec<_> = channels.into_iter().map(address).collect();
         let mut socket =
             connect(&subject.url, if index < chatting { 8 << 10 } else { 1 << 10 }).await?;
-        for (name, mut filter, have_ms) in filters(index, &channels, &authors) {
+        for (name, mut filter) in filters(index, &channels, &authors) {
             filter["kinds"] = json!([4747]);
-            if has_have && index % 5 != 0 {
-                filter["have"] = json!(have_ms);
-            }
             subscribe(&mut socket, name, &filter).await?;
         }
-        clients.push(Client { socket, channels, schedule: vec![], tally: tally.clone(), has_have });
+        clients.push(Client { socket, channels, schedule: vec![], tally: tally.clone() });
     }
 
     let chat = scaled(3_000.0) * length.as_secs() as usize;
@@ -161,12 +155,8 @@ impl Tally {
     }
 }
 
-/// A client's live subscriptions, each with how long its short ids may wait.
-fn filters(
-    index: usize,
-    channels: &[String],
-    authors: &[String],
-) -> Vec<(&'static str, Value, u64)> {
+/// A client's live subscriptions.
+fn filters(index: usize, channels: &[String], authors: &[String]) -> Vec<(&'static str, Value)> {
     let mut control = json!({ "#z": [address(CONTROL)] });
     if index.is_multiple_of(4) {
         control["authors"] = json!(authors);
@@ -174,12 +164,12 @@ fn filters(
     let keys: Vec<_> =
         (0..1 + index % 20).map(|level| address(10_000 + index * 20 + level)).collect();
     let mut filters = vec![
-        ("live-control", control, if channels.is_empty() { 3_000 } else { 500 }),
-        ("live-keys", json!({ "#z": keys }), 1_000),
-        ("live-news", json!({ "#z": [address(CONTROL + 1)] }), 1_000),
+        ("live-control", control),
+        ("live-keys", json!({ "#z": keys })),
+        ("live-news", json!({ "#z": [address(CONTROL + 1)] })),
     ];
     if !channels.is_empty() {
-        filters.push(("live-chat", json!({ "#z": channels }), 100));
+        filters.push(("live-chat", json!({ "#z": channels })));
     }
     filters
 }
@@ -210,14 +200,11 @@ impl Client {
         }
     }
 
-    /// A listing, one bucket of a busy second, a screen of history, or now and then a catch-up.
+    /// One bucket of a busy second, a screen of history, or now and then a catch-up.
     fn query(&self) -> Value {
         let (now, channels) = (Timestamp::now().as_secs(), &self.channels);
         let one = &channels[rand::random_range(0..channels.len())];
         match rand::random_range(0..100) {
-            0..40 if self.has_have => {
-                json!({ "#z": channels, "since": now - 10, "until": now, "have": 0 })
-            }
             40..60 => {
                 json!({ "#z": [&channels[0]], "#y": ["00", "01"], "since": now - 9, "until": now - 9 })
             }
@@ -243,19 +230,11 @@ impl Client {
                     self.tally.latencies.lock().push(now.saturating_sub(due));
                 }
             }
-            "HAVE" if live => {
-                let ids = strings.next().unwrap_or("");
-                self.tally.announced.add(ids.len() / 16);
-                if name == "live-chat" && rand::random_bool(FETCH_SHARE) {
-                    let filter = json!({ "short_ids": ids[..ids.len().min(16 * 20)] });
-                    self.socket.send(request("fetch", &filter)).await?;
-                }
-            }
             "EOSE" => {
                 self.tally.answered.add(1);
                 self.socket.send(Message::text(format!(r#"["CLOSE","{name}"]"#))).await?;
             }
-            "EVENT" | "HAVE" | "CLOSED" if !live => {}
+            "EVENT" | "CLOSED" if !live => {}
             _ => bail!("a client was sent {frame}"),
         }
         Ok(())

@@ -30,7 +30,6 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use self::acks::Acks;
 use self::budget::Budget;
 use self::connection::{Connection, Phase};
-use self::deliver::HaveTimers;
 pub use self::feeds::Errand;
 use self::feeds::Feeds;
 use self::gate::Gate;
@@ -80,7 +79,6 @@ pub struct Shard<'a> {
     /// Apart, so that feeds do not wait behind every query of NIP-01.
     task_gate: Gate,
     errand_gate: Gate,
-    have_timers: HaveTimers,
     now: Instant,
     next_sweep: Instant,
     stop_by: Option<Instant>,
@@ -114,7 +112,6 @@ impl<'a> Shard<'a> {
             ),
             task_gate: Gate::default(),
             errand_gate: Gate::default(),
-            have_timers: HaveTimers::new(now),
             now,
             next_sweep: now,
             stop_by: None,
@@ -146,7 +143,6 @@ impl<'a> Shard<'a> {
             self.open_mail();
             self.follow_log();
             self.tick();
-            self.announce_due();
             if self.next_sweep <= self.now {
                 self.sweep();
             }
@@ -160,13 +156,8 @@ impl<'a> Shard<'a> {
 
     fn next_deadline(&self) -> Instant {
         let busy = (!self.readable.is_empty() || self.budget.is_counting()).then_some(self.now);
-        let deadlines = [
-            busy,
-            self.acks.deadline(),
-            self.schedule.deadline(self.now),
-            self.have_timers.deadline(),
-            self.next_tick(),
-        ];
+        let deadlines =
+            [busy, self.acks.deadline(), self.schedule.deadline(self.now), self.next_tick()];
         deadlines.into_iter().flatten().fold(self.next_sweep, Instant::min)
     }
 
@@ -231,13 +222,12 @@ impl<'a> Shard<'a> {
             connection.last_active = self.now;
         }
         self.shared.metrics.received_bytes.add(length);
-        let (lingering, memory) =
-            (connection.output.unsent(), connection.output.queue.own_memory());
+        let (unsent, memory) = (connection.output.unsent(), connection.output.queue.own_memory());
         self.receive(key, &buffer[..length]);
         let replies = self.connections[key].output.queue.own_memory().saturating_sub(memory);
         self.budget.add(2 * length + replies);
         self.keep_to_budget();
-        if self.connections[key].output.unsent() > lingering {
+        if self.connections[key].output.unsent() > unsent {
             self.flush_soon(key);
         }
     }

@@ -11,7 +11,7 @@ use crate::filter::Filter;
 use crate::intake::{Admission, admit};
 use crate::limits::{
     ENTRIES_PER_EVENT, MAX_FILTERS, MAX_RUNNING_QUERIES, MAX_SYNCS, MAX_VALUES_PER_CONNECTION,
-    SLICE_BYTES, WAITING_ACK_BYTES,
+    SLICE_BYTES,
 };
 use crate::mailbox::ReturnAddress;
 use crate::query::{Query, Reach, Reconciliation};
@@ -96,15 +96,9 @@ impl Shard<'_> {
             return;
         };
         connection.unacknowledged -= receipt.bytes;
-        let mut open = connection.subscriptions.iter().map(|&key| &self.subscriptions.all[key]);
-        let can_wait = receipt.verdict.is_ok()
-            && connection.output.unsent() < WAITING_ACK_BYTES
-            && open.any(|each| each.carries_acks && each.haves.count() > 0);
         self.say_ok(key, &receipt.id, &receipt.verdict);
         self.resume_reading(key);
-        if !can_wait {
-            self.flush_soon(key);
-        }
+        self.flush_soon(key);
     }
 
     fn say_ok(&mut self, key: ConnectionKey, id: &Id, verdict: &Verdict) {
@@ -137,9 +131,9 @@ impl Shard<'_> {
             _ => return Err(Refusal::TooMany("filters", MAX_FILTERS)),
         }
         let asker = self.shared.config.asker(connection.address);
-        let filters = filters.iter().map(|json| Filter::parse(json, limits, asker));
+        let filters = filters.iter().map(|json| Filter::parse(json, asker));
         let filters: Arc<[Filter]> = filters.collect::<Result<_, _>>()?;
-        let mut subscription = Subscription::new(key, name.clone(), filters.clone(), self.now);
+        let mut subscription = Subscription::new(key, name.clone(), filters.clone());
         let open = connection.subscriptions.iter().map(|&other| &self.subscriptions.all[other]);
         if open.chain([&subscription]).map(Subscription::values).sum::<usize>()
             > MAX_VALUES_PER_CONNECTION
@@ -180,21 +174,11 @@ impl Shard<'_> {
         };
         let ended = open.swap_remove(index);
         connection.tasks.retain(|task| !matches!(task, Task::Query(owner, _) if *owner == ended));
-        let Some(Subscription { held, mut haves, lingering, .. }) =
-            self.subscriptions.remove(ended)
-        else {
+        let Some(Subscription { held, .. }) = self.subscriptions.remove(ended) else {
             return;
         };
         connection.output.held -=
             held.iter().flatten().map(|event| event.json.len()).sum::<usize>();
-        // A client that moves to a new subscription must miss nothing in between.
-        if haves.count() > 0 {
-            connection.output.queue.frames.have(name, &mut haves);
-        }
-        // Its timer ends with it.
-        if lingering {
-            self.flush_soon(key);
-        }
         self.shared.metrics.subscriptions.subtract(1);
     }
 
@@ -211,7 +195,7 @@ impl Shard<'_> {
             return Err(Refusal::TooManyOpen("reconciliations", MAX_SYNCS));
         }
         let config = &self.shared.config;
-        let filter = Filter::parse(filter, &config.limits, config.asker(connection.address))?;
+        let filter = Filter::parse(filter, config.asker(connection.address))?;
         let reconciliation = Reconciliation::new(name.clone(), filter, sync_message(message)?);
         self.budget.add(reconciliation.memory());
         let sync = syncs.insert(OpenSync { name: name.clone(), waiting: None });

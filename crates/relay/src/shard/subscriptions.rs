@@ -2,7 +2,6 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
@@ -11,7 +10,6 @@ use super::{ConnectionKey, SubscriptionKey};
 use crate::event::{Event, Verified, part_of};
 use crate::filter::{Filter, Residue};
 use crate::limits::INDEXED_VALUE_BYTES;
-use crate::reply::Haves;
 use crate::request::Name;
 use crate::term::Term;
 
@@ -24,50 +22,16 @@ const FEW_TERMS: usize = 16;
 pub struct Subscription {
     /// The last event that matched, so that one that matches twice is sent once.
     last_match: u64,
-    pub haves: Haves,
-    /// For a subscription to short ids, how long they may be gathered.
-    pub have: Option<Duration>,
     /// Until its EOSE, live events wait here: mixed into a page, they would mislead a paging client.
     pub held: Option<Vec<Arc<Verified>>>,
     pub connection: ConnectionKey,
     pub name: Name,
-    pub linger: Option<Duration>,
-    /// Events are waiting in the connection's output, and a timer is set to write them.
-    pub lingering: bool,
-    /// The last ids went with another write, so its beat would come too soon for the next.
-    pub went_early: bool,
-    /// The connection's acknowledgements may wait for its ids.
-    pub carries_acks: bool,
-    pub gathering_since: Instant,
-    /// The step of the timer that was last set for it.
-    pub due: u64,
     pub filters: Arc<[Filter]>,
 }
 
 impl Subscription {
-    pub fn new(
-        connection: ConnectionKey,
-        name: Name,
-        filters: Arc<[Filter]>,
-        now: Instant,
-    ) -> Self {
-        let have = filters.iter().filter_map(|filter| filter.have).min();
-        let linger = filters.iter().filter_map(|filter| filter.linger).min();
-        Self {
-            connection,
-            name,
-            filters,
-            have,
-            linger: linger.filter(|_| have.is_none()),
-            carries_acks: have.is_some() && linger >= have,
-            lingering: false,
-            gathering_since: now,
-            went_early: false,
-            due: 0,
-            haves: Haves::default(),
-            held: None,
-            last_match: 0,
-        }
+    pub fn new(connection: ConnectionKey, name: Name, filters: Arc<[Filter]>) -> Self {
+        Self { connection, name, filters, held: None, last_match: 0 }
     }
 
     pub fn values(&self) -> usize {
@@ -82,7 +46,6 @@ impl Subscription {
         size_of::<Self>()
             + self.name.json().len()
             + self.filters.iter().map(filter).sum::<usize>()
-            + self.haves.memory()
             + held
                 .map(|event| 2 * size_of_val(event) + part_of(event, Verified::memory))
                 .sum::<usize>()
@@ -157,11 +120,7 @@ impl Subscriptions {
         Some(subscription)
     }
 
-    pub fn each_match(
-        &mut self,
-        event: &Event,
-        mut matched: impl FnMut(SubscriptionKey, &mut Subscription),
-    ) {
+    pub fn each_match(&mut self, event: &Event, mut matched: impl FnMut(&mut Subscription)) {
         self.events_seen += 1;
         let date = event.position.created_at();
         let terms = event.terms.iter().copied().map(Some).chain([None]);
@@ -185,7 +144,7 @@ impl Subscriptions {
                 if std::mem::replace(&mut subscription.last_match, self.events_seen)
                     != self.events_seen
                 {
-                    matched(member.key, subscription);
+                    matched(subscription);
                 }
             }
         }

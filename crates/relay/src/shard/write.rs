@@ -128,7 +128,6 @@ impl Shard<'_> {
         most: usize,
     ) -> io::Result<usize> {
         let most = most.min(self.fit_window(key)?.write_bytes());
-        self.announce_early(key);
         let before = self.connections[key].output.unsent();
         // The last record runs over, and should seldom need a write of its own.
         self.make_records(key, class, (most / 4 * 3).saturating_sub(before));

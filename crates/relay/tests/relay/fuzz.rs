@@ -13,7 +13,6 @@ use tungstenite::Message;
 
 use crate::Fixture;
 use crate::client::{Client, envelope, sign};
-use crate::have::short_ids;
 
 const PAGE: usize = 12;
 const KINDS: &[u16] = &[1, 1, 1, 4747, 4747, 0, 10_002, 20_000, 30_000];
@@ -34,8 +33,8 @@ fn events() -> impl Strategy<Value = Vec<Value>> {
     )
 }
 
-/// A filter in which `ids` and `short_ids` still have to be picked from the events.
-type Sketch = (Value, Option<Vec<Index>>, Option<Vec<Index>>);
+/// A filter in which `ids` still have to be picked from the events.
+type Sketch = (Value, Option<Vec<Index>>);
 
 fn sketch() -> impl Strategy<Value = Sketch> {
     let values = || option::weighted(0.3, vec(select(VALUES), 0..4));
@@ -51,14 +50,12 @@ fn sketch() -> impl Strategy<Value = Sketch> {
             "since": since, "until": until, "limit": limit,
         })
     });
-    let picks = || option::weighted(0.15, vec(any::<Index>(), 0..PAGE));
-    (filter, picks(), picks())
+    (filter, option::weighted(0.15, vec(any::<Index>(), 0..PAGE)))
 }
 
-fn finish((mut filter, ids, short): Sketch, events: &[Value]) -> Value {
+fn finish((mut filter, ids): Sketch, events: &[Value]) -> Value {
     let pick = |picks: Vec<Index>| picks.into_iter().map(|pick| pick.get(events));
     filter["ids"] = json!(ids.map(|ids| pick(ids).map(|event| &event["id"]).collect::<Vec<_>>()));
-    filter["short_ids"] = json!(short.map(|short| short_ids(pick(short))));
     filter.as_object_mut().unwrap().retain(|_, value| !value.is_null());
     filter
 }
@@ -72,7 +69,6 @@ fn matches(filter: &Value, event: &Value) -> bool {
         let lists = |value| wanted.as_array().unwrap().contains(value);
         match field.as_str() {
             "ids" => lists(&event["id"]),
-            "short_ids" => wanted.as_str().unwrap().contains(&short_ids([event])),
             "authors" => lists(&event["pubkey"]),
             "kinds" => lists(&event["kind"]),
             "since" => event["created_at"].as_u64() >= wanted.as_u64(),
@@ -117,16 +113,10 @@ fn compare(
     events: &[Value],
     requests: &[Vec<Value>],
 ) -> Result<(), TestCaseError> {
-    for mut filters in requests.iter().cloned() {
-        let frames = client.subscribe("s", &filters);
+    for filters in requests {
+        let frames = client.subscribe("s", filters);
         let found: Vec<_> = frames.iter().map(|frame| &frame[2]).collect();
-        prop_assert_eq!(found, answer(events, &filters, PAGE), "{:?}", filters);
-
-        let expected = short_ids(answer(events, &filters, 10 * PAGE));
-        filters[0]["have"] = json!(0);
-        let frames = client.subscribe("s", &filters);
-        let listed: String = frames.iter().map(|frame| frame[2].as_str().unwrap()).collect();
-        prop_assert_eq!(listed, expected, "{:?}", filters);
+        prop_assert_eq!(found, answer(events, filters, PAGE), "{:?}", filters);
     }
     // Leaves open only a subscription that nothing matches.
     client.subscribe("s", &[json!({ "ids": [] })]);
@@ -195,7 +185,7 @@ proptest! {
         let mut client = fixture.connect();
         client.publish_all(&(0..40).map(|second| envelope("a", second, 1)).collect::<Vec<_>>());
         let event = envelope("a", 1, 1);
-        let filter = json!({ "#z": ["a"], "ids": [event["id"]], "short_ids": short_ids([&event]), "have": 10, "limit": 9 });
+        let filter = json!({ "#z": ["a"], "ids": [event["id"]], "limit": 9 });
         let valid = [json!(["EVENT", event]), json!(["REQ", "s", filter]), json!(["NEG-OPEN", "n", filter, "6100000200"])];
         for (message, place, cut, insert) in edits {
             let mut text = message.get(&valid).to_string();

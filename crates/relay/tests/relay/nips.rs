@@ -102,9 +102,8 @@ fn the_information_document_has_a_date_and_is_open_to_browsers() {
     assert!(headers.contains("Access-Control-Allow-Origin: *"));
     assert!(headers.contains("Access-Control-Expose-Headers: Date"));
     let document: Value = serde_json::from_str(body).unwrap();
-    assert_eq!(document["supported_extensions"], json!(["have", "feeds"]));
+    assert_eq!(document["supported_extensions"], json!(["feeds"]));
     assert_eq!(document["limitation"]["max_limit"], 100);
-    assert_eq!(document["limitation"]["max_have_limit"], 1_000);
 
     assert!(http(&fixture.relay.url(), "\0\0\0\r\n\r\n").starts_with("HTTP/1.1 400"));
     let endless = format!("GET / HTTP/1.1\r\nA: {}", "a".repeat(100_000));
@@ -124,8 +123,7 @@ fn each_bad_message_is_answered_and_the_connection_goes_on() {
         (r#"["REQ","s"]"#, "CLOSED", "invalid:"),
         (r#"["REQ","s",{"ids":["abc"]}]"#, "CLOSED", "invalid:"),
         (r#"["REQ","s",{"limit":-1}]"#, "CLOSED", "invalid:"),
-        (r#"["REQ","s",{"have":10001}]"#, "CLOSED", "invalid:"),
-        (r#"["REQ","s",{"short_ids":"AAAA"}]"#, "CLOSED", "invalid:"),
+        (r#"["REQ","s",{"have":0}]"#, "CLOSED", "unsupported:"),
         (r#"["REQ","s",{"search":"x"}]"#, "CLOSED", "unsupported:"),
         (r#"["NEG-OPEN","s",{},"zz"]"#, "NEG-ERR", "invalid:"),
         (r#"["NEG-OPEN","s",{},"00"]"#, "NEG-ERR", "invalid:"),
