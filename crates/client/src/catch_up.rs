@@ -23,7 +23,7 @@ use crate::rules;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// The missing parents are asked for, and a majority's answer is enough.
+    /// The missing parents are asked for, and half of the relays' answers are enough.
     Glance,
     Packs,
     Loose,
@@ -208,11 +208,12 @@ impl CatchUp {
             }
             return;
         };
-        // Usually the first to answer have it all, and stragglers are not worth waiting for.
+        // Usually the first to answer have it all, and stragglers are not worth waiting for. More relays than can lie are
+        // enough, since one of them is also in the majority that saved any event.
         let enough = |found: &crate::net::Found| {
             self.fruitless == 0
                 && phase != Phase::Parents
-                && found.answered.len() >= core.net.majority()
+                && found.answered.len() > core.net.most_liars()
         };
         let Some(found) =
             core.net.so_far(search).filter(enough).or_else(|| core.net.finished(search))

@@ -143,3 +143,24 @@ fn a_pack_that_comes_before_its_turn_is_believed_only_up_to_a_forgery() {
     assert!(moot.fold(YUL).is_placed(events[0].id()));
     assert!(!moot.fold(YUL).holds(events[1].id()));
 }
+
+#[test]
+fn a_newcomer_gets_the_log_from_four_honest_relays_while_one_is_down_and_three_stall() {
+    let mut moot = Moot::on(8, true);
+    let invite = moot.invite();
+    for _ in 0..40 {
+        let target = PublicKey(crypto::random(&mut moot.rng));
+        moot.forge(OWNER, moot.draft(OWNER, ban(target)));
+        moot.wait(1);
+    }
+    moot.stop_relay(7);
+    let newcomer = moot.arrive(&invite);
+    let lies = crate::traffic::withhold(&mut moot, move |passing| {
+        let is_list = matches!(passing.cause, Asked::Record(Request::List { .. }));
+        passing.member == newcomer && passing.relay < 3 && is_list
+    });
+    moot.wait(8);
+    lies.assert_told();
+    assert!(moot.fold(newcomer).frontier() > 0);
+    assert_eq!(moot.fold(newcomer).frontier(), moot.fold(OWNER).frontier());
+}
