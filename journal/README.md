@@ -17,7 +17,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Transport
 
 - [Positions and feeds](positions-and-feeds.md), which is the place to start
-- [Publishing under a rate limit](publishing-under-a-rate-limit.md)
+- [Publishing under a rate limit](publishing-under-a-rate-limit.md), and [late and long reads](late-and-long-reads.md)
 - [Catching up without a clock](catching-up.md), and [what a client drops](what-a-client-drops.md)
 - [How often channel addresses move](channel-addresses.md)
 - [Refilling a relay](refilling-a-relay.md), and [checking new relays](checking-new-relays.md)
