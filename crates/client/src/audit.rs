@@ -7,21 +7,21 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
 
 use crate::cargo::Cargo;
 use crate::core::Core;
+use crate::holding::{Look, reissue, shows};
 use crate::limits::*;
 use crate::net::{Found, Purpose, Rejection, RelayId, RelaySet, Search, SearchId};
 use crate::rotation_reach::RotationReach;
-use crate::{Event, Outcome, Refusal, Task};
+use crate::{Event, Outcome, Refusal, Task, rules};
 
 #[derive(Debug, Default, Clone)]
 struct Proof {
-    /// With the rotation that it asks for.
-    search: Option<(SearchId, EventId)>,
+    search: Option<Look>,
     failures: u32,
     due: Duration,
     /// When to pass the rotation on, if nobody else has by then.
@@ -42,8 +42,11 @@ struct Record {
 
 #[derive(Debug)]
 enum Copying {
-    /// One event, which we put in a new envelope if no relay has it.
-    Rotation(EventId),
+    /// One event, which we put in a new envelope if no relay serves its signer's.
+    Rotation {
+        id: EventId,
+        copied: bool,
+    },
     /// The log and the keys, and after them the chat if `chat` is set.
     Log {
         chat: bool,
@@ -57,19 +60,13 @@ pub struct Audit {
     pub reach: RotationReach,
     records: BTreeMap<RelayId, Record>,
     /// A search for the genesis, and one for each of some recent events.
-    audit: Vec<SearchId>,
+    audit: Vec<Look>,
     found: Vec<Found>,
     audited: (Duration, RelaySet),
     copying: Option<(SearchId, RelaySet, Copying)>,
     /// Refills that the member asked for, and whether the first has begun.
     demands: VecDeque<(Task, Vec<String>)>,
     demand_begun: bool,
-}
-
-pub fn look_for(core: &mut Core, id: EventId, links: RelaySet) -> SearchId {
-    let search =
-        Search::new(Purpose::Control, vec![core.at(Place::Event(id))]).counting().on(links);
-    core.net.search(search, &core.io)
 }
 
 fn whole_log(core: &Core) -> Search {
@@ -120,10 +117,16 @@ impl Audit {
 
     /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
     pub fn copy(&mut self, core: &mut Core, event: &Received) {
-        let Some((_, targets, copying)) = &self.copying else { return };
-        let ours =
-            matches!(copying, Copying::Chat) || core.address.control.open(&event.content).is_ok();
+        let Some((_, targets, copying)) = &mut self.copying else { return };
+        let ours = match copying {
+            Copying::Rotation { id, .. } => shows(core, event, *id),
+            Copying::Log { .. } => core.address.control.open(&event.content).is_ok(),
+            Copying::Chat => true,
+        };
         if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
+            if let Copying::Rotation { copied, .. } = copying {
+                *copied = true;
+            }
             pass(core, copying, envelope, *targets);
         }
     }
@@ -155,10 +158,10 @@ impl Audit {
     fn prove(&mut self, core: &mut Core, epoch: EventId, place_in_line: Option<u32>) {
         let (unproven, mut lacking) = (core.net.unproven(), RelaySet::default());
         for (&link, proof) in &mut self.proofs {
-            if let Some((search, rotation)) = proof.search
-                && let Some(found) = core.net.finished(search)
+            if let Some(look) = &mut proof.search
+                && let Some(found) = look.finished(core)
             {
-                self.reach.note_shown(rotation, found.holders);
+                self.reach.note_shown(look.event, found.holders);
                 core.net.proved(found.holders);
                 core.net.stirred = true;
                 let due = core.io.now + core.io.backoff(PROVE_AGAIN, proof.failures);
@@ -188,7 +191,7 @@ impl Audit {
                     *proof = Proof::default();
                 }
             } else if proof.search.is_none() && core.io.due(proof.due) {
-                proof.search = Some((look_for(core, epoch, link.into()), epoch));
+                proof.search = Some(Look::start(core, epoch, link.into()));
             }
         }
         self.pass_on(core, epoch, lacking);
@@ -196,10 +199,17 @@ impl Audit {
 
     fn pass_on(&mut self, core: &mut Core, epoch: EventId, lacking: RelaySet) {
         if !lacking.is_empty() && self.copying.is_none() {
+            let signer = core.authority.event(epoch).map(|event| event.signer());
             let search = Search::new(Purpose::Copy, vec![core.at(Place::Event(epoch))])
+                .by(signer.into_iter().collect())
                 .at(Priority::Rotation)
-                .sample(1);
-            self.start_copying(core, search, lacking, Copying::Rotation(epoch));
+                .sample(PROOF_SAMPLE);
+            self.start_copying(
+                core,
+                search,
+                lacking,
+                Copying::Rotation { id: epoch, copied: false },
+            );
         }
     }
 
@@ -249,11 +259,11 @@ impl Audit {
                 let recent = settled.map(|event| event.id()).into_iter().chain([epoch]);
                 let ids: Vec<_> =
                     [core.address.community.genesis()].into_iter().chain(recent).collect();
-                self.audit = ids.into_iter().rev().map(|id| look_for(core, id, open)).collect();
+                self.audit = ids.into_iter().rev().map(|id| Look::start(core, id, open)).collect();
             }
             return;
         }
-        while let Some(found) = self.audit.last().and_then(|&search| core.net.finished(search)) {
+        while let Some(found) = self.audit.last_mut().and_then(|look| look.finished(core)) {
             self.audit.pop();
             self.found.push(found);
         }
@@ -303,17 +313,16 @@ impl Audit {
             had_sources && found.answered.is_empty() && (found.failed & found.holders).is_empty();
         let broke_off = !(found.holders - found.answered).is_empty();
         let sources_failed = none_served || (broke_off && self.demand_begun);
-        if sources_failed && !matches!(copying, Copying::Rotation(_)) {
+        if sources_failed && !matches!(copying, Copying::Rotation { .. }) {
             self.give_up(core, targets);
         }
         let authority = core.authority.clone();
         let mut envelopes = Vec::new();
         match copying {
-            Copying::Rotation(id) if found.holders.is_empty() => {
+            Copying::Rotation { id, copied: false } => {
                 let event = authority.event(id).zip(authority.offset(id));
-                envelopes.extend(event.map(|(event, offset)| {
-                    core.anonymously(|publisher, rng| publisher.control(event, offset, rng))
-                }));
+                envelopes
+                    .extend(event.map(|(event, offset)| envelope_from_disk(core, event, offset)));
             }
             // No other relay can be counted on to have had it all, so the log also goes from our own disk.
             Copying::Log { chat: true } => {
@@ -328,8 +337,9 @@ impl Audit {
                         .chain(authority.heads());
                     let loose =
                         loose.filter_map(|id| authority.event(id).zip(authority.offset(id)));
-                    envelopes
-                        .extend(loose.map(|(event, offset)| publisher.control(event, offset, rng)));
+                    envelopes.extend(
+                        loose.map(|(event, offset)| envelope_from_disk(core, event, offset)),
+                    );
                 }
                 // Sources that all still owe an answer cannot be asked for more. The refill is unfinished anyway.
                 if !(none_served && found.failed.is_empty()) {
@@ -343,10 +353,27 @@ impl Audit {
     }
 }
 
+/// For an event whose own envelope no relay serves.
+fn envelope_from_disk(core: &mut Core, event: &ControlEvent, offset: u64) -> Envelope {
+    reissue(core, event.id(), |core| match rules::is_staff(&core.authority, core.key()) {
+        true => {
+            let (publisher, rng) = core.as_staff();
+            publisher.control(event, offset, rng)
+        }
+        false => core.anonymously(|publisher, rng| publisher.control(event, offset, rng)),
+    })
+}
+
+fn head_envelope(core: &mut Core, id: EventId) -> Option<Envelope> {
+    let authority = core.authority.clone();
+    let head = authority.heads().find(|&head| head == id)?;
+    Some(envelope_from_disk(core, authority.event(head)?, authority.offset(head)?))
+}
+
 /// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
 fn pass(core: &mut Core, copying: &Copying, envelope: Envelope, targets: RelaySet) {
     match copying {
-        Copying::Rotation(_) => {
+        Copying::Rotation { .. } => {
             core.net.post(Priority::Rotation, envelope, targets, core.io.now + CONTROL_LIFETIME)
         }
         Copying::Log { .. } | Copying::Chat => core.net.post_copy(envelope, targets, &core.io),
@@ -370,25 +397,28 @@ fn chat_addresses(core: &Core) -> Vec<Tag> {
 }
 
 /// Puts a copied parcel in an envelope of today, for a relay that takes no old dates. It goes only where it will be
-/// looked for, so that nobody takes it for news.
+/// looked for, so that nobody takes it for news. Only a head of the log goes to the control address, in one envelope.
 fn redate(core: &mut Core, link: RelayId, envelope: &Envelope) -> Option<()> {
     let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
     let event = Received::parse(envelope.json()).ok().filter(|_| old)?;
-    let live = match Cargo::open(&event.content, &core.address) {
-        Some(Cargo::Piece(_)) => {
-            event.addresses.last().copied().filter(|_| event.addresses.len() > 2)
+    let route = match Cargo::open(&event.content, &core.address)? {
+        Cargo::Piece(_) => event.addresses.last().copied().filter(|_| event.addresses.len() > 2),
+        Cargo::Event(control) => {
+            // If this is the one that we made, the relay gets no second.
+            if let Some(head) = head_envelope(core, control.id()).filter(|head| head.id != event.id)
+            {
+                core.net.post_copy(head, link.into(), &core.io);
+                return Some(());
+            }
+            None
         }
-        Some(Cargo::Event(control)) if !core.authority.heads().any(|head| head == control.id()) => {
-            Some(core.at(Place::Control))
-        }
-        Some(_) => None,
-        None => return None,
+        _ => None,
     };
-    let addresses: Vec<_> =
-        event.addresses.iter().copied().filter(|&address| Some(address) != live).collect();
+    let mut addresses = event.addresses.clone();
+    addresses.retain(|&address| Some(address) != route && address != core.at(Place::Control));
     // Our key gets an envelope past filters on authors, so it goes only on what could pass them before.
     let is_staff =
-        [core.key(), event.pubkey].iter().all(|&key| crate::rules::is_staff(&core.authority, key));
+        [core.key(), event.pubkey].iter().all(|&key| rules::is_staff(&core.authority, key));
     let redate = |publisher: folkmoot_protocol::publish::Publisher<'_>| {
         Envelope::new(
             publisher.key,

@@ -18,6 +18,7 @@ use crate::catch_up::CatchUp;
 use crate::chat::{self, Following, History, Outbox, Reader, Unread};
 use crate::core::Core;
 use crate::epochs::Epochs;
+use crate::holding;
 use crate::limits::*;
 use crate::log::Consignment;
 use crate::membership::Standing;
@@ -107,6 +108,11 @@ impl Client {
                     self.reader.receive(core, &mut self.catch_up, &incoming)
                 }
                 Purpose::Unread => self.unread.receive(core, &incoming.event),
+                Purpose::Proof(event) => {
+                    if holding::shows(core, &incoming.event, event) {
+                        core.net.note_shown(&incoming);
+                    }
+                }
                 Purpose::Copy => self.audit.copy(core, &incoming.event),
                 Purpose::Control | Purpose::Requests => self.receive_parcel(&incoming),
             }
@@ -124,6 +130,11 @@ impl Client {
         }
         if is_junk(core, incoming, cargo.as_deref()) {
             core.net.report_junk(incoming);
+        }
+        if let Some(Cargo::Event(control)) = cargo.as_deref()
+            && matches!(control.action(), Action::Rotate { .. })
+        {
+            holding::note_original(core, event, control);
         }
         match (incoming.purpose, cargo.as_deref()) {
             (Purpose::Requests, Some(cargo)) => {
@@ -480,9 +491,14 @@ impl Client {
 /// Whether an envelope from a stream should count against the budget of the relay that sent it.
 fn is_junk(core: &Core, incoming: &Incoming, cargo: Option<&Cargo>) -> bool {
     match incoming.topic {
-        // Anyone can write there. Until we have read the log, we cannot tell who is staff.
+        // Anyone can write there, and a relay can write any key on an envelope. Until we have read the log, we cannot
+        // tell who is staff.
         Some(Topic::Rotations | Topic::Keys | Topic::FormerStaff) => {
-            core.informed && !rules::is_staff(&core.authority, incoming.event.pubkey)
+            let is_by_staff = || {
+                rules::is_staff(&core.authority, incoming.event.pubkey)
+                    && incoming.event.authenticate().is_ok()
+            };
+            core.informed && !is_by_staff()
         }
         // Only staff can, so a stream must not pause for what they write. But a relay can forge their envelopes.
         Some(Topic::Control(_)) => {

@@ -15,6 +15,7 @@ use folkmoot_protocol::request::{Ask, Request};
 use folkmoot_protocol::wire::{Envelope, Place, Tag};
 use rand_chacha::ChaCha20Rng;
 
+use crate::holding::{Originals, Reissued};
 use crate::io::Io;
 use crate::limits::*;
 use crate::net::{Net, RelaySet};
@@ -50,6 +51,8 @@ pub struct Core {
     /// The edition that the relay list was last taken from, and since when another has been waiting.
     pub relays_from: Option<EventId>,
     pub relays_changed: Option<Duration>,
+    pub originals: Originals,
+    pub reissued: Reissued,
 }
 
 #[derive(Debug, Default)]

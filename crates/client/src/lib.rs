@@ -13,6 +13,7 @@ mod client;
 mod core;
 mod epochs;
 mod first_answers;
+mod holding;
 mod invites;
 mod io;
 mod limits;

@@ -295,6 +295,12 @@ pub const STAFF_IN_LINKS: usize = 3;
 
 // Refilling.
 
+/// How many envelopes a relay is asked for, to show that it holds an event.
+pub const PROOF_SAMPLE: u32 = 4;
+
+/// How many envelopes of control events are remembered by id, so that a relay can show them by listing them.
+pub const KNOWN_ORIGINALS: usize = 64;
+
 /// The first and the longest wait before asking a relay again to show the current rotation.
 pub const PROVE_AGAIN: (Duration, Duration) = (ms(50), secs(8));
 /// How long a new rotation has to reach a relay from its signer, before anyone else passes it on.

@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use folkmoot_protocol::ids::{EventId, Scope};
 
-use crate::audit::look_for;
 use crate::core::Core;
+use crate::holding::Look;
 use crate::limits::*;
-use crate::net::{RelaySet, SearchId};
+use crate::net::RelaySet;
 use crate::{Reach, rules};
 
 #[derive(Debug, Clone, Copy)]
 enum Check {
     Due(Duration),
-    Asking(SearchId),
+    Asking(Look),
     Finished,
 }
 
@@ -25,7 +25,7 @@ enum Check {
 struct Tracked {
     rotation: EventId,
     learned_at: Duration,
-    /// The relays that have listed it when asked.
+    /// The relays that have shown it when asked.
     shown: RelaySet,
     /// The relays that have acknowledged our copy. Each either holds it or is a liar.
     acknowledged: RelaySet,
@@ -70,8 +70,8 @@ impl RotationReach {
         };
         let ended: BTreeMap<_, _> = self.0.extract_if(.., outdated).collect();
         for tracked in ended.values() {
-            if let Check::Asking(search) = tracked.check {
-                core.net.cancel(search);
+            if let Check::Asking(look) = tracked.check {
+                look.cancel(core);
             }
         }
         for index in 0..core.scopes.len() {
@@ -106,12 +106,12 @@ impl Tracked {
                 let doubtful = core.net.open() - self.shown - asked;
                 self.check = match doubtful.is_empty() {
                     true => self.next_check(core),
-                    false => Check::Asking(look_for(core, self.rotation, doubtful)),
+                    false => Check::Asking(Look::start(core, self.rotation, doubtful)),
                 };
                 None
             }
-            Check::Asking(search) => {
-                let found = core.net.finished(search)?;
+            Check::Asking(ref mut look) => {
+                let found = look.finished(core)?;
                 self.shown = self.shown | found.holders;
                 self.check = self.next_check(core);
                 let lacking = found.answered - found.holders;

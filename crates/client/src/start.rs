@@ -183,6 +183,8 @@ impl Client {
             on_listed_relays: false,
             relays_from: None,
             relays_changed: None,
+            originals: Default::default(),
+            reissued: Default::default(),
         };
         let mut client = Self {
             steward: Steward::new(&mut core, setup.steward),

@@ -126,7 +126,8 @@ pub enum Source {
     Query(QueryId),
 }
 
-/// An envelope that matches its source's filter, and that is new to that query or to all the streams.
+/// An envelope that matches its source's filter, and that is new to that query or to all the streams. A query with
+/// [`Retrieval::FromEach`](crate::Retrieval::FromEach) gets it once from each relay.
 ///
 /// The pool computed the id itself. It checked no signature, unless a query asked it to.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -60,7 +60,10 @@ pub enum Retrieval {
     Authentic,
     /// Every relay sends envelopes whole. For a few small ones, that saves a round trip.
     Whole,
-    /// Nothing is delivered. The status says which relays claim to have a match.
+    /// The same, with signatures, and every relay's copy is delivered. The caller can then check what each holds.
+    FromEach,
+    /// Nothing is fetched, and the status has the ids that each relay lists. A relay without feeds can only send whole
+    /// envelopes, which are delivered as for `FromEach`.
     Presence,
 }
 
@@ -73,6 +76,8 @@ pub struct QueryStatus {
     pub failed: RelaySet,
     /// The relays that listed anything.
     pub holders: RelaySet,
+    /// For [`Retrieval::Presence`], the ids that each relay listed, up to the count that was asked for.
+    pub named: Vec<(RelayId, ShortId)>,
     /// For each relay that answered and may have more, the newest second that it has not listed in full.
     pub rest: BTreeMap<RelayId, u64>,
 }
@@ -94,6 +99,7 @@ struct Part {
     listed: u32,
     empty_pages: u32,
     has_matches: bool,
+    named: Vec<ShortId>,
     wants: Wants,
     retry: Retry,
 }
@@ -149,6 +155,9 @@ impl Running {
             answered: select(|part| part.state == State::Answered),
             failed: select(|part| part.state == State::Failed),
             holders: select(|part| part.has_matches),
+            named: (self.parts.iter())
+                .flat_map(|(&relay, part)| part.named.iter().map(move |&id| (relay, id)))
+                .collect(),
             rest: answered.filter_map(|(&relay, part)| Some((relay, part.rest()?))).collect(),
         }
     }
@@ -206,12 +215,13 @@ impl Running {
         if part.wants.fetch().is_none() && next_page.is_none() {
             part.wants.ask_again(each, &mut self.arrivals, context);
         }
-        let signatures = retrieval == Retrieval::Authentic;
+        let signatures = matches!(retrieval, Retrieval::Authentic | Retrieval::FromEach);
         if let Some(ids) = part.wants.fetch() {
             let fetch = |request| Request::Fetch { request, priority, signatures, ids };
             channel.ask(priority, Purpose::QueryFetch(self.id), fetch, context);
         } else if let Some(range) = next_page {
-            let whole_below = if retrieval == Retrieval::Whole { u32::MAX } else { 0 };
+            let is_whole = matches!(retrieval, Retrieval::Whole | Retrieval::FromEach);
+            let whole_below = if is_whole { u32::MAX } else { 0 };
             let (form, filter) = (Form { whole_below, signatures }, self.query.filter.clone());
             // Past the count, pages start small and double, so that little is read twice and a full second takes few.
             let limit = match part.listed.checked_sub(depth.count) {
@@ -256,7 +266,11 @@ impl Running {
             return self.end(relay, State::Failed, context);
         }
         part.has_matches |= count > 0;
-        for &id in ids.iter().filter(|_| self.query.retrieval != Retrieval::Presence) {
+        if self.query.retrieval == Retrieval::Presence {
+            part.named.extend(ids);
+            return part.named.truncate(self.query.depth.count as usize);
+        }
+        for &id in ids {
             if let Known::Missing(_) = self.arrivals.name(id, relay, None) {
                 part.wants.push(Want { id, due: context.now, offsets: 0..0 });
             }

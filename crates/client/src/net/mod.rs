@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use folkmoot_pool::{Config, Delivery, Event, Pool, Source};
 pub use folkmoot_pool::{RelayId, RelaySet};
+use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{ControlKey, Received};
 use rand::Rng;
 use tracing::warn;
@@ -39,6 +40,8 @@ pub enum Purpose {
     Unread,
     /// Envelopes on their way to a relay that lacks them.
     Copy,
+    /// Evidence that a relay holds this event.
+    Proof(EventId),
 }
 
 #[derive(Debug)]

@@ -5,13 +5,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use folkmoot_feeds::{Filter, Priority};
-use folkmoot_pool::{Depth, Pool, Query, QueryId, QueryStatus, RelaySet, Retrieval};
+use folkmoot_feeds::{Filter, Priority, ShortId};
+use folkmoot_pool::{Depth, Pool, Query, QueryId, QueryStatus, RelaySet, Retrieval, Source};
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::Tag;
 use tracing::warn;
 
-use super::{Net, Purpose};
+use super::{Incoming, Net, Purpose};
 use crate::io::Io;
 use crate::limits::*;
 
@@ -32,6 +32,8 @@ pub struct Search {
     is_page: bool,
     relays: RelaySet,
     retrieval: Retrieval,
+    /// For a proof, envelopes that a relay need only name.
+    known: Vec<ShortId>,
     /// Whether someone will ask how it ended.
     is_awaited: bool,
 }
@@ -41,6 +43,7 @@ impl Search {
     pub fn new(purpose: Purpose, addresses: Vec<Tag>) -> Self {
         let (priority, retrieval) = match purpose {
             Purpose::Control => (Priority::Control, Retrieval::Once),
+            Purpose::Proof(_) => (Priority::Control, Retrieval::FromEach),
             Purpose::Copy => (Priority::Refill, Retrieval::Authentic),
             Purpose::Unread => (Priority::History, Retrieval::Whole),
             Purpose::Requests | Purpose::Chat | Purpose::History => {
@@ -58,6 +61,7 @@ impl Search {
             is_page: false,
             relays: RelaySet::ALL,
             retrieval,
+            known: Vec::new(),
             is_awaited: true,
         }
     }
@@ -92,9 +96,10 @@ impl Search {
         Self { relays, ..self }
     }
 
-    /// Finds only which relays hold anything.
-    pub fn counting(self) -> Self {
-        Self { retrieval: Retrieval::Presence, ..self.sample(1) }
+    /// Has a proof download nothing, and look for one of these envelopes, if there are any.
+    pub fn among(self, known: Vec<ShortId>) -> Self {
+        let retrieval = if known.is_empty() { self.retrieval } else { Retrieval::Presence };
+        Self { known, retrieval, ..self }
     }
 }
 
@@ -106,7 +111,7 @@ pub struct Found {
     pub answered: RelaySet,
     /// The relays that refused, or that could not show all that they had.
     pub failed: RelaySet,
-    /// The relays that listed anything.
+    /// The relays that listed anything. For a proof, those that showed the event.
     pub holders: RelaySet,
     /// For a page, the second at which to go on, if there may be more.
     pub next: Option<u64>,
@@ -130,6 +135,8 @@ struct Running {
     cut: Option<u64>,
     /// The relays that we no longer wait for.
     given_up: RelaySet,
+    /// For a proof, the relays that have shown the event.
+    shown: RelaySet,
 }
 
 #[derive(Debug, Default)]
@@ -167,6 +174,7 @@ impl Running {
         for slice in self.queries.iter().filter_map(|&query| pool.query_status(query)) {
             all.answered = all.answered & slice.answered;
             (all.failed, all.holders) = (all.failed | slice.failed, all.holders | slice.holders);
+            all.named.extend(slice.named);
             for (relay, rest) in slice.rest {
                 all.rest.entry(relay).and_modify(|other| *other = rest.max(*other)).or_insert(rest);
             }
@@ -180,7 +188,14 @@ impl Running {
             began: self.began,
             answered: status.answered,
             failed: status.failed,
-            holders: status.holders,
+            holders: match self.search.purpose {
+                Purpose::Proof(_) => {
+                    let named =
+                        status.named.iter().filter(|(_, id)| self.search.known.contains(id));
+                    self.shown | named.map(|&(relay, _)| relay).collect()
+                }
+                _ => status.holders,
+            },
             next: self.cut,
             continuing: status.rest.keys().copied().collect(),
         }
@@ -287,10 +302,20 @@ impl Net {
             resumed: None,
             cut: None,
             given_up,
+            shown: RelaySet::default(),
         };
         self.searches.running.insert(id, running);
         self.stirred = true;
         id
+    }
+
+    /// An envelope that came for a proof does hold the event, so its relay counts.
+    pub fn note_shown(&mut self, incoming: &Incoming) {
+        if let Source::Query(query) = incoming.receipt.source
+            && let Some(running) = self.searches.of(query)
+        {
+            running.shown.insert(incoming.receipt.relay);
+        }
     }
 
     /// For a caller who wants only the envelopes, and will not ask how it ended.

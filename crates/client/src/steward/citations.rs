@@ -11,17 +11,16 @@ use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::EventId;
 
 use super::housekeeping::publish_again;
-use crate::audit::look_for;
 use crate::core::Core;
+use crate::holding::Look;
 use crate::limits::*;
-use crate::net::SearchId;
 use crate::staff::Signer;
 
 #[derive(Debug, Default)]
 pub struct Citations {
     /// Each with when its own signer has had time enough to publish it.
     unchecked: VecDeque<(EventId, Duration)>,
-    checking: Option<(SearchId, EventId)>,
+    checking: Option<Look>,
     /// Once is enough, or one relay that denies having anything could have us publish without end.
     published: BTreeSet<EventId>,
     /// Our newest event that this client answers for. One under our key may as well be from a disk since lost.
@@ -30,7 +29,7 @@ pub struct Citations {
 
 impl Citations {
     pub fn abandon(&mut self, core: &mut Core) {
-        self.checking.take().into_iter().for_each(|(search, _)| core.net.cancel(search));
+        self.checking.take().into_iter().for_each(|look| look.cancel(core));
     }
 
     pub fn drive(&mut self, core: &mut Core, signer: &Signer) {
@@ -38,8 +37,9 @@ impl Citations {
             self.note(event, core.io.now + CITED);
             self.ours = Some(event.id()).filter(|&id| !signer.is_saved(id));
         }
-        if let Some((search, id)) = self.checking {
-            let Some(found) = core.net.finished(search) else { return };
+        if let Some(look) = &mut self.checking {
+            let Some(found) = look.finished(core) else { return };
+            let id = look.event;
             self.checking = None;
             let is_saved = found.holders.len() >= core.net.majority();
             if !is_saved && (found.answered - found.holders).is_empty() {
@@ -60,7 +60,7 @@ impl Citations {
             self.published = &self.published & &unpacked;
             self.unchecked.retain(|(id, _)| unpacked.contains(id));
             let next = self.unchecked.pop_front();
-            self.checking = next.map(|(id, _)| (look_for(core, id, core.net.open()), id));
+            self.checking = next.map(|(id, _)| Look::start(core, id, core.net.open()));
         }
     }
 

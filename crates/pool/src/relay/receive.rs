@@ -202,7 +202,14 @@ impl Receiver<'_> {
                     return false;
                 }
                 let known = running.arrivals.receive(id.short(), self.relay);
-                if matches!(known, Known::Missing(_)) && retrieval != Retrieval::Presence {
+                let is_wanted = match known {
+                    Known::Missing(_) => true,
+                    Known::Arrived => {
+                        matches!(retrieval, Retrieval::FromEach | Retrieval::Presence)
+                    }
+                    Known::Repeated => false,
+                };
+                if is_wanted {
                     let receipt = Receipt { source, relay: self.relay, id, bytes, late_for: None };
                     self.deliver(Delivery { id, envelope, live: false, receipt });
                 }

@@ -148,3 +148,13 @@ fn asking_who_holds_something_downloads_nothing() {
     let status = world.pool().query_status(query).unwrap();
     assert_eq!((status.answered.len(), status.holders.len(), world.reader().deliveries), (3, 1, 0));
 }
+
+#[test]
+fn asking_who_holds_something_brings_a_copy_from_each() {
+    let mut world = World::new(3, 1);
+    world.say_on([1, 2]);
+    let query = ask(&mut world, 1, Retrieval::FromEach);
+    world.run(secs(1));
+    let status = world.pool().query_status(query).unwrap();
+    assert_eq!((status.answered.len(), status.holders.len(), world.reader().deliveries), (3, 2, 2));
+}

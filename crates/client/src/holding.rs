@@ -1,0 +1,143 @@
+//! Finding out which relays hold a control event.
+//!
+//! Anyone can publish at an event's address, so a relay counts only if it sends an envelope that opens to that event.
+//! It is asked first for the signer's envelopes, which nobody else's junk can crowd out, and then for a copy by another.
+//! If we know the signer's envelope, the relay need only list its id.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use folkmoot_feeds::ShortId;
+use folkmoot_protocol::control::{Action, ControlEvent, Unverified};
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey};
+use folkmoot_protocol::wire::{Envelope, Parcel, Place, Received};
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Found, Purpose, RelaySet, Search, SearchId};
+use crate::rules;
+
+/// A question to some relays: do they hold this event?
+#[derive(Debug, Clone, Copy)]
+pub struct Look {
+    pub event: EventId,
+    search: SearchId,
+    /// How the search for the signer's envelopes ended, once it has.
+    originals: Option<Found>,
+}
+
+impl Look {
+    pub fn start(core: &mut Core, event: EventId, relays: RelaySet) -> Self {
+        let signer = core.authority.event(event).map(|event| event.signer());
+        let authors = signer.into_iter().chain(core.reissued.author(event)).collect();
+        let mut known = core.originals.of(event);
+        known.extend(core.reissued.0.get(&event).map(|own| ShortId::from(own.id.short())));
+        let search = search(core, event, relays).by(authors).among(known);
+        Self { event, search: core.net.search(search, &core.io), originals: None }
+    }
+
+    /// Hands over the answer, once. Its `holders` have shown the event.
+    pub fn finished(&mut self, core: &mut Core) -> Option<Found> {
+        let found = core.net.finished(self.search)?;
+        if let Some(originals) = self.originals {
+            return Some(Found { holders: originals.holders | found.holders, ..originals });
+        }
+        let doubtful = found.answered - found.holders;
+        if doubtful.is_empty() {
+            return Some(found);
+        }
+        let search = search(core, self.event, doubtful).by(copiers(core, self.event));
+        (self.search, self.originals) = (core.net.search(search, &core.io), Some(found));
+        None
+    }
+
+    pub fn cancel(self, core: &mut Core) {
+        core.net.cancel(self.search);
+    }
+}
+
+fn search(core: &Core, event: EventId, relays: RelaySet) -> Search {
+    let search = Search::new(Purpose::Proof(event), vec![core.at(Place::Event(event))]);
+    search.sample(PROOF_SAMPLE).on(relays)
+}
+
+/// Whose copies will do, or nobody for anyone's. A stranger's copy of a rotation is not on the control streams, and junk
+/// can bury it. So staff, who are told whether a ban has taken effect, see to it that each relay has one from staff.
+fn copiers(core: &Core, event: EventId) -> Vec<MemberKey> {
+    let is_strict = core.authority.event(event).is_some_and(|event| is_rotation(event))
+        && rules::is_staff(&core.authority, core.key());
+    let staff = || rules::benches(&core.authority).into_iter().flatten();
+    if is_strict { staff().take(FILTER_AUTHORS).collect() } else { Vec::new() }
+}
+
+fn is_rotation(event: &ControlEvent) -> bool {
+    matches!(event.action(), Action::Rotate { .. })
+}
+
+/// Whether an envelope holds this event with a good signature. A rotation must also be where a sender would notice it,
+/// unless staff put it there.
+pub fn shows(core: &mut Core, envelope: &Received, event: EventId) -> bool {
+    let Some(held) = core.authority.event(event).cloned() else { return false };
+    let Ok(Parcel::Control(shown)) = core.address.control.open(&envelope.content) else {
+        return false;
+    };
+    let is_noticed = !is_rotation(&held)
+        || envelope.addresses.contains(&core.at(Place::Rotations))
+        || rules::is_staff(&core.authority, envelope.pubkey);
+    let is_shown = is_noticed
+        && shown.id() == event
+        && (shown.signature() == held.signature() || shown.verify(core.address.community).is_ok());
+    if is_shown {
+        note_original(core, envelope, &held);
+    }
+    is_shown
+}
+
+/// The ids of the last few envelopes in which staff published their own events.
+#[derive(Debug, Default)]
+pub struct Originals(VecDeque<(EventId, ShortId)>);
+
+impl Originals {
+    fn of(&self, event: EventId) -> Vec<ShortId> {
+        self.0.iter().filter(|&&(other, _)| other == event).map(|&(_, id)| id).collect()
+    }
+}
+
+/// Remembers an envelope that holds `event`, if the event's signer published it.
+pub fn note_original(core: &mut Core, envelope: &Received, event: &Unverified) {
+    let entry = (event.id(), envelope.id.short().into());
+    if envelope.pubkey == event.signer()
+        && rules::is_staff(&core.authority, envelope.pubkey)
+        && !core.originals.0.contains(&entry)
+        && envelope.authenticate().is_ok()
+    {
+        core.originals.0.push_front(entry);
+        core.originals.0.truncate(KNOWN_ORIGINALS);
+    }
+}
+
+/// The new envelopes in which we have put events for the control address.
+///
+/// There is one for each event, however often relays claim to need one. Otherwise a liar could collect any number of
+/// envelopes signed by staff, and publish them all after a ban to push it out of the newest few.
+#[derive(Debug, Default)]
+pub struct Reissued(BTreeMap<EventId, Envelope>);
+
+impl Reissued {
+    fn author(&self, event: EventId) -> Option<MemberKey> {
+        self.0.get(&event).map(|envelope| PublicKey(envelope.compact().author.0))
+    }
+}
+
+/// Our envelope for this event, which `make` makes the first time.
+pub fn reissue(
+    core: &mut Core,
+    event: EventId,
+    make: impl FnOnce(&mut Core) -> Envelope,
+) -> Envelope {
+    if let Some(envelope) = core.reissued.0.get(&event) {
+        return envelope.clone();
+    }
+    let envelope = make(core);
+    core.reissued.0.insert(event, envelope.clone());
+    envelope
+}

@@ -1,0 +1,69 @@
+//! A relay holds a rotation only if it can show it. Anyone can publish at its addresses.
+
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::{Envelope, KIND, Place, Received};
+
+use crate::moot::*;
+
+/// More than a client would download to find the real one among them.
+const JUNK: u8 = 40;
+
+/// The owner's envelopes of the current rotation on a relay.
+fn originals(moot: &Moot, relay: usize) -> Vec<Received> {
+    let address = moot.address.control.address(Place::Event(moot.epoch()));
+    let all = moot.relays[relay].as_ref().unwrap().events();
+    all.map(|event| Received::parse(event).unwrap())
+        .filter(|event| event.pubkey == moot.key(OWNER) && event.addresses.contains(&address))
+        .collect()
+}
+
+/// Has a stranger publish `content` at the addresses of the current rotation.
+fn imitate(moot: &mut Moot, relays: &[usize], content: &[u8]) {
+    let (stranger, original) = (SecretKey::random(&mut moot.rng), &originals(moot, 0)[0]);
+    let fake = Envelope::new(&stranger, KIND, moot.unix_s(), &original.addresses, content);
+    relays.iter().for_each(|&relay| moot.publish_to(relay, &fake.frame));
+}
+
+/// Relays 6 and 7 are down for a ban, and come back when everyone is away.
+fn two_relays_miss_a_ban(feeds: bool) -> Moot {
+    let mut moot = Moot::on(8, feeds);
+    let stopped = [6, 7].map(|relay| (relay, moot.stop_relay(relay)));
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(10);
+    (OWNER..=YUL).for_each(|member| moot.members[member].running = false);
+    stopped.into_iter().for_each(|(relay, server)| moot.relays[relay] = server);
+    moot
+}
+
+#[test]
+fn a_member_passes_the_rotation_on_in_spite_of_junk_at_its_address() {
+    for feeds in [true, false] {
+        let mut moot = two_relays_miss_a_ban(feeds);
+        (0..JUNK).for_each(|n| imitate(&mut moot, &[0, 1, 2, 3, 4, 5, 6, 7], &[n; 300]));
+        moot.restart(YUL);
+        moot.wait(30);
+        assert_eq!([6, 7].map(|relay| originals(&moot, relay).len()), [1, 1]);
+        let status = moot.members[YUL].client.status();
+        assert!(status.relays.iter().all(|relay| relay.caught_up));
+    }
+}
+
+#[test]
+fn staff_count_neither_junk_nor_a_strangers_copy_toward_a_lockout() {
+    let mut moot = two_relays_miss_a_ban(true);
+    let copy = originals(&moot, 0).remove(0).content;
+    imitate(&mut moot, &[6], &[0; 300]);
+    imitate(&mut moot, &[7], &copy);
+    let holders =
+        |moot: &Moot| moot.members[OWNER].client.status().rotation_reach[&Scope::Community].holders;
+    moot.swallowing = vec![6, 7];
+    moot.restart(OWNER);
+    moot.wait(10);
+    assert_eq!(holders(&moot), 6);
+
+    moot.swallowing.clear();
+    moot.wait(120);
+    assert_eq!([6, 7].map(|relay| originals(&moot, relay).len()), [1, 1]);
+    assert_eq!(holders(&moot), 8);
+}

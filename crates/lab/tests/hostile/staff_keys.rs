@@ -1,0 +1,66 @@
+//! A staff key on an envelope earns it trust, so a relay must be able neither to fake one nor to collect them.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use folkmoot_feeds::{Reply, Request};
+use folkmoot_protocol::wire::{Envelope, KIND, Parcel, Place, Received};
+
+use crate::moot::*;
+
+#[test]
+fn a_staff_key_without_its_signature_does_not_get_junk_past_the_budget() {
+    const FLOOD_BYTES: usize = 20_000_000;
+    const CONTENT_BYTES: usize = 10_000;
+    let mut moot = Moot::on(3, true);
+    let address = moot.address.control.address(Place::Rotations);
+    let is_feed = |asked: &&Asked| {
+        matches!(asked, Asked::Record(Request::Open { .. })) && asked.reads(address)
+    };
+    let number = moot.requests(0, YUL).find(is_feed).unwrap().number().unwrap();
+    let content = [0; CONTENT_BYTES];
+    let model = Envelope::new(&moot.secret_key(XAN), KIND, moot.unix_s(), &[address], &content);
+    let (attempts, owner) = (moot.attempts(YUL, 0), moot.key(OWNER));
+    for n in 0..FLOOD_BYTES / CONTENT_BYTES {
+        let mut envelope = model.compact().clone();
+        envelope.author = owner.into();
+        envelope.content[..size_of::<usize>()].copy_from_slice(&n.to_le_bytes());
+        moot.inject(0, YUL, Said::Record(Reply::Event { number, envelope }));
+        moot.tick();
+        if moot.attempts(YUL, 0) > attempts {
+            return;
+        }
+    }
+    panic!("the client took it all, and kept the connection");
+}
+
+#[test]
+fn a_relay_that_refuses_old_dates_gets_one_new_envelope_at_the_control_address() {
+    const LIAR: usize = 2;
+    let mut moot = Moot::on(3, true);
+    // It is no control event, but a moderator can put it at the control address all the same.
+    moot.publish(MEG, |publisher, rng| {
+        publisher.parcel(&Parcel::Delivery(Vec::new()), &[Place::Control], rng)
+    });
+    moot.wait(200);
+    let (began, control) = (moot.unix_s(), moot.address.control.address(Place::Control));
+    let owner = moot.key(OWNER);
+    let collected = Rc::new(RefCell::new(BTreeSet::new()));
+    let hoard = collected.clone();
+    moot.tamper = Box::new(move |p| {
+        let event = p.cause.text().strip_prefix(r#"["EVENT","#).filter(|_| p.relay == LIAR);
+        let Some(event) = event else { return vec![p.frame] };
+        let envelope = Received::parse(event.trim_end_matches(']')).unwrap();
+        let is_useful = envelope.pubkey == owner && envelope.addresses.contains(&control);
+        if is_useful && envelope.created_at >= began {
+            hoard.borrow_mut().insert(envelope.id);
+        }
+        vec![p.frame.text().replace(r#"true,"""#, r#"false,"invalid: too old""#).into()]
+    });
+    for _ in 0..10 {
+        moot.relays[LIAR].as_mut().unwrap().wipe();
+        moot.wait(60);
+    }
+    assert_eq!(collected.borrow().len(), 1);
+}
