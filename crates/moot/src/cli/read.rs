@@ -128,7 +128,7 @@ async fn fetch(
     if unanswered > 0 && !doubts.contains(&Doubt::Unanswered(unanswered)) {
         let silent = count(unanswered, "relay");
         note(format_args!(
-            "{silent} did not answer, but every saved message is on more than that."
+            "{silent} did not answer, so a message that the others have lost or hidden could be missing."
         ));
     }
     Ok(stretch)
