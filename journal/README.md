@@ -8,7 +8,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Ordering concurrent edits](ordering-concurrent-edits.md)
 - [Key distribution](key-distribution.md), and [dealing cohorts ahead](dealing-ahead.md)
 - [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
-- [Five answers prove nothing](five-answers-prove-nothing.md)
+- [Five answers prove nothing](five-answers-prove-nothing.md), and [showing a rotation](showing-a-rotation.md)
 - [Messages under a rotation that turns out void](messages-under-a-void-rotation.md)
 - [Judging a message that was sent before a restriction](judging-older-messages.md)
 - [Copying what former staff signed](copying-what-former-staff-signed.md)
