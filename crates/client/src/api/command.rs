@@ -33,7 +33,7 @@ pub enum Command {
     /// Takes a message out of the outbox. If it may have been sent, it ends as [`super::Progress::Unconfirmed`].
     Cancel(MessageId),
     /// Fetches at least the newest `count` messages from the Unix second `until` and before, if there are so many.
-    /// Gives [`Accepted::Task`].
+    /// If `until` is the last page's `next`, what that page has shown is left out. Gives [`Accepted::Task`].
     History {
         channel: ChannelId,
         until: Option<u64>,

@@ -76,8 +76,12 @@ impl History {
                     return true;
                 }
                 running += 1;
+                reader.overlap.begin_page(page.channel, page.until);
             }
             let Some(result) = page.advance(core, catch_up, reader, epochs) else { return true };
+            if let Ok(Outcome::History { next, .. }) = result {
+                reader.overlap.end_page(page.channel, next);
+            }
             core.io.emit(Event::Finished { task: page.task, result });
             core.net.stirred = true;
             false

@@ -5,6 +5,7 @@ mod heard;
 mod history;
 mod lost;
 mod outbox;
+mod overlap;
 mod reader;
 mod restrictions;
 mod unread;

@@ -11,6 +11,7 @@ use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
 
 use super::lost::Lost;
+use super::overlap::Overlap;
 use super::restrictions::{Case, Restrictions};
 use crate::catch_up::CatchUp;
 use crate::core::Core;
@@ -74,6 +75,7 @@ pub struct Reader {
     pub history_seconds: BTreeSet<(ChannelId, u64)>,
     /// The envelopes of the pages in progress, so that a page which is begun again shows nothing twice.
     history_ids: BTreeSet<ShortId>,
+    pub(super) overlap: Overlap,
     /// Messages whose authors' admissions have not arrived.
     strangers: VecDeque<Held>,
     /// Messages of the removed, with the removal, which may yet turn out void.
@@ -101,6 +103,7 @@ impl Reader {
             overflowed: 0,
             history_seconds: BTreeSet::new(),
             history_ids: BTreeSet::new(),
+            overlap: Overlap::default(),
             strangers: VecDeque::new(),
             silenced: VecDeque::new(),
             lost: Lost::default(),
@@ -303,6 +306,9 @@ impl Reader {
             .or(hidden)
             .or_else(|| self.restrictions.judge(&case))
             .or(unverified.then_some(Hidden::Unverified));
+        if held.way == Way::History && hidden.is_none() && self.overlap.repeats(message) {
+            return;
+        }
         let at_ms = message.sent_ms.min(now + CLOCK_TOLERANCE_MS);
         core.io.emit(Event::Message(Arrival {
             message: held.message,
@@ -428,6 +434,7 @@ impl Reader {
         self.overflowed = 0;
         self.history_seconds.clear();
         self.history_ids.clear();
+        self.overlap.forget_found();
     }
 }
 

@@ -191,8 +191,8 @@ fn history_that_one_relay_alone_holds_is_paged_to_its_start() {
         let pages = page_back(&mut moot, 3);
         let shown = moot.shown(YUL);
         assert_eq!(BTreeSet::from_iter(&shown).len(), 12, "feeds: {feeds}");
-        // Each page starts with the second in which the one before it ended, and here a second holds one message.
-        assert!(pages <= 6 && shown.len() < 12 + pages, "{pages} pages: {shown:?}");
+        assert_eq!(shown.len(), 12, "feeds: {feeds}: {shown:?}");
+        assert!(pages <= 6, "{pages} pages");
     }
 }
 
