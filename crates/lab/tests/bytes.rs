@@ -50,6 +50,27 @@ fn announced_ids_count_as_download() {
 }
 
 #[test]
+fn positions_count_as_download_on_feeds_of_chat_only() {
+    let (feed, offset) = (u32::MAX, u64::MAX);
+    for (priority, counts) in
+        [(Priority::Chat, true), (Priority::ChatIds, true), (Priority::Control, false)]
+    {
+        let mut tape = tape(true);
+        let (form, start, filter) = (Form::IDS, Start::Continue, Filter::default());
+        let open = Request::Open { feed, priority, form, interval_ms: 0, start, filter };
+        add(&mut tape, &open, Observation::Sent);
+        // The figure is the worst reader's, and these make it this one's.
+        let ids = vec![ShortId([1; 12]); 200 * MESSAGES as usize];
+        add(&mut tape, &Reply::Ids { number: feed, ids }, Observation::Received);
+        for position in [Reply::Reached { feed, offset }, Reply::Skipped { feed, offset }] {
+            let before = amplification(&tape);
+            add(&mut tape, &position, Observation::Received);
+            assert_eq!(amplification(&tape) > before, counts, "{position:?} at {priority:?}");
+        }
+    }
+}
+
+#[test]
 fn a_filter_that_names_its_readers_identity_is_reported() {
     let mut tape = tape(true);
     let authors = [Key(Seed(SEED).identity(READER as u32).public().0)].into();

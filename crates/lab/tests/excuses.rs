@@ -3,6 +3,8 @@
 
 use folkmoot_check::{Promise, Reach, SECOND, Start, Time};
 use folkmoot_client::Event;
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::Scope;
 use moot_lab::simulate::{Deed, Entry, Observation, Plot, Tape, play};
 
 const OWNER: usize = 0;
@@ -70,7 +72,7 @@ fn a_recent_heal_excuses_a_stale_key_only_for_a_sender_that_was_already_running(
 }
 
 #[test]
-fn a_rotation_is_left_out_of_the_epochs_only_if_it_is_void_and_by_an_insider() {
+fn a_rotation_is_left_out_of_the_epochs_only_if_it_is_void_by_an_insider_and_never_adopted() {
     let mut tape = tape_of(|plot| {
         plot.delay = SECOND / 20..SECOND / 10;
         plot.deed(SECOND, ADMIN, Deed::Rotate { private: false });
@@ -80,6 +82,25 @@ fn a_rotation_is_left_out_of_the_epochs_only_if_it_is_void_and_by_an_insider() {
     });
     let epochs = |tape: &Tape| tape.judge().figures["epochs_max"].0;
     let all = epochs(&tape);
+    let void = tape.entries.iter().find_map(|entry| match &entry.what {
+        Observation::Told(Event::Control(event))
+            if entry.account == ADMIN && entry.at >= 10 * SECOND =>
+        {
+            matches!(event.action(), Action::Rotate { .. }).then(|| event.id())
+        }
+        _ => None,
+    });
+    let void = void.unwrap();
+    tape.entries.retain(|entry| {
+        !matches!(entry.what, Observation::Told(Event::Adopted { epoch, .. }) if epoch == void)
+    });
+    assert_eq!(epochs(&tape), all);
+
+    let adopted = || Observation::Told(Event::Adopted { scope: Scope::Community, epoch: void });
     tape.script.accounts[ADMIN].insider = true;
+    add(&mut tape, 11 * SECOND, ADMIN, adopted());
     assert_eq!(epochs(&tape), all - 1.0);
+
+    add(&mut tape, 11 * SECOND, READER, adopted());
+    assert_eq!(epochs(&tape), all);
 }

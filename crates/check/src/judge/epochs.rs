@@ -18,9 +18,11 @@ use crate::{Reach, Time, seconds, short};
 pub fn check(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed) {
     let rotations: Vec<usize> =
         case.new_events().filter(|&event| case.log.rotated(event).is_some()).collect();
-    // An insider can publish any number of void rotations, and none is an epoch. An honest client's is work wasted.
+    // An insider can publish any number of void rotations that nobody adopts. An honest client's is work wasted.
     let is_epoch = |&&rotation: &&usize| {
-        case.whole.counts(rotation) || !case.stage.is_insider(case.log.events[rotation].signer())
+        case.whole.counts(rotation)
+            || !case.stage.is_insider(case.log.events[rotation].signer())
+            || was_adopted(case, rotation)
     };
     let times =
         rotations.iter().filter(is_epoch).map(|&rotation| case.provenance(rotation).published);
@@ -36,6 +38,15 @@ pub fn check(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed) {
         witness.runs.iter().for_each(|run| keys.check(witness, run, tally));
     }
     batching(case, &rotations, &keys.decisive, tally);
+}
+
+/// Whether any honest client adopted a rotation. Of a private channel's, the record shows only who sealed under it.
+fn was_adopted(case: &Case<'_>, rotation: usize) -> bool {
+    case.honest().any(|witness| {
+        let adopted = witness.adoptions.iter().map(|adoption| adoption.epoch);
+        let sealed_under = witness.runs.iter().filter_map(|run| Some(short(&run.key.1?)));
+        adopted.chain(sealed_under).any(|epoch| case.log.number(epoch) == Some(rotation))
+    })
 }
 
 fn is_communal(case: &Case<'_>, event: usize) -> bool {

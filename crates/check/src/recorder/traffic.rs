@@ -3,7 +3,7 @@
 use base64_simd::STANDARD;
 use foldhash::HashSet;
 use folkmoot_client::Frame;
-use folkmoot_feeds::{Address, Reply, Request, decode, encode};
+use folkmoot_feeds::{Address, Priority, Reply, Request, decode, encode};
 use folkmoot_protocol::message::{EpochRef, KeyRef};
 use folkmoot_protocol::wire::{FromRelay, Place};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ pub struct Bytes {
     /// Frames and records with chat envelopes, and how many there were. Only an independent client counts them.
     pub chat: u64,
     pub chat_frames: u64,
-    /// Records of ids, but for those of the control log, and the positions that follow them or chat.
+    /// Records of ids, but for those of the control log, and the positions on feeds of chat.
     pub announcements: u64,
     /// Messages, not bytes.
     pub shown: u64,
@@ -32,6 +32,8 @@ pub struct Traffic {
     control_address: Address,
     /// The feeds and lists of the control log, by relay and number.
     control_numbers: HashSet<(usize, u32)>,
+    /// The feeds of chat, by relay and number.
+    chat_feeds: HashSet<(usize, u32)>,
     epochs: HashSet<EpochRef>,
 }
 
@@ -42,6 +44,7 @@ impl Traffic {
             sorts: stage.account(account).independent,
             control_address: Address(stage.script().address.control.address(Place::Control).0),
             control_numbers: HashSet::default(),
+            chat_feeds: HashSet::default(),
             epochs: HashSet::default(),
         }
     }
@@ -56,6 +59,12 @@ impl Traffic {
         self.count(now, stage, frame.size());
         let (Frame::Binary(message), true) = (frame, self.sorts) else { return };
         for request in decode(message).map_while(Result::ok) {
+            if let Request::Open { feed, priority, .. } = request {
+                match priority {
+                    Priority::Chat | Priority::ChatIds => self.chat_feeds.insert((relay, feed)),
+                    _ => self.chat_feeds.remove(&(relay, feed)),
+                };
+            }
             if let Request::Open { feed: number, filter, .. }
             | Request::List { request: number, filter, .. } = request
             {
@@ -90,36 +99,36 @@ impl Traffic {
         if !self.sorts {
             return;
         }
-        // A position follows the envelopes or ids that it covers, and counts if they did.
-        let (mut record, mut counted) = (Vec::new(), false);
+        let mut record = Vec::new();
         for reply in decode::<Reply>(message).map_while(Result::ok) {
             record.clear();
             encode(&reply, &mut record);
-            counted = match reply {
+            let counted = match reply {
                 Reply::Event { envelope, .. } => {
-                    counted = self.count_envelope(stage, &envelope.content, record.len());
+                    self.count_envelope(stage, &envelope.content, record.len());
                     continue;
                 }
                 Reply::Ids { number, .. } => !self.control_numbers.contains(&(relay, number)),
-                Reply::Reached { .. } => counted,
+                Reply::Reached { feed, .. } | Reply::Skipped { feed, .. } => {
+                    self.chat_feeds.contains(&(relay, feed))
+                }
                 _ => false,
             };
             self.bytes.announcements += if counted { record.len() as u64 } else { 0 };
         }
     }
 
-    /// Counts an envelope if it is chat, and says whether it was.
+    /// Counts an envelope if it is chat.
     ///
     /// Chat is whatever does not open as a parcel. Its first bytes name its epoch, which spares trying more than once.
-    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) -> bool {
+    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) {
         let control = &stage.script().address.control;
-        let Ok(key) = KeyRef::of(content, control) else { return false };
+        let Ok(key) = KeyRef::of(content, control) else { return };
         let is_chat = self.epochs.contains(&key.community) || control.open(content).is_err();
         if is_chat {
             self.epochs.insert(key.community);
             self.bytes.chat += bytes as u64;
             self.bytes.chat_frames += 1;
         }
-        is_chat
     }
 }
