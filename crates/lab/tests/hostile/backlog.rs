@@ -248,21 +248,24 @@ fn only_on_an_absent_relay() -> (Moot, Option<Relay>) {
 
 #[test]
 fn history_is_asked_of_a_relay_that_is_back_after_a_long_absence() {
-    let (mut moot, mut away) = only_on_an_absent_relay();
-    // Her wait is random, so the relay goes away again until she has not noticed its return for a while.
-    for attempt in 0.. {
-        assert!(attempt < 10, "she always notices at once");
-        moot.wait(60);
-        moot.relays[0] = away;
-        moot.wait(1);
-        if !moot.members[YUL].client.status().relays[0].connected {
-            break;
+    // An ordinary retry can fall within the second allowed, but not after each of these absences.
+    for absence in 60..72 {
+        let (mut moot, mut away) = only_on_an_absent_relay();
+        // Her wait is random, so the relay goes away again until she has not noticed its return for a while.
+        for attempt in 0.. {
+            assert!(attempt < 10, "she always notices at once");
+            moot.wait(absence);
+            moot.relays[0] = away;
+            moot.wait(1);
+            if !moot.members[YUL].client.status().relays[0].connected {
+                break;
+            }
+            away = moot.stop_relay(0);
         }
-        away = moot.stop_relay(0);
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(1);
+        assert_eq!(moot.shown(YUL), ["hello"], "after {absence} s");
     }
-    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
-    moot.wait(1);
-    assert_eq!(moot.shown(YUL), ["hello"]);
 }
 
 #[test]

@@ -253,7 +253,9 @@ impl Siege {
             self.seem_slow();
         }
         if self.plot.has(Desk) {
-            for number in self.feeds_beside_chat(self.liars[0]) {
+            let feeds = self.feeds_beside_chat(self.liars[0]);
+            assert!(!feeds.is_empty(), "the liar found no feed to announce on");
+            for number in feeds {
                 let ids = vec![ShortId([77 + number as u8; 12])];
                 self.moot.inject(self.liars[0], YUL, Reply::Ids { number, ids });
             }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_client::Command;
+use folkmoot_client::{Command, Event, Progress};
 use folkmoot_feeds::Reply;
 use folkmoot_protocol::message::Body;
 
@@ -122,8 +122,18 @@ fn busy_chat_does_not_delay_the_saving_of_a_message_for_members_or_staff() {
     for tick in 0..500 {
         press(&mut moot, XAN, "busy");
         let senders = if tick % 50 == 49 { &[YUL, OWNER][..] } else { &[] };
-        senders.iter().for_each(|&member| press(&mut moot, member, "hello"));
+        for &member in senders {
+            moot.members[member].events.clear();
+            press(&mut moot, member, "hello");
+        }
         moot.tick();
-        assert!(senders.iter().all(|&member| moot.members[member].client.status().unsaved == 0));
+        for &member in senders {
+            let last = moot.members[member].events.iter().rev().find_map(|event| match event {
+                Event::Outbox { progress, .. } => Some(progress),
+                _ => None,
+            });
+            assert_eq!(last, Some(&Progress::Saved { acks: 8, relays: 8 }), "tick {tick}");
+            assert_eq!(moot.members[member].client.status().unsaved, 0);
+        }
     }
 }

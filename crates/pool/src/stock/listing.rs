@@ -111,6 +111,16 @@ mod tests {
         seen
     }
 
+    #[test]
+    fn a_flooded_bucket_is_reported() {
+        for (events, truncated) in [(9, false), (20, true)] {
+            let mut listing = Listing::new(0, None, usize::MAX);
+            // The other bucket makes the second fill a page in both cases.
+            run(&mut listing, &[vec![(5, 7); events], vec![(5, 8); 9]].concat(), 10);
+            assert_eq!(listing.truncated, truncated, "{events} in one bucket");
+        }
+    }
+
     proptest! {
         #[test]
         fn successive_listings_skip_nothing(
