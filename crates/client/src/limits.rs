@@ -70,6 +70,8 @@ pub const STRAGGLER_WAIT: Duration = secs(1);
 pub const STRAGGLER_EXTRA: Duration = secs(5);
 /// A search ends after this long with no progress. By then the pool has given up any connection that was dead.
 pub const SEARCH_SILENCE: Duration = secs(20);
+/// A page with no progress for this long has the connections tested, in time for the pool to give up the dead ones.
+pub const PAGE_PROBE_AFTER: Duration = secs(4);
 /// A search ends at the latest this long after a majority answered.
 pub const SEARCH_PATIENCE: Duration = secs(30);
 /// An event this much older than now is no news. Senders seal afresh long before.

@@ -342,7 +342,20 @@ impl Net {
         running.flat_map(|running| running.queries).for_each(|query| self.pool.cancel(query));
     }
 
+    /// The pool finds a connection dead only while a sync is unanswered. Without one, a page that has stalled would end
+    /// first, and blame the relays.
+    fn probe_for_stalled_pages(&mut self, io: &mut Io) {
+        let pages = self.searches.running.values().filter(|running| {
+            running.search.purpose == Purpose::History && running.majority_at.is_none()
+        });
+        let probes = pages.map(|page| page.progress + PAGE_PROBE_AFTER);
+        if probes.filter(|&at| at > self.last_sync).min().is_some_and(|at| io.due(at)) {
+            self.sync(io);
+        }
+    }
+
     pub(super) fn drive_searches(&mut self, io: &mut Io) {
+        self.probe_for_stalled_pages(io);
         let in_reach = self.in_reach();
         let mut ended = Vec::new();
         for (&id, running) in &mut self.searches.running {

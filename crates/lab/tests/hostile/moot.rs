@@ -211,9 +211,7 @@ impl Moot {
     pub fn restart_with_records(&mut self, member: usize) {
         let mut log = Authority::new(self.address.community);
         self.members[member].log.iter().for_each(|event| _ = log.insert(event.clone()));
-        self.links_where(|link| link.member == member)
-            .into_iter()
-            .for_each(|link| self.hang_up(link));
+        self.sever(member);
         self.members[member].on_the_way.clear();
         let records = self.members[member].records.clone().into_iter().collect();
         let saved = Saved { log: Arc::new(log), records };
@@ -531,6 +529,13 @@ impl Moot {
         if let Some(Some(server)) = self.relays.get_mut(self.links[link].relay) {
             server.disconnect(link);
         }
+    }
+
+    /// Closes a member's links without telling the member, to whom they only seem silent.
+    pub fn sever(&mut self, member: usize) {
+        self.links_where(|link| link.member == member)
+            .into_iter()
+            .for_each(|link| self.hang_up(link));
     }
 
     /// Closes links, and tells both ends.

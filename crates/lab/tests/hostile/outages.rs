@@ -141,6 +141,18 @@ fn a_reader_who_is_paused_in_the_middle_of_a_page_does_not_blame_the_relays() {
 }
 
 #[test]
+fn a_reader_who_is_paused_in_the_middle_of_a_page_finds_out_by_herself_that_her_links_are_dead() {
+    for pause in [12, 120] {
+        let (mut moot, _) = page_half_answered();
+        moot.members[YUL].running = false;
+        moot.sever(YUL);
+        moot.wait(pause);
+        (moot.members[YUL].running, moot.tamper) = (true, Box::new(lie));
+        assert_eq!(page(&mut moot), (vec!["hello"], 0), "{pause} s");
+    }
+}
+
+#[test]
 fn a_page_is_asked_for_again_if_the_network_went_in_the_middle_of_it() {
     let (mut moot, _) = page_half_answered();
     let away = (0..8).map(|relay| moot.stop_relay(relay)).collect();
