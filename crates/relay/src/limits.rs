@@ -157,8 +157,11 @@ pub const LARGE_EVENT_BYTES: usize = 2 << 10;
 /// Written to one connection before others get a turn, while the line has room.
 pub const BURST_BYTES: usize = 128 << 10;
 
-/// The kernel's buffer for what a client sends. This is where Linux starts, but it would grow the buffer to megabytes.
-pub const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
+/// The kernel's buffer for what a client sends. Linux would start at 128 KB, which is 2 GB for 15,000 connections.
+pub const RECEIVE_BUFFER_BYTES: usize = 16 << 10;
+/// So many connections at a time may have a larger one, while they are sending much.
+pub const MAX_UPLOADERS: usize = 256;
+pub const UPLOAD_BUFFER_BYTES: usize = 128 << 10;
 
 /// The memory for one value by which a subscription or a feed is indexed, if no other has that value.
 pub const INDEXED_VALUE_BYTES: usize = 200;

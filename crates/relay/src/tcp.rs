@@ -32,6 +32,14 @@ impl Window {
     }
 }
 
+/// A failure leaves the buffer as it was, which changes only how fast the client can send.
+pub fn set_receive_buffer(stream: &TcpStream, bytes: usize) {
+    let resized = SockRef::from(stream).set_recv_buffer_size(bytes / 2);
+    if let Err(error) = resized.and_then(|()| system::clamp_receive_window(stream, bytes)) {
+        tracing::debug!(%error, "cannot resize a receive buffer");
+    }
+}
+
 /// Writes so that the kernel does not add to an earlier write, which it would do even when the send buffer is full.
 #[derive(Debug)]
 pub struct Sender<'a>(pub &'a TcpStream);
@@ -70,10 +78,10 @@ pub use system::{buffered, progress};
 
 #[cfg(target_os = "linux")]
 mod system {
-    use nix::sys::socket::getsockopt;
-    use nix::{getsockopt_impl, libc, sockopt_impl};
+    use nix::sys::socket::{getsockopt, setsockopt};
+    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 
-    use super::{Buffered, Duration, Progress, TcpStream};
+    use super::{Buffered, Duration, Progress, TcpStream, io};
 
     pub const SEND_FLAGS: i32 = libc::MSG_EOR | libc::MSG_NOSIGNAL;
 
@@ -100,9 +108,15 @@ mod system {
         wmem_queued: u32,
     }
 
-    // These macros are how nix lets a program read an option that it does not list.
+    // These macros are how nix lets a program use an option that it does not list.
     sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfoStart);
     sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, MemInfoStart);
+    sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, usize);
+
+    /// Older kernels keep the limit on the window that they chose at the handshake, whatever becomes of the buffer.
+    pub fn clamp_receive_window(stream: &TcpStream, bytes: usize) -> io::Result<()> {
+        Ok(setsockopt(stream, WindowClamp, &bytes)?)
+    }
 
     /// `None` if the connection has failed, which reading or writing it reports.
     pub fn progress(stream: &TcpStream) -> Option<Progress> {
@@ -125,9 +139,13 @@ mod system {
 
 #[cfg(not(target_os = "linux"))]
 mod system {
-    use super::{Buffered, Progress, TcpStream};
+    use super::{Buffered, Progress, TcpStream, io};
 
     pub const SEND_FLAGS: i32 = 0;
+
+    pub fn clamp_receive_window(_: &TcpStream, _: usize) -> io::Result<()> {
+        Ok(())
+    }
 
     pub fn progress(_: &TcpStream) -> Option<Progress> {
         None

@@ -13,14 +13,11 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 
 use super::{ConnectionKey, Shard};
-use crate::limits::RECEIVE_BUFFER_BYTES;
 use crate::line::{Account, Class};
 use crate::tcp;
 
 /// A census is taken at least this often, since a peer can fill the kernel's buffers without the shard being told.
 const CENSUS_EVERY: Duration = Duration::from_secs(2);
-/// And this often while so many connections wait to be read that their buffers could break the budget.
-const CENSUS_EVERY_UNREAD: Duration = Duration::from_millis(20);
 /// A census that is not urgent counts this many connections in a turn, which takes about half a millisecond.
 const COUNTED_PER_TURN: usize = 256;
 
@@ -86,10 +83,7 @@ impl Shard<'_> {
     /// Once in each turn, starts or continues a census if one is called for.
     pub(super) fn watch_budget(&mut self) {
         let Budget { limit, counted, added, counted_at, .. } = self.budget;
-        let unread = self.readable.len() * RECEIVE_BUFFER_BYTES;
-        if counted + added + unread > limit && counted_at + CENSUS_EVERY_UNREAD <= self.now {
-            self.take_census(usize::MAX);
-        } else if self.budget.is_counting()
+        if self.budget.is_counting()
             || added > (limit / 4).min(limit.saturating_sub(counted) / 2)
             || counted_at + CENSUS_EVERY <= self.now
         {

@@ -13,6 +13,7 @@ mod output;
 mod serve;
 mod subscriptions;
 pub mod unsent;
+mod uploads;
 mod write;
 
 use std::collections::VecDeque;
@@ -36,6 +37,7 @@ use self::feeds::Feeds;
 use self::gate::Gate;
 use self::output::Schedule;
 use self::subscriptions::Subscriptions;
+use self::uploads::Uploaders;
 use crate::event::Verified;
 use crate::http::{self, Answer};
 use crate::limits::{HANDSHAKE_TIMEOUT, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE};
@@ -77,6 +79,7 @@ pub struct Shard<'a> {
     schedule: Schedule,
     acks: Acks,
     budget: Budget,
+    uploaders: Uploaders,
     /// Apart, so that feeds do not wait behind every query of NIP-01.
     task_gate: Gate,
     errand_gate: Gate,
@@ -112,6 +115,7 @@ impl<'a> Shard<'a> {
                 shared.config.limits.client_memory_bytes / shared.mailboxes.len(),
                 now,
             ),
+            uploaders: Uploaders::default(),
             task_gate: Gate::default(),
             errand_gate: Gate::default(),
             have_timers: HaveTimers::new(now),
@@ -233,6 +237,7 @@ impl<'a> Shard<'a> {
         self.shared.metrics.received_bytes.add(length);
         let (lingering, memory) =
             (connection.output.unsent(), connection.output.queue.own_memory());
+        self.note_read(key, length);
         self.receive(key, &buffer[..length]);
         let replies = self.connections[key].output.queue.own_memory().saturating_sub(memory);
         self.budget.add(2 * length + replies);
@@ -318,6 +323,7 @@ impl<'a> Shard<'a> {
     fn sweep(&mut self) {
         let stopping = self.stop_by.is_some();
         self.next_sweep = self.now + if stopping { SWEEP_EVERY / 50 } else { SWEEP_EVERY };
+        self.take_back_buffers();
         let idle_close = self.shared.config.limits.idle_close;
         let (mut closed, mut dropped) = (vec![], vec![]);
         for (key, connection) in &mut self.connections {
