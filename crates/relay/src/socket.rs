@@ -1,6 +1,7 @@
 //! Turns the bytes that a shard has read into WebSocket messages, holding no memory between them.
 
-use std::io::{self, Read, Write};
+use std::borrow::Cow;
+use std::io::{self, Cursor, Read, Write};
 
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -49,6 +50,8 @@ pub enum Received {
 
 #[derive(Debug, Default)]
 pub struct WebSocket {
+    /// The start of a frame. The decoder gets only whole ones, since it would reserve all that a header announces.
+    partial: Vec<u8>,
     /// Its buffer grows to the largest message and never shrinks, so it is dropped when empty.
     decoder: Option<Box<WebSocketContext>>,
     /// Bytes given to the decoder, less the fewest that its messages can have taken.
@@ -60,7 +63,7 @@ pub struct WebSocket {
 impl WebSocket {
     /// The decoder holds one frame and the start of a fragmented message, in buffers that grow by doubling.
     pub fn memory(&self) -> usize {
-        self.decoder.as_ref().map_or(0, |_| DECODER_BYTES + 2 * self.fed)
+        self.partial.capacity() + self.decoder.as_ref().map_or(0, |_| DECODER_BYTES + 2 * self.fed)
     }
 
     pub fn receive(
@@ -69,6 +72,36 @@ impl WebSocket {
         output: &mut Frames,
         max_bytes: usize,
     ) -> Received {
+        while let Some(frame) = self.next_frame(input, max_bytes) {
+            match self.decode(&mut &*frame, output, max_bytes) {
+                Received::Nothing => {}
+                received => return received,
+            }
+        }
+        self.decoder.take_if(|_| self.unaccounted == 0);
+        Received::Nothing
+    }
+
+    fn next_frame<'a>(&mut self, input: &mut &'a [u8], max_bytes: usize) -> Option<Cow<'a, [u8]>> {
+        if self.partial.is_empty()
+            && let Some(frame) =
+                frame_length(input, max_bytes).and_then(|length| input.split_off(..length))
+        {
+            return Some(frame.into());
+        }
+        loop {
+            let length = frame_length(&self.partial, max_bytes).unwrap_or(self.partial.len() + 1);
+            let missing = length.saturating_sub(self.partial.len());
+            if missing == 0 {
+                return Some(std::mem::take(&mut self.partial).into());
+            }
+            let more =
+                input.split_off(..missing.min(input.len())).filter(|more| !more.is_empty())?;
+            self.partial.extend_from_slice(more);
+        }
+    }
+
+    fn decode(&mut self, input: &mut &[u8], output: &mut Frames, max_bytes: usize) -> Received {
         let decoder = self.decoder.get_or_insert_with(|| {
             self.fed = 0;
             let config = WebSocketConfig::default()
@@ -92,10 +125,7 @@ impl WebSocket {
                 Ok(Message::Text(text)) => return Received::Text(text),
                 Ok(Message::Binary(records)) => return Received::Binary(records),
                 Ok(_) => continue,
-                Err(Error::Io(_)) => {
-                    self.decoder.take_if(|_| self.unaccounted == 0);
-                    return Received::Nothing;
-                }
+                Err(Error::Io(_)) => return Received::Nothing,
                 Err(Error::ConnectionClosed | Error::AlreadyClosed) => return Received::Closed,
                 Err(Error::Capacity(_)) => (CloseCode::Size, "the message is too large"),
                 Err(Error::Utf8(_)) => (CloseCode::Invalid, "the text is not UTF-8"),
@@ -105,6 +135,15 @@ impl WebSocket {
             return Received::Closed;
         }
     }
+}
+
+/// The length of the frame that `bytes` begin with, once its header is there. Of a frame that the decoder will refuse, it is
+/// only as much as shows that.
+fn frame_length(bytes: &[u8], max_bytes: usize) -> Option<usize> {
+    let mut cursor = Cursor::new(bytes);
+    let Ok(header) = FrameHeader::parse(&mut cursor) else { return Some(bytes.len()) };
+    let payload = usize::try_from(header?.1).ok().filter(|&length| length <= max_bytes);
+    Some(cursor.position() as usize + payload.unwrap_or(0))
 }
 
 pub fn close_frame(output: &mut Frames, code: CloseCode, reason: &'static str) {

@@ -17,6 +17,7 @@ use crate::event::Verified;
 use crate::reply::Frames;
 use crate::request::Request;
 use crate::shard::unsent::Unsent;
+use crate::socket::{Received, WebSocket};
 use crate::store::{Store, Txn};
 use crate::{Config, Relay};
 
@@ -63,6 +64,17 @@ fn the_engine_goes_on_flushing_after_a_thousand_commits_found_it_busy() {
     drop(busy);
     last.into_iter().for_each(commit);
     wait_until("the events are in a table", || tables.events.tree.table_count() > 0);
+}
+
+#[test]
+fn a_frame_takes_no_memory_for_what_its_header_only_announces() {
+    let header = [&[0x81, 0xff][..], &250_000_u64.to_be_bytes(), &[0; 4]].concat();
+    let mut socket = WebSocket::default();
+    let allocated = allocation_counter::measure(|| {
+        let received = socket.receive(&mut &header[..], &mut Frames::default(), 256 << 10);
+        assert!(matches!(received, Received::Nothing));
+    });
+    assert!(allocated.bytes_max < 1_000, "{allocated:?}");
 }
 
 /// Takes only so much of each write.
