@@ -52,7 +52,7 @@ meanwhile. A second steward could keep a spare forest ready, but would have to s
 
 ## What went wrong
 
-An independent review could not get a removed account into a later epoch. It found four faults, each of which now has a test in `crates/lab/tests/hostile/groundwork.rs`.
+An independent review could not get a removed account into a later epoch. It found four faults, each of which now has a test in `crates/lab/tests/hostile/precomputed_cohorts.rs`.
 
 - **A moderator could make the steward deal for ever**, 1.1 MB a minute to each relay, by padding the forest with empty cohorts up to the most that a steward will load. That had also
   made every later ban a full rebuild, since before this change. A forest that large is now dropped, and a deal that lowers no arrears is not published.

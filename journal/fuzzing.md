@@ -26,7 +26,7 @@ dependencies and the target's own code. Second runs are on later code, at 6b8638
 | `deliveries` | 5,387,757 | 712 | 859 | 6,755,641 | 885 |
 | `messages` | 11,211,781 | 653 | 928 | | |
 | `requests` | 3,960,221 | 514 | 711 | | |
-| `parcels` | 13,438,871 | 1,086 | 1,668 | | |
+| `payloads` | 13,438,871 | 1,086 | 1,668 | | |
 | `envelopes` | 13,345,279 | 801 | 2,280 | | |
 | `frames_from_relays` | 20,512,889 | 521 | 1,576 | | |
 | `links` | 26,192,947 | 303 | 559 | 15,979,462 | 560 |

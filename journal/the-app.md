@@ -96,7 +96,7 @@ match both. A role badge cannot be forged, and the profile shows the whole key.
 - axe found that one of the eight emblem colours was too light for white initials, which showed only when a community's random id picked it.
 
 An independent review then brought about each state that nobody had yet seen on screen, by stopping apps and by holding
-back frames in front of real relays (`web/tests/waiting.spec.ts` and `door.spec.ts`). It found:
+back frames in front of real relays (`web/tests/waiting.spec.ts` and `admission.spec.ts`). It found:
 
 - **A tab left open went deaf if `moot app` restarted within two seconds.** Losing the connection sent `unfollow`, which
   waited for the next connection and arrived just after the new `follow`. History still loaded, so every earlier test of

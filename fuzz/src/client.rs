@@ -11,8 +11,8 @@ use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::pack::pack;
-use folkmoot_protocol::request::{Door, Request};
-use folkmoot_protocol::wire::{Parcel, Place};
+use folkmoot_protocol::request::{Request, RequestKey};
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::feeds::message;
 use crate::session::{SAMPLE, SETTLING, START_S, Session, setup};
@@ -22,7 +22,7 @@ use crate::{Target, rng};
 #[derive(Debug)]
 enum Step {
     Frame(String),
-    Parcel(Parcel),
+    Payload(Payload),
     /// Signed by the owner, after all that the client holds.
     Control {
         at: u64,
@@ -41,7 +41,7 @@ enum Step {
 
 codec_enum!(Step {
     0 => Frame(text),
-    1 => Parcel(parcel),
+    1 => Payload(payload),
     2 => Control { at, action },
     3 => Message(sealing),
     4 => Request(request),
@@ -71,11 +71,11 @@ pub const CLIENT: Target = Target {
             .skip(1)
             .map(|event| Step::Control { at: event.at(), action: event.action().clone() });
         let frames = crate::text::relay_frames().into_iter().map(Step::Frame);
-        let parcels = [
-            Parcel::Pack(pack(&events[..2]).remove(0).bytes.into()),
-            Parcel::Presence { device: [1; 8], claim_ms: 2_000 },
+        let payloads = [
+            Payload::Pack(pack(&events[..2]).remove(0).bytes.into()),
+            Payload::Presence { device: [1; 8], claim_ms: 2_000 },
         ];
-        let steps = (controls.chain(frames).chain(parcels.map(Step::Parcel)))
+        let steps = (controls.chain(frames).chain(payloads.map(Step::Payload)))
             .chain(SAMPLE.sealings().into_iter().map(Step::Message))
             .chain(SAMPLE.requests().into_iter().map(Step::Request))
             .chain([
@@ -126,9 +126,9 @@ fn take(session: &mut Session, step: Step) -> Option<()> {
     match step {
         Step::Frame(frame) => session.inject(&frame),
         Step::Records(message) => session.inject_records(&message),
-        Step::Parcel(parcel) => {
-            let places = [Place::Control, Place::Desk, Place::Inbox(view.me())];
-            session.publish(&publisher.parcel(&parcel, &places, rng));
+        Step::Payload(payload) => {
+            let places = [Place::Control, Place::Requests, Place::Inbox(view.me())];
+            session.publish(&publisher.payload(&payload, &places, rng));
         }
         Step::Control { at, action } => {
             let parents = log.heads().collect();
@@ -145,8 +145,8 @@ fn take(session: &mut Session, step: Step) -> Option<()> {
             session.publish(&publisher.message(&sealing.content, &sealed, &address));
         }
         Step::Request(request) => {
-            let door = Door::of_owner(&SAMPLE.owner).public();
-            let sealed = request.seal(&SAMPLE.member, community, door, rng).ok()?;
+            let request_key = RequestKey::of_owner(&SAMPLE.owner).public();
+            let sealed = request.seal(&SAMPLE.member, community, request_key, rng).ok()?;
             session.publish(&publisher.request(sealed, rng));
         }
         Step::History => {

@@ -28,11 +28,11 @@ pub const PACKS: Target = Target {
         let community = SAMPLE.saved.log.community();
         let events = unpack(input, community).ok()?;
         let repacked = pack(&Vec::from_iter(events.iter().cloned().map(checked)));
-        let again = repacked.iter().flat_map(|piece| unpack(&piece.bytes, community).unwrap());
+        let again = repacked.iter().flat_map(|packed| unpack(&packed.bytes, community).unwrap());
         assert_eq!(Vec::from_iter(again), events);
         fold_in_both_orders(events)
     },
-    seeds: || sample_events().chunks(4).flat_map(pack).map(|piece| piece.bytes).collect(),
+    seeds: || sample_events().chunks(4).flat_map(pack).map(|packed| packed.bytes).collect(),
 };
 
 fn sample_events() -> Vec<Arc<ControlEvent>> {

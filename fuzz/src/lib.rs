@@ -46,7 +46,7 @@ pub const TARGETS: &[Target] = &[
     text::LINKS,
     text::RELAY_FRAMES,
     wire::ENVELOPES,
-    wire::PARCELS,
+    wire::PAYLOADS,
     wire::MESSAGES,
     wire::REQUESTS,
     control::EVENTS,

@@ -15,7 +15,7 @@ use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::{Body, Content, Sealing};
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::request::{Ask, Door, Endorsement, Request};
+use folkmoot_protocol::request::{Ask, Endorsement, Request, RequestKey};
 use folkmoot_protocol::wire::Envelope;
 use moot_lab::simulate::{Relay, RelayPlot};
 
@@ -177,8 +177,9 @@ impl Sample {
         let (address, accounts) = (&invite.address, [1, 2, 3, 4].map(key));
         let owner = address.member_key(&setup().identity);
         for account in &accounts {
-            let (request, door) = (join(&invite, account), Door::of_owner(&owner).public());
-            let sealed = request.seal(account, address.community, door, &mut rng()).unwrap();
+            let (request, request_key) =
+                (join(&invite, account), RequestKey::of_owner(&owner).public());
+            let sealed = request.seal(account, address.community, request_key, &mut rng()).unwrap();
             let publisher = Publisher { control: &address.control, key: account, date: START_S };
             session.publish(&publisher.request(sealed, &mut rng()));
         }

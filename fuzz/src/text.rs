@@ -6,7 +6,7 @@ use bech32::{Bech32, Hrp};
 use folkmoot_client::RelayInfo;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::invite::{Address, Invite};
-use folkmoot_protocol::wire::{FromRelay, Parcel, Place};
+use folkmoot_protocol::wire::{FromRelay, Payload, Place};
 use folkmoot_runtime::Identity;
 use nostr::nips::nip49::{EncryptedSecretKey, KeySecurity};
 
@@ -85,8 +85,8 @@ pub const RELAY_FRAMES: Target = Target {
 };
 
 pub fn relay_frames() -> Vec<String> {
-    let parcel = Parcel::Piece([1].into());
-    let envelope = SAMPLE.publisher().parcel(&parcel, &[Place::Control], &mut rng());
+    let payload = Payload::Piece([1].into());
+    let envelope = SAMPLE.publisher().payload(&payload, &[Place::Control], &mut rng());
     vec![
         format!(r#"["EVENT","1",{}]"#, envelope.json()),
         format!(r#"["OK","{}",false,"rate-limited: slow down"]"#, envelope.id),

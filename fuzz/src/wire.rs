@@ -1,11 +1,11 @@
-//! Envelopes, and the parcels, messages and requests inside them.
+//! Envelopes, and the payloads, messages and requests inside them.
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::message::{Decrypted, KeyRef, Sealing};
-use folkmoot_protocol::request::{Door, Request};
-use folkmoot_protocol::wire::{Parcel, Place, Received, pad, unpad};
+use folkmoot_protocol::request::{Request, RequestKey};
+use folkmoot_protocol::wire::{Payload, Place, Received, pad, unpad};
 
 use crate::relay::signed;
 use crate::session::SAMPLE;
@@ -23,8 +23,9 @@ pub const ENVELOPES: Target = Target {
         Some(())
     },
     seeds: || {
-        let envelope = |parcel| SAMPLE.publisher().parcel(parcel, &[Place::Desk; 2], &mut rng());
-        parcels().iter().map(|parcel| envelope(parcel).json().into()).collect()
+        let envelope =
+            |payload| SAMPLE.publisher().payload(payload, &[Place::Requests; 2], &mut rng());
+        payloads().iter().map(|payload| envelope(payload).json().into()).collect()
     },
 };
 
@@ -38,29 +39,32 @@ fn parse_both_ways(json: &str) -> Option<Received> {
     quick.ok()
 }
 
-pub const PARCELS: Target = Target {
-    name: "parcels",
+pub const PAYLOADS: Target = Target {
+    name: "payloads",
     run: |input| {
         let publisher = SAMPLE.publisher();
         assert!(publisher.control.open(input).is_err());
         assert_eq!(unpad(&pad(input.into())), Ok(input));
         assert!(unpad(input).ok().is_none_or(|inner| input.starts_with(inner)));
-        let parcel = canonical::<Parcel>(input)?;
-        let envelope = publisher.parcel(&parcel, &[Place::Control], &mut rng());
+        let payload = canonical::<Payload>(input)?;
+        let envelope = publisher.payload(&payload, &[Place::Control], &mut rng());
         let content = Received::parse(envelope.json()).unwrap().content;
-        assert_eq!(publisher.control.open(&content), Ok(parcel));
+        assert_eq!(publisher.control.open(&content), Ok(payload));
         Some(())
     },
-    seeds: || parcels().iter().map(Codec::to_bytes).collect(),
+    seeds: || payloads().iter().map(Codec::to_bytes).collect(),
 };
 
-fn parcels() -> Vec<Parcel> {
+fn payloads() -> Vec<Payload> {
     let events = SAMPLE.saved.log.events();
-    let controls = events.map(|event| Parcel::Control(Box::new(Unverified::clone(event))));
-    let opaque = [Parcel::Pack, Parcel::Piece, Parcel::Request];
-    let delivery = Parcel::Delivery(vec![(SAMPLE.invite.address.owner, [1; 8].into())]);
-    let presence = Parcel::Presence { device: [1; 8], claim_ms: 2_000 };
-    controls.chain(opaque.map(|parcel| parcel([1; 8].into()))).chain([delivery, presence]).collect()
+    let controls = events.map(|event| Payload::Control(Box::new(Unverified::clone(event))));
+    let opaque = [Payload::Pack, Payload::Piece, Payload::Request];
+    let delivery = Payload::Delivery(vec![(SAMPLE.invite.address.owner, [1; 8].into())]);
+    let presence = Payload::Presence { device: [1; 8], claim_ms: 2_000 };
+    controls
+        .chain(opaque.map(|payload| payload([1; 8].into())))
+        .chain([delivery, presence])
+        .collect()
 }
 
 pub const MESSAGES: Target = Target {
@@ -86,11 +90,13 @@ pub const MESSAGES: Target = Target {
 pub const REQUESTS: Target = Target {
     name: "requests",
     run: |input| {
-        let (community, door) = (SAMPLE.invite.address.community, Door::of_owner(&SAMPLE.owner));
-        assert!(door.open(community, input).is_err());
+        let (community, request_key) =
+            (SAMPLE.invite.address.community, RequestKey::of_owner(&SAMPLE.owner));
+        assert!(request_key.open(community, input).is_err());
         let request = canonical::<Request>(input)?;
-        let sealed = request.seal(&SAMPLE.member, community, door.public(), &mut rng()).unwrap();
-        let opened = door.open(community, &sealed).ok()?;
+        let sealed =
+            request.seal(&SAMPLE.member, community, request_key.public(), &mut rng()).unwrap();
+        let opened = request_key.open(community, &sealed).ok()?;
         assert_eq!((opened.member, opened), (SAMPLE.member.public(), request));
         Some(())
     },

@@ -10,7 +10,7 @@ use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::{Piece, PieceName};
 use folkmoot_protocol::pack;
-use folkmoot_protocol::wire::{Parcel, Received};
+use folkmoot_protocol::wire::{Payload, Received};
 
 use crate::recorder::Publication;
 use crate::{Short, Stage, Time, short};
@@ -68,10 +68,10 @@ impl Archive {
     /// A Nostr event that was on all relays from the start. Chat is ignored.
     pub fn published(&mut self, json: &str) {
         let Ok(event) = Received::parse(json) else { return };
-        let Ok(parcel) = self.address.control.open(&event.content) else { return };
+        let Ok(payload) = self.address.control.open(&event.content) else { return };
         let addresses: Vec<_> = event.addresses.iter().map(|address| address.0).collect();
         let history = Provenance { published: Time::MIN, saved: Some(Time::MIN), acks: u16::MAX };
-        self.file(parcel, &addresses, history);
+        self.file(payload, &addresses, history);
     }
 
     /// All that a relay has at the end, to be checked against what it acknowledged.
@@ -81,24 +81,24 @@ impl Archive {
 
     pub(crate) fn add(&mut self, publication: &Publication) {
         let &Publication { at: published, saved, acks, .. } = publication;
-        if let Ok(parcel) = Parcel::from_bytes(&publication.parcel) {
-            self.file(parcel, &publication.addresses, Provenance { published, saved, acks });
+        if let Ok(payload) = Payload::from_bytes(&publication.payload) {
+            self.file(payload, &publication.addresses, Provenance { published, saved, acks });
         }
     }
 
-    fn file(&mut self, parcel: Parcel, addresses: &[[u8; 16]], provenance: Provenance) {
-        match parcel {
-            Parcel::Control(event) => self.file_event(*event, provenance),
-            Parcel::Pack(bytes) => {
+    fn file(&mut self, payload: Payload, addresses: &[[u8; 16]], provenance: Provenance) {
+        match payload {
+            Payload::Control(event) => self.file_event(*event, provenance),
+            Payload::Pack(bytes) => {
                 for event in pack::unpack(&bytes, self.address.community).unwrap_or_default() {
                     self.file_event(event, provenance);
                 }
             }
-            Parcel::Piece(bytes) => {
+            Payload::Piece(bytes) => {
                 let piece = Piece::new(&bytes);
                 self.pieces.insert(piece.name(), piece);
             }
-            Parcel::Delivery(sealed) => {
+            Payload::Delivery(sealed) => {
                 // Each recipient downloads them all, and the attacker tries them all.
                 let payloads: Vec<Arc<[u8]>> =
                     sealed.into_iter().map(|(_, payload)| payload.into()).collect();
@@ -106,7 +106,7 @@ impl Archive {
                     self.deliveries.entry(*address).or_default().extend_from_slice(&payloads);
                 }
             }
-            Parcel::Request(_) | Parcel::Presence { .. } => {}
+            Payload::Request(_) | Payload::Presence { .. } => {}
         }
     }
 

@@ -38,10 +38,11 @@ impl Record {
         }
         // Stewards pass the same things on, and the first to be saved tells the most.
         let publications = &mut record.publications;
-        publications
-            .sort_by(|a, b| (&a.parcel, &a.addresses, a.at).cmp(&(&b.parcel, &b.addresses, b.at)));
+        publications.sort_by(|a, b| {
+            (&a.payload, &a.addresses, a.at).cmp(&(&b.payload, &b.addresses, b.at))
+        });
         publications.dedup_by(|later, first| {
-            let same = (&later.parcel, &later.addresses) == (&first.parcel, &first.addresses);
+            let same = (&later.payload, &later.addresses) == (&first.payload, &first.addresses);
             if same {
                 first.acks |= later.acks;
                 first.saved = first.saved.into_iter().chain(later.saved).min();

@@ -11,7 +11,7 @@ use folkmoot_protocol::control::{
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
 use folkmoot_protocol::invite::Address;
-use folkmoot_protocol::wire::{ControlKey, Parcel};
+use folkmoot_protocol::wire::{ControlKey, Payload};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -40,7 +40,7 @@ fn random_action(rng: &mut ChaCha8Rng, keys: &[SecretKey]) -> Action {
                 Permissions::from_bits_truncate(rng.random::<u32>() & rng.random::<u32>());
             let permissions = if rng.random_bool(0.7) { Permissions::all() } else { !lacking };
             let rank = Rank([10, 30, 50][rng.random_range(0..3)]);
-            Action::Grant { to: target, rank, permissions, role: None, door: [].into() }
+            Action::Grant { to: target, rank, permissions, role: None, request_key: [].into() }
         }
         4 => Action::Demote { target },
         5..7 => Action::Admit {
@@ -68,7 +68,7 @@ fn random_action(rng: &mut ChaCha8Rng, keys: &[SecretKey]) -> Action {
 fn random_history(seed: u64) -> Vec<Arc<ControlEvent>> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let keys: Vec<SecretKey> = (0..ACCOUNTS).map(key).collect();
-    let action = Action::Genesis { salt: [0; 16], door: keys[0].public(), keys: [].into() };
+    let action = Action::Genesis { salt: [0; 16], request_key: keys[0].public(), keys: [].into() };
     let genesis = Draft { community: None, under: None, parents: Vec::new(), at: seed, action };
     let mut events = vec![Arc::new(genesis.sign(&keys[0]).unwrap())];
     for at in 0..40 {
@@ -135,8 +135,8 @@ fn judged(events: &[Arc<ControlEvent>], clients: Vec<Vec<Belief>>) -> Report {
         unreliable_relays: Vec::new(),
     });
     let publish = |event: &Arc<ControlEvent>| {
-        let parcel = Parcel::Control(Box::new((***event).clone())).to_bytes();
-        Publication { parcel, addresses: Vec::new(), by: 0, at: 0, acks: 0, saved: None }
+        let payload = Payload::Control(Box::new((***event).clone())).to_bytes();
+        Publication { payload, addresses: Vec::new(), by: 0, at: 0, acks: 0, saved: None }
     };
     let witnesses = (0..).zip(clients).map(|(account, beliefs)| Witness {
         account,

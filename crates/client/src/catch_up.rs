@@ -24,7 +24,7 @@ use crate::rules;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// The missing parents are asked for, and half of the relays' answers are enough.
-    Glance,
+    FetchById,
     Packs,
     Loose,
     /// Every relay is asked for the missing parents.
@@ -62,16 +62,16 @@ pub struct CatchUp {
     /// When we last had a quorum's fresh word, and no gap.
     whole_at: Option<Duration>,
     /// Levels of the present gap that have been asked for by id.
-    glances: u32,
+    fetches_by_id: u32,
     /// Signers whose events waited through a whole pass. They have had their one wait, until that past arrives.
     waited_for: BTreeSet<MemberKey>,
     /// Signers whose events hold sends up at the moment.
     pub held_up_by: Vec<MemberKey>,
     complain_at: Option<Duration>,
     /// Events that only a message or a request has named, and when to look for them.
-    rumours: Vec<EventId>,
-    rumours_due: Duration,
-    rumour_search: Option<SearchId>,
+    unresolved_heads: Vec<EventId>,
+    unresolved_heads_due: Duration,
+    unresolved_head_search: Option<SearchId>,
 }
 
 impl CatchUp {
@@ -89,16 +89,17 @@ impl CatchUp {
     }
 
     pub fn hear_of(&mut self, core: &mut Core, id: EventId) {
-        if self.rumours.len() < MAX_PARENTS
-            && !self.rumours.contains(&id)
+        if self.unresolved_heads.len() < MAX_PARENTS
+            && !self.unresolved_heads.contains(&id)
             && !core.authority.holds(id)
         {
-            if self.rumours.is_empty() {
+            if self.unresolved_heads.is_empty() {
                 // Most are simply on their way.
-                self.rumours_due = self.rumours_due.max(core.io.now + RUMOUR / 2);
-                core.io.wake_at(self.rumours_due);
+                self.unresolved_heads_due =
+                    self.unresolved_heads_due.max(core.io.now + UNRESOLVED_HEAD_WAIT / 2);
+                core.io.wake_at(self.unresolved_heads_due);
             }
-            self.rumours.push(id);
+            self.unresolved_heads.push(id);
         }
     }
 
@@ -118,7 +119,7 @@ impl CatchUp {
                 log.drop_stash(core);
             }
             (self.gap_since, self.complain_at, self.fruitless, self.passes) = (None, None, 0, 0);
-            (self.stalled, self.glances, self.effort) = (false, 0, 0);
+            (self.stalled, self.fetches_by_id, self.effort) = (false, 0, 0);
         } else if self.gap_since.is_none() {
             self.gap_since = Some(core.io.now);
             self.next_pass = core.io.now + if core.settled { grace(core) } else { Duration::ZERO };
@@ -149,7 +150,7 @@ impl CatchUp {
         let informed = self.has_read_log && core.on_listed_relays;
         core.net.stirred |= informed != std::mem::replace(&mut core.informed, informed);
         self.complain(core);
-        self.follow_rumours(core);
+        self.follow_unresolved_heads(core);
     }
 
     /// Looks at what is waiting, and says whether any of it is worth searching for.
@@ -195,7 +196,7 @@ impl CatchUp {
         let Some(Pass { phase, search, from, .. }) = self.pass else {
             if !core.net.open().is_empty() && core.io.due(self.next_pass) {
                 let phase =
-                    if core.settled && self.effort == 0 { Phase::Glance } else { Phase::Packs };
+                    if core.settled && self.effort == 0 { Phase::FetchById } else { Phase::Packs };
                 if self.effort == 0 {
                     let staff = |event: &&Arc<ControlEvent>| {
                         rules::is_staff(&core.authority, event.signer())
@@ -223,19 +224,19 @@ impl CatchUp {
         core.net.cancel(search);
         let climbed = (core.authority.frontier().saturating_sub(from.1)) / OFFSET_BUCKET_BYTES;
         if core.settled && self.sought_for.iter().all(|&id| core.authority.is_placed(id)) {
-            (self.effort, self.glances) = (0, 0);
+            (self.effort, self.fetches_by_id) = (0, 0);
             if self.passes < PATIENT_PASSES {
                 (self.pass, self.next_pass) = (None, core.io.now + grace(core));
                 return core.net.stirred = true;
             }
         }
         match phase {
-            Phase::Glance if log.finds != from.0 && self.glances < GLANCES => {
-                self.glances += 1;
-                self.begin(core, log, Phase::Glance, (log.finds, from.1))
+            Phase::FetchById if log.finds != from.0 && self.fetches_by_id < FETCHES_BY_ID => {
+                self.fetches_by_id += 1;
+                self.begin(core, log, Phase::FetchById, (log.finds, from.1))
             }
             // Asking for the packs costs a relay a look-up for each bucket, and a busy moment has everyone asking.
-            Phase::Glance => self.begin(core, log, Phase::Loose, from),
+            Phase::FetchById => self.begin(core, log, Phase::Loose, from),
             Phase::Packs if climbed > CLIMB_BUCKETS.0 * 3 / 4 => {
                 self.begin(core, log, Phase::Packs, (from.0, core.authority.frontier()))
             }
@@ -297,7 +298,7 @@ impl CatchUp {
             Phase::Loose => {
                 Search::new(Purpose::Control, buckets(Place::Loose, loose)).by(core.authors.clone())
             }
-            Phase::Glance => {
+            Phase::FetchById => {
                 by_id(core, self.missing(core, log)).on(thrifty).by(core.authors.clone())
             }
             // Whoever signed a cited event may be staff no longer, so the authors can be narrowed only now and then.
@@ -348,22 +349,24 @@ impl CatchUp {
         }
     }
 
-    fn follow_rumours(&mut self, core: &mut Core) {
-        if self.rumour_search.is_some_and(|search| core.net.finished(search).is_some()) {
-            self.rumour_search = None;
+    fn follow_unresolved_heads(&mut self, core: &mut Core) {
+        if self.unresolved_head_search.is_some_and(|search| core.net.finished(search).is_some()) {
+            self.unresolved_head_search = None;
         }
-        if self.rumours.is_empty() || self.rumour_search.is_some() || !core.io.due(self.rumours_due)
+        if self.unresolved_heads.is_empty()
+            || self.unresolved_head_search.is_some()
+            || !core.io.due(self.unresolved_heads_due)
         {
             return;
         }
-        let mut rumours = std::mem::take(&mut self.rumours);
-        rumours.retain(|&id| !core.authority.holds(id));
-        if !rumours.is_empty() && core.settled {
-            self.rumours_due = core.io.now + RUMOUR;
+        let mut unresolved_heads = std::mem::take(&mut self.unresolved_heads);
+        unresolved_heads.retain(|&id| !core.authority.holds(id));
+        if !unresolved_heads.is_empty() && core.settled {
+            self.unresolved_heads_due = core.io.now + UNRESOLVED_HEAD_WAIT;
             // Anyone can name an id and fill its address with junk, so only a few envelopes are taken.
-            let count = 2 * rumours.len() as u32;
-            let search = by_id(core, rumours).by(core.authors.clone()).sample(count);
-            self.rumour_search = Some(core.net.search(search, &core.io));
+            let count = 2 * unresolved_heads.len() as u32;
+            let search = by_id(core, unresolved_heads).by(core.authors.clone()).sample(count);
+            self.unresolved_head_search = Some(core.net.search(search, &core.io));
         }
     }
 }

@@ -12,18 +12,18 @@ use folkmoot_protocol::limits::MAX_NAME_BYTES;
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::wire::Place;
 
-use crate::audit::Audit;
-use crate::cargo::Cargo;
 use crate::catch_up::CatchUp;
 use crate::chat::{self, Following, History, Outbox, Reader, Unread};
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::holding;
 use crate::limits::*;
-use crate::log::Consignment;
+use crate::log::ReceivedPayload;
 use crate::membership::Standing;
 use crate::net::{Incoming, Purpose, Topic};
+use crate::payload::DecodedPayload;
 use crate::pieces::PieceStore;
+use crate::replication::Replication;
 use crate::shared::once;
 use crate::staff::{self, Signer, StaffQueue};
 use crate::steward::{Steward, Tools};
@@ -45,7 +45,7 @@ pub struct Client {
     pub(crate) outbox: Outbox,
     pub(crate) staff: StaffQueue,
     pub(crate) steward: Steward,
-    pub(crate) audit: Audit,
+    pub(crate) replication: Replication,
     pub(crate) tasks: u64,
     pub(crate) last_written_ms: u64,
     /// The scopes whose keys we listen for.
@@ -113,47 +113,46 @@ impl Client {
                         core.net.note_shown(&incoming);
                     }
                 }
-                Purpose::Copy => self.audit.copy(core, &incoming.event),
-                Purpose::Control | Purpose::Requests => self.receive_parcel(&incoming),
+                Purpose::Copy => self.replication.copy(core, &incoming.event),
+                Purpose::Control | Purpose::Requests => self.receive_payload(&incoming),
             }
         }
     }
 
-    fn receive_parcel(&mut self, incoming: &Incoming) {
+    fn receive_payload(&mut self, incoming: &Incoming) {
         let (core, log) = (&mut self.core, &mut self.signer.log);
         let event = &incoming.event;
         let (id, publisher) = (event.id, event.pubkey);
-        let open = || Cargo::open(&event.content, &core.address).map(Arc::new);
-        let cargo = once(&core.shared, |memos| &memos.parcels, id, open);
-        if cargo.as_deref().is_some_and(|cargo| cargo.disproves(&core.address)) {
+        let open = || DecodedPayload::open(&event.content, &core.address).map(Arc::new);
+        let payload = once(&core.shared, |memos| &memos.payloads, id, open);
+        if payload.as_deref().is_some_and(|payload| payload.disproves(&core.address)) {
             return self.standing.reject_link(core);
         }
-        if is_junk(core, incoming, cargo.as_deref()) {
+        if is_junk(core, incoming, payload.as_deref()) {
             core.net.report_junk(incoming);
         }
-        if let Some(Cargo::Event(control)) = cargo.as_deref()
+        if let Some(DecodedPayload::Event(control)) = payload.as_deref()
             && matches!(control.action(), Action::Rotate { .. })
         {
             holding::note_original(core, event, control);
         }
-        match (incoming.purpose, cargo.as_deref()) {
-            (Purpose::Requests, Some(cargo)) => {
-                self.steward.receive(core, &mut self.catch_up, incoming, cargo)
+        match (incoming.purpose, payload.as_deref()) {
+            (Purpose::Requests, Some(payload)) => {
+                self.steward.receive(core, &mut self.catch_up, incoming, payload)
             }
             (Purpose::Requests, None) => {}
-            (_, Some(Cargo::Event(_) | Cargo::Pack { .. })) => {
-                cargo
-                    .iter()
-                    .cloned()
-                    .for_each(|cargo| log.receive(core, Consignment { id, publisher, cargo }));
+            (_, Some(DecodedPayload::Event(_) | DecodedPayload::Pack { .. })) => {
+                payload.iter().cloned().for_each(|payload| {
+                    log.receive(core, ReceivedPayload { id, publisher, payload })
+                });
             }
-            (_, Some(Cargo::Piece(piece))) => {
+            (_, Some(DecodedPayload::Piece(piece))) => {
                 if incoming.live && core.settled {
                     log.note_junk(core, publisher);
                 }
                 self.pieces.insert(core, publisher, piece.clone());
             }
-            (_, Some(Cargo::Delivery(sealed))) if self.epochs.receive(core, sealed) => {}
+            (_, Some(DecodedPayload::Delivery(sealed))) if self.epochs.receive(core, sealed) => {}
             _ => log.note_junk(core, publisher),
         }
     }
@@ -205,7 +204,7 @@ impl Client {
                 return Ok(Accepted::Task(task));
             }
             Command::Refill(relays) => {
-                self.audit.demand(task, relays);
+                self.replication.demand(task, relays);
                 self.tasks += 1;
                 return Ok(Accepted::Task(task));
             }
@@ -325,7 +324,7 @@ impl Client {
             && core.net.may_change_staff(core.quorum, &mut core.io)
         {
             let tiers = match core.authority.genesis() {
-                Some(_) => rules::benches(&core.authority),
+                Some(_) => rules::rank_tiers(&core.authority),
                 None => vec![vec![core.address.owner], core.address.staff.clone()],
             };
             core.net.listen_to_staff(tiers, &core.io);
@@ -383,7 +382,7 @@ impl Client {
         core.net.stirred |= core.news.in_fold();
         self.signer.drive(core);
         self.pieces.drive(core);
-        self.audit.drive(core, self.steward.place_in_line(core));
+        self.replication.drive(core, self.steward.place_in_line(core));
         self.follow_relay_list();
         if self.core.io.is_paused() && !self.core.news.in_fold() {
             self.core.net.flush(&mut self.core.io);
@@ -412,7 +411,9 @@ impl Client {
     }
 
     fn is_busy(&self) -> bool {
-        self.core.net.is_publishing() || self.steward.is_busy(&self.core) || self.audit.is_busy()
+        self.core.net.is_publishing()
+            || self.steward.is_busy(&self.core)
+            || self.replication.is_busy()
     }
 
     fn report(&mut self, hold: Option<Hold>) {
@@ -427,7 +428,7 @@ impl Client {
             hold,
             epoch,
             self.unsaved(),
-            self.steward.desk_version(),
+            self.steward.join_requests_version(),
             flags,
         ));
         if std::mem::replace(&mut self.reported, summary) != summary {
@@ -443,7 +444,7 @@ impl Client {
             hold: self.hold(),
             epoch: authority.epoch(Scope::Community),
             awaiting_lockout: authority.awaiting_lockout(),
-            rotation_reach: self.audit.reach.status(&self.core),
+            rotation_reach: self.replication.reach.status(&self.core),
             held_up_by: self.catch_up.held_up_by.clone(),
             unsaved: self.unsaved(),
             set_aside: self.staff.set_aside_count(),
@@ -489,7 +490,7 @@ impl Client {
 }
 
 /// Whether an envelope from a stream should count against the budget of the relay that sent it.
-fn is_junk(core: &Core, incoming: &Incoming, cargo: Option<&Cargo>) -> bool {
+fn is_junk(core: &Core, incoming: &Incoming, payload: Option<&DecodedPayload>) -> bool {
     match incoming.topic {
         // Anyone can write there, and a relay can write any key on an envelope. Until we have read the log, we cannot
         // tell who is staff.
@@ -502,8 +503,7 @@ fn is_junk(core: &Core, incoming: &Incoming, cargo: Option<&Cargo>) -> bool {
         }
         // Only staff can, so a stream must not pause for what they write. But a relay can forge their envelopes.
         Some(Topic::Control(_)) => {
-            let is_new =
-                matches!(cargo, Some(Cargo::Event(event)) if !core.authority.holds(event.id()));
+            let is_new = matches!(payload, Some(DecodedPayload::Event(event)) if !core.authority.holds(event.id()));
             !is_new && incoming.event.authenticate().is_err()
         }
         Some(Topic::Requests | Topic::Chat | Topic::Mentions) | None => false,

@@ -143,9 +143,9 @@ impl Core {
         self.net.post(priority, envelope, RelaySet::ALL, self.io.now + CONTROL_LIFETIME);
     }
 
-    pub fn door(&self) -> Option<PublicKey> {
+    pub fn request_key(&self) -> Option<PublicKey> {
         match self.authority.genesis()?.action() {
-            Action::Genesis { door, .. } => Some(*door),
+            Action::Genesis { request_key, .. } => Some(*request_key),
             _ => None,
         }
     }
@@ -162,9 +162,11 @@ impl Core {
             Ask::Keys { .. } | Ask::Stuck { .. } => Priority::Control,
         };
         let request = Request { member: self.key(), round, at, ask };
-        let Some(door) = self.door() else { return };
-        // With a door that is no key, the owner has made a community that nobody can ask anything of.
-        if let Ok(sealed) = request.seal(&self.me, self.address.community, door, &mut self.io.rng) {
+        let Some(request_key) = self.request_key() else { return };
+        // With an invalid request key, the owner has made a community that nobody can ask anything of.
+        if let Ok(sealed) =
+            request.seal(&self.me, self.address.community, request_key, &mut self.io.rng)
+        {
             let envelope = self.anonymously(|publisher, rng| publisher.request(sealed, rng));
             self.post(priority, envelope);
         }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use folkmoot_feeds::ShortId;
 use folkmoot_protocol::control::{Action, ControlEvent, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey};
-use folkmoot_protocol::wire::{Envelope, Parcel, Place, Received};
+use folkmoot_protocol::wire::{Envelope, Payload, Place, Received};
 
 use crate::core::Core;
 use crate::limits::*;
@@ -65,7 +65,7 @@ fn search(core: &Core, event: EventId, relays: RelaySet) -> Search {
 fn copiers(core: &Core, event: EventId) -> Vec<MemberKey> {
     let is_strict = core.authority.event(event).is_some_and(|event| is_rotation(event))
         && rules::is_staff(&core.authority, core.key());
-    let staff = || rules::benches(&core.authority).into_iter().flatten();
+    let staff = || rules::rank_tiers(&core.authority).into_iter().flatten();
     if is_strict { staff().take(FILTER_AUTHORS).collect() } else { Vec::new() }
 }
 
@@ -77,7 +77,7 @@ fn is_rotation(event: &ControlEvent) -> bool {
 /// unless staff put it there.
 pub fn shows(core: &mut Core, envelope: &Received, event: EventId) -> bool {
     let Some(held) = core.authority.event(event).cloned() else { return false };
-    let Ok(Parcel::Control(shown)) = core.address.control.open(&envelope.content) else {
+    let Ok(Payload::Control(shown)) = core.address.control.open(&envelope.content) else {
         return false;
     };
     let is_noticed = !is_rotation(&held)

@@ -4,9 +4,7 @@
 //! Given the same seed and input, a client does exactly the same. `docs/architecture.md` has a map of the parts.
 
 mod api;
-mod audit;
 mod batching;
-mod cargo;
 mod catch_up;
 mod chat;
 mod client;
@@ -20,9 +18,11 @@ mod limits;
 mod log;
 mod membership;
 mod net;
+mod payload;
 mod pieces;
 mod record;
 mod relay_list;
+mod replication;
 mod rotation_reach;
 mod rules;
 mod shared;

@@ -121,7 +121,7 @@ pub const OUTBOX_IN_FLIGHT: usize = 256;
 /// How long a missing parent has to arrive by itself.
 pub const GAP_GRACE: Duration = ms(120);
 /// Further levels of a gap that a client which was caught up asks one relay for, before it asks them all.
-pub const GLANCES: u32 = 3;
+pub const FETCHES_BY_ID: u32 = 3;
 /// Buckets of loose events that it then asks for first. Each costs every relay a look-up.
 pub const NEAR_BUCKETS: u64 = 3;
 /// This long after the log was last whole and fresh, a gap holds sends until a search for it has ended, since a rotation
@@ -140,7 +140,7 @@ pub const JUNK: u32 = 8;
 /// The same for events by unknown signers that wait for their past. It is twice what stewards leave unpacked.
 pub const WAITING_BY_STRANGERS: usize = 256;
 /// The time between searches for a control event that only a message has named.
-pub const RUMOUR: Duration = secs(2);
+pub const UNRESOLVED_HEAD_WAIT: Duration = secs(2);
 
 // Keys and reading.
 
@@ -221,8 +221,8 @@ pub const REPAIR_DOUBLINGS: u32 = 4;
 pub const STUCK_HEEDED: Duration = secs(300);
 /// Members reporting rubbish in one epoch at which it is replaced, and at which nothing of its maker's is kept.
 pub const COMPLAINTS: (usize, usize) = (16, 128);
-/// Epoch keys handed over with one batch of admissions. In a rush, newcomers ask for earlier ones as they need them.
-pub const HANDOVER: usize = 400;
+/// Epoch keys delivered with one batch of admissions. In a rush, newcomers ask for earlier ones as they need them.
+pub const KEYS_PER_ADMISSION_BATCH: usize = 400;
 /// How much of a member's allowance a request for keys uses up, and each epoch in it.
 pub const KEY_REQUEST: (Duration, Duration) = (secs(1), ms(20));
 /// How long a steward keeps a request for keys that it cannot answer yet.
@@ -238,7 +238,7 @@ pub const SLOW_ROTATION: (Duration, Duration) = (secs(1), secs(2));
 pub const LEAST_BATCH: Duration = secs(31);
 /// How long the first removal waits for those issued with it.
 pub const ROTATION_GATHER: Duration = ms(150);
-/// How long voluntary leaves, and cohorts that were dealt ahead, wait for a rotation to ride along with.
+/// How long voluntary leaves, and precomputed cohorts, wait for a rotation to ride along with.
 pub const LEAVE_ROTATION: Duration = secs(600);
 /// The time between batches of removals, and between batches of key deliveries.
 pub const BATCH_INTERVAL: Duration = secs(1);
@@ -253,16 +253,16 @@ pub const THROTTLE_REMEMBERED: Duration = secs(60);
 pub const REQUESTS_KEPT: Duration = secs(7 * 24 * 3600);
 pub const REQUESTS_BACKLOG: u32 = 2_000;
 /// Requests that a steward keeps.
-pub const DESK_REQUESTS: usize = 20_000;
+pub const KEPT_REQUESTS: usize = 20_000;
 /// How long a rotation waits for the last epoch's cohorts before building without them.
 pub const FOREST_PATIENCE: Duration = secs(4);
-/// Members who have come or gone, for whom cohorts are dealt ahead of any rotation. A lone ban may have to wait for about
+/// Members who have come or gone, for whom cohorts are precomputed before any rotation. A lone ban may have to wait for about
 /// as many: 2,400 wraps, or 0.8 s of a home connection.
 pub const ARREARS: usize = 100;
 /// Bytes of them that go out at a time: a twentieth of a second of that connection, to eight relays.
-pub const GROUNDWORK_BYTES: usize = 10_000;
+pub const PRECOMPUTE_BYTES: usize = 10_000;
 /// The least rest between two such deals. It is as long as the last one took, if that is longer.
-pub const GROUNDWORK_REST: Duration = secs(1);
+pub const PRECOMPUTE_REST: Duration = secs(1);
 /// Epochs after which channels move to new addresses. History reads one address for each such span.
 pub const EPOCHS_PER_ADDRESS: usize = 64;
 /// Envelopes from removed accounts in one epoch that make the next rotation move to new addresses.
@@ -276,7 +276,7 @@ pub const PACK_AT: (usize, usize) = (128, 40_000);
 /// How long heads stay apart before a steward cites them together, so that nobody can miss one.
 pub const MERGE_AFTER: Duration = secs(5);
 /// The usual and the longest time between checks that a relay holds the log.
-pub const AUDIT: (Duration, Duration) = (secs(15), secs(600));
+pub const REPLICATION_CHECK: (Duration, Duration) = (secs(15), secs(600));
 /// How long a copy may wait for its relay before the refill is given up.
 pub const COPY_LIFETIME: Duration = secs(60);
 /// The same while a refill that the member asked for cannot succeed without that relay, which may take under an event a second.

@@ -9,9 +9,9 @@ use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::wire::NostrId;
 
-use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::limits::*;
+use crate::payload::DecodedPayload;
 use crate::shared::once;
 use crate::{Event, Output, Shared, Write, rules};
 
@@ -62,16 +62,16 @@ fn is_authorised(authority: &Authority, id: EventId) -> bool {
 
 /// An envelope of control events, and who published it.
 #[derive(Debug)]
-pub struct Consignment {
+pub struct ReceivedPayload {
     pub id: NostrId,
     pub publisher: MemberKey,
-    pub cargo: Arc<Cargo>,
+    pub payload: Arc<DecodedPayload>,
 }
 
 #[derive(Debug, Default)]
 pub struct Log {
     /// Packs that came before those that they follow.
-    stash: Vec<Consignment>,
+    stash: Vec<ReceivedPayload>,
     /// Void events go to disk only once something authorised cites them, or anyone could fill it. The fold bounds them.
     unstored: BTreeSet<EventId>,
     junk: u32,
@@ -82,31 +82,31 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn receive(&mut self, core: &mut Core, mut consignment: Consignment) {
+    pub fn receive(&mut self, core: &mut Core, mut received: ReceivedPayload) {
         // Replays count too: enough of them would bury the newest events.
-        if let Cargo::Event(event) = &*consignment.cargo
+        if let DecodedPayload::Event(event) = &*received.payload
             && (core.authority.holds(event.id()) || is_nobodys(core, event))
         {
-            return self.note_junk(core, consignment.publisher);
+            return self.note_junk(core, received.publisher);
         }
-        if !is_ready(&consignment, &core.authority) {
+        if !is_ready(&received, &core.authority) {
             // Packs come from many relays at once, and the first may well come last.
-            if let Cargo::Pack { needs, weight, .. } = &*consignment.cargo
+            if let DecodedPayload::Pack { needs, weight, .. } = &*received.payload
                 && core.shared.is_none()
                 && !self.is_flooded()
             {
-                let events = verify(&core.authority, &consignment.cargo, &None);
+                let events = verify(&core.authority, &received.payload, &None);
                 let (needs, weight) = (needs.clone(), *weight);
-                consignment.cargo = Arc::new(Cargo::Checked { events, needs, weight });
+                received.payload = Arc::new(DecodedPayload::Checked { events, needs, weight });
             }
-            self.stash.push(consignment);
-            while self.stash.iter().map(|pack| pack.cargo.weight()).sum::<usize>() > STASH_BYTES {
+            self.stash.push(received);
+            while self.stash.iter().map(|pack| pack.payload.weight()).sum::<usize>() > STASH_BYTES {
                 let oldest = self.stash.remove(0);
                 self.note_junk(core, oldest.publisher);
             }
             return;
         }
-        self.fold(core, &consignment);
+        self.fold(core, &received);
         while let Some(next) =
             self.stash.iter().position(|stashed| is_ready(stashed, &core.authority))
         {
@@ -131,11 +131,15 @@ impl Log {
         self.record(core, &step);
     }
 
-    fn fold(&mut self, core: &mut Core, Consignment { id, publisher, cargo }: &Consignment) {
-        let brings = |missing| cargo.ids().any(|id| id == missing);
+    fn fold(
+        &mut self,
+        core: &mut Core,
+        ReceivedPayload { id, publisher, payload }: &ReceivedPayload,
+    ) {
+        let brings = |missing| payload.ids().any(|id| id == missing);
         self.finds += u64::from(core.authority.waiting_for().any(brings));
         // Clients that catch up fold the same packs, but each with other new events waiting for them.
-        let is_pack = matches!(**cargo, Cargo::Pack { .. });
+        let is_pack = matches!(**payload, DecodedPayload::Pack { .. });
         let set_aside = match &core.shared {
             Some(_) if is_pack && !core.settled => {
                 Arc::make_mut(&mut core.authority).take_waiting()
@@ -145,7 +149,7 @@ impl Log {
         // With more than a few events waiting, nobody else is likely to hold just the same.
         let is_usual = core.shared.is_some() && core.authority.waiting().nth(2).is_none();
         let step = match &core.shared {
-            shared if !is_usual => Arc::new(fold(&mut core.authority, cargo, shared)),
+            shared if !is_usual => Arc::new(fold(&mut core.authority, payload, shared)),
             shared => {
                 let (next, step) = once(
                     shared,
@@ -153,7 +157,7 @@ impl Log {
                     (core.authority.held(), *id),
                     || {
                         let mut next = core.authority.clone();
-                        let step = fold(&mut next, cargo, shared);
+                        let step = fold(&mut next, payload, shared);
                         (next, Arc::new(step))
                     },
                 );
@@ -161,7 +165,7 @@ impl Log {
                 step
             }
         };
-        let waits = || cargo.ids().next().is_some_and(|id| !core.authority.is_placed(id));
+        let waits = || payload.ids().next().is_some_and(|id| !core.authority.is_placed(id));
         if !step.placed.iter().any(|(_, authorised)| *authorised) && (core.settled || !waits()) {
             self.note_junk(core, *publisher);
         }
@@ -251,8 +255,8 @@ impl Log {
 
     /// What the stashed packs wait for, and none of them holds.
     pub fn stash_needs(&self, authority: &Authority) -> Vec<EventId> {
-        let stashed: BTreeSet<_> = self.stash.iter().flat_map(|pack| pack.cargo.ids()).collect();
-        let needs = self.stash.iter().flat_map(|pack| pack.cargo.needs()).copied();
+        let stashed: BTreeSet<_> = self.stash.iter().flat_map(|pack| pack.payload.ids()).collect();
+        let needs = self.stash.iter().flat_map(|pack| pack.payload.needs()).copied();
         needs
             .filter(|id| !authority.holds(*id) && !stashed.contains(id))
             .take(4 * MAX_PARENTS)
@@ -270,8 +274,8 @@ impl Log {
     }
 }
 
-fn is_ready(consignment: &Consignment, authority: &Authority) -> bool {
-    consignment.cargo.needs().iter().all(|&id| authority.is_placed(id))
+fn is_ready(received: &ReceivedPayload, authority: &Authority) -> bool {
+    received.payload.needs().iter().all(|&id| authority.is_placed(id))
 }
 
 /// Whether an event can be seen to have no authority behind it, and nothing waits for it.
@@ -287,20 +291,24 @@ fn grants_to(grant: &ControlEvent, holder: MemberKey) -> bool {
     matches!(grant.action(), folkmoot_protocol::control::Action::Grant { to, .. } if *to == holder)
 }
 
-fn fold(authority: &mut Arc<Authority>, cargo: &Cargo, shared: &Option<Shared>) -> Step {
+fn fold(authority: &mut Arc<Authority>, payload: &DecodedPayload, shared: &Option<Shared>) -> Step {
     let events =
-        verify(authority, cargo, shared).into_iter().chain(cargo.verified().iter().cloned());
+        verify(authority, payload, shared).into_iter().chain(payload.verified().iter().cloned());
     let new: Vec<_> = events.filter(|event| !authority.holds(event.id())).collect();
     Step::take(authority, new.into_iter())
 }
 
 /// A pack with one forged event is a forger's, and the rest of it is not worth checking.
-fn verify(authority: &Authority, cargo: &Cargo, shared: &Option<Shared>) -> Vec<Arc<ControlEvent>> {
+fn verify(
+    authority: &Authority,
+    payload: &DecodedPayload,
+    shared: &Option<Shared>,
+) -> Vec<Arc<ControlEvent>> {
     let check = |event: &Unverified| {
         let verify = || event.clone().verify(authority.community()).ok().map(Arc::new);
         once(shared, |memos| &memos.verified, (event.id(), *event.signature()), verify)
     };
-    let events = cargo.unverified().iter();
+    let events = payload.unverified().iter();
     events
         .map_while(|event| authority.event(event.id()).cloned().or_else(|| check(event)))
         .collect()

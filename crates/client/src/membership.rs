@@ -161,7 +161,7 @@ impl Standing {
         // A newcomer asks as soon as it knows where to, and reads the rest of the log while it waits.
         let hopeless =
             matches!(self.membership, Membership::Joining(joining) if !joining.is_waiting());
-        if core.door().is_none() || core.net.open().is_empty() || hopeless {
+        if core.request_key().is_none() || core.net.open().is_empty() || hopeless {
             return;
         }
         let round = rules::round(&core.authority, core.key());

@@ -56,7 +56,7 @@ impl Client {
             core.net.stirred = true;
             core.address.relays = relays;
             core.update_quorum();
-            self.audit.reset();
+            self.replication.reset();
             self.reported = None;
         }
     }

@@ -141,19 +141,19 @@ pub fn last_removal_is_a_ban(authority: &Authority, member: MemberKey) -> bool {
     removals.last().is_some_and(|removal| matches!(removal.event.action(), Action::Ban { .. }))
 }
 
-/// The staff in benches of equal rank, seniors first. Whoever removes a member of staff sits on an earlier bench,
-/// unless there are more ranks than benches.
-pub fn benches(authority: &Authority) -> Vec<Vec<MemberKey>> {
-    let mut benches: Vec<Vec<MemberKey>> = Vec::new();
+/// The staff in tiers of equal rank, seniors first. Whoever removes a member of staff is in an earlier tier,
+/// unless there are more ranks than tiers.
+pub fn rank_tiers(authority: &Authority) -> Vec<Vec<MemberKey>> {
+    let mut tiers: Vec<Vec<MemberKey>> = Vec::new();
     for rank in authority.staff().chunk_by(|a, b| a.1 == b.1) {
-        if benches.len() < RANK_TIERS.into() {
-            benches.push(Vec::new());
+        if tiers.len() < RANK_TIERS.into() {
+            tiers.push(Vec::new());
         }
-        if let Some(bench) = benches.last_mut() {
-            bench.extend(rank.iter().map(|&(key, _)| key).take(FILTER_AUTHORS - bench.len()));
+        if let Some(tier) = tiers.last_mut() {
+            tier.extend(rank.iter().map(|&(key, _)| key).take(FILTER_AUTHORS - tier.len()));
         }
     }
-    benches
+    tiers
 }
 
 /// Those who once had a term and now have none, the most recently appointed first.

@@ -10,9 +10,9 @@ use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::message::Message;
 use folkmoot_protocol::wire::NostrId;
 
-use crate::cargo::Cargo;
 use crate::io::Recent;
 use crate::log::Step;
+use crate::payload::DecodedPayload;
 
 const SHARDS: usize = 256;
 
@@ -29,7 +29,7 @@ pub struct Shared {
 
 #[derive(Debug)]
 pub(crate) struct Memos {
-    pub parcels: Memo<NostrId, Option<Arc<Cargo>>>,
+    pub payloads: Memo<NostrId, Option<Arc<DecodedPayload>>>,
     pub verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
     /// What an envelope does to a fold that holds certain events.
     pub steps: Memo<([u8; 32], NostrId), Folded>,
@@ -41,7 +41,7 @@ pub(crate) struct Memos {
 impl Default for Shared {
     fn default() -> Self {
         let common = Arc::new(Memos {
-            parcels: Memo::new(8_192, SHARDS),
+            payloads: Memo::new(8_192, SHARDS),
             verified: Memo::new(32_768, SHARDS),
             packs: Memo::new(4_096, SHARDS),
             steps: Memo::new(16_384, SHARDS),

@@ -9,7 +9,7 @@ use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
 use folkmoot_protocol::invite::{Address, check_relays};
 use folkmoot_protocol::keys::{self, Keyring};
-use folkmoot_protocol::request::Door;
+use folkmoot_protocol::request::RequestKey;
 use folkmoot_protocol::wire::ControlKey;
 
 use crate::chat::Reader;
@@ -58,7 +58,7 @@ impl Client {
         let epoch = keys::genesis(&owner, &mut io.rng);
         let action = Action::Genesis {
             salt: control.salt(),
-            door: Door::of_owner(&owner).public(),
+            request_key: RequestKey::of_owner(&owner).public(),
             keys: epoch.keys(),
         };
         let draft =
@@ -200,7 +200,7 @@ impl Client {
             unread: Default::default(),
             outbox: Default::default(),
             staff: Default::default(),
-            audit: Default::default(),
+            replication: Default::default(),
             tasks: 0,
             last_written_ms: 0,
             key_scopes: None,

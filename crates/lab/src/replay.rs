@@ -129,8 +129,8 @@ struct Script {
 impl Script {
     fn new() -> Result<Self> {
         let mut script = Self::default();
-        let door = script.key(OWNER).public();
-        let action = Action::Genesis { salt: [0; 16], door, keys: Box::default() };
+        let request_key = script.key(OWNER).public();
+        let action = Action::Genesis { salt: [0; 16], request_key, keys: Box::default() };
         let genesis = script.sign(OWNER, None, Vec::new(), action)?;
         script.community = Some(CommunityId(genesis.0));
         script.steps.insert(GENESIS.to_owned(), vec![genesis]);
@@ -180,7 +180,7 @@ impl Script {
                 rank: Rank(step.rank.context("it has no rank")?.try_into().unwrap_or(u8::MAX)),
                 permissions: Permissions::all(),
                 role: None,
-                door: Box::default(),
+                request_key: Box::default(),
             },
             Verb::Demote => Action::Demote { target: target? },
             Verb::Admit => {

@@ -11,7 +11,7 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{Dealer, EpochSecret, Prefix, SignedHeader, deliver};
 use folkmoot_protocol::message::{Body, Message};
-use folkmoot_protocol::wire::{Envelope, KIND, Parcel, Place, Tag};
+use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place, Tag};
 use moot_lab::plan::Seed;
 use moot_lab::simulate::{Deed, Disk, Entry, Observation, Plot, Tape, play};
 
@@ -183,7 +183,7 @@ fn a_steward_that_hands_a_banned_account_the_next_key() {
             .unwrap()
             .remove(0);
         let envelope = address.control.seal(
-            &Parcel::Delivery(vec![(banned, sealed.into())]),
+            &Payload::Delivery(vec![(banned, sealed.into())]),
             &[Place::Inbox(banned)],
             &key(0),
             0,

@@ -1,7 +1,7 @@
 //! Packs: many control events in few bytes, for catching up.
 //!
-//! Most of a small event is names that another in the piece has already spelt out: its parents, signer and grant.
-//! A piece writes each name once. It vouches for nothing: its events come out unverified.
+//! Most of a small event is names that another in the pack has already spelt out: its parents, signer and grant.
+//! A pack writes each name once. It vouches for nothing: its events come out unverified.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -16,13 +16,13 @@ const VERSION: u8 = 1;
 
 /// At most [`MAX_PAYLOAD_BYTES`] that can be unpacked alone.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Piece {
+pub struct Pack {
     pub bytes: Vec<u8>,
     /// Which of the events given to [`pack`] it holds.
     pub events: Range<usize>,
 }
 
-/// The names that a piece has used so far. A reference is how far back the name stands, or 0 and then the name.
+/// The names that a pack has used so far. A reference is how far back the name stands, or 0 and then the name.
 #[derive(Debug)]
 struct Names<T> {
     list: Vec<T>,
@@ -62,7 +62,7 @@ impl<T: Codec + Copy + Eq + std::hash::Hash> Names<T> {
     }
 }
 
-/// What the writer and the reader of a piece both know after the same events.
+/// What the writer and the reader of a pack both know after the same events.
 #[derive(Debug, Default)]
 struct Context {
     ids: Names<EventId>,
@@ -117,31 +117,31 @@ impl Context {
 }
 
 /// Packs events of one community, keeping their order. Parents should come first, or they are spelt out in full.
-pub fn pack(events: &[Arc<ControlEvent>]) -> Vec<Piece> {
-    let mut pieces = Vec::new();
+pub fn pack(events: &[Arc<ControlEvent>]) -> Vec<Pack> {
+    let mut packs = Vec::new();
     let mut start = 0;
     while start < events.len() {
         let mut context = Context::default();
-        let mut piece = Piece { bytes: vec![VERSION], events: start..start };
+        let mut packed = Pack { bytes: vec![VERSION], events: start..start };
         for event in &events[start..] {
-            let before = piece.bytes.len();
-            context.write(event, &mut piece.bytes);
+            let before = packed.bytes.len();
+            context.write(event, &mut packed.bytes);
             // The limit on an event's size leaves room for any one of them.
-            if piece.bytes.len() > MAX_PAYLOAD_BYTES && !piece.events.is_empty() {
-                piece.bytes.truncate(before);
+            if packed.bytes.len() > MAX_PAYLOAD_BYTES && !packed.events.is_empty() {
+                packed.bytes.truncate(before);
                 break;
             }
-            piece.events.end += 1;
+            packed.events.end += 1;
         }
-        start = piece.events.end;
-        pieces.push(piece);
+        start = packed.events.end;
+        packs.push(packed);
     }
-    pieces
+    packs
 }
 
-/// The events of one piece, in the order in which they were packed.
+/// The events of one pack, in the order in which they were packed.
 ///
-/// Each takes at least 68 bytes of the piece, so the result is never more than about 15 times its size.
+/// Each takes at least 68 bytes of the pack, so the result is never more than about 15 times its size.
 pub fn unpack(bytes: &[u8], community: CommunityId) -> Result<Vec<Unverified>, DecodeError> {
     if bytes.len() > MAX_PAYLOAD_BYTES {
         return Err(DecodeError::TooLarge("the pack"));

@@ -13,7 +13,7 @@ use crate::keys::{Piece, PieceName, Prefix};
 use crate::limits::{MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
 use crate::message::Content;
 use crate::pack::pack;
-use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Parcel, Place, Tag};
+use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag};
 
 /// Makes envelopes of one date, signed by one key.
 #[derive(Debug, Clone, Copy)]
@@ -25,13 +25,13 @@ pub struct Publisher<'a> {
 }
 
 impl Publisher<'_> {
-    pub fn parcel(
+    pub fn payload(
         &self,
-        parcel: &Parcel,
+        payload: &Payload,
         places: &[Place<'_>],
         rng: &mut impl CryptoRng,
     ) -> Envelope {
-        self.control.seal(parcel, places, self.key, self.date, rng)
+        self.control.seal(payload, places, self.key, self.date, rng)
     }
 
     /// A control event with this offset, for everyone to see at once.
@@ -40,12 +40,12 @@ impl Publisher<'_> {
             [Place::Control, Place::Event(event.id()), Place::Loose(offset / OFFSET_BUCKET_BYTES)];
         let rotation = matches!(event.action(), Action::Rotate { .. }).then_some(Place::Rotations);
         let places: Vec<_> = places.into_iter().chain(rotation).collect();
-        self.parcel(&Parcel::Control(Box::new(event.clone())), &places, rng)
+        self.payload(&Payload::Control(Box::new(event.clone())), &places, rng)
     }
 
     /// A control event that only those who look for it will find.
     pub fn control_quietly(&self, event: &Unverified, rng: &mut impl CryptoRng) -> Envelope {
-        self.parcel(&Parcel::Control(Box::new(event.clone())), &[Place::Event(event.id())], rng)
+        self.payload(&Payload::Control(Box::new(event.clone())), &[Place::Event(event.id())], rng)
     }
 
     /// `events` are placed in `authority`, and in the order of their offsets.
@@ -55,11 +55,11 @@ impl Publisher<'_> {
         authority: &Authority,
         rng: &mut impl CryptoRng,
     ) -> Vec<Envelope> {
-        let envelope = |piece: crate::pack::Piece| {
+        let envelope = |packed: crate::pack::Pack| {
             let offset =
-                events[piece.events].iter().filter_map(|event| authority.offset(event.id())).max();
+                events[packed.events].iter().filter_map(|event| authority.offset(event.id())).max();
             let places = [Place::Packs(offset.unwrap_or(0) / OFFSET_BUCKET_BYTES), Place::Archive];
-            self.parcel(&Parcel::Pack(piece.bytes.into()), &places, rng)
+            self.payload(&Payload::Pack(packed.bytes.into()), &places, rng)
         };
         pack(events).into_iter().map(envelope).collect()
     }
@@ -76,7 +76,7 @@ impl Publisher<'_> {
             .into_iter()
             .chain(route.as_deref().map(Place::Route))
             .collect();
-        self.parcel(&Parcel::Piece(piece.bytes().into()), &places, rng)
+        self.payload(&Payload::Piece(piece.bytes().into()), &places, rng)
     }
 
     /// Puts sealed deliveries in order into shared envelopes, none of which names a member twice.
@@ -106,13 +106,13 @@ impl Publisher<'_> {
         let envelope = |group: Vec<(MemberKey, Box<[u8]>)>| {
             let inboxes = group.iter().map(|&(member, _)| Place::Inbox(member));
             let places: Vec<_> = inboxes.chain([Place::Archive]).collect();
-            self.parcel(&Parcel::Delivery(group), &places, rng)
+            self.payload(&Payload::Delivery(group), &places, rng)
         };
         groups.into_iter().map(envelope).collect()
     }
 
     pub fn request(&self, sealed: Box<[u8]>, rng: &mut impl CryptoRng) -> Envelope {
-        self.parcel(&Parcel::Request(sealed), &[Place::Desk], rng)
+        self.payload(&Payload::Request(sealed), &[Place::Requests], rng)
     }
 
     /// `sealed` is a sealing of `content`, and `address_secret` that of its channel's scope.

@@ -10,7 +10,7 @@ use crate::wire::EnvelopeError;
 use crate::{codec_enum, codec_struct};
 
 const REQUEST_LABEL: &str = "folkmoot/1/request-seal";
-const DOOR_LABEL: &str = "folkmoot/1/door-seal";
+const REQUEST_KEY_LABEL: &str = "folkmoot/1/door-seal";
 
 /// A key's word that it stands behind a member key.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -74,12 +74,12 @@ impl Request {
         &self,
         member: &SecretKey,
         community: CommunityId,
-        door: PublicKey,
+        request_key: PublicKey,
         rng: &mut impl CryptoRng,
     ) -> Result<Box<[u8]>, CryptoError> {
         let mut plaintext = self.to_bytes();
         member.sign(&self.digest(community)).encode(&mut plaintext);
-        door.seal_to(REQUEST_LABEL, community, &plaintext, rng).map(Into::into)
+        request_key.seal_to(REQUEST_LABEL, community, &plaintext, rng).map(Into::into)
     }
 
     fn check(&self) -> Result<(), DecodeError> {
@@ -100,24 +100,25 @@ impl Request {
 
 /// The secret with which staff read requests. Every grant hands it on.
 #[derive(Debug, Clone)]
-pub struct Door(SecretKey);
+pub struct RequestKey(SecretKey);
 
-impl Door {
+impl RequestKey {
     /// The owner can always derive it again.
     pub fn of_owner(owner: &SecretKey) -> Self {
         Self(SecretKey::from_seed(&owner.secret().derive("folkmoot/1/door", &[])))
     }
 
-    /// Opens the `door` of a grant, and checks it against the genesis.
+    /// Opens the `request_key` of a grant, and checks it against the genesis.
     pub fn from_grant(
         holder: &SecretKey,
         community: CommunityId,
         sealed: &[u8],
-        door: PublicKey,
+        request_key: PublicKey,
     ) -> Option<Self> {
         let key =
-            SecretKey::from_bytes(&holder.open_sealed(DOOR_LABEL, community, sealed).ok()?).ok()?;
-        (key.public() == door).then_some(Self(key))
+            SecretKey::from_bytes(&holder.open_sealed(REQUEST_KEY_LABEL, community, sealed).ok()?)
+                .ok()?;
+        (key.public() == request_key).then_some(Self(key))
     }
 
     pub fn public(&self) -> PublicKey {
@@ -130,7 +131,7 @@ impl Door {
         community: CommunityId,
         rng: &mut impl CryptoRng,
     ) -> Result<Box<[u8]>, CryptoError> {
-        holder.seal_to(DOOR_LABEL, community, &self.0.to_bytes(), rng).map(Into::into)
+        holder.seal_to(REQUEST_KEY_LABEL, community, &self.0.to_bytes(), rng).map(Into::into)
     }
 
     pub fn identity_tag(&self, identity: PublicKey) -> IdentityTag {

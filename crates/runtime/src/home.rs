@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::community::Origin;
 use crate::driver::WebSockets;
-use crate::store::{Card, Ledger, Seat, create_folder, take_turn, write_file};
+use crate::store::{Card, Seat, StateDatabase, create_folder, take_turn, write_file};
 use crate::{Community, Duty, Error, Identity, Result, blocking, lock};
 
 const PROFILE: &str = "profile.json";
@@ -226,19 +226,19 @@ impl Home {
         blocking(move || Seat::remove_all(&folder)).await
     }
 
-    fn ledger(&self, id: CommunityId) -> Result<Option<Ledger>> {
+    fn state_database(&self, id: CommunityId) -> Result<Option<StateDatabase>> {
         let folder = self.folder_of(id);
-        folder.exists().then(|| Ledger::open(&folder, id, self.identity().key())).transpose()
+        folder.exists().then(|| StateDatabase::open(&folder, id, self.identity().key())).transpose()
     }
 
     pub(crate) fn card(&self, id: CommunityId) -> Result<Option<Card>> {
-        self.ledger(id)?.map_or(Ok(None), |ledger| ledger.card())
+        self.state_database(id)?.map_or(Ok(None), |state_database| state_database.card())
     }
 
     /// The card, if a log has been stored through it. The client stores none unless the genesis agrees with the card.
     pub(crate) fn confirmed_card(&self, id: CommunityId) -> Result<Option<Card>> {
-        match self.ledger(id)? {
-            Some(ledger) if ledger.has_log()? => ledger.card(),
+        match self.state_database(id)? {
+            Some(state_database) if state_database.has_log()? => state_database.card(),
             _ => Ok(None),
         }
     }

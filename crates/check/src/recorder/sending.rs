@@ -9,7 +9,7 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
-use folkmoot_protocol::wire::{FromRelay, Parcel, Received};
+use folkmoot_protocol::wire::{FromRelay, Payload, Received};
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ pub struct Sample {
 /// Something under the control key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Publication {
-    pub parcel: Vec<u8>,
+    pub payload: Vec<u8>,
     pub addresses: Vec<[u8; 16]>,
     pub by: u32,
     pub at: Time,
@@ -85,7 +85,7 @@ pub struct Context<'a> {
 }
 
 #[derive(Debug, Clone, Copy)]
-enum Cargo {
+enum PayloadKind {
     Message(u32),
     Publication(usize),
     Other,
@@ -95,7 +95,7 @@ enum Cargo {
 pub struct Sending {
     me: u32,
     telltales: Telltales,
-    envelopes: HashMap<Short, Cargo>,
+    envelopes: HashMap<Short, PayloadKind>,
     numbers: HashMap<MessageId, u32>,
     messages: BTreeMap<u32, Sent>,
     publications: Vec<Publication>,
@@ -193,14 +193,15 @@ impl Sending {
     /// Returns what the event gives away, if anything.
     fn published(&mut self, context: &Context<'_>, json: &str) -> Option<&'static str> {
         let Ok(event) = Received::parse(json) else { return Some("an event that is no envelope") };
-        let (mut cargo, mut anonymous, mut leak) = (Cargo::Other, true, None);
+        let (mut payload_kind, mut anonymous, mut leak) = (PayloadKind::Other, true, None);
         match context.stage.script().address.control.open(&event.content) {
-            Ok(Parcel::Request(_)) => {}
-            Ok(Parcel::Presence { .. }) => anonymous = false,
-            Ok(parcel) => {
-                (cargo, anonymous) = (Cargo::Publication(self.publications.len()), false);
+            Ok(Payload::Request(_)) => {}
+            Ok(Payload::Presence { .. }) => anonymous = false,
+            Ok(payload) => {
+                (payload_kind, anonymous) =
+                    (PayloadKind::Publication(self.publications.len()), false);
                 self.publications.push(Publication {
-                    parcel: parcel.to_bytes(),
+                    payload: payload.to_bytes(),
                     addresses: event.addresses.iter().map(|address| address.0).collect(),
                     by: self.me,
                     at: context.now,
@@ -210,9 +211,9 @@ impl Sending {
             }
             Err(_) => {
                 if let Some(message) = self.open(context, &event.content) {
-                    cargo = self.sealed(context, &message, short(&event.id.0));
-                    if let (Cargo::Message(_), Body::Post { text, .. }) =
-                        (cargo, &message.content.body)
+                    payload_kind = self.sealed(context, &message, short(&event.id.0));
+                    if let (PayloadKind::Message(_), Body::Post { text, .. }) =
+                        (payload_kind, &message.content.body)
                     {
                         leak = memmem::find(&event.content, text.as_bytes())
                             .map(|_| "a message's text");
@@ -220,7 +221,7 @@ impl Sending {
                 }
             }
         }
-        self.envelopes.insert(short(&event.id.0), cargo);
+        self.envelopes.insert(short(&event.id.0), payload_kind);
         leak.or_else(|| self.telltales.in_event(context.stage, json, &event, anonymous))
     }
 
@@ -247,9 +248,9 @@ impl Sending {
     }
 
     /// Passing on what someone else sealed, or what is already out under that key, is not sealing.
-    fn sealed(&mut self, context: &Context<'_>, message: &Message, envelope: Short) -> Cargo {
-        let Some(&number) = self.numbers.get(&message.id) else { return Cargo::Other };
-        let Some(sent) = self.messages.get_mut(&number) else { return Cargo::Other };
+    fn sealed(&mut self, context: &Context<'_>, message: &Message, envelope: Short) -> PayloadKind {
+        let Some(&number) = self.numbers.get(&message.id) else { return PayloadKind::Other };
+        let Some(sent) = self.messages.get_mut(&number) else { return PayloadKind::Other };
         sent.envelopes.push((envelope.to_be_bytes(), 0));
         let key = (message.key.community, message.key.channel);
         if sent.key.replace(key) != Some(key) {
@@ -262,7 +263,7 @@ impl Sending {
             self.runs.push(Run { key, count, last: context.now, heads: context.heads.to_vec() });
             self.run_is_open = true;
         }
-        Cargo::Message(number)
+        PayloadKind::Message(number)
     }
 
     pub fn answered(&mut self, now: Time, stage: &Stage, relay: usize, frame: &str) {
@@ -271,20 +272,20 @@ impl Sending {
         // Some relays answer false to an event that they already hold.
         match self.envelopes.get(&envelope).filter(|_| accepted || reason.starts_with("duplicate:"))
         {
-            Some(&Cargo::Message(number)) => {
+            Some(&PayloadKind::Message(number)) => {
                 let Some(sent) = self.messages.get_mut(&number) else { return };
                 let ours = sent.envelopes.iter_mut().filter(|(id, _)| short(id) == envelope);
                 ours.for_each(|(_, acks)| *acks |= 1 << relay);
                 sent.secure(now, stage, number);
             }
-            Some(&Cargo::Publication(index)) => {
+            Some(&PayloadKind::Publication(index)) => {
                 let publication = &mut self.publications[index];
                 publication.acks |= 1 << relay;
                 if publication.acks.count_ones() as usize >= stage.majority() {
                     publication.saved.get_or_insert(now);
                 }
             }
-            Some(Cargo::Other) | None => {}
+            Some(PayloadKind::Other) | None => {}
         }
     }
 

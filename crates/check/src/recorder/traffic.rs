@@ -120,7 +120,7 @@ impl Traffic {
 
     /// Counts an envelope if it is chat.
     ///
-    /// Chat is whatever does not open as a parcel. Its first bytes name its epoch, which spares trying more than once.
+    /// Chat is whatever does not open as a payload. Its first bytes name its epoch, which spares trying more than once.
     fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) {
         let control = &stage.script().address.control;
         let Ok(key) = KeyRef::of(content, control) else { return };

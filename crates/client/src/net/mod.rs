@@ -373,7 +373,7 @@ impl Net {
                 Event::Accepted { id, relay } => self.publications.accepted(id, relay, io.now),
                 Event::Rejected { id, relay, .. } => self.publications.rejected(id, relay),
                 Event::Throttled(relay) => self.publications.throttled(relay, io.now),
-                // A relay that has lost envelopes is on a new connection, and stewards audit every new connection.
+                // A relay that has lost envelopes is on a new connection, and stewards check replication on every new connection.
                 Event::Lost(_) | Event::Flooded { .. } => continue,
             }
             self.stirred = true;

@@ -10,7 +10,7 @@ use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::keys::TextError;
 use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES};
-use folkmoot_protocol::request::Door;
+use folkmoot_protocol::request::RequestKey;
 use folkmoot_protocol::text;
 
 use crate::core::Core;
@@ -54,7 +54,7 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
                 rank: *rank,
                 permissions: *permissions,
                 role: *role,
-                door: [].into(),
+                request_key: [].into(),
             };
             authority.term_for(me, &grant).map_err(|_| Refusal::NotPermitted)?;
             above(to)?;
@@ -197,7 +197,7 @@ fn batches(accounts: &[MemberKey]) -> Vec<Vec<MemberKey>> {
 /// The actions of a command that has passed `check`, but for rotations and answers to applicants, which are steward's work.
 pub fn actions(
     core: &mut Core,
-    door: Option<&Door>,
+    request_key: Option<&RequestKey>,
     command: &StaffCommand,
 ) -> Result<Vec<Action>, TextError> {
     let mut seal_reason = |reason: &str| {
@@ -219,15 +219,17 @@ pub fn actions(
                 .collect()
         }
         StaffCommand::Grant { to, rank, permissions, role } => {
-            // Without the door the holder can do everything but answer requests.
-            let door = door
-                .and_then(|door| door.for_grant(to, core.address.community, &mut core.io.rng).ok())
+            // Without the request key the holder can do everything but answer requests.
+            let request_key = request_key
+                .and_then(|request_key| {
+                    request_key.for_grant(to, core.address.community, &mut core.io.rng).ok()
+                })
                 .unwrap_or_default();
             let demotion =
                 is_lowering(core, to, rank, permissions).then_some(Action::Demote { target: to });
             demotion
                 .into_iter()
-                .chain([Action::Grant { to, rank, permissions, role, door }])
+                .chain([Action::Grant { to, rank, permissions, role, request_key }])
                 .collect()
         }
         StaffCommand::Demote(target) => vec![Action::Demote { target }],

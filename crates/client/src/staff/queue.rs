@@ -326,7 +326,7 @@ fn carry_out(
             invite = Some(Box::new(made));
             editions(core, edits.into_iter())?
         }
-        ref command => actions(core, steward.door(), command)?,
+        ref command => actions(core, steward.request_key(), command)?,
     };
     let welcomed = match &job.order.command {
         StaffCommand::AddToChannel { channel, members } => Some((channel.scope(), members.clone())),

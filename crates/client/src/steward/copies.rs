@@ -12,7 +12,7 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey};
-use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Parcel, Place};
+use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Payload, Place};
 
 use crate::core::Core;
 use crate::limits::{CONTROL_LIFETIME, CONTROL_RETRY};
@@ -117,8 +117,8 @@ impl Copies {
             let bucket = authority.offset(event.id()).unwrap_or(0) / OFFSET_BUCKET_BYTES;
             let places = [Place::Event(event.id()), Place::Loose(bucket), Place::Archive];
             let (publisher, rng) = core.as_staff();
-            let parcel = Parcel::Control(Box::new(Unverified::clone(event)));
-            let envelope = publisher.parcel(&parcel, &places, rng);
+            let payload = Payload::Control(Box::new(Unverified::clone(event)));
+            let envelope = publisher.payload(&payload, &places, rng);
             bytes += envelope.frame.len();
             if bytes > BATCH_BYTES && !envelopes.is_empty() {
                 break;

@@ -8,7 +8,7 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Permissions, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::Prefix;
-use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Parcel, Place};
+use folkmoot_protocol::wire::{NostrId, OFFSET_BUCKET_BYTES, Payload, Place};
 
 use super::Tools;
 use super::copies::Copies;
@@ -178,6 +178,6 @@ pub fn publish_again(
     let places: Vec<_> =
         [Place::Event(event.id()), Place::Loose(bucket)].into_iter().chain(pushed).collect();
     let (publisher, rng) = core.as_staff();
-    let envelope = publisher.parcel(&Parcel::Control(Box::new(event.clone())), &places, rng);
+    let envelope = publisher.payload(&Payload::Control(Box::new(event.clone())), &places, rng);
     core.post(priority, envelope);
 }

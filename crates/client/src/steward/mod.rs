@@ -6,10 +6,10 @@
 mod citations;
 mod copies;
 mod deliveries;
-mod desk;
-mod groundwork;
-mod handover;
 mod housekeeping;
+mod join_requests;
+mod key_delivery;
+mod precompute;
 mod presence;
 mod rotation;
 mod schedule;
@@ -20,23 +20,23 @@ use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, Field, Permissions};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
-use folkmoot_protocol::request::{Ask, Door};
+use folkmoot_protocol::request::{Ask, RequestKey};
 use folkmoot_protocol::wire::Place;
 
 use self::citations::Citations;
 use self::copies::Copies;
-use self::desk::Desk;
-use self::handover::Handover;
 use self::housekeeping::Housekeeping;
+use self::join_requests::JoinRequests;
+use self::key_delivery::KeyDelivery;
 use self::presence::Presence;
-use self::rotation::Rotor;
+use self::rotation::Rotator;
 use self::stranded::Stranded;
-use crate::cargo::Cargo;
 use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
 use crate::net::{Incoming, Purpose, Search, Topic};
+use crate::payload::DecodedPayload;
 use crate::pieces::PieceStore;
 use crate::staff::Signer;
 use crate::{Applicant, Refusal, Setting, rules};
@@ -58,11 +58,11 @@ pub struct Steward {
     /// Whether to work unasked.
     unattended: bool,
     is_staff: bool,
-    door: Option<Door>,
+    request_key: Option<RequestKey>,
     presence: Presence,
-    desk: Desk,
-    handover: Handover,
-    rotors: BTreeMap<Scope, Rotor>,
+    join_requests: JoinRequests,
+    key_delivery: KeyDelivery,
+    rotators: BTreeMap<Scope, Rotator>,
     housekeeping: Housekeeping,
     citations: Citations,
     pub copies: Copies,
@@ -74,11 +74,11 @@ impl Steward {
         Self {
             unattended,
             is_staff: false,
-            door: None,
+            request_key: None,
             presence: Presence::new(core),
-            desk: Desk::default(),
-            handover: Handover::default(),
-            rotors: BTreeMap::new(),
+            join_requests: JoinRequests::default(),
+            key_delivery: KeyDelivery::default(),
+            rotators: BTreeMap::new(),
             housekeeping: Housekeeping::default(),
             citations: Citations::default(),
             copies: Copies::default(),
@@ -86,17 +86,17 @@ impl Steward {
         }
     }
 
-    pub fn door(&self) -> Option<&Door> {
-        self.door.as_ref()
+    pub fn request_key(&self) -> Option<&RequestKey> {
+        self.request_key.as_ref()
     }
 
     pub fn applicants(&self, core: &Core) -> Vec<Applicant> {
-        self.desk.applicants(core)
+        self.join_requests.applicants(core)
     }
 
     /// Changes whenever the approval queue may have.
-    pub fn desk_version(&self) -> u64 {
-        self.desk.version
+    pub fn join_requests_version(&self) -> u64 {
+        self.join_requests.version
     }
 
     pub fn is_staff(&self) -> bool {
@@ -108,12 +108,12 @@ impl Steward {
     }
 
     pub fn is_busy(&self, core: &Core) -> bool {
-        let reading_desk = self.door.is_some()
+        let reading_requests = self.request_key.is_some()
             && core.settled
             && core.net.hearing(Topic::Requests).len() < core.quorum;
-        reading_desk
-            || self.rotors.values().any(Rotor::is_busy)
-            || self.handover.is_busy()
+        reading_requests
+            || self.rotators.values().any(Rotator::is_busy)
+            || self.key_delivery.is_busy()
             || self.housekeeping.is_busy()
             || self.copies.is_busy()
     }
@@ -127,50 +127,56 @@ impl Steward {
 
     /// Asks for a rotation, and gives its id once it is signed.
     pub fn rotate_now(&mut self, core: &mut Core, scope: Scope) -> Option<EventId> {
-        self.rotors.entry(scope).or_default().demand(core)
+        self.rotators.entry(scope).or_default().demand(core)
     }
 
     /// Has a rotation follow the ending that we have just signed. Says whether it will be quick.
     pub fn follow_ending(&mut self) -> bool {
-        self.rotors.entry(Scope::Community).or_default().follow_ending()
+        self.rotators.entry(Scope::Community).or_default().follow_ending()
     }
 
     /// When we began to prepare a rotation of the community that can still take in more removals.
     pub fn preparing_since(&self) -> Option<Duration> {
-        self.rotors.get(&Scope::Community)?.preparing_since()
+        self.rotators.get(&Scope::Community)?.preparing_since()
     }
 
     pub fn welcome(&mut self, scope: Scope, members: Vec<MemberKey>) {
-        self.handover.welcome(scope, members);
+        self.key_delivery.welcome(scope, members);
     }
 
-    fn has_read_desk(&self, core: &Core) -> bool {
-        self.door.is_none() || core.net.hearing(Topic::Requests).len() >= core.quorum
+    fn has_read_requests(&self, core: &Core) -> bool {
+        self.request_key.is_none() || core.net.hearing(Topic::Requests).len() >= core.quorum
     }
 
-    /// The edits that decline the requests of `members`. `None` while the desk is still being read.
+    /// The edits that decline the requests of `members`. `None` while the requests are still being read.
     pub fn decline(&self, core: &Core, members: &[MemberKey]) -> Option<Vec<(Field, Setting)>> {
         let edit = |&member: &MemberKey| {
             let field = Field::Declined(member);
             // Applicants date their own requests, and one that was declined before must stay so.
-            let asked = self.desk.asked_at(member).max(rules::number(&core.authority, field));
+            let asked =
+                self.join_requests.asked_at(member).max(rules::number(&core.authority, field));
             (field, Setting::Number(asked.max(core.io.unix_s() + RESUME_SLACK_S)))
         };
-        self.has_read_desk(core).then(|| members.iter().map(edit).collect())
+        self.has_read_requests(core).then(|| members.iter().map(edit).collect())
     }
 
-    /// `None` while the desk is still being read.
+    /// `None` while the requests are still being read.
     pub fn approve(
         &mut self,
         core: &mut Core,
         signer: &mut Signer,
         members: &[MemberKey],
     ) -> Option<Result<Vec<EventId>, Refusal>> {
-        let unknown = members.iter().find(|&&member| !self.desk.can_approve(core, member));
+        let unknown = members.iter().find(|&&member| !self.join_requests.can_approve(core, member));
         if let Some(&member) = unknown {
-            return self.has_read_desk(core).then_some(Err(Refusal::NoSuchApplicant(member)));
+            return self.has_read_requests(core).then_some(Err(Refusal::NoSuchApplicant(member)));
         }
-        self.desk.admit(core, signer, &mut self.handover, members.iter().copied().collect())
+        self.join_requests.admit(
+            core,
+            signer,
+            &mut self.key_delivery,
+            members.iter().copied().collect(),
+        )
     }
 
     pub fn receive(
@@ -178,28 +184,30 @@ impl Steward {
         core: &mut Core,
         catch_up: &mut CatchUp,
         incoming: &Incoming,
-        cargo: &Cargo,
+        payload: &DecodedPayload,
     ) {
         core.net.stirred = true;
-        let request = match (cargo, &self.door) {
-            (&Cargo::Presence { device, claim_ms }, _) => {
+        let request = match (payload, &self.request_key) {
+            (&DecodedPayload::Presence { device, claim_ms }, _) => {
                 return self.presence.receive(core, incoming, device, claim_ms);
             }
-            (Cargo::Request(sealed), Some(door)) => door.open(core.address.community, sealed).ok(),
+            (DecodedPayload::Request(sealed), Some(request_key)) => {
+                request_key.open(core.address.community, sealed).ok()
+            }
             _ => None,
         };
-        let (Some(request), Some(door)) = (request, &self.door) else { return };
+        let (Some(request), Some(request_key)) = (request, &self.request_key) else { return };
         match request.ask {
-            Ask::Join { .. } | Ask::Leave => self.desk.receive(core, door, request),
-            _ if !self.desk.is_new(core, &request) => {}
+            Ask::Join { .. } | Ask::Leave => self.join_requests.receive(core, request_key, request),
+            _ if !self.join_requests.is_new(core, &request) => {}
             Ask::Keys { epochs, rubbish } => {
-                for (&scope, rotor) in self.rotors.iter_mut().filter(|_| rubbish) {
+                for (&scope, rotator) in self.rotators.iter_mut().filter(|_| rubbish) {
                     if core.authority.epoch(scope).is_some_and(|current| epochs.contains(&current))
                     {
-                        rotor.complaint(core, scope, request.member);
+                        rotator.complaint(core, scope, request.member);
                     }
                 }
-                self.handover.asked(core, request.member, epochs);
+                self.key_delivery.asked(core, request.member, epochs);
             }
             Ask::Stuck { events } => {
                 events.iter().for_each(|&id| catch_up.hear_of(core, id));
@@ -207,11 +215,11 @@ impl Steward {
                 let rotation_may_help =
                     events.is_empty() || events.iter().any(|&id| core.authority.is_placed(id));
                 self.housekeeping.asked_for(core, events);
-                // A new steward reads the desk's backlog. Whoever is still stuck says so again.
+                // A new steward reads the backlog of requests. Whoever is still stuck says so again.
                 if rotation_may_help
                     && request.at.saturating_add(STUCK.as_secs()) >= core.io.unix_s()
                 {
-                    self.rotors.values_mut().for_each(|rotor| rotor.someone_is_stuck());
+                    self.rotators.values_mut().for_each(|rotator| rotator.someone_is_stuck());
                 }
             }
         }
@@ -233,13 +241,13 @@ impl Steward {
             rules::may(&core.authority, core.key(), rotation::permissions(scope))
         };
         let lost: Vec<_> = self
-            .rotors
+            .rotators
             .extract_if(.., |&scope, _| !core.scopes.contains(&scope) || !may_rotate(core, scope))
             .collect();
-        lost.into_iter().for_each(|(_, mut rotor)| rotor.abandon(core));
+        lost.into_iter().for_each(|(_, mut rotator)| rotator.abandon(core));
         for scope in core.scopes.clone() {
             if may_rotate(core, scope) {
-                self.rotors.entry(scope).or_default().drive(
+                self.rotators.entry(scope).or_default().drive(
                     core,
                     &mut tools,
                     &mut self.presence,
@@ -248,21 +256,27 @@ impl Steward {
                 );
             }
         }
-        for scope in self.handover.drive(core, &mut tools, &self.presence) {
+        for scope in self.key_delivery.drive(core, &mut tools, &self.presence) {
             if scope == Scope::Community {
-                self.desk.note_return(core.io.now);
+                self.join_requests.note_return(core.io.now);
             }
-            self.rotors
+            self.rotators
                 .get_mut(&scope)
                 .into_iter()
-                .for_each(|rotor| rotor.someone_is_left_out(core));
+                .for_each(|rotator| rotator.someone_is_left_out(core));
         }
-        let rotating = self.rotors.values().any(Rotor::is_busy) || tools.signer.unsaved() > 0;
+        let rotating = self.rotators.values().any(Rotator::is_busy) || tools.signer.unsaved() > 0;
         self.copies.drive(core, !rotating);
         if self.unattended {
             // Whoever is admitted during a rotation is left out of it.
-            let rotating = self.rotors.get(&Scope::Community).is_some_and(Rotor::is_dealing);
-            self.desk.drive(core, &mut tools, &self.presence, &mut self.handover, rotating);
+            let rotating = self.rotators.get(&Scope::Community).is_some_and(Rotator::is_dealing);
+            self.join_requests.drive(
+                core,
+                &mut tools,
+                &self.presence,
+                &mut self.key_delivery,
+                rotating,
+            );
             self.stranded.drive(core, &mut tools, &self.presence);
             self.housekeeping.drive(core, &mut tools, &self.presence, &mut self.copies);
         }
@@ -271,22 +285,22 @@ impl Steward {
     fn take_office(&mut self, core: &mut Core) {
         let is_staff = rules::is_staff(&core.authority, core.key());
         if !is_staff && self.is_staff {
-            self.rotors.values_mut().for_each(|rotor| rotor.abandon(core));
+            self.rotators.values_mut().for_each(|rotator| rotator.abandon(core));
             self.housekeeping.abandon(core);
             self.citations.abandon(core);
             self.copies.abandon(core);
             *self = Self::new(core, self.unattended);
             core.net.listen(Topic::Requests, BTreeMap::new());
         }
-        if is_staff && self.door.is_none() {
-            self.door = find_door(core);
+        if is_staff && self.request_key.is_none() {
+            self.request_key = find_request_key(core);
             let since = core.io.unix_s().saturating_sub(REQUESTS_KEPT.as_secs());
-            let requests = BTreeMap::from([(core.at(Place::Desk), since.into())]);
+            let requests = BTreeMap::from([(core.at(Place::Requests), since.into())]);
             core.net.listen(Topic::Requests, requests);
             // Without the key, the requests so far were of no use to us.
-            if self.is_staff && self.door.is_some() {
+            if self.is_staff && self.request_key.is_some() {
                 core.net.search_unattended(
-                    Search::new(Purpose::Requests, vec![core.at(Place::Desk)])
+                    Search::new(Purpose::Requests, vec![core.at(Place::Requests)])
                         .since(since)
                         .sample(REQUESTS_BACKLOG),
                     &core.io,
@@ -297,15 +311,15 @@ impl Steward {
     }
 }
 
-fn find_door(core: &Core) -> Option<Door> {
+fn find_request_key(core: &Core) -> Option<RequestKey> {
     if core.authority.owner() == Some(core.key()) {
-        return Some(Door::of_owner(&core.me));
+        return Some(RequestKey::of_owner(&core.me));
     }
-    let public = core.door()?;
+    let public = core.request_key()?;
     core.authority.admissions(Scope::Community, core.key()).iter().find_map(|event| {
         match event.action() {
-            Action::Grant { door, .. } => {
-                Door::from_grant(&core.me, core.address.community, door, public)
+            Action::Grant { request_key, .. } => {
+                RequestKey::from_grant(&core.me, core.address.community, request_key, public)
             }
             _ => None,
         }

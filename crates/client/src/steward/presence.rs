@@ -8,7 +8,7 @@ use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::Permissions;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{MemberKey, Scope};
-use folkmoot_protocol::wire::{Parcel, Place};
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::batching::is_throttled;
 use crate::core::Core;
@@ -26,7 +26,7 @@ pub struct Presence {
     device: [u8; 8],
     /// When each was last heard.
     others: BTreeMap<Device, Duration>,
-    /// When we began to hear the desk, and whether that is long enough ago to know who is there.
+    /// When we began to listen at the request address, and whether that is long enough ago to know who is there.
     listening_since: Option<Duration>,
     informed: bool,
     announce_at: Duration,
@@ -183,7 +183,8 @@ const ROLL_CALL: [u8; 8] = [0; 8];
 
 fn say(core: &mut Core, device: [u8; 8], claim_ms: u32) {
     let (publisher, rng) = core.as_staff();
-    let envelope = publisher.parcel(&Parcel::Presence { device, claim_ms }, &[Place::Desk], rng);
+    let envelope =
+        publisher.payload(&Payload::Presence { device, claim_ms }, &[Place::Requests], rng);
     // A claim is part of its rotation. Any member of staff can have us repeat the rest, so that waits behind chat.
     let priority = if claim_ms > 0 { Priority::Rotation } else { Priority::Admission };
     core.net.post(priority, envelope, RelaySet::ALL, core.io.now + PRESENCE / 2);

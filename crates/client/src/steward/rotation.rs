@@ -10,7 +10,7 @@ use folkmoot_protocol::keys::{Forest, Refusal, Repairs, ScopeRoster};
 use folkmoot_protocol::wire::NostrId;
 
 use super::Tools;
-use super::groundwork::Layer;
+use super::precompute::Precomputer;
 use super::presence::Presence;
 use super::schedule::Schedule;
 use crate::Hold;
@@ -62,11 +62,11 @@ enum Demand {
 }
 
 #[derive(Debug, Default)]
-pub struct Rotor {
+pub struct Rotator {
     stage: Stage,
     schedule: Schedule,
     forest: Forest,
-    layer: Layer,
+    precomputer: Precomputer,
     /// The epoch and the version of the pieces for which the forest was last loaded, and whether more may come.
     loaded: Option<(EventId, u64)>,
     loading: bool,
@@ -91,7 +91,7 @@ pub struct Rotor {
     rest_until: Duration,
 }
 
-impl Rotor {
+impl Rotator {
     pub fn is_busy(&self) -> bool {
         !matches!(self.stage, Stage::Idle) || self.urgent.is_some() || self.own
     }
@@ -125,7 +125,7 @@ impl Rotor {
     }
 
     pub fn complaint(&mut self, core: &Core, scope: Scope, member: MemberKey) {
-        if self.complaints.len() < DESK_REQUESTS && core.authority.is_member(scope, member) {
+        if self.complaints.len() < KEPT_REQUESTS && core.authority.is_member(scope, member) {
             self.complaints.insert(member);
         }
         if self.complaints.len() >= COMPLAINTS.0 {
@@ -142,7 +142,7 @@ impl Rotor {
     }
 
     pub fn abandon(&mut self, core: &mut Core) {
-        self.layer.abandon(core);
+        self.precomputer.abandon(core);
         if let Stage::Dealing(deal) = std::mem::take(&mut self.stage) {
             deal.pieces.iter().for_each(|piece| core.net.withdraw(piece));
             if self.demand == Demand::Dealt {
@@ -172,7 +172,7 @@ impl Rotor {
             self.load(core, tools, scope);
         }
         let ours = self.own || matches!(self.demand, Demand::Asked | Demand::Dealt);
-        let reasons = [self.urgent, self.schedule.due(), self.layer.due()];
+        let reasons = [self.urgent, self.schedule.due(), self.precomputer.due()];
         let due = reasons.into_iter().flatten().min().filter(|_| unattended);
         // However others claim the work, it is done within a bounded time.
         let deferred = |core: &Core, seniors_only| {
@@ -195,7 +195,13 @@ impl Rotor {
                 } else {
                     let is_ours = unattended && turn == Some(0) && !self.loading;
                     let at_leisure = !self.schedule.forced && self.urgent.is_none();
-                    self.layer.drive(core, tools, scope, &mut self.forest, is_ours && at_leisure);
+                    self.precomputer.drive(
+                        core,
+                        tools,
+                        scope,
+                        &mut self.forest,
+                        is_ours && at_leisure,
+                    );
                 }
             }
             Stage::Preparing { .. }
@@ -215,7 +221,7 @@ impl Rotor {
                     return;
                 }
                 let wraps = self
-                    .layer
+                    .precomputer
                     .forest_or(&self.forest)
                     .estimate(&ScopeRoster(&core.authority, scope), &self.repairs())
                     .wraps as u32;
@@ -251,7 +257,7 @@ impl Rotor {
         let epoch = core.authority.epoch(scope);
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             (self.urgent, self.stuck) = (None, false);
-            self.layer.new_epoch(core);
+            self.precomputer.new_epoch(core);
             // Nobody can check a complaint, so those that rotations do not end are heeded ever more slowly.
             self.repairs_in_vain = match std::mem::take(&mut self.complaints).len() >= COMPLAINTS.0
             {
@@ -351,14 +357,14 @@ impl Rotor {
             || age.is_some_and(|age| age as usize + 1 >= EPOCHS_PER_ADDRESS);
         let inheritance = core.keyring.inheritance(&authority, scope, renew);
         let roster = ScopeRoster(&authority, scope);
-        let forest = self.layer.forest_or(&self.forest);
+        let forest = self.precomputer.forest_or(&self.forest);
         let Ok(new) =
             forest.rotate(&roster, &core.me, &self.repairs(), &inheritance, &mut core.io.rng)
         else {
             return;
         };
         let keys = new.keys();
-        let pieces = self.layer.publish_with(core, tools, scope, new.pieces);
+        let pieces = self.precomputer.publish_with(core, tools, scope, new.pieces);
         if self.demand == Demand::Asked {
             self.demand = Demand::Dealt;
         }

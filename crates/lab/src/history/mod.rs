@@ -1,11 +1,11 @@
 //! The community's past, built before the run with real keys and signatures, as its staff would have made it.
 //!
-//! `chronicle` signs the control log and deals the keys, one event after another. `press` then puts all that and the
+//! `builder` signs the control log and deals the keys, one event after another. `encoder` then puts all that and the
 //! messages into envelopes, on every core.
 
-mod chronicle;
+mod builder;
+mod encoder;
 mod past;
-mod press;
 
 use std::path::{Path, PathBuf};
 
@@ -31,13 +31,13 @@ impl Folder<'_> {
     }
 
     /// The Nostr events under the control key, one a line.
-    pub fn parcels(self) -> PathBuf {
+    pub fn payloads(self) -> PathBuf {
         self.0.join("parcels.jsonl")
     }
 
-    /// All the Nostr events: the parcels, and then the messages.
+    /// All the Nostr events: the payloads, and then the messages.
     pub fn events(self) -> [PathBuf; 2] {
-        [self.parcels(), self.0.join("messages.jsonl")]
+        [self.payloads(), self.0.join("messages.jsonl")]
     }
 
     /// A relay's data, holding all the events.
@@ -49,8 +49,8 @@ impl Folder<'_> {
 /// Writes the log and the events of a history that ends at the Unix time `until`.
 pub fn build(plan: &Plan, until: u64, folder: Folder<'_>) -> anyhow::Result<Past> {
     std::fs::create_dir_all(folder.0)?;
-    let chronicle = chronicle::write(plan, until)?;
-    let log: Vec<Unverified> = chronicle.authority.events().map(|e| Unverified::clone(e)).collect();
+    let built = builder::write(plan, until)?;
+    let log: Vec<Unverified> = built.authority.events().map(|e| Unverified::clone(e)).collect();
     std::fs::write(folder.log(), log.to_bytes())?;
-    press::print(plan, &chronicle, until, folder)
+    encoder::print(plan, &built, until, folder)
 }

@@ -6,12 +6,12 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::Prefix;
 use folkmoot_protocol::limits::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
-use folkmoot_protocol::wire::{Envelope, KIND, OFFSET_BUCKET_BYTES, Parcel, Place, Tag};
+use folkmoot_protocol::wire::{Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag};
 use rand::distr::{Alphabetic, SampleString};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore};
 
-use super::mole::{Aim, Attack, Known, Mole};
+use super::attacker::{Aim, Attack, Attacker, Known};
 
 /// How far before its removal a removed member dates a post, at most.
 const BACKDATED_BY_MS: u64 = 20_000;
@@ -39,7 +39,7 @@ impl Known {
     }
 }
 
-impl Mole {
+impl Attacker {
     pub(super) fn spam(&mut self, attack: &Attack, known: &Known) -> Option<()> {
         self.post(attack, known, self.me(), self.now_ms)
     }
@@ -95,7 +95,7 @@ impl Mole {
         Some(())
     }
 
-    /// Sends rubbish to an address that members read: either noise, or a well-sealed parcel of noise.
+    /// Sends rubbish to an address that members read: either noise, or a well-sealed payload of noise.
     pub(super) fn flood_addresses(&mut self, attack: &Attack, known: &Known) -> Option<()> {
         let mut noise = vec![0; attack.bytes.min(MAX_PAYLOAD_BYTES / 2)];
         self.rng.fill_bytes(&mut noise);
@@ -103,14 +103,16 @@ impl Mole {
         let bucket = self.rng.random_range(0..=known.log.frontier() / OFFSET_BUCKET_BYTES);
         let reader = attack.victims.choose(&mut self.rng).copied().or(known.log.owner())?;
         let boxed = Box::<[u8]>::from(&noise[..]);
-        let (place, parcel) = match self.rng.random_range(0..8) {
-            0 => (Place::Control, Parcel::Pack(boxed)),
-            1 => (Place::Loose(bucket), Parcel::Pack(boxed)),
-            2 => (Place::Packs(bucket), Parcel::Pack(boxed)),
-            3 => (Place::Route(&everyone), Parcel::Piece(boxed)),
-            4 => (Place::Inbox(reader), Parcel::Delivery(vec![(reader, boxed)])),
-            5 => (Place::Desk, Parcel::Request(boxed)),
-            6 => (Place::Desk, Parcel::Presence { device: self.rng.random(), claim_ms: 60_000 }),
+        let (place, payload) = match self.rng.random_range(0..8) {
+            0 => (Place::Control, Payload::Pack(boxed)),
+            1 => (Place::Loose(bucket), Payload::Pack(boxed)),
+            2 => (Place::Packs(bucket), Payload::Pack(boxed)),
+            3 => (Place::Route(&everyone), Payload::Piece(boxed)),
+            4 => (Place::Inbox(reader), Payload::Delivery(vec![(reader, boxed)])),
+            5 => (Place::Requests, Payload::Request(boxed)),
+            6 => {
+                (Place::Requests, Payload::Presence { device: self.rng.random(), claim_ms: 60_000 })
+            }
             _ => {
                 let channel = *attack.channels.choose(&mut self.rng)?;
                 self.throw(known.address_of(channel)?, self.now_s(), &noise);
@@ -120,7 +122,7 @@ impl Mole {
         if self.rng.random() {
             self.throw(self.invite.address.control.address(place), self.now_s(), &noise);
         } else {
-            self.publish(Aim::All, |publisher, rng| publisher.parcel(&parcel, &[place], rng));
+            self.publish(Aim::All, |publisher, rng| publisher.payload(&payload, &[place], rng));
         }
         Some(())
     }

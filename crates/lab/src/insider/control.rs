@@ -8,16 +8,16 @@ use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::pack::pack;
 use folkmoot_protocol::request::{Ask, Endorsement, Request};
-use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Parcel, Place};
+use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Payload, Place};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::mole::{Aim, Attack, Known, Mole, heads};
+use super::attacker::{Aim, Attack, Attacker, Known, heads};
 
 /// How many true events from before its fall go into a false summary, so that it looks like any other.
 const SUMMARY_LEAD: usize = 32;
 
-impl Mole {
+impl Attacker {
     /// Publishes a control event where honest staff would. `offset` says in which bucket of the log.
     pub(super) fn announce(&mut self, aim: Aim, event: &ControlEvent, offset: u64) {
         self.publish(aim, |publisher, rng| publisher.control(event, offset, rng));
@@ -30,13 +30,13 @@ impl Mole {
         for admission in log.admissions(Scope::Community, member) {
             self.announce(Aim::All, admission, log.frontier());
         }
-        let Action::Genesis { door, .. } = log.genesis()?.action() else { return None };
+        let Action::Genesis { request_key, .. } = log.genesis()?.action() else { return None };
         let endorsement = |by| Box::new(Endorsement::new(by, log.community(), member));
         let invite_key = self.invite.key();
         let (invite, identity) = (endorsement(&invite_key), endorsement(&self.identity));
         let ask = Ask::Join { invite, identity, name: "insider".into() };
         let request = Request { member, round: 0, at: self.now_s(), ask };
-        let sealed = request.seal(&self.key, log.community(), *door, &mut self.rng).ok()?;
+        let sealed = request.seal(&self.key, log.community(), *request_key, &mut self.rng).ok()?;
         self.publish(Aim::All, |publisher, rng| publisher.request(sealed, rng));
         Some(())
     }
@@ -53,7 +53,7 @@ impl Mole {
             rank: Rank(Rank::OWNER.0 - 1),
             permissions: Permissions::all(),
             role: None,
-            door: noise.into(),
+            request_key: noise.into(),
         };
         let term_of = |holder| log.terms(holder).first().map(|term| term.grant);
         let borrowed = term_of(staff).filter(|_| staff != me && self.rng.random());
@@ -109,9 +109,9 @@ impl Mole {
         let buckets = (bucket(first)..=bucket(known.log.frontier())).rev().map(Place::Packs);
         let inboxes = attack.victims.choose_multiple(&mut self.rng, 4).copied().map(Place::Inbox);
         let places: Vec<_> = buckets.take(12).chain(inboxes).collect();
-        for piece in [tail(&known.log), tail(&log)].iter().flat_map(|events| pack(events)) {
-            let parcel = Parcel::Pack(piece.bytes.into());
-            self.publish(Aim::All, |publisher, rng| publisher.parcel(&parcel, &places, rng));
+        for packed in [tail(&known.log), tail(&log)].iter().flat_map(|events| pack(events)) {
+            let payload = Payload::Pack(packed.bytes.into());
+            self.publish(Aim::All, |publisher, rng| publisher.payload(&payload, &places, rng));
         }
         self.extend_branch(log);
         Some(())

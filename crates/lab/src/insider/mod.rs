@@ -1,9 +1,9 @@
 //! Altered clients. Beside each runs an honest one, which keeps it up to date; what the insider publishes goes past
 //! that client, on connections of its own.
 
+mod attacker;
 mod chat;
 mod control;
-mod mole;
 mod rotation;
 #[cfg(test)]
 mod tests;
@@ -23,7 +23,7 @@ use crate::run::Run;
 use crate::scenario::InsiderBehaviour;
 use crate::tally::Tally;
 use crate::time::{Micros, SECOND};
-pub use mole::{Aim, Attack, Known, Mole};
+pub use attacker::{Aim, Attack, Attacker, Known};
 
 /// More insiders than this share their process's connections. A raid would otherwise double the sockets in use.
 const MOST_WITH_OWN_CONNECTIONS: usize = 16;
@@ -118,7 +118,7 @@ impl Insiders {
 
         let first = turns.partition_point(|&turn| turn + LATE < clock.now());
         let rng = plan.seed().rng(&format!("insider {index} from turn {first}"), member.into());
-        let mut mole = Mole::new(plan.seed().identity(member), past.invite.clone(), rng);
+        let mut attacker = Attacker::new(plan.seed().identity(member), past.invite.clone(), rng);
         let (mut overheard, mut listened) = (Arc::default(), Micros::MIN);
         for &turn in &turns[first..] {
             clock.sleep_until(turn).await;
@@ -143,9 +143,9 @@ impl Insiders {
             overheard = known.overheard.clone();
 
             let (attack, now_ms) = (plot.attack.clone(), clock.unix_ms(clock.now()));
-            let strike = move || (mole.strike(&attack, &known, now_ms), mole);
+            let strike = move || (attacker.strike(&attack, &known, now_ms), attacker);
             let shots;
-            (shots, mole) =
+            (shots, attacker) =
                 tokio::task::spawn_blocking(strike).await.expect("an attack does not panic");
             let mut sent = false;
             for (aim, envelope) in shots {

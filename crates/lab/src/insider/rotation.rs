@@ -11,7 +11,7 @@ use folkmoot_protocol::keys::{
     Children, Cohort, Forest, NewEpoch, Prefix, Repairs, Roster, ScopeRoster, Standing, Wrap,
 };
 
-use super::mole::{Aim, Attack, Known, Mole};
+use super::attacker::{Aim, Attack, Attacker, Known};
 
 /// The roster, less some who are on it.
 struct Without<'a>(ScopeRoster<'a>, &'a [MemberKey]);
@@ -38,7 +38,7 @@ impl Roster for Without<'_> {
     }
 }
 
-impl Mole {
+impl Attacker {
     pub(super) fn race_rotation(&mut self, known: &Known) -> Option<()> {
         let mut log = self.position(known);
         self.rotate_soundly(Aim::All, &mut log, known)?;

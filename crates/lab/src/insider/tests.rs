@@ -10,8 +10,8 @@ use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_protocol::keys::{self, Keyring, Opening, Piece, PieceName, Refusal};
 use folkmoot_protocol::message::{Decrypted, KeyRef, Message};
 use folkmoot_protocol::pack::unpack;
-use folkmoot_protocol::request::{Ask, Door};
-use folkmoot_protocol::wire::{ControlKey, Parcel};
+use folkmoot_protocol::request::{Ask, RequestKey};
+use folkmoot_protocol::wire::{ControlKey, Payload};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -36,7 +36,7 @@ struct World {
     log: Authority,
     keys: Keyring,
     pieces: HashMap<PieceName, Piece>,
-    mole: Mole,
+    attacker: Attacker,
 }
 
 impl World {
@@ -46,7 +46,7 @@ impl World {
         let epoch = keys::genesis(&owner, &mut rng);
         let action = Action::Genesis {
             salt: control.salt(),
-            door: Door::of_owner(&owner).public(),
+            request_key: RequestKey::of_owner(&owner).public(),
             keys: epoch.keys(),
         };
         let genesis =
@@ -59,8 +59,8 @@ impl World {
         log.insert(genesis).unwrap();
         keys.accept(&log, community.genesis(), &epoch.secret).unwrap();
 
-        let mole = Mole::new(identity(ROGUE), invite, rng);
-        let mut world = Self { address, log, keys, pieces: HashMap::new(), mole };
+        let attacker = Attacker::new(identity(ROGUE), invite, rng);
+        let mut world = Self { address, log, keys, pieces: HashMap::new(), attacker };
         let mut members = Vec::from_iter((ROGUE..MEMBERS).map(|n| world.member(n)));
         members.sort_unstable();
         for batch in members.chunks(400) {
@@ -79,7 +79,7 @@ impl World {
             rank,
             permissions,
             role: None,
-            door: [].into(),
+            request_key: [].into(),
         });
         world
     }
@@ -113,14 +113,14 @@ impl World {
         };
         let overheard = Arc::new([b"someone's ciphertext".to_vec()]);
         let known = Known { log: Arc::new(self.log.clone()), keys: self.keys.clone(), overheard };
-        let shots = self.mole.strike(&attack, &known, (NOW_S + 100) * 1000);
+        let shots = self.attacker.strike(&attack, &known, (NOW_S + 100) * 1000);
         shots
             .into_iter()
             .map(|(aim, shot)| (aim, Received::parse(shot.json()).unwrap().content))
             .collect()
     }
 
-    fn parcels(&mut self, behaviour: InsiderBehaviour) -> Vec<Parcel> {
+    fn payloads(&mut self, behaviour: InsiderBehaviour) -> Vec<Payload> {
         let contents = self.strike(behaviour).into_iter();
         contents.map(|(_, content)| self.address.control.open(&content).unwrap()).collect()
     }
@@ -128,12 +128,12 @@ impl World {
     /// Takes in the attack's pieces and control events, and gives the latter.
     fn suffer(&mut self, behaviour: InsiderBehaviour) -> Vec<Arc<ControlEvent>> {
         let mut events = Vec::new();
-        for parcel in self.parcels(behaviour) {
-            match parcel {
-                Parcel::Control(event) => {
+        for payload in self.payloads(behaviour) {
+            match payload {
+                Payload::Control(event) => {
                     events.push(Arc::new(event.verify(self.address.community).unwrap()))
                 }
-                Parcel::Piece(bytes) => {
+                Payload::Piece(bytes) => {
                     drop(self.pieces.insert(Piece::new(&bytes).name(), Piece::new(&bytes)))
                 }
                 _ => {}
@@ -185,10 +185,13 @@ fn a_flood_is_part_noise_and_part_well_sealed() {
 fn rejoining_replays_the_admission_and_a_sound_first_request() {
     let mut world = World::new();
     world.ban_rogue();
-    let parcels = world.parcels(Rejoin);
-    let [Parcel::Control(admission), .., Parcel::Request(sealed)] = &parcels[..] else { panic!() };
+    let payloads = world.payloads(Rejoin);
+    let [Payload::Control(admission), .., Payload::Request(sealed)] = &payloads[..] else {
+        panic!()
+    };
     assert!(matches!(admission.action(), Action::Admit { .. }));
-    let request = Door::of_owner(&world.key(OWNER)).open(world.address.community, sealed).unwrap();
+    let request =
+        RequestKey::of_owner(&world.key(OWNER)).open(world.address.community, sealed).unwrap();
     assert!(matches!(request.ask, Ask::Join { .. }) && request.round == 0);
 }
 
@@ -215,7 +218,7 @@ fn the_fallen_act_from_before_their_fall_on_a_growing_branch() {
             && world.log.height(acts[2]) > world.log.height(acts[1])
     );
 
-    let unaware = world.mole.branch.as_ref().unwrap();
+    let unaware = world.attacker.branch.as_ref().unwrap();
     assert!(unaware.is_banned(world.member(VICTIM)), "each would count but for the fall");
     assert_eq!(unaware.epoch(Scope::Community), Some(acts[2]));
 }
@@ -225,8 +228,8 @@ fn a_false_summary_folds_to_a_log_in_which_the_insider_still_sits() {
     let mut world = World::new();
     let fall = world.ban_rogue();
     let mut returner = Authority::new(world.address.community);
-    for parcel in world.parcels(FalseSummary) {
-        let Parcel::Pack(pack) = parcel else { continue };
+    for payload in world.payloads(FalseSummary) {
+        let Payload::Pack(pack) = payload else { continue };
         for event in unpack(&pack, world.address.community).unwrap() {
             returner.insert(Arc::new(event.verify(world.address.community).unwrap())).unwrap();
         }
@@ -258,7 +261,7 @@ fn crooked_rotations_count_and_fail_exactly_whom_they_should() {
 fn signing_twice_shows_each_half_of_the_relays_its_own_rotation() {
     let mut world = World::new();
     let rotation = |(aim, content): (Aim, Vec<u8>)| match world.address.control.open(&content) {
-        Ok(Parcel::Control(event)) => Some((aim, event)),
+        Ok(Payload::Control(event)) => Some((aim, event)),
         _ => None,
     };
     let shots = World::new().strike(SignTwice);

@@ -4,8 +4,8 @@
 mod cast;
 mod forge;
 mod frames;
-mod hoard;
 mod lie;
+mod replay_buffer;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -17,11 +17,11 @@ use std::time::Duration;
 
 use folkmoot_feeds::ShortId;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{ControlKey, Parcel, Received};
+use folkmoot_protocol::wire::{ControlKey, Payload, Received};
 
 pub use cast::{Facts, lie};
-use hoard::Hoard;
 pub use lie::{Lie, Trick};
+use replay_buffer::ReplayBuffer;
 pub use session::{Session, To};
 
 /// One lying relay, or one process of it. Its choices are hashes of event ids, so its processes agree unprompted.
@@ -30,7 +30,7 @@ pub struct Liar {
     lies: Vec<Lie>,
     /// No real relay has this. The lab hands it over so that the liar can tell what an event is and who signed it.
     control: ControlKey,
-    hoard: Hoard,
+    replay_buffer: ReplayBuffer,
     /// Events by censored authors, which a session hides only from some readers.
     marked: HashSet<ShortId>,
     fresh_marks: Vec<ShortId>,
@@ -43,7 +43,7 @@ impl Liar {
     pub fn new(lies: Vec<Lie>, control: ControlKey) -> Self {
         Self {
             fired: vec![0; lies.len()],
-            hoard: Hoard::new(&control),
+            replay_buffer: ReplayBuffer::new(&control),
             marked: HashSet::new(),
             fresh_marks: Vec::new(),
             passed_on: Vec::new(),
@@ -92,7 +92,7 @@ impl Liar {
 
     /// Keeps an event that the relay holds, to replay it later.
     pub fn remember(&mut self, json: &str) {
-        self.hoard.add(json);
+        self.replay_buffer.add(json);
     }
 
     /// Whether [`Self::take_marks`] ever has anything for the relay's other processes.
@@ -117,7 +117,7 @@ impl Liar {
         authors.contains(&event.pubkey)
             || matches!(
                 self.control.open(&event.content),
-                Ok(Parcel::Control(inner)) if authors.contains(&inner.signer())
+                Ok(Payload::Control(inner)) if authors.contains(&inner.signer())
             )
     }
 }

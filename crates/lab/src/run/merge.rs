@@ -92,7 +92,7 @@ fn assess(run: &Run) -> anyhow::Result<(Report, String)> {
     };
 
     let mut archive = Archive::new(&stage);
-    for event in BufReader::new(File::open(Folder(&run.args.history).parcels())?).lines() {
+    for event in BufReader::new(File::open(Folder(&run.args.history).payloads())?).lines() {
         archive.published(&event?);
     }
     let holdings =

@@ -17,7 +17,7 @@ use super::member::{Process, Store};
 use super::plot::{Deed, Disk, OWNER, PRIVATE};
 use super::tape::Observation;
 use super::world::{World, setup};
-use crate::insider::{Aim, Attack, Known, Mole};
+use crate::insider::{Aim, Attack, Attacker, Known};
 use crate::plan::Seed;
 
 impl World {
@@ -152,10 +152,10 @@ impl World {
             overheard: [].into(),
         };
         let (seed, invite) = (Seed(script.seed), self.invite.as_deref()?);
-        let mole = self.mole.get_or_insert_with(|| {
-            Mole::new(seed.identity(account as u32), invite.clone(), seed.rng("mole", 0))
+        let attacker = self.attacker.get_or_insert_with(|| {
+            Attacker::new(seed.identity(account as u32), invite.clone(), seed.rng("mole", 0))
         });
-        for (aim, envelope) in mole.strike(&attack, &known, now_ms) {
+        for (aim, envelope) in attacker.strike(&attack, &known, now_ms) {
             self.smuggle(account, aim, &envelope);
         }
         Some(())

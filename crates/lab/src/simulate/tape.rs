@@ -13,7 +13,7 @@ use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::message::{KeyRef, Message};
-use folkmoot_protocol::wire::{FromRelay, Parcel, Received};
+use folkmoot_protocol::wire::{FromRelay, Payload, Received};
 
 use crate::plan::Seed;
 use crate::time::seconds;
@@ -222,8 +222,8 @@ impl Tape {
     fn payload(&self, content: &[u8]) -> String {
         let control = &self.script.address.control;
         match control.open(content) {
-            Ok(Parcel::Control(event)) => self.control(&event),
-            Ok(parcel) => format!("{parcel:?}").chars().take_while(|&c| c != '(').collect(),
+            Ok(Payload::Control(event)) => self.control(&event),
+            Ok(payload) => format!("{payload:?}").chars().take_while(|&c| c != '(').collect(),
             Err(_) => {
                 let epoch =
                     KeyRef::of(content, control).map(|key| key.community).unwrap_or_default();

@@ -15,7 +15,7 @@ use super::network::{Arrival, Network, Packet};
 use super::plot::{ACCOUNTS, CHANNELS, Deed, FOUNDED, OWNER, PRIVATE, Plot, Scene};
 use super::tape::{Entry, Observation, Tape};
 use super::treachery::Treachery;
-use crate::insider::Mole;
+use crate::insider::Attacker;
 use crate::plan::{Seed, member_name};
 
 /// A run takes a few tens of thousands. One that takes this many is going round in circles.
@@ -33,7 +33,7 @@ pub struct World {
     pub(super) invite: Option<Box<Invite>>,
     pub(super) rng: ChaCha8Rng,
     pub(super) treachery: Option<Treachery>,
-    pub(super) mole: Option<Mole>,
+    pub(super) attacker: Option<Attacker>,
 }
 
 pub(super) fn setup(seed: u64, account: usize, rng: &mut ChaCha8Rng) -> Setup {
@@ -96,7 +96,7 @@ impl World {
             invite: None,
             rng,
             treachery: plot.treachery.clone(),
-            mole: None,
+            attacker: None,
         };
         world.opened(OWNER, Start::Warm);
         Ok(world)

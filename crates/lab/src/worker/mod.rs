@@ -2,7 +2,7 @@
 //!
 //! | Part | What it does |
 //! | --- | --- |
-//! | `lanes` | puts members on threads |
+//! | `thread_groups` | puts members on threads |
 //! | `conductor`, `cues` | prompts each member at the right time |
 //! | `member`, `device` | starts, stops and troubles one client, and keeps its state |
 //! | `hands` | gives the client commands, as a person would |
@@ -12,8 +12,8 @@ mod conductor;
 mod cues;
 mod device;
 mod hands;
-mod lanes;
 mod member;
+mod thread_groups;
 mod wiretap;
 mod witness;
 
@@ -160,7 +160,7 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
     });
 
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let (inboxes, lanes) = lanes::seat(&worker, &members, threads);
+    let (inboxes, groups) = thread_groups::seat(&worker, &members, threads);
     Conductor { worker: worker.clone(), members: inboxes }.start();
     let run = &worker.run;
     let watching = async {
@@ -169,7 +169,8 @@ pub async fn main(args: WorkerArgs) -> anyhow::Result<()> {
                 .await;
         Ok((cpu_s, sync::measure(run).await))
     };
-    let (outcome, (cpu_s, afterwards)) = tokio::try_join!(lanes::run(&worker, lanes), watching)?;
+    let (outcome, (cpu_s, afterwards)) =
+        tokio::try_join!(thread_groups::run(&worker, groups), watching)?;
 
     let name = format!("worker-{}", args.index);
     let record = Record::reduce(&worker.stage, outcome.recorders);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use folkmoot_client::{Frame, RelayInfo};
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::wire::{FromRelay, NostrId, Parcel, Received};
+use folkmoot_protocol::wire::{FromRelay, NostrId, Payload, Received};
 use folkmoot_runtime::driver::{Connector, Inbound, Transport, WebSockets};
 use futures_util::future::BoxFuture;
 use tokio::time::Sleep;
@@ -86,7 +86,7 @@ impl Wiretap {
         let event = Received::parse(frame.strip_prefix("[\"EVENT\",")?.strip_suffix(']')?).ok()?;
         if let Trap::Set { step } = *trap
             && self.worker.cues.rotator(step).is_none()
-            && let Ok(Parcel::Control(control)) =
+            && let Ok(Payload::Control(control)) =
                 self.worker.run.past.address().control.open(&event.content)
             && matches!(control.action(), Action::Rotate { .. })
             && control.signer() == self.worker.run.past.members[self.member as usize]

@@ -1,4 +1,4 @@
-//! Stands at every door of one client, and tells its recorder what passes.
+//! Watches every input and output of one client, and tells its recorder what passes.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};

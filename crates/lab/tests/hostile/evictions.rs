@@ -11,13 +11,13 @@ use folkmoot_protocol::limits::MAX_BATCH;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::pack::pack;
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{Parcel, Place};
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::moot::*;
 use crate::stolen_keys::{publish_anonymously, readable_with, say};
 
 /// A pack whose events' parents are inside it, last and forged. It is folded at once, and its events wait for ever.
-fn evicting_pack(community: CommunityId, rng: &mut rand_chacha::ChaCha20Rng) -> Parcel {
+fn evicting_pack(community: CommunityId, rng: &mut rand_chacha::ChaCha20Rng) -> Payload {
     let key = SecretKey::random(rng);
     let draft = |parents, at| Draft {
         community: Some(community),
@@ -31,7 +31,7 @@ fn evicting_pack(community: CommunityId, rng: &mut rand_chacha::ChaCha20Rng) -> 
         under: None,
         parents: vec![],
         at: 0,
-        action: Action::Genesis { salt: [0; 16], door: key.public(), keys: Box::default() },
+        action: Action::Genesis { salt: [0; 16], request_key: key.public(), keys: Box::default() },
     };
     let forge =
         |draft| Arc::new(Unverified::new(key.public(), draft, [0; 64]).unwrap().checked_before());
@@ -46,15 +46,15 @@ fn evicting_pack(community: CommunityId, rng: &mut rand_chacha::ChaCha20Rng) -> 
     events.push(root);
     let mut pieces = pack(&events);
     assert_eq!(pieces.len(), 1);
-    Parcel::Pack(pieces.remove(0).bytes.into())
+    Payload::Pack(pieces.remove(0).bytes.into())
 }
 
 /// Publishes enough such packs to push out every other waiting event by someone who is not known to be staff.
 fn plant(moot: &mut Moot) {
     for _ in 0..14 {
-        let parcel = evicting_pack(moot.address.community, &mut moot.rng);
+        let payload = evicting_pack(moot.address.community, &mut moot.rng);
         publish_anonymously(moot, |publisher, rng| {
-            publisher.parcel(&parcel, &[Place::Packs(0)], rng)
+            publisher.payload(&payload, &[Place::Packs(0)], rng)
         });
     }
 }
@@ -198,7 +198,8 @@ fn a_large_ban_that_an_admins_puppets_push_out_is_fetched_again() {
     for _ in 0..330 {
         let key = SecretKey::random(&mut moot.rng);
         let to = key.public();
-        let grant = Action::Grant { to, rank, permissions, role: None, door: Box::default() };
+        let grant =
+            Action::Grant { to, rank, permissions, role: None, request_key: Box::default() };
         let grant = moot.forge(ANN, moot.draft(ANN, grant));
         let junk = moot.draft(ANN, Action::Unban { targets: accounts(MAX_BATCH - 10, &[]) });
         let junk = Draft { under: Some(grant), parents: vec![EventId([9; 32])], ..junk };

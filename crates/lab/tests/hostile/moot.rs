@@ -355,11 +355,12 @@ impl Moot {
     }
 
     pub fn ask_as_of(&mut self, key: &SecretKey, at: u64, ask: Ask) {
-        let Action::Genesis { door, .. } = *self.fold(OWNER).genesis().unwrap().action() else {
+        let Action::Genesis { request_key, .. } = *self.fold(OWNER).genesis().unwrap().action()
+        else {
             unreachable!()
         };
         let request = Request { member: key.public(), round: 0, at, ask };
-        let sealed = request.seal(key, self.address.community, door, &mut self.rng);
+        let sealed = request.seal(key, self.address.community, request_key, &mut self.rng);
         self.publish(XAN, |publisher, rng| publisher.request(sealed.unwrap(), rng));
     }
 

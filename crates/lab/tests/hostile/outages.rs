@@ -8,7 +8,7 @@ use folkmoot_client::{Command, Event, Outcome, StaffCommand};
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::wire::Parcel;
+use folkmoot_protocol::wire::Payload;
 
 use crate::moot::*;
 use crate::traffic::*;
@@ -270,8 +270,8 @@ fn a_page_is_not_called_whole_by_a_member_who_lacks_the_key_to_its_address() {
     moot.members[OWNER].running = false;
     let control = moot.address.control.clone();
     let lies = withhold(&mut moot, move |p| {
-        let parcel = p.envelope().and_then(|envelope| control.open(&envelope.content).ok());
-        p.member == YUL && matches!(parcel, Some(Parcel::Piece(_)))
+        let payload = p.envelope().and_then(|envelope| control.open(&envelope.content).ok());
+        p.member == YUL && matches!(payload, Some(Payload::Piece(_)))
     });
     moot.wake(YUL);
     ask_for_page(&mut moot);

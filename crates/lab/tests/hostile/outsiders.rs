@@ -9,7 +9,7 @@ use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::pack::pack;
 use folkmoot_protocol::request::{Ask, Endorsement};
-use folkmoot_protocol::wire::{Parcel, Place};
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::moot::*;
 
@@ -24,9 +24,9 @@ fn rotation() -> Action {
 fn flood(moot: &mut Moot, count: u64, action: &Action) {
     let (key, draft) = (moot.secret_key(XAN), moot.draft(XAN, action.clone()));
     let sign = |at| Arc::new(Draft { at, ..draft.clone() }.sign(&key).unwrap());
-    for piece in pack(&(0..count).map(sign).collect::<Vec<Arc<ControlEvent>>>()) {
-        let parcel = Parcel::Pack(piece.bytes.into());
-        moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, OPEN_TO_ALL, rng));
+    for packed in pack(&(0..count).map(sign).collect::<Vec<Arc<ControlEvent>>>()) {
+        let payload = Payload::Pack(packed.bytes.into());
+        moot.publish(XAN, |publisher, rng| publisher.payload(&payload, OPEN_TO_ALL, rng));
     }
     moot.wait(1);
     assert!(moot.fold(YUL).holds(sign(0).id()), "the flood did not arrive");
@@ -51,8 +51,8 @@ fn an_event_dated_at_the_end_of_time_does_not_crash_stewards() {
     let mut moot = Moot::new();
     let draft = Draft { at: u64::MAX, ..moot.draft(XAN, Action::Resign) };
     let event = draft.sign(&moot.secret_key(XAN)).unwrap();
-    let parcel = Parcel::Control(Box::new(Unverified::clone(&event)));
-    moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, OPEN_TO_ALL, rng));
+    let payload = Payload::Control(Box::new(Unverified::clone(&event)));
+    moot.publish(XAN, |publisher, rng| publisher.payload(&payload, OPEN_TO_ALL, rng));
     moot.wait(40);
     assert!(moot.fold(OWNER).holds(event.id()));
 }
@@ -108,10 +108,10 @@ fn packs_that_follow_nothing_take_little_memory() {
     let parents = (0..32).map(|n| EventId([n; 32])).collect();
     let draft = Draft { parents, ..moot.draft(XAN, Action::Resign) };
     let event = Arc::new(draft.sign(&moot.secret_key(XAN)).unwrap());
-    let parcel = Parcel::Pack(pack(&vec![event; 500]).remove(0).bytes.into());
+    let payload = Payload::Pack(pack(&vec![event; 500]).remove(0).bytes.into());
     let held = allocation_counter::measure(|| {
         for _ in 0..200 {
-            moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, OPEN_TO_ALL, rng));
+            moot.publish(XAN, |publisher, rng| publisher.payload(&payload, OPEN_TO_ALL, rng));
             moot.relays.iter_mut().flatten().for_each(|relay| relay.wipe());
         }
         // They all arrive together, before the budget for junk can pause the stream.
@@ -162,7 +162,7 @@ fn an_applicant_who_dates_a_request_far_ahead_can_be_declined() {
             [OWNER, ANN].map(|staff| moot.members[staff].client.applicants().len())
         };
         assert_eq!(waiting(&mut moot), [1, 1]);
-        // The second time the request is no longer at the desk, and must not be reopened.
+        // The second time the request is no longer at the request address, and must not be reopened.
         for _ in 0..2 {
             moot.order(OWNER, StaffCommand::Decline(vec![key.public()]));
             assert_eq!(waiting(&mut moot), [0, 0]);

@@ -28,7 +28,7 @@ enum Trick {
     /// They announce each event before the honest relays do.
     Stall,
     /// One announces an id that it never serves on each stream but the chat's.
-    Desk,
+    Requests,
     /// They get the honest primaries replaced. Then the one that is primary sends old junk, as if working through a backlog.
     Frame,
     /// They announce first, and one keeps answering another fetch with junk of its own, an event every 60 ms.
@@ -252,7 +252,7 @@ impl Siege {
         } else if self.plot.has(Hung) {
             self.seem_slow();
         }
-        if self.plot.has(Desk) {
+        if self.plot.has(Requests) {
             let feeds = self.feeds_beside_chat(self.liars[0]);
             assert!(!feeds.is_empty(), "the liar found no feed to announce on");
             for number in feeds {
@@ -366,8 +366,8 @@ fn liars_that_announce_first_and_stall() {
 }
 
 #[test]
-fn a_liar_that_clogs_the_desks_stream() {
-    withstand(&[Desk]);
+fn a_liar_that_clogs_the_request_stream() {
+    withstand(&[Requests]);
 }
 
 #[test]
@@ -376,8 +376,8 @@ fn liars_that_frame_the_honest() {
 }
 
 #[test]
-fn liars_that_frame_the_honest_and_feign_a_backlog_at_the_desk() {
-    withstand(&[Frame, Desk]);
+fn liars_that_frame_the_honest_and_feign_a_backlog_of_requests() {
+    withstand(&[Frame, Requests]);
 }
 
 #[test]
@@ -406,8 +406,8 @@ fn a_hung_relay_and_liars_that_stall() {
 }
 
 #[test]
-fn a_hung_relay_and_a_clogged_desk() {
-    withstand(&[Hung, Desk]);
+fn a_hung_relay_and_a_clogged_request_stream() {
+    withstand(&[Hung, Requests]);
 }
 
 #[test]
@@ -416,6 +416,6 @@ fn a_hung_relay_and_mute_liars_that_stall() {
 }
 
 #[test]
-fn a_hung_relay_and_mute_liars_that_clog_the_desk() {
-    withstand(&[Hung, Mute, Desk]);
+fn a_hung_relay_and_mute_liars_that_clog_the_request_stream() {
+    withstand(&[Hung, Mute, Requests]);
 }

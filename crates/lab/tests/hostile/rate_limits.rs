@@ -14,7 +14,7 @@ use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::keys::open_delivery;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::{Ask, Endorsement};
-use folkmoot_protocol::wire::{Parcel, Received};
+use folkmoot_protocol::wire::{Payload, Received};
 
 use crate::moot::*;
 use crate::throttle::Throttle;
@@ -245,8 +245,8 @@ fn joiners_share_envelopes_and_earlier_keys_go_apart_from_the_current_one() {
     let (keys, _) = admit_crowd(&mut moot, 70);
     let (mut current, mut earlier) = (Vec::new(), 0);
     for json in moot.relays[0].as_ref().unwrap().events() {
-        let parcel = moot.address.control.open(&Received::parse(json).unwrap().content);
-        let Ok(Parcel::Delivery(sealed)) = parcel else { continue };
+        let payload = moot.address.control.open(&Received::parse(json).unwrap().content);
+        let Ok(Payload::Delivery(sealed)) = payload else { continue };
         let open = |(to, payload): &(MemberKey, Box<[u8]>)| {
             let key = keys.iter().find(|key| key.public() == *to)?;
             Some(open_delivery(moot.address.community, key, payload).unwrap())

@@ -457,7 +457,7 @@ fn a_steward_takes_up_again_a_refill_that_was_cut_short() {
     let mut moot = Moot::new();
     let held = long_history_and_a_slow_relay(&mut moot);
     let address = general_address(&mut moot).to_string();
-    // The relay takes the log, so that it passes an audit, and then stalls.
+    // The relay takes the log, so that it passes a replication check, and then stalls.
     while posts_on(&moot, 2, &address) < 100 {
         moot.tick();
         held.take().into_iter().for_each(|frame| moot.inject(2, OWNER, frame));

@@ -13,7 +13,7 @@ use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{PublicKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::pack::pack;
-use folkmoot_protocol::wire::{Parcel, Place};
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::moot::*;
 
@@ -44,7 +44,7 @@ fn pack_fetches(moot: &Moot) -> impl Fn(&Passing<'_>) -> bool + use<> {
     let stored = moot.relays[0].as_ref().unwrap().events();
     let packs: BTreeSet<_> = stored
         .map(|json| Envelope::from_json(json).unwrap().1)
-        .filter(|each| matches!(moot.address.control.open(&each.content), Ok(Parcel::Pack(_))))
+        .filter(|each| matches!(moot.address.control.open(&each.content), Ok(Payload::Pack(_))))
         .map(|pack| pack.id().short())
         .collect();
     assert!(!packs.is_empty());
@@ -136,8 +136,8 @@ fn a_pack_that_comes_before_its_turn_is_believed_only_up_to_a_forgery() {
     let draft = Draft { parents: vec![genuine.id()], ..moot.draft(ANN, ban(moot.key(MEG))) };
     let forged = Unverified::new(ann.public(), draft, *genuine.signature()).unwrap();
     let events = [genuine, forged.checked_before()].map(Arc::new);
-    let (parcel, inbox) = (Parcel::Pack(pack(&events).remove(0).bytes.into()), moot.key(YUL));
-    moot.publish(XAN, |publisher, rng| publisher.parcel(&parcel, &[Place::Inbox(inbox)], rng));
+    let (payload, inbox) = (Payload::Pack(pack(&events).remove(0).bytes.into()), moot.key(YUL));
+    moot.publish(XAN, |publisher, rng| publisher.payload(&payload, &[Place::Inbox(inbox)], rng));
     moot.publish(ANN, |publisher, rng| publisher.control(&late, 0, rng));
     moot.wait(1);
     assert!(moot.fold(YUL).is_placed(events[0].id()));

@@ -163,9 +163,10 @@ fn an_admin_who_keeps_appointing_cannot_keep_a_returning_owner_from_demoting_her
     let began = moot.unix_s();
     while moot.fold(OWNER).rank(ann) == Rank::ADMIN {
         assert!(moot.unix_s() < began + 10, "the owner never got to sign");
-        let (to, door) = (PublicKey(crypto::random(&mut moot.rng)), Box::default());
+        let (to, request_key) = (PublicKey(crypto::random(&mut moot.rng)), Box::default());
         let permissions = Permissions::MODERATOR;
-        draft.action = Action::Grant { to, rank: Rank::MODERATOR, permissions, role: None, door };
+        draft.action =
+            Action::Grant { to, rank: Rank::MODERATOR, permissions, role: None, request_key };
         draft.parents = vec![moot.forge(ANN, draft.clone())];
         (0..3).for_each(|_| moot.tick());
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use folkmoot_feeds::{Reply, Request};
-use folkmoot_protocol::wire::{Envelope, KIND, Parcel, Place, Received};
+use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place, Received};
 
 use crate::moot::*;
 
@@ -41,20 +41,20 @@ fn a_relay_that_refuses_old_dates_gets_one_new_envelope_at_the_control_address()
     let mut moot = Moot::on(3, true);
     // It is no control event, but a moderator can put it at the control address all the same.
     moot.publish(MEG, |publisher, rng| {
-        publisher.parcel(&Parcel::Delivery(Vec::new()), &[Place::Control], rng)
+        publisher.payload(&Payload::Delivery(Vec::new()), &[Place::Control], rng)
     });
     moot.wait(200);
     let (began, control) = (moot.unix_s(), moot.address.control.address(Place::Control));
     let owner = moot.key(OWNER);
     let collected = Rc::new(RefCell::new(BTreeSet::new()));
-    let hoard = collected.clone();
+    let replay_buffer = collected.clone();
     moot.tamper = Box::new(move |p| {
         let event = p.cause.text().strip_prefix(r#"["EVENT","#).filter(|_| p.relay == LIAR);
         let Some(event) = event else { return vec![p.frame] };
         let envelope = Received::parse(event.trim_end_matches(']')).unwrap();
         let is_useful = envelope.pubkey == owner && envelope.addresses.contains(&control);
         if is_useful && envelope.created_at >= began {
-            hoard.borrow_mut().insert(envelope.id);
+            replay_buffer.borrow_mut().insert(envelope.id);
         }
         vec![p.frame.text().replace(r#"true,"""#, r#"false,"invalid: too old""#).into()]
     });

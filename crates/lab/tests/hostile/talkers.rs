@@ -144,7 +144,7 @@ fn a_member_cannot_have_stewards_deliver_keys_without_end() {
 }
 
 #[test]
-fn filling_the_desk_through_one_invite_leaves_room_for_the_others() {
+fn filling_the_join_requests_through_one_invite_leaves_room_for_the_others() {
     let mut moot = Moot::new();
     let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
     let Outcome::Invite(leaked) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };

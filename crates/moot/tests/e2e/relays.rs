@@ -51,13 +51,16 @@ fn relays_that_come_back_empty_are_refilled() {
     let address = ana.field(["address"], "address");
 
     // Requests are answered once and then done with. Every other event must come back, under its own id.
-    let desk = address.parse::<Address>().unwrap().control.address(Place::Desk);
+    let request_address = address.parse::<Address>().unwrap().control.address(Place::Requests);
     let parsed = |relay: &Relay| -> Vec<_> {
         relay.events().iter().map(|event| Received::parse(event).unwrap()).collect()
     };
     let kept = |relay: &Relay| -> BTreeSet<_> {
         let events = parsed(relay).into_iter();
-        events.filter(|event| !event.addresses.contains(&desk)).map(|event| event.id).collect()
+        events
+            .filter(|event| !event.addresses.contains(&request_address))
+            .map(|event| event.id)
+            .collect()
     };
     let steward = olive.steward();
     for relay in &mut world.relays {

@@ -40,7 +40,10 @@ impl Community {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let staff = (0..=OWNER).map(|_| (SecretKey::random(&mut rng), None)).collect();
         let mut this = Self { events: Vec::new(), staff, heads: vec![Vec::new()] };
-        this.act(OWNER, Action::Genesis { salt: [0; 16], door: account(0), keys: [0; 200].into() });
+        this.act(
+            OWNER,
+            Action::Genesis { salt: [0; 16], request_key: account(0), keys: [0; 200].into() },
+        );
         for n in (0..OWNER).rev() {
             let action = match n {
                 AN_ADMIN.. => (OWNER, grant(this.key(n), Rank::ADMIN, Permissions::ADMIN)),

@@ -100,15 +100,15 @@ fn measure(community: &mut Community) {
 
 fn measure_catching_up(community: &Community) -> Authority {
     let (events, id) = (&community.events, community.events[0].community());
-    let pieces: Vec<_> = events.chunks(256).flat_map(pack).collect();
+    let packs: Vec<_> = events.chunks(256).flat_map(pack).collect();
     let from_packs = || {
         let mut authority = Authority::new(id);
-        let events = pieces.iter().flat_map(|piece| unpack(&piece.bytes, id).unwrap());
+        let events = packs.iter().flat_map(|each| unpack(&each.bytes, id).unwrap());
         take_in(&mut authority, events.map(|event| Arc::new(event.verify(id).unwrap())));
         authority
     };
     let raw: usize = events.iter().map(|event| event.to_bytes().len()).sum();
-    let packed: usize = pieces.iter().map(|piece| piece.bytes.len()).sum();
+    let packed: usize = packs.iter().map(|each| each.bytes.len()).sum();
     println!("  {} events: {raw} bytes, or {packed} packed 256 at a time", events.len());
     report("unpack, verify and fold from nothing", (0..3).map(|_| timed(from_packs).1).collect());
     let fold = |_| timed(|| take_in(&mut Authority::new(id), events.iter().cloned())).1;

@@ -29,12 +29,12 @@ fn weight(event: &ControlEvent) -> usize {
 }
 
 #[derive(Debug, Clone, Default)]
-struct Ledger {
+struct Usage {
     by_sponsor: OrdMap<Sponsor, usize>,
     total: usize,
 }
 
-impl Ledger {
+impl Usage {
     fn charge(&mut self, sponsor: Sponsor, event: &ControlEvent) {
         *self.by_sponsor.entry(sponsor).or_default() += weight(event);
         self.total += weight(event);
@@ -54,26 +54,26 @@ impl Ledger {
 pub(super) struct Uncited {
     slots: EventSet,
     sponsors: OrdMap<Slot, Sponsor>,
-    ledger: Ledger,
+    usage: Usage,
 }
 
 impl Uncited {
     pub fn has_room(&self, sponsor: Sponsor, event: &ControlEvent) -> bool {
-        let used = self.ledger.by_sponsor.get(&sponsor).copied().unwrap_or(0);
+        let used = self.usage.by_sponsor.get(&sponsor).copied().unwrap_or(0);
         used + weight(event) <= MAX_VOID_BYTES_PER_SIGNER
-            && self.ledger.total + weight(event) <= MAX_VOID_BYTES
+            && self.usage.total + weight(event) <= MAX_VOID_BYTES
     }
 
     pub fn insert(&mut self, slot: Slot, sponsor: Sponsor, event: &ControlEvent) {
         self.slots.insert(slot);
         self.sponsors.insert(slot, sponsor);
-        self.ledger.charge(sponsor, event);
+        self.usage.charge(sponsor, event);
     }
 
     pub fn release(&mut self, graph: &Graph, cited: &EventSet) {
         for slot in self.slots.and(cited).iter() {
             self.slots.set(slot, false);
-            self.ledger.refund(self.sponsors.remove(&slot).flatten(), &graph[slot].event);
+            self.usage.refund(self.sponsors.remove(&slot).flatten(), &graph[slot].event);
         }
     }
 }
@@ -95,7 +95,7 @@ pub(super) struct Parking {
     edges: OrdSet<(EventId, EventId)>,
     queues: OrdMap<(Sponsor, u64), EventId>,
     next_ticket: u64,
-    ledger: Ledger,
+    usage: Usage,
 }
 
 impl Parking {
@@ -113,7 +113,7 @@ impl Parking {
         }
         self.missing.set(id.0, false);
         self.queues.insert((sponsor, ticket), id);
-        self.ledger.charge(sponsor, &event);
+        self.usage.charge(sponsor, &event);
         self.events.insert(id.0, Parked { event, sponsor, ticket });
     }
 
@@ -129,7 +129,7 @@ impl Parking {
         let awaited = self.children(id).next().is_some();
         self.missing.set(id.0, awaited);
         self.queues.remove(&(parked.sponsor, parked.ticket));
-        self.ledger.refund(parked.sponsor, &parked.event);
+        self.usage.refund(parked.sponsor, &parked.event);
         Some(parked)
     }
 
@@ -146,10 +146,10 @@ impl Parking {
     /// If there is too much, drops the longest waiting event of whoever has the most. A client that walks back
     /// through a long history thus keeps the end from which it can start placing.
     pub fn evict(&mut self) -> Option<Arc<ControlEvent>> {
-        if self.ledger.total <= MAX_PARKED_BYTES {
+        if self.usage.total <= MAX_PARKED_BYTES {
             return None;
         }
-        let (&heaviest, _) = self.ledger.by_sponsor.iter().max_by_key(|(_, used)| **used)?;
+        let (&heaviest, _) = self.usage.by_sponsor.iter().max_by_key(|(_, used)| **used)?;
         let (_, &oldest) = self.queues.range((heaviest, 0)..).next()?;
         self.take(oldest).map(|parked| parked.event)
     }

@@ -21,19 +21,19 @@ codec_struct!(Admission { member, identity });
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Action {
     /// Names its signer as the owner and opens the first epoch. `salt` is a hash of the control key, and requests
-    /// are sealed to `door`.
+    /// are sealed to `request_key`.
     Genesis {
         salt: [u8; 16],
-        door: PublicKey,
+        request_key: PublicKey,
         keys: KeyHeader,
     },
-    /// Starts a term. `door` is the door's secret, sealed to the holder.
+    /// Starts a term. `request_key` is that key's secret, sealed to the holder.
     Grant {
         to: MemberKey,
         rank: Rank,
         permissions: Permissions,
         role: Option<RoleId>,
-        door: Box<[u8]>,
+        request_key: Box<[u8]>,
     },
     Demote {
         target: MemberKey,
@@ -77,8 +77,8 @@ pub enum Action {
 }
 
 codec_enum!(Action {
-    0 => Genesis { salt, door, keys },
-    1 => Grant { to, rank, permissions, role, door },
+    0 => Genesis { salt, request_key, keys },
+    1 => Grant { to, rank, permissions, role, request_key },
     2 => Demote { target },
     3 => Admit { scope, invite, members, names },
     4 => Kick { scope, targets, left, reason },

@@ -5,7 +5,7 @@ use std::ptr;
 use std::sync::Arc;
 
 use super::forest::{Below, Node};
-use super::{Forest, Position, Prefix, Roster};
+use super::{Forest, Prefix, Roster, TreePosition};
 use crate::authority::MemberSet;
 use crate::ids::MemberKey;
 use crate::limits::COHORT_BITS;
@@ -103,7 +103,7 @@ impl Census {
 
 /// Loading refuses a member out of place, so there is only one path to look down.
 fn holds(mut node: Option<&Node>, member: &MemberKey) -> bool {
-    let (position, mut depth) = (Position::of(member), 0);
+    let (position, mut depth) = (TreePosition::of(member), 0);
     while let Some(parent) = node {
         if let Below::Members(members) = &parent.below {
             return members.contains(member);

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use super::census::Census;
-use super::{Children, Contents, PieceName, Pieces, Position, Prefix, Roster, SignedHeader};
+use super::{Children, Contents, PieceName, Pieces, Prefix, Roster, SignedHeader, TreePosition};
 use crate::control::ControlEvent;
 use crate::ids::{MemberKey, PublicKey};
 use crate::limits::{FOREST_LOAD_BASE, FOREST_LOAD_PER_MEMBER};
@@ -29,7 +29,7 @@ pub(super) struct Slot {
     named: Option<PieceName>,
     pub node: Option<Arc<Node>>,
     /// Whether `node` is the cohort that the epoch names here. If that one is missing or malformed, `node` is what
-    /// an earlier epoch had here, which is as good a thing to build on. So is one that was dealt ahead.
+    /// an earlier epoch had here, which is as good a thing to build on. So is one that was precomputed.
     pub current: bool,
 }
 
@@ -190,7 +190,7 @@ impl<P: Pieces> Loader<'_, P> {
         let cohort = contents.cohort(prefix).filter(|cohort| cohort.public.is_on_curve())?;
         let below = match &cohort.children {
             Children::Members(wraps) => {
-                if !wraps.iter().all(|(member, _)| prefix.contains(Position::of(member))) {
+                if !wraps.iter().all(|(member, _)| prefix.contains(TreePosition::of(member))) {
                     return None;
                 }
                 self.spend(1 + wraps.len())?;

@@ -6,7 +6,6 @@
 //!
 //! A steward loads the current cohorts into a [`Forest`] and rotates from it. A member keeps a [`Keyring`].
 
-mod ahead;
 mod census;
 mod deal;
 mod delivery;
@@ -17,6 +16,7 @@ mod keyring;
 mod path;
 mod piece;
 mod plan;
+mod precompute;
 mod prefix;
 mod roster;
 mod rotate;
@@ -24,7 +24,6 @@ mod store;
 mod texts;
 mod wrap;
 
-pub use ahead::Groundwork;
 pub use census::Comparison;
 pub use delivery::{DeliveryError, deliver, may_deliver, open_delivery};
 pub use epoch::{EpochSecret, TextKey};
@@ -33,7 +32,8 @@ pub use header::{Header, Link, SignedHeader};
 pub use keyring::{Keyring, Opening, Record, Refusal, next_piece};
 pub use piece::{Child, Children, Cohort, Contents, Piece, PieceName};
 pub use plan::{Estimate, Repairs};
-pub use prefix::{Position, Prefix, routes};
+pub use precompute::PrecomputedCohorts;
+pub use prefix::{Prefix, TreePosition, routes};
 pub use roster::{Roster, ScopeRoster, Standing};
 pub use rotate::{Inheritance, NewEpoch, RotateError, genesis};
 pub use store::{PieceCache, Pieces};

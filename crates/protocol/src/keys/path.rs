@@ -1,8 +1,8 @@
 //! A member's way down the cohorts to a key they hold, and back up to the epoch's secret.
 
 use super::{
-    Children, Contents, Opening, PieceName, Pieces, Position, Prefix, Refusal, SignedHeader, Wrap,
-    WrapKey,
+    Children, Contents, Opening, PieceName, Pieces, Prefix, Refusal, SignedHeader, TreePosition,
+    Wrap, WrapKey,
 };
 use crate::codec_struct;
 use crate::crypto::{Secret, SecretKey};
@@ -88,7 +88,7 @@ impl<P: Pieces> Path<'_, P> {
     fn descend<'h>(&self, held: &'h [Held]) -> Result<(Vec<Step>, Option<&'h Held>), Opening> {
         let not_included = Opening::Refused(Refusal::NotIncluded);
         let me = self.me.public();
-        let position = Position::of(&me);
+        let position = TreePosition::of(&me);
         let mut piece = self.rotation.header.top.ok_or(not_included.clone())?;
         let mut prefix = Prefix::TOP;
         let mut contents = self.contents(piece, None)?;

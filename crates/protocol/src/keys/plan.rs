@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::forest::{Below, Node};
-use super::{Forest, Position, Prefix, Roster, Standing};
+use super::{Forest, Prefix, Roster, Standing, TreePosition};
 use crate::ids::MemberKey;
 use crate::limits::{MAX_COHORT_MEMBERS, RETIRED_PER_ROTATION};
 
@@ -106,7 +106,7 @@ impl Forest {
 
         let added = census.missing.into_iter().map(Change::adding);
         let touched = census.strangers.iter().chain(&repairs.failed);
-        let touched = touched.map(|member| Change { at: Position::of(member), add: None });
+        let touched = touched.map(|member| Change { at: TreePosition::of(member), add: None });
         let mut changes: Vec<_> = added.chain(touched).collect();
         changes.sort_unstable_by_key(|change| change.at);
         changes.truncate(cut(&changes).unwrap_or(changes.len()));
@@ -123,13 +123,13 @@ impl Forest {
 /// A reason to make anew every cohort above `at`.
 #[derive(Clone, Copy)]
 pub(super) struct Change {
-    pub at: Position,
+    pub at: TreePosition,
     add: Option<MemberKey>,
 }
 
 impl Change {
     fn adding(member: MemberKey) -> Self {
-        Self { at: Position::of(&member), add: Some(member) }
+        Self { at: TreePosition::of(&member), add: Some(member) }
     }
 }
 

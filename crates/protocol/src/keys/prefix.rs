@@ -7,9 +7,9 @@ use crate::limits::{COHORT_BITS, MAX_COHORT_DEPTH, ROUTE_DEPTHS};
 
 /// Where a member sits. It is a hash, because staff can admit any 32 bytes and so could crowd one place for free.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Position(u64);
+pub struct TreePosition(u64);
 
-impl Position {
+impl TreePosition {
     pub fn of(member: &MemberKey) -> Self {
         Self(u64::from_be_bytes(crypto::hash("folkmoot/1/position", &[&member.0])))
     }
@@ -49,7 +49,7 @@ impl Prefix {
         Self { depth: self.depth + COHORT_BITS, bits: self.bits << COHORT_BITS | u64::from(digit) }
     }
 
-    pub fn contains(self, position: Position) -> bool {
+    pub fn contains(self, position: TreePosition) -> bool {
         position.prefix(self.depth) == self
     }
 
@@ -62,7 +62,7 @@ impl Prefix {
 
 /// The routes on which the pieces that concern `member` are pushed, whatever the size of the roster.
 pub fn routes(member: &MemberKey) -> [Prefix; ROUTE_DEPTHS.len()] {
-    let position = Position::of(member);
+    let position = TreePosition::of(member);
     ROUTE_DEPTHS.map(|depth| position.prefix(depth))
 }
 

@@ -2,12 +2,12 @@
 
 mod envelope;
 mod frame;
-mod parcel;
+mod payload;
 mod tag;
 
 pub use envelope::{
     EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, NostrId, Received, ShortId, pad, unpad,
 };
 pub use frame::{Filter, FromRelay, req_frame};
-pub use parcel::{ControlKey, OFFSET_BUCKET_BYTES, Parcel, Place};
+pub use payload::{ControlKey, OFFSET_BUCKET_BYTES, Payload, Place};
 pub use tag::Tag;

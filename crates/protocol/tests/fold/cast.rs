@@ -39,7 +39,7 @@ pub struct Log {
 
 impl Log {
     pub fn new() -> Self {
-        let action = Action::Genesis { salt: [0; 16], door: OWNER, keys: Box::default() };
+        let action = Action::Genesis { salt: [0; 16], request_key: OWNER, keys: Box::default() };
         let draft = Draft { community: None, under: None, parents: Vec::new(), at: 0, action };
         Self { events: vec![unsigned(OWNER, draft)] }
     }
@@ -95,7 +95,7 @@ pub fn sorted<T: Ord + Copy>(items: &[T]) -> Vec<T> {
 }
 
 pub fn grant(to: MemberKey, rank: Rank, permissions: Permissions) -> Action {
-    Action::Grant { to, rank, permissions, role: None, door: Box::default() }
+    Action::Grant { to, rank, permissions, role: None, request_key: Box::default() }
 }
 
 pub fn demote(target: MemberKey) -> Action {

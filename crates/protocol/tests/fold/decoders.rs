@@ -85,8 +85,8 @@ proptest! {
 
     #[test]
     fn a_damaged_pack(first in any::<Index>(), damages in damages()) {
-        let piece = pack(&SIGNED[first.index(SIGNED.len() - 3)..][..3]).remove(0);
-        unpack(&damaged(piece.bytes, damages), community()).into_iter().flatten().for_each(assert_not_forged);
+        let packed = pack(&SIGNED[first.index(SIGNED.len() - 3)..][..3]).remove(0);
+        unpack(&damaged(packed.bytes, damages), community()).into_iter().flatten().for_each(assert_not_forged);
     }
 
     #[test]
@@ -125,8 +125,8 @@ fn a_pack_expands_within_bounds() {
     let mut log = Log::new();
     let parents: Vec<_> = (0..MAX_PARENTS).map(|n| EventId(account(n).0)).collect();
     log.fork(BY_OWNER, &parents, folkmoot_protocol::control::Action::Resign);
-    let piece = pack(&vec![log.events[1].clone(); 1_000]).remove(0).bytes;
-    let memory = allocation_counter::measure(|| assert!(unpack(&piece, community()).is_ok()));
+    let packed = pack(&vec![log.events[1].clone(); 1_000]).remove(0).bytes;
+    let memory = allocation_counter::measure(|| assert!(unpack(&packed, community()).is_ok()));
     assert!(memory.bytes_max < 20 * MAX_PAYLOAD_BYTES as u64, "{memory:?}");
     let oversized = vec![1; MAX_PAYLOAD_BYTES + 1];
     assert_eq!(unpack(&oversized, community()), Err(DecodeError::TooLarge("the pack")));

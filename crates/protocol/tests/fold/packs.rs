@@ -1,9 +1,9 @@
-//! Packs give back what went in, in pieces that fit and stand alone.
+//! Packs give back what went in, and each fits an envelope and stands alone.
 
 use folkmoot_protocol::control::{Action, Permissions, Rank};
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::limits::{MAX_CONTROL_EVENT_BYTES, MAX_PARENTS, MAX_PAYLOAD_BYTES};
-use folkmoot_protocol::pack::{Piece, pack, unpack};
+use folkmoot_protocol::pack::{Pack, pack, unpack};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -11,10 +11,10 @@ use rand_chacha::ChaCha8Rng;
 use crate::cast::*;
 use crate::generator::history;
 
-/// Returns the size of all pieces together.
+/// Returns the size of all packs together.
 fn round_trip(events: &[Event]) -> usize {
     let (mut next, mut size) = (0, 0);
-    for Piece { bytes, events: range } in pack(events) {
+    for Pack { bytes, events: range } in pack(events) {
         assert!(bytes.len() <= MAX_PAYLOAD_BYTES && range.start == next && !range.is_empty());
         (next, size) = (range.end, size + bytes.len());
         let unpacked = unpack(&bytes, events[0].community()).unwrap();

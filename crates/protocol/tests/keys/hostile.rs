@@ -7,7 +7,7 @@ use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::keys::{
     Child, Children, Cohort, Contents, Dealer, Forest, Keyring, NewEpoch, Opening, Piece,
-    PieceName, Pieces, Position, Prefix, Refusal, Repairs,
+    PieceName, Pieces, Prefix, Refusal, Repairs, TreePosition,
 };
 use folkmoot_protocol::limits::{FOREST_LOAD_BASE, FOREST_LOAD_PER_MEMBER};
 
@@ -106,9 +106,10 @@ fn a_lie_about_a_public_key_is_not_blamed_on_the_next_rotator() {
     let mut scene = Scene::new();
     let wrong = scene.mallory.public();
     scene.tamper(|contents| leaf(contents).public = wrong);
-    let prefix = Position::of(&scene.members[0].public()).prefix(6);
-    let elsewhere =
-        sorted(&scene.members).into_iter().filter(|member| !prefix.contains(Position::of(member)));
+    let prefix = TreePosition::of(&scene.members[0].public()).prefix(6);
+    let elsewhere = sorted(&scene.members)
+        .into_iter()
+        .filter(|member| !prefix.contains(TreePosition::of(member)));
     let repairs = Repairs { failed: elsewhere.collect(), ..Repairs::default() };
     let epoch = scene.world.prepare_honestly(&scene.owner, COMMUNITY, &repairs);
     let epoch = scene.world.publish(&scene.owner, COMMUNITY, epoch);
@@ -134,7 +135,7 @@ fn cohorts_claimed_for_another_maker_are_never_reused() {
 #[test]
 fn an_empty_cohort_is_no_back_door_for_its_removed_maker() {
     let mut scene = Scene::new();
-    let position = |member: &SecretKey| Position::of(&member.public());
+    let position = |member: &SecretKey| TreePosition::of(&member.public());
     let first = position(&scene.members[0]);
     assert!(!first.prefix(3).contains(position(&scene.mallory)));
     let digit = (first.digit(3) + 1) % Prefix::FAN_OUT;
@@ -289,7 +290,7 @@ fn no_key_is_kept_for_a_rotation_whose_signer_had_no_right_to_it() {
     };
     let (member, heads) = (&members[1], world.authority.heads().collect::<Vec<_>>());
     let (to, rank, permissions) = (member.public(), Rank::MODERATOR, Permissions::MODERATOR);
-    let grant = Action::Grant { to, rank, permissions, role: None, door: Box::default() };
+    let grant = Action::Grant { to, rank, permissions, role: None, request_key: Box::default() };
     let void_grant = sign(&mut world, &mallory, appointed, heads.clone(), grant);
 
     for (by, under, parents) in [

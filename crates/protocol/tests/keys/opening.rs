@@ -7,8 +7,8 @@ use folkmoot_protocol::control::{Action, Rank};
 use folkmoot_protocol::crypto::{self, Secret};
 use folkmoot_protocol::ids::{ChannelId, EventId, PublicKey};
 use folkmoot_protocol::keys::{
-    self, Comparison, EpochSecret, Forest, Keyring, Opening, Piece, PieceCache, Pieces, Position,
-    Record, Refusal, Repairs, RotateError,
+    self, Comparison, EpochSecret, Forest, Keyring, Opening, Piece, PieceCache, Pieces, Record,
+    Refusal, Repairs, RotateError, TreePosition,
 };
 use folkmoot_protocol::limits::{MAX_DELIVERED, MAX_PAYLOAD_BYTES, RETIRED_PER_ROTATION};
 
@@ -184,10 +184,10 @@ fn a_demoted_makers_cohorts_are_retired_bit_by_bit_so_that_banning_them_is_cheap
 fn ground_and_invalid_keys_hold_nobody_up() {
     let mut world = World::new(8);
     let (owner, members) = (world.owner.clone(), world.join(100));
-    let target = Position::of(&members[0].public()).prefix(15);
+    let target = TreePosition::of(&members[0].public()).prefix(15);
     let tries = std::iter::repeat_with(|| PublicKey(crypto::random(&mut world.rng)));
     let mut ground: Vec<_> =
-        tries.filter(|key| target.contains(Position::of(key))).take(40).collect();
+        tries.filter(|key| target.contains(TreePosition::of(key))).take(40).collect();
     assert!(ground.iter().any(|key| !key.is_on_curve()));
     ground.sort_unstable();
     world.admit(COMMUNITY, &ground);

@@ -189,13 +189,13 @@ fn a_joiner_banned_before_they_were_in_any_cohort_opens_nothing_later() {
 }
 
 #[test]
-fn cohorts_dealt_ahead_are_no_way_in_for_those_who_go_before_or_after() {
+fn precomputed_cohorts_are_no_way_in_for_those_who_go_before_or_after() {
     let (mut world, [owner, alice, _], members) = cast(9);
     let before = world.rotate(&owner, COMMUNITY);
     let joiners = world.join(60);
     world.ban(&owner, &members[..60]);
     // Alice stops half way, and is banned with some of those for whom she dealt.
-    assert!(!world.deal_ahead(&alice, COMMUNITY, 60).is_empty());
+    assert!(!world.precompute_cohorts(&alice, COMMUNITY, 60).is_empty());
     assert!((30..=60).contains(&world.ahead[&COMMUNITY].arrears(&world.roster(COMMUNITY))));
     let gone: Vec<_> = members[..70].iter().chain(&joiners[..10]).chain([&alice]).collect();
     world.ban(&owner, gone[60..].iter().copied());
@@ -247,7 +247,7 @@ fn step(world: &mut World, accounts: &[SecretKey], channel: Scope, untracked: bo
     let targets = vec![target.public()];
     if world.rng.random_bool(0.3) && world.authority.is_member(scope, by.public()) {
         let most = world.rng.random_range(1..200);
-        world.deal_ahead(by, scope, most);
+        world.precompute_cohorts(by, scope, most);
     }
     match world.rng.random_range(0..12) {
         0 => world.ban(by, [target]),

@@ -4,8 +4,8 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{CommunityId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{
-    self, Dealer, EpochSecret, Forest, Inheritance, Position, Prefix, Repairs, Roster, Standing,
-    WrapKey,
+    self, Dealer, EpochSecret, Forest, Inheritance, Prefix, Repairs, Roster, Standing,
+    TreePosition, WrapKey,
 };
 use rand::{CryptoRng, RngCore};
 
@@ -66,7 +66,7 @@ fn the_specifications_vectors_are_what_the_code_computes() {
         .unwrap();
     let (dealer, secret, piece) =
         (Dealer::new(&maker, &[3; 16]), &epoch.secret, &epoch.pieces[0].1);
-    let below = dealer.cohort(Position::of(&member.public()).prefix(3));
+    let below = dealer.cohort(TreePosition::of(&member.public()).prefix(3));
     let fresh = WrapKey::fresh(&below, &dealer.ephemeral().public()).wrap(Prefix::TOP, &secret.0);
     let delivered = [(EventId([4; 32]), earlier.clone())];
     let delivery =

@@ -8,8 +8,8 @@ use folkmoot_protocol::control::{Action, Admission, Draft, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::{
-    self, Forest, Groundwork, Keyring, NewEpoch, Opening, Piece, PieceName, Repairs, Roster,
-    ScopeRoster,
+    self, Forest, Keyring, NewEpoch, Opening, Piece, PieceName, PrecomputedCohorts, Repairs,
+    Roster, ScopeRoster,
 };
 use folkmoot_protocol::limits::MAX_BATCH;
 use rand::SeedableRng;
@@ -45,7 +45,8 @@ impl World {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let owner = SecretKey::random(&mut rng);
         let first = keys::genesis(&owner, &mut rng);
-        let action = Action::Genesis { salt: [0; 16], door: owner.public(), keys: first.keys() };
+        let action =
+            Action::Genesis { salt: [0; 16], request_key: owner.public(), keys: first.keys() };
         let draft = Draft { community: None, under: None, parents: Vec::new(), at: 0, action };
         let genesis = draft.sign(&owner).unwrap();
         let epochs = BTreeMap::from([(genesis.id(), (owner.clone(), first))]);
@@ -88,7 +89,13 @@ impl World {
 
     pub fn appoint(&mut self, account: &SecretKey, rank: Rank) {
         let (to, permissions) = (account.public(), Permissions::all());
-        self.decree(Action::Grant { to, rank, permissions, role: None, door: Box::default() });
+        self.decree(Action::Grant {
+            to,
+            rank,
+            permissions,
+            role: None,
+            request_key: Box::default(),
+        });
     }
 
     pub fn ban<'a>(&mut self, by: &SecretKey, accounts: impl IntoIterator<Item = &'a SecretKey>) {
@@ -160,11 +167,11 @@ impl World {
     }
 
     /// Returns what it publishes.
-    pub fn deal_ahead(&mut self, by: &SecretKey, scope: Scope, most: usize) -> Store {
+    pub fn precompute_cohorts(&mut self, by: &SecretKey, scope: Scope, most: usize) -> Store {
         let forest = self.ahead.remove(&scope).unwrap_or_else(|| self.forest(scope));
         let roster = ScopeRoster(&self.authority, scope);
-        let dealt = forest.deal_ahead(&roster, by, most, &mut self.rng);
-        let dealt = dealt.unwrap_or(Groundwork { pieces: Vec::new(), forest });
+        let dealt = forest.precompute_cohorts(&roster, by, most, &mut self.rng);
+        let dealt = dealt.unwrap_or(PrecomputedCohorts { pieces: Vec::new(), forest });
         self.ahead.insert(scope, dealt.forest);
         let pieces: Store =
             dealt.pieces.into_iter().map(|(_, piece)| (piece.name(), piece)).collect();

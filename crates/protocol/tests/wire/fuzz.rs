@@ -3,7 +3,7 @@
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::message::Decrypted;
 use folkmoot_protocol::request::Request;
-use folkmoot_protocol::wire::{FromRelay, Parcel, Received, Tag, pad, unpad};
+use folkmoot_protocol::wire::{FromRelay, Payload, Received, Tag, pad, unpad};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
@@ -65,11 +65,11 @@ proptest! {
     fn plaintext_from_members(bytes in damaged(vec![
         sealing(Body::text("hello")).to_bytes(),
         join(&key(2), &key(2)).to_bytes(),
-        Parcel::Presence { device: [1; 8], claim_ms: 2_000 }.to_bytes(),
+        Payload::Presence { device: [1; 8], claim_ms: 2_000 }.to_bytes(),
         invite().to_bytes(),
     ])) {
         prop_assert!(is_canonical::<Sealing>(&bytes) && is_canonical::<Request>(&bytes));
-        prop_assert!(is_canonical::<Parcel>(&bytes) && is_canonical::<Invite>(&bytes));
+        prop_assert!(is_canonical::<Payload>(&bytes) && is_canonical::<Invite>(&bytes));
         let padded = pad(bytes.clone());
         prop_assert_eq!(unpad(&padded), Ok(&bytes[..]));
     }

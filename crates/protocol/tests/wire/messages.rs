@@ -3,7 +3,7 @@ use folkmoot_protocol::crypto::CryptoError;
 use folkmoot_protocol::ids::{MemberKey, MessageId, PublicKey};
 use folkmoot_protocol::limits::*;
 use folkmoot_protocol::message::Decrypted;
-use folkmoot_protocol::wire::{EnvelopeError, Parcel, Place, Received};
+use folkmoot_protocol::wire::{EnvelopeError, Payload, Place, Received};
 
 use crate::*;
 
@@ -64,7 +64,7 @@ fn the_largest_things_fit_a_nostr_event() {
     let text = "x".repeat(MAX_MESSAGE_BYTES);
     let message =
         envelope(&sealing(Body::Post { text, reply_to: Some(MessageId([1; 20])), mentions }));
-    let piece = Parcel::Piece(vec![1; MAX_PAYLOAD_BYTES].into());
-    let parcel = control().seal(&piece, &[Place::Archive; 3], &key(1), u64::MAX, &mut rng());
-    assert!(message.frame.len().max(parcel.frame.len()) <= MAX_NOSTR_EVENT_BYTES);
+    let piece = Payload::Piece(vec![1; MAX_PAYLOAD_BYTES].into());
+    let payload = control().seal(&piece, &[Place::Archive; 3], &key(1), u64::MAX, &mut rng());
+    assert!(message.frame.len().max(payload.frame.len()) <= MAX_NOSTR_EVENT_BYTES);
 }

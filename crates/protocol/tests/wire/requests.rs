@@ -1,6 +1,6 @@
 use folkmoot_protocol::crypto::CryptoError;
 use folkmoot_protocol::invite::{LinkError, check_relays};
-use folkmoot_protocol::request::{Ask, Door, Endorsement, Request};
+use folkmoot_protocol::request::{Ask, Endorsement, Request, RequestKey};
 
 use crate::*;
 
@@ -16,24 +16,25 @@ pub fn join(member: &SecretKey, endorsed: &SecretKey) -> Request {
 
 #[test]
 fn only_staff_read_a_request() {
-    let (door, request) = (Door::of_owner(&key(1)), join(&key(2), &key(2)));
-    let sealed = request.seal(&key(2), COMMUNITY, door.public(), &mut rng()).unwrap();
-    let granted = door.for_grant(key(4).public(), COMMUNITY, &mut rng()).unwrap();
-    let moderator = Door::from_grant(&key(4), COMMUNITY, &granted, door.public()).unwrap();
+    let (request_key, request) = (RequestKey::of_owner(&key(1)), join(&key(2), &key(2)));
+    let sealed = request.seal(&key(2), COMMUNITY, request_key.public(), &mut rng()).unwrap();
+    let granted = request_key.for_grant(key(4).public(), COMMUNITY, &mut rng()).unwrap();
+    let moderator =
+        RequestKey::from_grant(&key(4), COMMUNITY, &granted, request_key.public()).unwrap();
     assert_eq!(moderator.open(COMMUNITY, &sealed), Ok(request));
-    assert!(Door::from_grant(&key(5), COMMUNITY, &granted, door.public()).is_none());
+    assert!(RequestKey::from_grant(&key(5), COMMUNITY, &granted, request_key.public()).is_none());
     assert_eq!(
-        Door::of_owner(&key(5)).open(COMMUNITY, &sealed),
+        RequestKey::of_owner(&key(5)).open(COMMUNITY, &sealed),
         Err(CryptoError::BadCiphertext.into())
     );
 }
 
 #[test]
 fn nobody_asks_in_another_name_or_on_another_endorsement() {
-    let door = Door::of_owner(&key(1));
+    let request_key = RequestKey::of_owner(&key(1));
     for request in [join(&key(2), &key(2)), join(&key(5), &key(2))] {
-        let sealed = request.seal(&key(5), COMMUNITY, door.public(), &mut rng()).unwrap();
-        assert_eq!(door.open(COMMUNITY, &sealed), Err(CryptoError::BadSignature.into()));
+        let sealed = request.seal(&key(5), COMMUNITY, request_key.public(), &mut rng()).unwrap();
+        assert_eq!(request_key.open(COMMUNITY, &sealed), Err(CryptoError::BadSignature.into()));
     }
 }
 
@@ -72,11 +73,13 @@ fn a_relay_cannot_be_counted_twice() {
 /// A secret key and its negation have the same x-only public key.
 #[test]
 fn a_grant_cannot_make_its_holder_blind_to_banned_identities() {
-    let (door, holder, label) = (Door::of_owner(&key(1)), key(4), "folkmoot/1/door-seal");
-    let granted = door.for_grant(holder.public(), COMMUNITY, &mut rng()).unwrap();
+    let (request_key, holder, label) =
+        (RequestKey::of_owner(&key(1)), key(4), "folkmoot/1/door-seal");
+    let granted = request_key.for_grant(holder.public(), COMMUNITY, &mut rng()).unwrap();
     let secret = holder.open_sealed(label, COMMUNITY, &granted).unwrap();
     let negated = secp256k1::SecretKey::from_slice(&secret).unwrap().negate().secret_bytes();
     let granted = holder.public().seal_to(label, COMMUNITY, &negated, &mut rng()).unwrap();
-    let theirs = Door::from_grant(&holder, COMMUNITY, &granted, door.public()).unwrap();
-    assert_eq!(theirs.identity_tag(key(3).public()), door.identity_tag(key(3).public()));
+    let theirs =
+        RequestKey::from_grant(&holder, COMMUNITY, &granted, request_key.public()).unwrap();
+    assert_eq!(theirs.identity_tag(key(3).public()), request_key.identity_tag(key(3).public()));
 }

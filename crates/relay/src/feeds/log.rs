@@ -14,9 +14,9 @@ use folkmoot_feeds::{Address, Key, ShortId};
 use super::{Arrival, Compact, Past, Selector, Topic};
 use crate::event::unix_now;
 
-/// The memory that an envelope takes beside its bytes, and that each of its lanes takes if it is the only one there.
+/// The memory that an envelope takes beside its bytes, and that each of its posting lists takes if it is the only one there.
 const ENTRY_BYTES: usize = 200;
-const LANE_BYTES: usize = 144;
+const POSTING_LIST_BYTES: usize = 144;
 
 /// Pasts that no feed uses are dropped when there are this many, about 10 MB.
 const SPARE_PASTS: usize = 65_536;
@@ -46,16 +46,16 @@ impl Clock {
     }
 }
 
-/// The envelopes at an address, or only those of them under one write key. Readers who filter on a write key use the
-/// second kind, so they spend no time on what strangers write at the same address.
+/// Names a posting list: the offsets of the envelopes at an address, or only of those under one write key. Readers who filter on a
+/// write key use the second kind, so they spend no time on what strangers write at the same address.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Lane {
+pub(super) struct PostingKey {
     address: Address,
-    /// Keys that start alike share a lane, which costs time but no right answer.
+    /// Keys that start alike share a posting list, which costs time but no right answer.
     key_prefix: Option<[u8; 8]>,
 }
 
-impl Lane {
+impl PostingKey {
     pub(super) fn new(address: Address, key: Option<&Key>) -> Self {
         Self { address, key_prefix: key.and_then(|key| key.0.first_chunk().copied()) }
     }
@@ -88,7 +88,7 @@ pub struct Log {
     floor: u64,
     /// The writer is done with everything below this. The rest stays in memory, since requests must find it.
     settled: u64,
-    lanes: HashMap<Lane, VecDeque<u64>>,
+    posting_lists: HashMap<PostingKey, VecDeque<u64>>,
     by_id: HashMap<ShortId, u64>,
     pasts: HashMap<Topic, Arc<Past>>,
     sweep_pasts_at: usize,
@@ -103,7 +103,7 @@ impl Log {
             entries: VecDeque::new(),
             floor: first_offset,
             settled: first_offset,
-            lanes: HashMap::default(),
+            posting_lists: HashMap::default(),
             by_id: HashMap::default(),
             pasts: HashMap::default(),
             sweep_pasts_at: SPARE_PASTS,
@@ -134,8 +134,8 @@ impl Log {
 
     pub fn append(&mut self, envelope: &Arc<Compact>) -> Arrival {
         let arrival = Arrival { offset: self.head(), at: self.clock.at(Instant::now()) };
-        for lane in Lane::all_of(envelope) {
-            self.lanes.entry(lane).or_default().push_back(arrival.offset);
+        for posting_key in PostingKey::all_of(envelope) {
+            self.posting_lists.entry(posting_key).or_default().push_back(arrival.offset);
         }
         self.pasts_of(envelope).for_each(|past| past.note_arrival(arrival.at));
         self.by_id.insert(envelope.summary.id.short(), arrival.offset);
@@ -167,8 +167,10 @@ impl Log {
             {
                 slot.remove();
             }
-            for lane in Lane::all_of(&envelope) {
-                let Slot::Occupied(mut slot) = self.lanes.entry(lane) else { continue };
+            for posting_key in PostingKey::all_of(&envelope) {
+                let Slot::Occupied(mut slot) = self.posting_lists.entry(posting_key) else {
+                    continue;
+                };
                 let offsets = slot.get_mut();
                 offsets.pop_front();
                 if offsets.is_empty() {
@@ -197,7 +199,8 @@ impl Log {
         }
         let past = Arc::new(Past::new(topic, self.floor));
         if let Topic::Address(address) = topic {
-            let offsets = self.lanes.get(&Lane::new(address, None)).into_iter().flatten();
+            let offsets =
+                self.posting_lists.get(&PostingKey::new(address, None)).into_iter().flatten();
             let mut entries = offsets.map(|&offset| self.entry(offset));
             if let Some(first) = entries.find(|entry| !entry.envelope.ephemeral) {
                 past.note_arrival(first.arrival.at);
@@ -225,16 +228,17 @@ impl Log {
         self.floor + self.entries.partition_point(|entry| entry.arrival.at < time) as u64
     }
 
-    /// The matches in memory within `offsets`. It merges the lanes lazily, so taking a few costs little however many there are.
+    /// The matches in memory within `offsets`. It merges the posting lists lazily, so taking a few costs little however many there are.
     pub fn matches(
         &self,
         selector: &Selector,
         offsets: Range<u64>,
         direction: Direction,
     ) -> impl Iterator<Item = &Entry> {
-        let lanes = selector.lanes().filter_map(|lane| self.lanes.get(&lane));
-        let mut cursors: BinaryHeap<_> =
-            lanes.filter_map(|lane| Cursor::new(lane, &offsets, direction)).collect();
+        let posting_lists = selector.posting_keys().filter_map(|key| self.posting_lists.get(&key));
+        let mut cursors: BinaryHeap<_> = posting_lists
+            .filter_map(|posting_list| Cursor::new(posting_list, &offsets, direction))
+            .collect();
         let mut last = None;
         let merged = std::iter::from_fn(move || {
             let mut first = cursors.peek_mut()?;
@@ -244,7 +248,7 @@ impl Log {
             }
             Some(offset)
         });
-        // An envelope is in the lane of each of its addresses.
+        // An envelope is in the posting list of each of its addresses.
         let distinct = merged.filter(move |&offset| last.replace(offset) != Some(offset));
         distinct
             .map(|offset| self.entry(offset))
@@ -253,28 +257,32 @@ impl Log {
 }
 
 fn memory_of(envelope: &Compact) -> usize {
-    ENTRY_BYTES + envelope.memory() + LANE_BYTES * envelope.addresses.len()
+    ENTRY_BYTES + envelope.memory() + POSTING_LIST_BYTES * envelope.addresses.len()
 }
 
-/// The part of one lane that a merge has yet to give. The cursor whose turn it is compares as the greatest.
+/// The part of one posting list that a merge has yet to give. The cursor whose turn it is compares as the greatest.
 struct Cursor<'a> {
     rank: u64,
-    lane: &'a VecDeque<u64>,
+    posting_list: &'a VecDeque<u64>,
     rest: Range<usize>,
     direction: Direction,
 }
 
 impl<'a> Cursor<'a> {
-    fn new(lane: &'a VecDeque<u64>, offsets: &Range<u64>, direction: Direction) -> Option<Self> {
-        let rest = count_below(lane, offsets.start)..count_below(lane, offsets.end);
-        let mut cursor = Self { rank: 0, lane, rest, direction };
+    fn new(
+        posting_list: &'a VecDeque<u64>,
+        offsets: &Range<u64>,
+        direction: Direction,
+    ) -> Option<Self> {
+        let rest = count_below(posting_list, offsets.start)..count_below(posting_list, offsets.end);
+        let mut cursor = Self { rank: 0, posting_list, rest, direction };
         cursor.advance().then_some(cursor)
     }
 
     fn advance(&mut self) -> bool {
         let rank = match self.direction {
-            Direction::OldestFirst => self.rest.next().map(|index| !self.lane[index]),
-            Direction::NewestFirst => self.rest.next_back().map(|index| self.lane[index]),
+            Direction::OldestFirst => self.rest.next().map(|index| !self.posting_list[index]),
+            Direction::NewestFirst => self.rest.next_back().map(|index| self.posting_list[index]),
         };
         rank.map(|rank| self.rank = rank).is_some()
     }
@@ -288,11 +296,11 @@ impl<'a> Cursor<'a> {
 }
 
 /// Nearly every reader is within a few envelopes of the end, so it looks there before it searches.
-fn count_below(lane: &VecDeque<u64>, offset: u64) -> usize {
+fn count_below(posting_list: &VecDeque<u64>, offset: u64) -> usize {
     const NEAR_THE_END: usize = 16;
-    match lane.iter().rev().take(NEAR_THE_END).position(|&each| each < offset) {
-        Some(later) => lane.len() - later,
-        None => lane.partition_point(|&each| each < offset),
+    match posting_list.iter().rev().take(NEAR_THE_END).position(|&each| each < offset) {
+        Some(later) => posting_list.len() - later,
+        None => posting_list.partition_point(|&each| each < offset),
     }
 }
 

@@ -7,12 +7,12 @@ use folkmoot_feeds::limits::{CLOSES_AFTER, MAX_FILTER_VALUES};
 use folkmoot_feeds::{Address, Filter, Key, WriteKey};
 use parking_lot::RwLock;
 
-use super::log::Lane;
+use super::log::PostingKey;
 use super::{Arrival, Log, Millis, Past, Summary, Topic};
 use crate::error::Refusal;
 use crate::limits::INDEXED_VALUE_BYTES;
 
-/// With more write keys than this, reading an address's one lane is quicker than reading a lane for each key.
+/// With more write keys than this, reading the address's whole posting list is quicker than reading one for each key.
 const FEW_KEYS: usize = 4;
 
 /// A filter's authors and write keys. Thousands of readers send the same ones, so feeds share them.
@@ -105,10 +105,12 @@ impl Selector {
     }
 
     /// Every match is in one of these.
-    pub(super) fn lanes(&self) -> impl Iterator<Item = Lane> {
+    pub(super) fn posting_keys(&self) -> impl Iterator<Item = PostingKey> {
         let by_key = (1..=FEW_KEYS).contains(&self.conditions.write_keys.len());
         let keys = self.conditions.write_keys().map(Some).take_while(move |_| by_key);
         let keys = keys.chain((!by_key).then_some(None));
-        keys.flat_map(|key| self.addresses.iter().map(move |&address| Lane::new(address, key)))
+        keys.flat_map(|key| {
+            self.addresses.iter().map(move |&address| PostingKey::new(address, key))
+        })
     }
 }

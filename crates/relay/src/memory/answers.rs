@@ -31,7 +31,7 @@ struct Answer {
     cost: usize,
     /// Rivals for the slot wear this down by their own cost, and each use restores it, so questions
     /// that are asked once do not push out a dear one that is asked often.
-    credit: usize,
+    score: usize,
 }
 
 #[derive(Debug)]
@@ -76,7 +76,7 @@ impl Answers {
         let answer = slot.as_mut().filter(|answer| answer.question == question)?;
         let unchanged = |term: &Term| self.cell(*term).load(Ordering::SeqCst) <= answer.as_of.0;
         filter.conditions().any(|terms| terms.iter().all(unchanged)).then(|| {
-            answer.credit = answer.cost;
+            answer.score = answer.cost;
             answer.found.clone()
         })
     }
@@ -94,11 +94,9 @@ impl Answers {
         }
         let question = filter.fingerprint(limit);
         match &mut *self.slot(&question).lock() {
-            Some(rival) if rival.question != question && rival.credit > cost => {
-                rival.credit -= cost
-            }
+            Some(rival) if rival.question != question && rival.score > cost => rival.score -= cost,
             slot => {
-                *slot = Some(Answer { question, found: found.into(), as_of, cost, credit: cost })
+                *slot = Some(Answer { question, found: found.into(), as_of, cost, score: cost })
             }
         }
     }

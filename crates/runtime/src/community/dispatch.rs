@@ -34,7 +34,7 @@ impl Dispatch {
     /// Ready once the client's reaction to all that it has been given is on the disk. Call it on the driver's task.
     pub fn durable(&self) -> impl Future<Output = Result<()>> + use<> {
         let (reply, answer) = oneshot::channel();
-        self.store.scribe.then(|result| _ = reply.send(result));
+        self.store.state_writer.then(|result| _ = reply.send(result));
         async { answer.await.map_err(|_| Stopped)? }
     }
 
@@ -57,7 +57,7 @@ impl Dispatch {
         if let Some(until_ms) = client.followed_until_ms() {
             let complete = waiting.follows.iter().filter(|(_, complete)| **complete);
             complete.for_each(|(&channel, _)| {
-                self.store.archivist.send(Job::Followed(channel, until_ms))
+                self.store.message_writer.send(Job::Followed(channel, until_ms))
             });
         }
     }
@@ -68,7 +68,7 @@ impl Dispatch {
         let current = Card { address: client.address(), name };
         if *card != current {
             *card = current.clone();
-            self.store.scribe.set_card(current);
+            self.store.state_writer.set_card(current);
         }
     }
 
@@ -81,11 +81,11 @@ impl Dispatch {
             waiting.messages.remove(&id);
         }
         if let Progress::Saved { acks, relays } = progress {
-            self.store.archivist.send(Job::Saved(id, Acks { acks, relays }));
+            self.store.message_writer.send(Job::Saved(id, Acks { acks, relays }));
         }
         // "Queued" is a promise that the message will not be lost, and the later news must not overtake it.
         let updates = self.updates.clone();
-        self.store.scribe.then(move |durable| {
+        self.store.state_writer.then(move |durable| {
             if durable.is_ok() || !matches!(progress, Progress::Queued(_)) {
                 _ = updates.send(Update::Outbox { id, channel, progress });
             }
@@ -96,7 +96,7 @@ impl Dispatch {
         let Some(reply) = lock(&self.waiting).tasks.remove(&task) else { return };
         match result {
             Ok(Outcome::History { .. }) => {
-                self.store.archivist.then(|stored| _ = reply.send(stored.and(result)))
+                self.store.message_writer.then(|stored| _ = reply.send(stored.and(result)))
             }
             _ => _ = reply.send(result),
         }
@@ -116,7 +116,7 @@ impl Sink for Arc<Dispatch> {
                 let updates = self.updates.clone();
                 return self
                     .store
-                    .archivist
+                    .message_writer
                     .then(move |_| _ = updates.send(Update::Following(channel)));
             }
             Event::Control(event) => Update::Control(event),

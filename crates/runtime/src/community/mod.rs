@@ -111,7 +111,7 @@ impl Community {
 
     /// How many messages and staff actions are not yet saved, counting those of other processes on the home.
     pub async fn unsent(&self) -> Result<usize> {
-        self.0.dispatch.store.scribe.ask(|ledger, _| ledger.unsent()).await
+        self.0.dispatch.store.state_writer.ask(|state_database, _| state_database.unsent()).await
     }
 
     /// The name on this member's messages from now on.

@@ -12,7 +12,7 @@ use super::dispatch::{Dispatch, Waiting};
 use super::{Community, Inner};
 use crate::driver::{Clock, Driver, Handle, Stopped, Storage, SystemClock};
 use crate::limits::{CHORE_INTERVAL, UPDATE_BACKLOG};
-use crate::store::{Archive, Card, Ledger, Reader, Stewardship};
+use crate::store::{Archive, Card, Reader, StateDatabase, Stewardship};
 use crate::{Home, Result, Sqlite, blocking, lock};
 
 /// Whether to admit, rotate and repair on the community's behalf, as far as the member's role allows.
@@ -69,7 +69,7 @@ impl Community {
         if is_new {
             let dispatch = community.0.dispatch.clone();
             let file = move |_: &mut Client, _| {
-                dispatch.store.scribe.set_card(lock(&dispatch.card).clone());
+                dispatch.store.state_writer.set_card(lock(&dispatch.card).clone());
                 dispatch.durable()
             };
             community.0.handle.call(file).await?.await?;
@@ -146,7 +146,8 @@ async fn chores(handle: &Handle, dispatch: &Arc<Dispatch>) -> Result<(), Stopped
     loop {
         sleep(CHORE_INTERVAL).await;
         // If the disk refuses, the work stays where it is until the next round.
-        let work = dispatch.store.scribe.ask(Ledger::inherit).await.unwrap_or_default();
+        let work =
+            dispatch.store.state_writer.ask(StateDatabase::inherit).await.unwrap_or_default();
         let dispatch = dispatch.clone();
         handle.post(move |client, now| {
             dispatch.take_notes(client);

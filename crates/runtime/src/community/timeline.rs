@@ -86,7 +86,7 @@ impl Community {
     ) -> Result<Vec<Post>> {
         let last = self.last_serial().await?;
         while self.read(Reader::indexed).await? < last {
-            self.0.dispatch.store.archivist.store(Job::UpdateIndex).await?;
+            self.0.dispatch.store.message_writer.store(Job::UpdateIndex).await?;
         }
         let text = text.to_owned();
         self.read(move |reader| reader.search(&text, channel, limit)).await
@@ -94,7 +94,7 @@ impl Community {
 
     /// A mark never moves back.
     pub async fn mark_read(&self, channel: ChannelId, at_ms: u64) -> Result<()> {
-        self.0.dispatch.store.archivist.store(Job::Read(channel, at_ms)).await
+        self.0.dispatch.store.message_writer.store(Job::Read(channel, at_ms)).await
     }
 
     /// One for each channel that has been read, followed or heard from.

@@ -2,32 +2,32 @@
 //!
 //! | File | Holds | A commit |
 //! | --- | --- | --- |
-//! | `state.db` (the ledger) | the control log, keys and unsent work | is synced to the disk |
+//! | `state.db` (the state database) | the control log, keys and unsent work | is synced to the disk |
 //! | `messages.db` (the archive) | messages, marks and the search index | is not: relays have the same |
 //!
-//! Each has a writing thread, so the driver waits for neither, and messages never queue behind the ledger's syncs.
+//! Each has a writing thread, so the driver waits for neither, and messages never queue behind the state database's syncs.
 
 mod archive;
-mod archivist;
 mod files;
-mod ledger;
 mod locks;
+mod message_writer;
 mod query;
-mod scribe;
 mod sqlite;
+mod state_database;
+mod state_writer;
 #[cfg(test)]
 mod tests;
 
 use std::thread::{self, JoinHandle};
 
 pub(crate) use archive::Archive;
-pub(crate) use archivist::{Archivist, Job};
 pub(crate) use files::{create_folder, take_turn, write_file};
-pub(crate) use ledger::{Card, Ledger};
 pub(crate) use locks::{Seat, Stewardship};
+pub(crate) use message_writer::{Job, MessageWriter};
 pub(crate) use query::{Hides, Reader};
-pub(crate) use scribe::Scribe;
 pub use sqlite::Sqlite;
+pub(crate) use state_database::{Card, StateDatabase};
+pub(crate) use state_writer::StateWriter;
 
 use crate::Result;
 

@@ -1,4 +1,4 @@
-//! The ledger and the archive together, as a driver's storage.
+//! The state database and the archive together, as a driver's storage.
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -9,7 +9,9 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::invite::Address;
 use folkmoot_session::timeline::Update;
 
-use super::{Archive, Archivist, Hides, Job, Ledger, Reader, Scribe, Seat, create_folder};
+use super::{
+    Archive, Hides, Job, MessageWriter, Reader, Seat, StateDatabase, StateWriter, create_folder,
+};
 use crate::driver::{Stopped, Storage};
 use crate::{Result, lock};
 
@@ -18,8 +20,8 @@ type Thread = JoinHandle<Result<()>>;
 /// One community's storage on a disk. [`crate::Community`] opens its own; this is for use with a bare driver.
 #[derive(Clone)]
 pub struct Sqlite {
-    pub(crate) scribe: Scribe,
-    pub(crate) archivist: Archivist,
+    pub(crate) state_writer: StateWriter,
+    pub(crate) message_writer: MessageWriter,
     pub(crate) hides: Hides,
     view: Arc<Mutex<Option<View>>>,
     threads: Arc<Mutex<Option<(Thread, Thread)>>>,
@@ -36,8 +38,8 @@ impl Sqlite {
     ) -> Result<(Self, Saved)> {
         create_folder(folder)?;
         let seat = Seat::take(folder)?;
-        let ledger = Ledger::open(folder, address.community, identity)?;
-        let saved = ledger.load(&seat)?;
+        let state_database = StateDatabase::open(folder, address.community, identity)?;
+        let saved = state_database.load(&seat)?;
 
         let view = Arc::<Mutex<Option<View>>>::default();
         let latest = view.clone();
@@ -47,37 +49,39 @@ impl Sqlite {
         let archive = Archive::open(folder, address.member_key(identity).public())?;
         let news = Arc::new(announce);
         let health = news.clone();
-        let (archivist, archiving) = Archivist::start(
+        let (message_writer, message_thread) = MessageWriter::start(
             Reader { archive, hides: hides.clone() },
             view.clone(),
             move |update| news(update),
         )?;
-        let (scribe, scribing) = Scribe::start(ledger, seat, move |error| {
+        let (state_writer, state_thread) = StateWriter::start(state_database, seat, move |error| {
             health(Update::Disk(error.map(ToString::to_string)));
         });
-        let threads = Arc::new(Mutex::new(Some((archiving, scribing))));
-        Ok((Self { scribe, archivist, hides, view, threads }, saved))
+        let threads = Arc::new(Mutex::new(Some((message_thread, state_thread))));
+        Ok((Self { state_writer, message_writer, hides, view, threads }, saved))
     }
 
     /// Blocks until all that was committed is on the disk, and the files are closed.
     pub fn close(&self) -> Result<()> {
-        let Some((archiving, scribing)) = lock(&self.threads).take() else { return Ok(()) };
+        let Some((message_thread, state_thread)) = lock(&self.threads).take() else {
+            return Ok(());
+        };
         let join = |thread: Thread| thread.join().unwrap_or(Err(Stopped.into()));
-        self.archivist.send(Job::Finish);
-        let archived = join(archiving);
-        self.scribe.finish();
-        join(scribing).and(archived)
+        self.message_writer.send(Job::Finish);
+        let archived = join(message_thread);
+        self.state_writer.finish();
+        join(state_thread).and(archived)
     }
 }
 
 impl Storage for Sqlite {
     fn write(&mut self, write: Write) {
-        self.scribe.write(write);
+        self.state_writer.write(write);
     }
 
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
         if matches!(arrival.hidden, None | Some(Hidden::Unverified)) {
-            self.archivist.send(Job::Keep(arrival));
+            self.message_writer.send(Job::Keep(arrival));
         }
         None
     }
@@ -87,7 +91,7 @@ impl Storage for Sqlite {
     }
 
     fn commit(&mut self) {
-        self.scribe.commit();
+        self.state_writer.commit();
     }
 }
 

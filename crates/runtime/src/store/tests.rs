@@ -66,7 +66,7 @@ impl Process {
     /// Stores messages, and gives the texts of the posts that this announces.
     async fn keep(&mut self, arrivals: impl IntoIterator<Item = Arrival>) -> Vec<String> {
         arrivals.into_iter().for_each(|arrival| _ = self.store.keep(arrival));
-        self.store.archivist.store(Job::UpdateIndex).await.unwrap();
+        self.store.message_writer.store(Job::UpdateIndex).await.unwrap();
         let text = |update| {
             if let Update::Posted { post, .. } = update { Some(post.text.clone()) } else { None }
         };
@@ -76,7 +76,7 @@ impl Process {
     fn commit(&mut self, writes: impl IntoIterator<Item = Write>) -> Result<()> {
         let (tell, durable) = channel();
         writes.into_iter().for_each(|write| self.store.write(write));
-        self.store.scribe.then(move |result| _ = tell.send(result));
+        self.store.state_writer.then(move |result| _ = tell.send(result));
         self.store.commit();
         durable.recv().unwrap()
     }
@@ -207,7 +207,7 @@ async fn a_post_keeps_only_each_members_latest_reactions_in_any_order() {
         let rows = process.reader.archive.database.query_row(count, [], |row| row.get(0));
         assert_eq!(rows, Ok(21));
 
-        process.store.archivist.store(Job::Keep(react(BO, 3_000, 0, true))).await.unwrap();
+        process.store.message_writer.store(Job::Keep(react(BO, 3_000, 0, true))).await.unwrap();
         let Ok(Update::Changed(changed)) = process.updates.try_recv() else { panic!("no news") };
         assert_eq!((&changed.reactions[0].by[..], changed.reactions.len()), (&[ANA, BO][..], 19));
     }
@@ -286,7 +286,7 @@ async fn marks_count_what_others_said_since() {
         ])
         .await;
     for at_ms in [2, 1] {
-        process.store.archivist.store(Job::Read(HALL, at_ms)).await.unwrap();
+        process.store.message_writer.store(Job::Read(HALL, at_ms)).await.unwrap();
     }
     assert_eq!(
         process.reader.marks().unwrap(),
@@ -333,10 +333,11 @@ async fn unsent_work_passes_to_one_heir_and_only_once_its_writer_has_ended() {
     assert_eq!(heir.work(), 0);
 
     writer.store.close().unwrap();
-    let unsent = heir.store.scribe.ask(|ledger, _| ledger.unsent()).await.unwrap();
+    let unsent =
+        heir.store.state_writer.ask(|state_database, _| state_database.unsent()).await.unwrap();
     assert!(unsent > 0);
-    assert_eq!(heir.store.scribe.ask(Ledger::inherit).await.unwrap().len(), unsent);
-    assert!(rival.store.scribe.ask(Ledger::inherit).await.unwrap().is_empty());
+    assert_eq!(heir.store.state_writer.ask(StateDatabase::inherit).await.unwrap().len(), unsent);
+    assert!(rival.store.state_writer.ask(StateDatabase::inherit).await.unwrap().is_empty());
     heir.store.close().unwrap();
     assert_eq!(Process::open(folder.path()).work(), unsent);
 }
@@ -362,10 +363,10 @@ async fn a_full_disk_is_reported_and_the_write_lands_once_there_is_room() {
     let mut process = Process::open(folder.path());
     let put = |key: u8| [Write::Put { key: vec![0xff, key], value: vec![key; 50_000] }];
     let room = async |process: &Process, pages: u32| {
-        let limit = move |ledger: &Ledger, _: &Seat| {
-            Ok(ledger.database.pragma_update(None, "max_page_count", pages)?)
+        let limit = move |state_database: &StateDatabase, _: &Seat| {
+            Ok(state_database.database.pragma_update(None, "max_page_count", pages)?)
         };
-        process.store.scribe.ask(limit).await.unwrap();
+        process.store.state_writer.ask(limit).await.unwrap();
     };
     process.commit(put(1)).unwrap();
     room(&process, 1).await;

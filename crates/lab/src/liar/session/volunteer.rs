@@ -41,8 +41,10 @@ impl Target<'_> {
         let invented = |per_s| self.ids(forge::invented_ids(seed, quota(per_s, second)));
         match lie.trick {
             Trick::Replay { per_s } => {
-                let picks =
-                    liar.hoard.picks(lie, per_s, second).filter(|old| self.matches(&old.envelope));
+                let picks = liar
+                    .replay_buffer
+                    .picks(lie, per_s, second)
+                    .filter(|old| self.matches(&old.envelope));
                 match wants_ids {
                     true => self.ids(picks.map(|old| old.id).collect()),
                     false => picks.filter_map(|old| self.event(old.envelope.clone())).collect(),
@@ -52,7 +54,7 @@ impl Target<'_> {
             Trick::Invent { per_s } => invented(per_s),
             Trick::Impersonate { per_s } => {
                 let models: Vec<_> =
-                    liar.hoard.newest().filter(|model| self.matches(model)).collect();
+                    liar.replay_buffer.newest().filter(|model| self.matches(model)).collect();
                 let forgeries = models.iter().cycle().zip(0..quota(per_s, second));
                 forgeries
                     .filter_map(|(model, nth)| self.event(forge::rubbish(model, seed ^ nth)))

@@ -67,9 +67,9 @@ fn a_censor_follows_an_author_into_other_envelopes() {
             at: START,
             action: Action::Resign,
         };
-        let parcel = Parcel::Control(Box::new((*draft.sign(&key(author)).unwrap()).clone()));
+        let payload = Payload::Control(Box::new((*draft.sign(&key(author)).unwrap()).clone()));
         control().seal(
-            &parcel,
+            &payload,
             &[Place::Control],
             &key(1),
             START,

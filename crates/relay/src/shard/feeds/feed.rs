@@ -6,7 +6,7 @@ use folkmoot_feeds::limits::SKIP_AFTER;
 use folkmoot_feeds::{Form, Reply};
 use parking_lot::RwLock;
 
-use super::ticks::Pace;
+use super::ticks::FeedMode;
 use crate::feeds::{Direction, Log, Millis, Past, Records, Selector, Topic};
 use crate::shard::ConnectionKey;
 
@@ -20,7 +20,7 @@ const MOST_PASTS: usize = 64;
 pub struct Feed {
     pub connection: ConnectionKey,
     pub number: u32,
-    pub pace: Pace,
+    pub mode: FeedMode,
     pub form: Form,
     pub selector: Selector,
     /// Every match below this has been sent or skipped.
@@ -76,7 +76,7 @@ impl Feed {
             self.skip(recent, "it is no longer in memory", records, tally);
         }
 
-        let patience = self.pace.interval + SKIP_AFTER.as_millis() as Millis;
+        let patience = self.mode.interval + SKIP_AFTER.as_millis() as Millis;
         let mut matches =
             log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst).peekable();
         let Some(waiting_since) = matches.peek().map(|oldest| oldest.arrival.at) else {
@@ -102,14 +102,15 @@ impl Feed {
             }
         }
         self.offset = matches.peek().map_or(log.head(), |next| next.arrival.offset);
-        self.pace.last_sent_at = now;
+        self.mode.last_sent_at = now;
         records.reply(&Reply::Reached { feed: self.number, offset: self.offset });
         self.offset == log.head()
     }
 
     fn skip(&mut self, offset: u64, why: &str, records: &mut Records, tally: &mut Tally) {
-        let Self { connection, number: feed, pace: Pace { priority, .. }, offset: from, .. } =
-            *self;
+        let Self {
+            connection, number: feed, mode: FeedMode { priority, .. }, offset: from, ..
+        } = *self;
         tracing::debug!(?connection, feed, ?priority, from, to = offset, "skipping: {why}");
         tally.skips += 1;
         self.offset = offset;

@@ -59,10 +59,10 @@ impl Shard<'_> {
         let now = self.shared.clock.at(self.now);
         let mut wake = |ticks: &mut Ticks, key: FeedKey, feed: &Feed| {
             let Some(agenda) = &mut self.connections[feed.connection].agenda else { return };
-            let timing = ticks.timing(feed.pace, agenda.phase, now);
+            let timing = ticks.timing(feed.mode, agenda.phase, now);
             let waiting = Waiting::Until(timing.due);
             agenda.turns.push(Turn {
-                priority: feed.pace.priority,
+                priority: feed.mode.priority,
                 waiting,
                 work: Work::Feed(key),
             });

@@ -11,7 +11,7 @@ use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::agenda::{Agenda, Turn, Waiting, Work};
 use super::feed::Feed;
-use super::ticks::Pace;
+use super::ticks::FeedMode;
 use crate::error::Refusal;
 use crate::feeds::{Conditions, Job, Millis, Selector};
 use crate::shard::{ConnectionKey, Shard};
@@ -165,7 +165,7 @@ impl Shard<'_> {
         let feed_key = self.feeds.index.insert(&filter, &shared.log, |selector| Feed {
             connection: key,
             number,
-            pace: Pace { priority, interval, last_sent_at: 0 },
+            mode: FeedMode { priority, interval, last_sent_at: 0 },
             form,
             selector,
             offset,

@@ -30,7 +30,7 @@ pub struct Ticks {
 
 /// What decides how long a feed waits.
 #[derive(Debug, Clone, Copy)]
-pub struct Pace {
+pub struct FeedMode {
     pub priority: Priority,
     pub interval: Millis,
     pub last_sent_at: Millis,
@@ -50,7 +50,7 @@ impl Ticks {
         self.roused = 0;
     }
 
-    pub fn timing(&mut self, feed: Pace, phase: Millis, now: Millis) -> Timing {
+    pub fn timing(&mut self, feed: FeedMode, phase: Millis, now: Millis) -> Timing {
         let tick =
             now + (now + phase).checked_rem(feed.interval).map_or(0, |past| feed.interval - past);
         if now < feed.last_sent_at + feed.interval {
@@ -91,8 +91,8 @@ mod tests {
 
     const NOW: Millis = 1_000_000;
 
-    fn quiet(priority: Priority, interval: Millis) -> Pace {
-        Pace { priority, interval, last_sent_at: 0 }
+    fn quiet(priority: Priority, interval: Millis) -> FeedMode {
+        FeedMode { priority, interval, last_sent_at: 0 }
     }
 
     #[test]
@@ -114,7 +114,7 @@ mod tests {
 
     #[test]
     fn busy_feeds_wait_for_ticks_at_their_connections_phase() {
-        let busy = |interval| Pace { priority: Priority::Chat, interval, last_sent_at: NOW };
+        let busy = |interval| FeedMode { priority: Priority::Chat, interval, last_sent_at: NOW };
         let due = |interval, phase| Ticks::default().timing(busy(interval), phase, NOW).due - NOW;
         assert_eq!([0, 1, 249].map(|phase| due(250, phase)), [250, 249, 1]);
         assert_eq!((due(1_000, 77) - due(250, 77)) % 250, 0);

@@ -1,4 +1,4 @@
-//! The thread that writes the ledger. One sync covers all that arrived during the last.
+//! The thread that writes the state database. One sync covers all that arrived during the last.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -8,8 +8,8 @@ use std::time::Instant;
 use folkmoot_client::Write;
 use tokio::sync::oneshot;
 
-use super::ledger::Changes;
-use super::{Callback, Card, Ledger, Seat};
+use super::state_database::Changes;
+use super::{Callback, Card, Seat, StateDatabase};
 use crate::driver::Stopped;
 use crate::limits::{CONTROL_COMMIT_GAP, DISK_RETRY};
 use crate::{Error, Result, lock};
@@ -20,7 +20,7 @@ struct Batch {
     callbacks: Vec<Callback>,
 }
 
-type Errand = Box<dyn FnOnce(&Ledger, &Seat) + Send>;
+type Errand = Box<dyn FnOnce(&StateDatabase, &Seat) + Send>;
 
 enum Job {
     Commit(Box<Batch>),
@@ -30,23 +30,23 @@ enum Job {
 
 /// Gathers writes until `commit`, so that the thread never sees half of the client's reaction to something.
 #[derive(Clone)]
-pub(crate) struct Scribe {
+pub(crate) struct StateWriter {
     staged: Arc<Mutex<Batch>>,
     jobs: Sender<Job>,
 }
 
-impl Scribe {
+impl StateWriter {
     /// `health` hears when writes begin to fail, and when they work again.
     pub fn start(
-        ledger: Ledger,
+        state_database: StateDatabase,
         seat: Seat,
         health: impl Fn(Option<&Error>) + Send + 'static,
     ) -> (Self, JoinHandle<Result<()>>) {
         let (jobs, queue) = mpsc::channel();
-        let thread = super::spawn("scribe", move || {
-            let result = work(&ledger, &seat, &queue, health);
+        let thread = super::spawn("state-writer", move || {
+            let result = work(&state_database, &seat, &queue, health);
             // The seat is held until the files are closed, for whoever waits to delete them.
-            drop(ledger);
+            drop(state_database);
             result
         });
         (Self { staged: Arc::default(), jobs }, thread)
@@ -74,10 +74,12 @@ impl Scribe {
 
     pub async fn ask<T: Send + 'static>(
         &self,
-        errand: impl FnOnce(&Ledger, &Seat) -> Result<T> + Send + 'static,
+        errand: impl FnOnce(&StateDatabase, &Seat) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (reply, answer) = oneshot::channel();
-        _ = self.jobs.send(Job::Run(Box::new(|ledger, seat| _ = reply.send(errand(ledger, seat)))));
+        _ = self.jobs.send(Job::Run(Box::new(|state_database, seat| {
+            _ = reply.send(errand(state_database, seat))
+        })));
         answer.await.map_err(|_| Stopped)?
     }
 
@@ -88,7 +90,7 @@ impl Scribe {
 }
 
 fn work(
-    ledger: &Ledger,
+    state_database: &StateDatabase,
     seat: &Seat,
     queue: &Receiver<Job>,
     health: impl Fn(Option<&Error>),
@@ -117,7 +119,8 @@ fn work(
             continue;
         }
         committed = (!unwritten.is_empty()).then(Instant::now);
-        let result = if unwritten.is_empty() { Ok(()) } else { ledger.commit(&unwritten, seat) };
+        let result =
+            if unwritten.is_empty() { Ok(()) } else { state_database.commit(&unwritten, seat) };
         if result.is_ok() {
             unwritten = Changes::default();
         }
@@ -125,7 +128,7 @@ fn work(
             health(result.as_ref().err());
         }
         callbacks.into_iter().for_each(|callback| callback(result.clone()));
-        errands.into_iter().for_each(|errand| errand(ledger, seat));
+        errands.into_iter().for_each(|errand| errand(state_database, seat));
         if finished {
             return result;
         }

@@ -28,7 +28,7 @@ type Seat = (MemberNo, Inbox, UnboundedReceiver<(Micros, Prompt)>);
 
 /// Which thread a member runs on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub enum ThreadGroup {
     /// An unshared member, alone so that its memory can be told from the rest.
     Unshared(MemberNo),
     /// A steward, who rebuilds keys, or a reader who has catching up to do first.
@@ -50,8 +50,8 @@ pub fn seat(
     worker: &Worker,
     members: &[MemberNo],
     threads: usize,
-) -> (BTreeMap<MemberNo, Inbox>, BTreeMap<Lane, Vec<Seat>>) {
-    let (mut inboxes, mut lanes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+) -> (BTreeMap<MemberNo, Inbox>, BTreeMap<ThreadGroup, Vec<Seat>>) {
+    let (mut inboxes, mut groups) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     let mut dealt = [0; 3];
     let mut next = |kind: usize| {
         dealt[kind] += 1;
@@ -60,46 +60,46 @@ pub fn seat(
     for &number in members {
         let member = &worker.run.plan.members[number as usize];
         let arrives = member.origin != Origin::Online;
-        let lane = if member.unshared {
-            Lane::Unshared(number)
+        let group = if member.unshared {
+            ThreadGroup::Unshared(number)
         } else if member.stewards || arrives && member.active && !worker.run.plan.is_insider(number)
         {
-            Lane::Alone(number)
+            ThreadGroup::Alone(number)
         } else if arrives {
-            Lane::Arrivals(next(0))
+            ThreadGroup::Arrivals(next(0))
         } else if member.active {
-            Lane::Readers(next(1))
+            ThreadGroup::Readers(next(1))
         } else {
-            Lane::Idlers(next(2))
+            ThreadGroup::Idlers(next(2))
         };
         let (inbox, prompts) = mpsc::unbounded_channel();
         inboxes.insert(number, inbox.clone());
-        lanes.entry(lane).or_default().push((number, inbox, prompts));
+        groups.entry(group).or_default().push((number, inbox, prompts));
     }
-    (inboxes, lanes)
+    (inboxes, groups)
 }
 
 pub async fn run(
     worker: &Arc<Worker>,
-    lanes: BTreeMap<Lane, Vec<Seat>>,
+    groups: BTreeMap<ThreadGroup, Vec<Seat>>,
 ) -> anyhow::Result<Outcome> {
-    let lanes = lanes.into_iter().map(async |(lane, seats)| {
+    let groups = groups.into_iter().map(async |(group, seats)| {
         let ((done, outcome), worker) = (oneshot::channel(), worker.clone());
-        let thread = std::thread::Builder::new().name(format!("{lane:?}").to_lowercase());
-        thread.spawn(move || _ = done.send(drive(&worker, lane, seats)))?;
+        let thread = std::thread::Builder::new().name(format!("{group:?}").to_lowercase());
+        thread.spawn(move || _ = done.send(drive(&worker, group, seats)))?;
         outcome.await.context("a member's thread panicked")?
     });
     let mut all = Outcome::default();
-    for outcome in try_join_all(lanes).await? {
+    for outcome in try_join_all(groups).await? {
         all.recorders.extend(outcome.recorders);
         all.memory_max_bytes = all.memory_max_bytes.max(outcome.memory_max_bytes);
     }
     Ok(all)
 }
 
-fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<Outcome> {
+fn drive(worker: &Arc<Worker>, group: ThreadGroup, seats: Vec<Seat>) -> anyhow::Result<Outcome> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    let passive = matches!(lane, Lane::Arrivals(_) | Lane::Idlers(_));
+    let passive = matches!(group, ThreadGroup::Arrivals(_) | ThreadGroup::Idlers(_));
     let mut shared = worker.shared.clone();
     if seats.len() > 1 {
         shared = shared.for_one_thread();
@@ -116,7 +116,8 @@ fn drive(worker: &Arc<Worker>, lane: Lane, seats: Vec<Seat>) -> anyhow::Result<O
                 Member::new(worker.clone(), number, inbox, shared.clone())?.live(prompts),
             );
         }
-        let judged = matches!(lane, Lane::Unshared(member) if !worker.run.plan.is_insider(member));
+        let judged =
+            matches!(group, ThreadGroup::Unshared(member) if !worker.run.plan.is_insider(member));
         let account = judged.then(Account::open_for_this_thread);
         let mut recorders = Vec::new();
         while let Some(recorder) = members.join_next().await {

@@ -77,14 +77,14 @@ impl Changes {
 }
 
 #[derive(Debug)]
-pub(crate) struct Ledger {
+pub(crate) struct StateDatabase {
     pub(super) database: Connection,
     folder: PathBuf,
     community: CommunityId,
     key: Secret,
 }
 
-impl Ledger {
+impl StateDatabase {
     pub fn open(folder: &Path, community: CommunityId, identity: &SecretKey) -> Result<Self> {
         Ok(Self {
             database: open_database(&folder.join("state.db"), SCHEMA, "FULL")?,

@@ -48,7 +48,7 @@ impl Aim {
 }
 
 #[derive(Debug)]
-pub struct Mole {
+pub struct Attacker {
     pub(super) identity: SecretKey,
     pub(super) key: SecretKey,
     pub(super) invite: Invite,
@@ -61,7 +61,7 @@ pub struct Mole {
     pub(super) shots: Vec<(Aim, Envelope)>,
 }
 
-impl Mole {
+impl Attacker {
     pub fn new(identity: SecretKey, invite: Invite, rng: ChaCha8Rng) -> Self {
         let key = invite.address.member_key(&identity);
         let (forest, shots) = (Forest::default(), Vec::new());

@@ -1,4 +1,4 @@
-//! Puts the chronicle and the history's messages into envelopes.
+//! Puts the history's control log, keys and messages into envelopes.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -13,7 +13,7 @@ use folkmoot_protocol::wire::Envelope;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use super::chronicle::{Chronicle, Dated};
+use super::builder::{BuiltHistory, Dated};
 use super::{Folder, Past};
 use crate::plan::{Plan, SendNo, channel_id, member_name};
 
@@ -22,37 +22,37 @@ const BATCH: usize = 65_536;
 
 pub fn print(
     plan: &Plan,
-    chronicle: &Chronicle,
+    built: &BuiltHistory,
     until: u64,
     folder: Folder<'_>,
 ) -> anyhow::Result<Past> {
-    let Chronicle { authority, epochs, .. } = chronicle;
-    let [parcels, messages] = folder.events();
-    let press = Press { plan, chronicle };
-    let events = press.parcels("events", &chronicle.events, |publisher, event, rng| {
+    let BuiltHistory { authority, epochs, .. } = built;
+    let [payloads, messages] = folder.events();
+    let encoder = Encoder { plan, built };
+    let events = encoder.payloads("events", &built.events, |publisher, event, rng| {
         vec![publisher.control(event, authority.offset(event.id()).unwrap_or(0), rng)]
     });
-    let packs = press.parcels("packs", &chronicle.packs, |publisher, events, rng| {
+    let packs = encoder.payloads("packs", &built.packs, |publisher, events, rng| {
         publisher.packs(events, authority, rng)
     });
-    let pieces = press.parcels("pieces", &chronicle.pieces, |publisher, (route, piece), rng| {
+    let pieces = encoder.payloads("pieces", &built.pieces, |publisher, (route, piece), rng| {
         vec![publisher.piece(piece, Some((Scope::Community, *route)), rng)]
     });
-    write_lines(&parcels, [events, packs, pieces].into_iter().map(Ok))?;
+    write_lines(&payloads, [events, packs, pieces].into_iter().map(Ok))?;
 
     let (count, first_ms) = (u64::from(plan.scenario.history.messages), epochs[0].at * 1000);
     let times: Vec<u64> =
         (0..count).map(|n| first_ms + (until * 1000 - first_ms) * n / count).collect();
     let batches = times.chunks(BATCH).enumerate().map(|(batch, times)| {
         let numbered = times.par_iter().enumerate();
-        numbered.map(|(n, &at_ms)| press.message((batch * BATCH + n) as SendNo, at_ms)).collect()
+        numbered.map(|(n, &at_ms)| encoder.message((batch * BATCH + n) as SendNo, at_ms)).collect()
     });
     write_lines(&messages, batches)?;
 
     Ok(Past {
         basis: Past::basis_of(plan),
-        invite: chronicle.invite.clone(),
-        members: chronicle.accounts.iter().map(|(key, _)| key.public()).collect(),
+        invite: built.invite.clone(),
+        members: built.accounts.iter().map(|(key, _)| key.public()).collect(),
         epoch_times: epochs.iter().map(|epoch| epoch.at).collect(),
         log_lengths: epochs.iter().map(|epoch| epoch.log_length).collect(),
         message_times: times,
@@ -70,29 +70,29 @@ fn write_lines(
     Ok(file.flush()?)
 }
 
-struct Press<'a> {
+struct Encoder<'a> {
     plan: &'a Plan,
-    chronicle: &'a Chronicle,
+    built: &'a BuiltHistory,
 }
 
-impl Press<'_> {
-    fn parcels<T: Sync>(
+impl Encoder<'_> {
+    fn payloads<T: Sync>(
         &self,
         purpose: &str,
         items: &[Dated<T>],
         seal: impl Fn(Publisher<'_>, &T, &mut ChaCha8Rng) -> Vec<Envelope> + Sync,
     ) -> Vec<Envelope> {
-        let control = &self.chronicle.invite.address.control;
+        let control = &self.built.invite.address.control;
         let sealed = items.par_iter().enumerate().flat_map_iter(|(n, (item, by, date))| {
             let publisher =
-                Publisher { control, key: &self.chronicle.accounts[*by as usize].0, date: *date };
+                Publisher { control, key: &self.built.accounts[*by as usize].0, date: *date };
             seal(publisher, item, &mut self.plan.seed().rng(purpose, n as u64))
         });
         sealed.collect()
     }
 
     fn message(&self, number: SendNo, at_ms: u64) -> anyhow::Result<Envelope> {
-        let Chronicle { invite, accounts, authority, keyring, epochs, .. } = self.chronicle;
+        let BuiltHistory { invite, accounts, authority, keyring, epochs, .. } = self.built;
         let (send, address) = (&self.plan.sends[number as usize], &invite.address);
         let (author, date) = (&accounts[send.member as usize].0, at_ms / 1000);
         let epoch = epochs[epochs.partition_point(|epoch| epoch.at <= date) - 1].id;

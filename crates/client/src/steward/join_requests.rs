@@ -7,11 +7,11 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Admission, Field, Permissions};
 use folkmoot_protocol::ids::{EventId, IdentityTag, InviteId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
-use folkmoot_protocol::request::{Ask, Door, Request};
+use folkmoot_protocol::request::{Ask, Request, RequestKey};
 use folkmoot_protocol::text;
 
 use super::Tools;
-use super::handover::Handover;
+use super::key_delivery::KeyDelivery;
 use super::presence::Presence;
 use crate::batching::Batches;
 use crate::core::Core;
@@ -36,7 +36,7 @@ struct Join {
 type Stamp = (u64, [u8; 8]);
 
 #[derive(Debug, Default)]
-pub struct Desk {
+pub struct JoinRequests {
     joins: BTreeMap<MemberKey, Join>,
     /// How many of those name each invite, at most.
     by_invite: BTreeMap<InviteId, usize>,
@@ -53,18 +53,18 @@ pub struct Desk {
     pub version: u64,
 }
 
-impl Desk {
+impl JoinRequests {
     pub fn receive(
         &mut self,
         core: &mut Core,
-        door: &Door,
+        request_key: &RequestKey,
         Request { member, round, at, ask }: Request,
     ) {
         let seen = core.io.now;
         match ask {
             Ask::Join { invite, identity, name } => {
                 let (invite, identity) =
-                    (InviteId::of(invite.key), door.identity_tag(identity.key));
+                    (InviteId::of(invite.key), request_key.identity_tag(identity.key));
                 let repeated = self.joins.get(&member).filter(|known| known.at == at);
                 let in_lockdown = repeated.is_some_and(|known| known.in_lockdown)
                     || core.settled && rules::number(&core.authority, Field::Lockdown) > 0;
@@ -76,7 +76,7 @@ impl Desk {
                 });
                 // No invite takes more room than it leaves for the others. Those who find none ask again.
                 let taken = self.by_invite.get(&invite).copied().unwrap_or(0);
-                let room = self.joins.len() + taken < DESK_REQUESTS;
+                let room = self.joins.len() + taken < KEPT_REQUESTS;
                 if !replayed && room && (!core.settled || judge(core, member, &join).is_some()) {
                     let seen = self
                         .joins
@@ -90,7 +90,7 @@ impl Desk {
                     self.version += 1;
                 }
             }
-            _ if self.leaves.len() < DESK_REQUESTS
+            _ if self.leaves.len() < KEPT_REQUESTS
                 && core.authority.is_member(Scope::Community, member) =>
             {
                 let leave = self.leaves.entry(member).or_insert((round, seen));
@@ -103,7 +103,7 @@ impl Desk {
 
     /// Whether a request for keys or for help is from a member, is recent, and has not been seen before.
     pub fn is_new(&mut self, core: &Core, request: &Request) -> bool {
-        let last_asked = self.last_asked.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
+        let last_asked = self.last_asked.get_or_insert_with(|| Recent::new(KEPT_REQUESTS));
         let asker = (request.member, matches!(request.ask, Ask::Keys { .. }));
         let this = (
             request.at,
@@ -164,7 +164,7 @@ impl Desk {
         &mut self,
         core: &mut Core,
         signer: &mut Signer,
-        handover: &mut Handover,
+        key_delivery: &mut KeyDelivery,
         members: BTreeSet<MemberKey>,
     ) -> Option<Result<Vec<EventId>, Refusal>> {
         let mut by_invite: BTreeMap<InviteId, Vec<(MemberKey, &Join)>> = BTreeMap::new();
@@ -191,7 +191,7 @@ impl Desk {
         let events = actions.into_iter().map(|action| signer.sign(core, action)).collect();
         self.keep_joins(|member, _| !members.contains(&member));
         self.version += 1;
-        handover.welcome(Scope::Community, members.into_iter().collect());
+        key_delivery.welcome(Scope::Community, members.into_iter().collect());
         Some(events)
     }
 
@@ -200,7 +200,7 @@ impl Desk {
         core: &mut Core,
         tools: &mut Tools<'_>,
         presence: &Presence,
-        handover: &mut Handover,
+        key_delivery: &mut KeyDelivery,
         rotating: bool,
     ) {
         if self.joins.is_empty() && self.leaves.is_empty() {
@@ -248,7 +248,7 @@ impl Desk {
         self.due = Some(next);
         core.io.due(next);
         if admit
-            && self.admit(core, tools.signer, handover, joiners.into_keys().collect()).is_some()
+            && self.admit(core, tools.signer, key_delivery, joiners.into_keys().collect()).is_some()
         {
             self.admissions.published(core.io.now);
         }

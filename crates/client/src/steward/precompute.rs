@@ -1,10 +1,10 @@
-//! Dealing cohorts for those who have come and gone while there is no hurry, so that a ban need not wait for them.
+//! Precomputing cohorts for those who have come and gone while there is no hurry, so that a ban need not wait for them.
 
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::ids::Scope;
-use folkmoot_protocol::keys::{Forest, Groundwork, Piece, Prefix, Roster, ScopeRoster};
+use folkmoot_protocol::keys::{Forest, Piece, PrecomputedCohorts, Prefix, Roster, ScopeRoster};
 use folkmoot_protocol::limits::SMALL_ROSTER;
 use folkmoot_protocol::wire::NostrId;
 
@@ -13,7 +13,7 @@ use crate::core::Core;
 use crate::limits::*;
 
 #[derive(Debug, Default)]
-pub struct Layer {
+pub struct Precomputer {
     unsaved: Option<Unsaved>,
     /// Neither the roster nor the forest has changed since the arrears were found to be few.
     counted: bool,
@@ -38,7 +38,7 @@ impl Unsaved {
             return false;
         }
         let mut bytes = 0;
-        while bytes < GROUNDWORK_BYTES
+        while bytes < PRECOMPUTE_BYTES
             && let Some(next) = self.unsent.pop()
         {
             bytes += next.1.bytes().len();
@@ -48,7 +48,7 @@ impl Unsaved {
     }
 }
 
-impl Layer {
+impl Precomputer {
     /// When a rotation should take up what has been dealt. Until then a restart loses it, and latecomers lack it.
     pub fn due(&self) -> Option<Duration> {
         self.since.map(|since| since + LEAVE_ROTATION)
@@ -78,7 +78,7 @@ impl Layer {
                 self.end()
                     .into_iter()
                     .for_each(|piece| core.net.release_at_leisure(piece, expires));
-                self.rest_until = now + (now - began).max(GROUNDWORK_REST);
+                self.rest_until = now + (now - began).max(PRECOMPUTE_REST);
             } else if !core.net.may_reach(&unsaved.sent, core.quorum) {
                 // A rotation that built on it would never be signed.
                 self.abandon(core);
@@ -98,8 +98,8 @@ impl Layer {
             return;
         }
         let began = core.io.now;
-        match forest.deal_ahead(&roster, &core.me, ARREARS, &mut core.io.rng) {
-            Some(Groundwork { pieces, forest }) => {
+        match forest.precompute_cohorts(&roster, &core.me, ARREARS, &mut core.io.rng) {
+            Some(PrecomputedCohorts { pieces, forest }) => {
                 self.unsaved = Some(Unsaved { began, unsent: pieces, sent: Vec::new(), forest })
             }
             None => self.rest_until = began + LEAVE_ROTATION,

@@ -16,7 +16,7 @@ use folkmoot_protocol::keys::{
     self, Forest, Keyring, Piece, PieceName, Prefix, Repairs, ScopeRoster,
 };
 use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS};
-use folkmoot_protocol::request::Door;
+use folkmoot_protocol::request::RequestKey;
 use folkmoot_protocol::text;
 use folkmoot_protocol::wire::ControlKey;
 use rand_chacha::ChaCha8Rng;
@@ -41,7 +41,7 @@ pub struct Epoch {
     pub log_length: u64,
 }
 
-pub struct Chronicle {
+pub struct BuiltHistory {
     pub invite: Invite,
     /// Every account's member key, and the identity behind it.
     pub accounts: Vec<(SecretKey, PublicKey)>,
@@ -55,20 +55,20 @@ pub struct Chronicle {
     pub pieces: Vec<Dated<(Prefix, Piece)>>,
 }
 
-struct Scribe<'a> {
+struct HistoryBuilder<'a> {
     plan: &'a Plan,
-    chronicle: Chronicle,
-    door: Door,
+    built: BuiltHistory,
+    request_key: RequestKey,
     forest: Forest,
     pieces: HashMap<PieceName, Piece>,
     now: u64,
     rng: ChaCha8Rng,
 }
 
-pub fn write(plan: &Plan, until: u64) -> anyhow::Result<Chronicle> {
+pub fn write(plan: &Plan, until: u64) -> anyhow::Result<BuiltHistory> {
     let history = &plan.scenario.history;
     let first_epoch = until - (u64::from(history.epochs) + 1) * EPOCH_SECONDS;
-    let mut scribe = Scribe::found(plan, first_epoch - EPOCH_SECONDS)?;
+    let mut builder = HistoryBuilder::found(plan, first_epoch - EPOCH_SECONDS)?;
     let with = |wanted: Standing| -> Vec<MemberNo> {
         (0..).zip(&plan.members).filter(|(_, m)| m.standing == wanted).map(|(n, _)| n).collect()
     };
@@ -77,15 +77,15 @@ pub fn write(plan: &Plan, until: u64) -> anyhow::Result<Chronicle> {
     let juniors = if moderators.is_empty() { &seniors } else { &moderators };
     let in_turn = |staff: &[MemberNo], turn: usize| staff[turn % staff.len()];
 
-    scribe.describe()?;
+    builder.describe()?;
     let admitted = (0..).zip(&plan.members).skip(1).filter(|(_, m)| m.origin != Origin::New);
     let admitted: Vec<MemberNo> = admitted.map(|(number, _)| number).collect();
-    admitted.chunks(MAX_BATCH).try_for_each(|batch| scribe.admit(batch))?;
+    admitted.chunks(MAX_BATCH).try_for_each(|batch| builder.admit(batch))?;
     for &admin in &admins {
-        scribe.grant(OWNER, admin, Rank::ADMIN, Permissions::ADMIN)?;
+        builder.grant(OWNER, admin, Rank::ADMIN, Permissions::ADMIN)?;
     }
     for (turn, &moderator) in moderators.iter().enumerate() {
-        scribe.grant(
+        builder.grant(
             in_turn(&seniors, turn),
             moderator,
             Rank::MODERATOR,
@@ -107,18 +107,18 @@ pub fn write(plan: &Plan, until: u64) -> anyhow::Result<Chronicle> {
         let start = first_epoch + u64::from(epoch) * EPOCH_SECONDS;
         let due = due_by(history.bans, epoch);
         for left in (1..=due - bans).rev() {
-            scribe.now = start - (left as u64).min(EPOCH_SECONDS - 1);
-            let target = scribe.key(plan.scenario.population.members + bans as u32);
+            builder.now = start - (left as u64).min(EPOCH_SECONDS - 1);
+            let target = builder.key(plan.scenario.population.members + bans as u32);
             let ban = Action::Ban { targets: vec![target], purge: false, reason: None };
-            scribe.sign(in_turn(juniors, bans), ban)?;
+            builder.sign(in_turn(juniors, bans), ban)?;
             bans += 1;
         }
-        scribe.now = start;
+        builder.now = start;
         while changes < due_by(history.role_changes.next_multiple_of(2), epoch) {
             let (by, member) = (in_turn(&seniors, changes / 2), in_turn(&ordinary, changes / 2));
             match changes % 2 {
-                0 => scribe.grant(by, member, Rank::MODERATOR, Permissions::MODERATOR)?,
-                _ => _ = scribe.sign(by, Action::Demote { target: scribe.key(member) })?,
+                0 => builder.grant(by, member, Rank::MODERATOR, Permissions::MODERATOR)?,
+                _ => _ = builder.sign(by, Action::Demote { target: builder.key(member) })?,
             }
             changes += 1;
         }
@@ -128,21 +128,24 @@ pub fn write(plan: &Plan, until: u64) -> anyhow::Result<Chronicle> {
             named => in_turn(named, epoch as usize),
         };
         let renew = (epoch + 1).is_multiple_of(EPOCHS_PER_ADDRESS);
-        scribe.rotate(rotator, renew).context("`past_rotations_by` must name staff")?;
+        builder.rotate(rotator, renew).context("`past_rotations_by` must name staff")?;
     }
-    let staff = admins.iter().map(|&admin| scribe.key(admin)).collect();
-    scribe.chronicle.invite.address.staff = staff;
-    Ok(scribe.chronicle)
+    let staff = admins.iter().map(|&admin| builder.key(admin)).collect();
+    builder.built.invite.address.staff = staff;
+    Ok(builder.built)
 }
 
-impl<'a> Scribe<'a> {
+impl<'a> HistoryBuilder<'a> {
     fn found(plan: &'a Plan, now: u64) -> anyhow::Result<Self> {
         let mut rng = plan.seed().rng("chronicle", 0);
         let control = ControlKey(Secret::random(&mut rng));
         let owner = plan.seed().identity(OWNER).owner_key(&control.salt());
-        let (door, epoch) = (Door::of_owner(&owner), keys::genesis(&owner, &mut rng));
-        let action =
-            Action::Genesis { salt: control.salt(), door: door.public(), keys: epoch.keys() };
+        let (request_key, epoch) = (RequestKey::of_owner(&owner), keys::genesis(&owner, &mut rng));
+        let action = Action::Genesis {
+            salt: control.salt(),
+            request_key: request_key.public(),
+            keys: epoch.keys(),
+        };
         let draft = Draft { community: None, under: None, parents: Vec::new(), at: now, action };
         let genesis = Arc::new(draft.sign(&owner)?);
 
@@ -157,7 +160,7 @@ impl<'a> Scribe<'a> {
             let identity = plan.seed().identity(number);
             (address.member_key(&identity), identity.public())
         });
-        let mut chronicle = Chronicle {
+        let mut built = BuiltHistory {
             accounts: accounts.collect(),
             authority: Authority::new(address.community),
             invite: Invite {
@@ -171,12 +174,12 @@ impl<'a> Scribe<'a> {
             packs: Vec::new(),
             pieces: Vec::new(),
         };
-        chronicle.authority.insert(genesis.clone())?;
-        chronicle.keyring.accept(&chronicle.authority, genesis.id(), &epoch.secret)?;
+        built.authority.insert(genesis.clone())?;
+        built.keyring.accept(&built.authority, genesis.id(), &epoch.secret)?;
         Ok(Self {
             plan,
-            chronicle,
-            door,
+            built,
+            request_key,
             forest: Forest::default(),
             pieces: HashMap::new(),
             now,
@@ -185,11 +188,11 @@ impl<'a> Scribe<'a> {
     }
 
     fn key(&self, member: MemberNo) -> PublicKey {
-        self.chronicle.accounts[member as usize].0.public()
+        self.built.accounts[member as usize].0.public()
     }
 
     fn sign(&mut self, by: MemberNo, action: Action) -> anyhow::Result<Arc<ControlEvent>> {
-        let Chronicle { accounts, authority, events, .. } = &mut self.chronicle;
+        let BuiltHistory { accounts, authority, events, .. } = &mut self.built;
         let signer = &accounts[by as usize].0;
         let draft = Draft {
             community: Some(authority.community()),
@@ -205,14 +208,14 @@ impl<'a> Scribe<'a> {
     }
 
     fn seal(&mut self, context: &[u8], text: &[u8]) -> anyhow::Result<SealedText> {
-        let Chronicle { authority, keyring, .. } = &self.chronicle;
+        let BuiltHistory { authority, keyring, .. } = &self.built;
         let epoch = authority.epoch(Scope::Community).context("there is no epoch")?;
         Ok(keyring.seal_text(epoch, context, text, &mut self.rng)?)
     }
 
     /// Names, relays, channels and the invite.
     fn describe(&mut self) -> anyhow::Result<()> {
-        let (population, invite) = (&self.plan.scenario.population, self.chronicle.invite.clone());
+        let (population, invite) = (&self.plan.scenario.population, self.built.invite.clone());
         let mut edits = vec![
             Edit { field: Field::Relays, value: Value::Plain(invite.address.relays.join("\n")) },
             Edit { field: Field::InviteExpiry(invite.id()), value: Value::Number(0) },
@@ -244,12 +247,15 @@ impl<'a> Scribe<'a> {
         batch.sort_by_key(|&member| self.key(member));
         let names: Vec<String> = batch.iter().copied().map(member_name).collect();
         let admission = |&member: &MemberNo| {
-            let (key, identity) = &self.chronicle.accounts[member as usize];
-            Admission { member: key.public(), identity: Some(self.door.identity_tag(*identity)) }
+            let (key, identity) = &self.built.accounts[member as usize];
+            Admission {
+                member: key.public(),
+                identity: Some(self.request_key.identity_tag(*identity)),
+            }
         };
         let action = Action::Admit {
             scope: Scope::Community,
-            invite: Some(self.chronicle.invite.id()),
+            invite: Some(self.built.invite.id()),
             members: batch.iter().map(admission).collect(),
             names: Some(self.seal(text::NAMES, &names.to_bytes())?),
         };
@@ -264,13 +270,14 @@ impl<'a> Scribe<'a> {
         permissions: Permissions,
     ) -> anyhow::Result<()> {
         let to = self.key(to);
-        let door = self.door.for_grant(to, self.chronicle.authority.community(), &mut self.rng)?;
-        self.sign(by, Action::Grant { to, rank, permissions, role: None, door }).map(drop)
+        let request_key =
+            self.request_key.for_grant(to, self.built.authority.community(), &mut self.rng)?;
+        self.sign(by, Action::Grant { to, rank, permissions, role: None, request_key }).map(drop)
     }
 
     fn rotate(&mut self, by: MemberNo, renew_addresses: bool) -> anyhow::Result<()> {
         let scope = Scope::Community;
-        let Chronicle { accounts, authority, keyring, .. } = &self.chronicle;
+        let BuiltHistory { accounts, authority, keyring, .. } = &self.built;
         let epoch = self.forest.rotate(
             &ScopeRoster(authority, scope),
             &accounts[by as usize].0,
@@ -280,7 +287,7 @@ impl<'a> Scribe<'a> {
         )?;
         let rotation = self.sign(by, Action::Rotate { scope, keys: epoch.keys() })?;
 
-        let Chronicle { authority, keyring, pieces, packs, .. } = &mut self.chronicle;
+        let BuiltHistory { authority, keyring, pieces, packs, .. } = &mut self.built;
         keyring.accept(authority, rotation.id(), &epoch.secret)?;
         self.pieces.extend(epoch.pieces.iter().map(|(_, piece)| (piece.name(), piece.clone())));
         pieces.extend(epoch.pieces.into_iter().map(|piece| (piece, by, self.now)));
@@ -289,8 +296,8 @@ impl<'a> Scribe<'a> {
             packs.push((authority.unpacked(), by, self.now));
             self.sign(by, Action::Merge { packed: true })?;
         }
-        let log_length = self.chronicle.events.len() as u64;
-        self.chronicle.epochs.push(Epoch { id: rotation.id(), at: self.now, log_length });
+        let log_length = self.built.events.len() as u64;
+        self.built.epochs.push(Epoch { id: rotation.id(), at: self.now, log_length });
         Ok(())
     }
 }

@@ -11,11 +11,11 @@ use folkmoot_protocol::control::{ControlEvent, Field};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
 
-use crate::cargo::Cargo;
 use crate::core::Core;
 use crate::holding::{Look, reissue, shows};
 use crate::limits::*;
 use crate::net::{Found, Purpose, Rejection, RelayId, RelaySet, Search, SearchId};
+use crate::payload::DecodedPayload;
 use crate::rotation_reach::RotationReach;
 use crate::{Event, Outcome, Refusal, Task, rules};
 
@@ -30,10 +30,10 @@ struct Proof {
 
 #[derive(Debug, Default, Clone)]
 struct Record {
-    /// Refills that have not made the relay pass an audit. A liar is not worth refilling again and again.
+    /// Refills that have not made the relay pass a replication check. A liar is not worth refilling again and again.
     refills: u32,
     spared_until: Duration,
-    /// Whether its last refill was of everything, and whether that was cut short. It may pass an audit all the same.
+    /// Whether its last refill was of everything, and whether that was cut short. It may pass a replication check all the same.
     was_empty: bool,
     unfinished: bool,
     /// It would not take some of that refill. Trying again would not help.
@@ -55,14 +55,14 @@ enum Copying {
 }
 
 #[derive(Debug, Default)]
-pub struct Audit {
+pub struct Replication {
     proofs: BTreeMap<RelayId, Proof>,
     pub reach: RotationReach,
     records: BTreeMap<RelayId, Record>,
     /// A search for the genesis, and one for each of some recent events.
-    audit: Vec<Look>,
+    checks: Vec<Look>,
     found: Vec<Found>,
-    audited: (Duration, RelaySet),
+    checked: (Duration, RelaySet),
     copying: Option<(SearchId, RelaySet, Copying)>,
     /// Refills that the member asked for, and whether the first has begun.
     demands: VecDeque<(Task, Vec<String>)>,
@@ -74,7 +74,7 @@ fn whole_log(core: &Core) -> Search {
         .by(core.authors.clone())
 }
 
-impl Audit {
+impl Replication {
     pub fn is_busy(&self) -> bool {
         matches!(self.copying, Some((_, _, Copying::Log { .. } | Copying::Chat)))
     }
@@ -145,7 +145,7 @@ impl Audit {
         }
         self.prove(core, epoch, place_in_line);
         if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && !self.demand_begun) {
-            self.audit(core, epoch, turn);
+            self.check_relays(core, epoch, turn);
         }
         self.finish_copying(core);
         for Rejection { relay, envelope, was_copy } in core.net.take_rejections() {
@@ -181,7 +181,10 @@ impl Audit {
                     if pass_on <= core.io.now {
                         proof.pass_on = Some(
                             core.io.now
-                                + core.io.backoff((PASS_ON_AGAIN, AUDIT.1), proof.failures / 4),
+                                + core.io.backoff(
+                                    (PASS_ON_AGAIN, REPLICATION_CHECK.1),
+                                    proof.failures / 4,
+                                ),
                         );
                         lacking.insert(link);
                     }
@@ -243,31 +246,32 @@ impl Audit {
         }
     }
 
-    fn audit(&mut self, core: &mut Core, epoch: EventId, turn: u32) {
-        if self.audit.is_empty() && self.found.is_empty() {
+    fn check_relays(&mut self, core: &mut Core, epoch: EventId, turn: u32) {
+        if self.checks.is_empty() && self.found.is_empty() {
             let open = core.net.open();
-            let newly_open = !(open - self.audited.1).is_empty();
-            let wait = if newly_open { RUMOUR / 4 } else { AUDIT.0 } * (1 + 8 * turn);
-            self.audited.1 = self.audited.1 & open;
-            if self.copying.is_none() && core.io.due(self.audited.0 + wait) {
-                self.audited = (core.io.now, open);
+            let newly_open = !(open - self.checked.1).is_empty();
+            let wait = if newly_open { UNRESOLVED_HEAD_WAIT / 4 } else { REPLICATION_CHECK.0 }
+                * (1 + 8 * turn);
+            self.checked.1 = self.checked.1 & open;
+            if self.copying.is_none() && core.io.due(self.checked.0 + wait) {
+                self.checked = (core.io.now, open);
                 // The very newest may still be on their way.
                 let settled = core.authority.events().rev().find(|event| {
-                    event.at().saturating_add(RUMOUR.as_secs()) < core.io.unix_s()
+                    event.at().saturating_add(UNRESOLVED_HEAD_WAIT.as_secs()) < core.io.unix_s()
                         && core.authority.event_rank(event.id()).is_some()
                 });
                 let recent = settled.map(|event| event.id()).into_iter().chain([epoch]);
                 let ids: Vec<_> =
                     [core.address.community.genesis()].into_iter().chain(recent).collect();
-                self.audit = ids.into_iter().rev().map(|id| Look::start(core, id, open)).collect();
+                self.checks = ids.into_iter().rev().map(|id| Look::start(core, id, open)).collect();
             }
             return;
         }
-        while let Some(found) = self.audit.last_mut().and_then(|look| look.finished(core)) {
-            self.audit.pop();
+        while let Some(found) = self.checks.last_mut().and_then(|look| look.finished(core)) {
+            self.checks.pop();
             self.found.push(found);
         }
-        if !self.audit.is_empty() || self.copying.is_some() {
+        if !self.checks.is_empty() || self.copying.is_some() {
             return;
         }
         let found = std::mem::take(&mut self.found);
@@ -281,8 +285,10 @@ impl Audit {
             } else if record.spared_until <= core.io.now
                 || (lacks(&found[0], link) && record.refills < 3)
             {
-                record.spared_until =
-                    core.io.now + core.io.backoff((AUDIT.0 * 2, AUDIT.1), record.refills);
+                record.spared_until = core.io.now
+                    + core
+                        .io
+                        .backoff((REPLICATION_CHECK.0 * 2, REPLICATION_CHECK.1), record.refills);
                 record.refills += 1;
                 let is_empty = lacks(&found[0], link) || (unfinished && record.was_empty);
                 if is_empty { &mut empty } else { &mut behind }.insert(link);
@@ -396,14 +402,16 @@ fn chat_addresses(core: &Core) -> Vec<Tag> {
     tags
 }
 
-/// Puts a copied parcel in an envelope of today, for a relay that takes no old dates. It goes only where it will be
+/// Puts a copied payload in an envelope of today, for a relay that takes no old dates. It goes only where it will be
 /// looked for, so that nobody takes it for news. Only a head of the log goes to the control address, in one envelope.
 fn redate(core: &mut Core, link: RelayId, envelope: &Envelope) -> Option<()> {
     let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
     let event = Received::parse(envelope.json()).ok().filter(|_| old)?;
-    let route = match Cargo::open(&event.content, &core.address)? {
-        Cargo::Piece(_) => event.addresses.last().copied().filter(|_| event.addresses.len() > 2),
-        Cargo::Event(control) => {
+    let route = match DecodedPayload::open(&event.content, &core.address)? {
+        DecodedPayload::Piece(_) => {
+            event.addresses.last().copied().filter(|_| event.addresses.len() > 2)
+        }
+        DecodedPayload::Event(control) => {
             // If this is the one that we made, the relay gets no second.
             if let Some(head) = head_envelope(core, control.id()).filter(|head| head.id != event.id)
             {

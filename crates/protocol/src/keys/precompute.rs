@@ -14,7 +14,7 @@ use crate::limits::ROUTE_DEPTHS;
 
 /// Cohorts that no epoch has yet.
 #[derive(Debug, Clone)]
-pub struct Groundwork {
+pub struct PrecomputedCohorts {
     /// Each with its route. They must be saved before any rotation from `forest` is signed.
     pub pieces: Vec<(Prefix, Piece)>,
     pub forest: Forest,
@@ -29,13 +29,13 @@ impl Forest {
 
     /// Makes the cohorts for about `most` of those, short of the piece that everyone would be sent. Nothing if that
     /// would leave no fewer in arrears, as in a very small forest or one that someone has padded to the limit.
-    pub fn deal_ahead(
+    pub fn precompute_cohorts(
         &self,
         roster: &impl Roster,
         maker: &SecretKey,
         most: usize,
         rng: &mut impl CryptoRng,
-    ) -> Option<Groundwork> {
+    ) -> Option<PrecomputedCohorts> {
         // Whole routes, or the upper cohorts of the last would be made twice. Whoever has gone and is still in a cohort
         // stays in the census, so the rotation replaces everything above them.
         let plan = self.plan_some(roster, &Repairs::default(), |changes| {
@@ -49,6 +49,7 @@ impl Forest {
         forest.load_from(Some(top), roster, &by_name);
         forest.top = forest.top.without(top);
         pieces.retain(|(_, piece)| piece.name() != top);
-        (forest.arrears(roster) < self.arrears(roster)).then_some(Groundwork { pieces, forest })
+        (forest.arrears(roster) < self.arrears(roster))
+            .then_some(PrecomputedCohorts { pieces, forest })
     }
 }

@@ -53,12 +53,12 @@ struct Backlog {
 }
 
 #[derive(Debug, Clone)]
-pub(crate) struct Archivist {
+pub(crate) struct MessageWriter {
     jobs: Sender<Job>,
     backlog: Arc<Backlog>,
 }
 
-impl Archivist {
+impl MessageWriter {
     pub fn start(
         reader: Reader,
         view: Arc<Mutex<Option<View>>>,
@@ -67,7 +67,7 @@ impl Archivist {
         let (jobs, queue) = mpsc::channel();
         let backlog = Arc::<Backlog>::default();
         let announced = reader.last_serials()?;
-        let desk = Desk {
+        let worker = Worker {
             reader,
             view,
             overtaken: VecDeque::new(),
@@ -78,7 +78,7 @@ impl Archivist {
             checkpoint: None,
         };
         let this = Self { jobs, backlog: backlog.clone() };
-        Ok((this, super::spawn("archivist", move || desk.work(&queue, &backlog))))
+        Ok((this, super::spawn("message-writer", move || worker.work(&queue, &backlog))))
     }
 
     pub fn send(&self, job: Job) {
@@ -105,7 +105,7 @@ impl Archivist {
     }
 }
 
-struct Desk<F> {
+struct Worker<F> {
     reader: Reader,
     view: Arc<Mutex<Option<View>>>,
     /// Stored, but not announced, because their authors' removals were announced first.
@@ -118,7 +118,7 @@ struct Desk<F> {
     checkpoint: Option<JoinHandle<Result<()>>>,
 }
 
-impl<F: Fn(Update)> Desk<F> {
+impl<F: Fn(Update)> Worker<F> {
     fn work(mut self, queue: &Receiver<Job>, backlog: &Backlog) -> Result<()> {
         let (mut unstored, mut next_commit, mut outcome) = (Vec::new(), Instant::now(), Ok(()));
         loop {

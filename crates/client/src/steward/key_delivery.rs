@@ -1,4 +1,4 @@
-//! Handing keys to those whose wraps do not give them: newcomers, and members whom a rotation failed.
+//! Delivering keys to those whose wraps do not give them: newcomers, and members whom a rotation failed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,7 +25,7 @@ struct Asked {
 }
 
 #[derive(Debug, Default)]
-pub struct Handover {
+pub struct KeyDelivery {
     /// Those whom we have just admitted.
     welcomed: BTreeMap<Scope, Vec<MemberKey>>,
     asked: BTreeMap<MemberKey, Asked>,
@@ -41,7 +41,7 @@ pub struct Handover {
     earlier: Deliveries,
 }
 
-impl Handover {
+impl KeyDelivery {
     pub fn is_busy(&self) -> bool {
         !self.welcomed.is_empty() || !self.current.is_empty() || !self.earlier.is_empty()
     }
@@ -51,16 +51,16 @@ impl Handover {
     }
 
     pub fn asked(&mut self, core: &Core, member: MemberKey, epochs: Vec<EventId>) {
-        let Some(&first) = epochs.first().filter(|_| self.asked.len() < DESK_REQUESTS) else {
+        let Some(&first) = epochs.first().filter(|_| self.asked.len() < KEPT_REQUESTS) else {
             return;
         };
-        let spent = self.spent.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
+        let spent = self.spent.get_or_insert_with(|| Recent::new(KEPT_REQUESTS));
         let until = spent.get(&member).map_or(core.io.now, |&until| until.max(core.io.now));
         if until > core.io.now + KEY_REQUEST_BURST {
             return;
         }
         spent.insert(member, until + KEY_REQUEST.0 + KEY_REQUEST.1 * epochs.len() as u32);
-        let counts = self.times.get_or_insert_with(|| Recent::new(DESK_REQUESTS));
+        let counts = self.times.get_or_insert_with(|| Recent::new(KEPT_REQUESTS));
         let times = counts.get(&(member, first)).map_or(1, |times| times + 1);
         counts.insert((member, first), times);
         // Several requests may be read at once. The allowance bounds what they add up to.
@@ -108,8 +108,10 @@ impl Handover {
                 .rotations(Scope::Community)
                 .rev()
                 .filter(|rotation| rotation.verdict.counts());
-            for epoch in
-                earlier.take(HANDOVER).map(|rotation| rotation.event.id()).collect::<Vec<_>>()
+            for epoch in earlier
+                .take(KEYS_PER_ADMISSION_BATCH)
+                .map(|rotation| rotation.event.id())
+                .collect::<Vec<_>>()
             {
                 tools.epochs.want(core, epoch);
             }
@@ -117,7 +119,7 @@ impl Handover {
         for (scope, members) in std::mem::take(&mut self.welcomed) {
             // Without the key we cannot help. A private channel's first rotation will include them anyway.
             if has_key(core, scope) {
-                let share = (HANDOVER / members.len().max(1)).max(4);
+                let share = (KEYS_PER_ADMISSION_BATCH / members.len().max(1)).max(4);
                 let newest = core
                     .authority
                     .rotations(scope)

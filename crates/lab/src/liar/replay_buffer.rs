@@ -30,14 +30,14 @@ struct Reservoir {
 }
 
 #[derive(Debug)]
-pub struct Hoard {
+pub struct ReplayBuffer {
     control_address: Address,
     control: Reservoir,
     other: Reservoir,
     newest: VecDeque<Envelope>,
 }
 
-impl Hoard {
+impl ReplayBuffer {
     pub fn new(control: &ControlKey) -> Self {
         Self {
             control_address: control.address(Place::Control).into(),

@@ -1,4 +1,4 @@
-//! A parcel, opened and decoded.
+//! A payload, opened and decoded.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::Piece;
 use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
 use folkmoot_protocol::pack::unpack;
-use folkmoot_protocol::wire::Parcel;
+use folkmoot_protocol::wire::Payload;
 
 #[derive(Debug)]
-pub enum Cargo {
+pub enum DecodedPayload {
     Event(Box<Unverified>),
     /// `needs` are the parents that lie outside the pack.
     Pack {
@@ -35,11 +35,11 @@ pub enum Cargo {
     },
 }
 
-impl Cargo {
+impl DecodedPayload {
     pub fn open(content: &[u8], address: &Address) -> Option<Self> {
         Some(match address.control.open(content).ok()? {
-            Parcel::Control(event) => Self::Event(event),
-            Parcel::Pack(bytes) => {
+            Payload::Control(event) => Self::Event(event),
+            Payload::Pack(bytes) => {
                 let events = unpack(&bytes, address.community).ok()?;
                 let inside: BTreeSet<_> = events.iter().map(Unverified::id).collect();
                 let cited: BTreeSet<_> =
@@ -47,10 +47,10 @@ impl Cargo {
                 let weight = events.iter().map(|event| size_of_val(event) + event.size()).sum();
                 Self::Pack { needs: cited.difference(&inside).copied().collect(), events, weight }
             }
-            Parcel::Piece(bytes) => Self::Piece(Piece::new(&bytes)),
-            Parcel::Delivery(sealed) => Self::Delivery(sealed),
-            Parcel::Request(sealed) => Self::Request(sealed),
-            Parcel::Presence { device, claim_ms } => Self::Presence { device, claim_ms },
+            Payload::Piece(bytes) => Self::Piece(Piece::new(&bytes)),
+            Payload::Delivery(sealed) => Self::Delivery(sealed),
+            Payload::Request(sealed) => Self::Request(sealed),
+            Payload::Presence { device, claim_ms } => Self::Presence { device, claim_ms },
         })
     }
 

@@ -12,7 +12,7 @@ use crate::ids::{EventId, MemberKey};
 /// How much of the log shares an address. A returner downloads again up to this much that it already holds.
 pub const OFFSET_BUCKET_BYTES: u64 = 16 * 1024;
 
-/// Where a parcel is found.
+/// Where a payload is found.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Place<'a> {
     /// Every control event, as it happens.
@@ -34,18 +34,18 @@ pub enum Place<'a> {
     /// Every pack, piece and delivery, for whoever refills a relay.
     Archive,
     /// Requests to the stewards, and their word to each other.
-    Desk,
+    Requests,
 }
 
 /// What an envelope under the control key holds.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Parcel {
+pub enum Payload {
     Control(Box<Unverified>),
     Pack(Box<[u8]>),
     Piece(Box<[u8]>),
     /// Keys for some members, each sealed to the member beside it.
     Delivery(Vec<(MemberKey, Box<[u8]>)>),
-    /// A [`crate::request::Request`], sealed to the door.
+    /// A [`crate::request::Request`], sealed to the request key.
     Request(Box<[u8]>),
     /// The steward who signed the envelope is online on this device. It asks the others not to start a rival
     /// rotation for `claim_ms`.
@@ -55,7 +55,7 @@ pub enum Parcel {
     },
 }
 
-codec_enum!(Parcel {
+codec_enum!(Payload {
     0 => Control(event),
     1 => Pack(pack),
     2 => Piece(piece),
@@ -82,7 +82,7 @@ impl ControlKey {
             Place::Piece(name) => (4, name),
             Place::Route(route) => (5, route),
             Place::Inbox(member) => (6, &member.0),
-            Place::Desk => (7, &[]),
+            Place::Requests => (7, &[]),
             Place::Archive => (8, &[]),
             Place::Rotations => (9, &[]),
         };
@@ -91,23 +91,23 @@ impl ControlKey {
 
     pub fn seal(
         &self,
-        parcel: &Parcel,
+        payload: &Payload,
         places: &[Place<'_>],
         publisher: &SecretKey,
         created_at: u64,
         rng: &mut impl CryptoRng,
     ) -> Envelope {
-        let kind = if matches!(parcel, Parcel::Presence { .. }) { EPHEMERAL_KIND } else { KIND };
+        let kind = if matches!(payload, Payload::Presence { .. }) { EPHEMERAL_KIND } else { KIND };
         let addresses: Vec<Tag> = places.iter().map(|&place| self.address(place)).collect();
-        let content = self.parcel_key().seal(&pad(parcel.to_bytes()), &[], rng);
+        let content = self.payload_key().seal(&pad(payload.to_bytes()), &[], rng);
         Envelope::new(publisher, kind, created_at, &addresses, &content)
     }
 
-    pub fn open(&self, content: &[u8]) -> Result<Parcel, EnvelopeError> {
-        Ok(Parcel::from_bytes(unpad(&self.parcel_key().open(content, &[])?)?)?)
+    pub fn open(&self, content: &[u8]) -> Result<Payload, EnvelopeError> {
+        Ok(Payload::from_bytes(unpad(&self.payload_key().open(content, &[])?)?)?)
     }
 
-    fn parcel_key(&self) -> Secret {
+    fn payload_key(&self) -> Secret {
         self.0.derive("folkmoot/1/parcel", &[])
     }
 }

@@ -1,4 +1,4 @@
-//! Cohorts that are dealt ahead must make a ban quick, and never leave a rotation naming what no relay has.
+//! Precomputed cohorts must make a ban quick, and never leave a rotation naming what no relay has.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap};
@@ -12,7 +12,7 @@ use folkmoot_protocol::keys::{
     ScopeRoster,
 };
 use folkmoot_protocol::request::Ask;
-use folkmoot_protocol::wire::{ControlKey, Parcel, Place, Received};
+use folkmoot_protocol::wire::{ControlKey, Payload, Place, Received};
 
 use crate::moot::*;
 
@@ -34,7 +34,7 @@ fn crowded() -> Moot {
 /// The piece in an event, or in a frame that has one.
 pub fn piece_in(control: &ControlKey, text: &str) -> Option<Piece> {
     let event = Received::parse(&text[text.find('{')?..=text.rfind('}')?]).ok()?;
-    let Parcel::Piece(bytes) = control.open(&event.content).ok()? else { return None };
+    let Payload::Piece(bytes) = control.open(&event.content).ok()? else { return None };
     Some(Piece::new(&bytes))
 }
 
