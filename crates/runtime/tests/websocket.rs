@@ -128,8 +128,7 @@ async fn the_relays_limits_and_clock_come_with_the_connection() {
     let answer = "HTTP/1.1 200 OK\r\nDate: Fri, 01 Jan 2027 00:00:00 GMT\r\nTransfer-Encoding: chunked\r\n\r\n\
                   1f\r\n{\"limitation\":{\"max_limit\":77}}\r\n0\r\n\r\n";
     let (_, info, _) = connect(answer, drop).await;
-    assert_eq!(info.features, RelayInfo::from_nip11(r#"{"limitation":{"max_limit":77}}"#).features);
-    assert_ne!(info.features, RelayInfo::default().features);
+    assert_eq!(info.features.max_limit, Some(77));
     assert!((1_798_761_600_000..1_798_761_660_000).contains(&info.unix_ms.unwrap()));
     assert_eq!(connect("not HTTP at all\r\n\r\n", drop).await.1, RelayInfo::default());
 }

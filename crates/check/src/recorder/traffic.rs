@@ -99,18 +99,19 @@ impl Traffic {
         if !self.sorts {
             return;
         }
-        let mut record = Vec::new();
+        // On other feeds, a position counts if the envelopes or ids before it did.
+        let (mut record, mut counted) = (Vec::new(), false);
         for reply in decode::<Reply>(message).map_while(Result::ok) {
             record.clear();
             encode(&reply, &mut record);
-            let counted = match reply {
+            counted = match reply {
                 Reply::Event { envelope, .. } => {
-                    self.count_envelope(stage, &envelope.content, record.len());
+                    counted = self.count_envelope(stage, &envelope.content, record.len());
                     continue;
                 }
                 Reply::Ids { number, .. } => !self.control_numbers.contains(&(relay, number)),
                 Reply::Reached { feed, .. } | Reply::Skipped { feed, .. } => {
-                    self.chat_feeds.contains(&(relay, feed))
+                    counted || self.chat_feeds.contains(&(relay, feed))
                 }
                 _ => false,
             };
@@ -118,17 +119,18 @@ impl Traffic {
         }
     }
 
-    /// Counts an envelope if it is chat.
+    /// Counts an envelope if it is chat, and says whether it was.
     ///
     /// Chat is whatever does not open as a payload. Its first bytes name its epoch, which spares trying more than once.
-    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) {
+    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) -> bool {
         let control = &stage.script().address.control;
-        let Ok(key) = KeyRef::of(content, control) else { return };
+        let Ok(key) = KeyRef::of(content, control) else { return false };
         let is_chat = self.epochs.contains(&key.community) || control.open(content).is_err();
         if is_chat {
             self.epochs.insert(key.community);
             self.bytes.chat += bytes as u64;
             self.bytes.chat_frames += 1;
         }
+        is_chat
     }
 }

@@ -112,11 +112,12 @@ fn compare(
     client: &mut Client,
     events: &[Value],
     requests: &[Vec<Value>],
+    page: usize,
 ) -> Result<(), TestCaseError> {
     for filters in requests {
         let frames = client.subscribe("s", filters);
         let found: Vec<_> = frames.iter().map(|frame| &frame[2]).collect();
-        prop_assert_eq!(found, answer(events, filters, PAGE), "{:?}", filters);
+        prop_assert_eq!(found, answer(events, filters, page), "{:?}", filters);
     }
     // Leaves open only a subscription that nothing matches.
     client.subscribe("s", &[json!({ "ids": [] })]);
@@ -140,10 +141,12 @@ proptest! {
             let burst = if published + 3 < events.len() { 25.min(events.len() - published - 3) } else { 1 };
             client.publish_all(&events[published..][..burst]);
             published += burst;
-            compare(&mut client, &events[..published], &requests)?;
+            compare(&mut client, &events[..published], &requests, PAGE)?;
         }
-        let fixture = Fixture::open(fixture.stop(), limits);
-        compare(&mut fixture.connect(), &events, &requests)?;
+        let fixture = Fixture::open(fixture.stop(), limits.clone());
+        compare(&mut fixture.connect(), &events, &requests, PAGE)?;
+        let fixture = Fixture::open(fixture.stop(), Limits { max_results_per_query: 10 * PAGE, ..limits });
+        compare(&mut fixture.connect(), &events, &requests, 10 * PAGE)?;
     }
 
     #[test]
