@@ -30,11 +30,11 @@ given. `moot-lab run scenarios/overload/NAME.toml` plays them.
 | Run | Figure | Old | New |
 | --- | --- | --- | --- |
 | `surge` | p99 from send to read | never recovered | 104, 104 and 365 ms |
-| | Deliveries that never happened | 35,576 | 0 |
+| | Deliveries with infinite latency | 35,576 | 0 |
 | | Slowest adoption of a rotation | 55.9 s | 0.04 s |
 | `gatecrash` | p99 | 13.1 s | 256 ms |
 | | Lockout | 94.7 s | 41 s |
-| | An idle member's traffic | 61 KB/s | 6 KB/s |
+| | An idle member's traffic | 61 KB/s | 6 KB/s, and 3 after later work |
 | `stampede` | p99 of the two classes of member | 909 and 950 ms | 246 and 270 ms |
 | `rift` | p99 | 60 ms | 68 ms |
 | `steady`, with 2% online and 600 messages a second | An idle member's traffic | 7.2 KB/s | 4.3 KB/s |
@@ -57,8 +57,8 @@ comes back gets its whole crowd within 4 s. And a client no longer notices a sta
 
 ### What is still missed
 
-- `surge` recovers, but does not pass. About 40 deliveries are counted against `delivery`, for readers who leave in the middle of the burst with a gap
-  still to fill. Its download amplification is 1.67, against a limit of 1.5.
+- `surge` recovers, but does not pass. Between 39 and 222 deliveries are counted against `delivery`. Those that we looked into were for readers who left
+  during the burst with a gap still to fill. Its download amplification is 1.66 to 1.75, against a limit of 1.5.
 - `stampede` misses its limits on catching up (5.6 and 7.4 s, against 3 and 5).
 - The relay checks write keys, but the client does not use them yet. Anyone who knows an address can still make its readers download junk.
 - Positions are kept only while the client runs. After a restart it resumes from a date for each relay.
