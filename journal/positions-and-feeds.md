@@ -35,11 +35,37 @@ given. `moot-lab run scenarios/overload/NAME.toml` plays them.
 | `gatecrash` | p99 | 13.1 s | 256 ms |
 | | Lockout | 94.7 s | 41 s |
 | | An idle member's traffic | 61 KB/s | 6 KB/s, and 3 after later work |
-| `stampede` | p99 of the two classes of member | 909 and 950 ms | 246 and 270 ms |
 | `rift` | p99 | 60 ms | 68 ms |
 | `steady`, with 2% online and 600 messages a second | An idle member's traffic | 7.2 KB/s | 4.3 KB/s |
 
 ### What got worse
+
+**The new transport breaks promises in two runs where the old one mostly kept them.** Neither cause has been found.
+
+The first is the quarter-length cut of Tidewater (`audience-10000` in `scripts/bench`). We played 7190d7f and 1a01c4d alternately, three times each, on 32 AMD EPYC cores.
+Neither met the limit of 250 ms there. Some fixes to the pool came after 1a01c4d, and this comparison has not been repeated since.
+
+| Run | Old | New |
+| --- | --- | --- |
+| 1 | Infinite p99, and six promises broken. The host was at its busiest | Stopped after 420 s, with no report |
+| 2 | p99 of 2.6 s, and every promise kept | Stopped after 420 s, with no report |
+| 3 | p99 of 1.3 s, and every promise kept | Infinite p99, and six promises broken. The p99 was already 3.5 s in the first second |
+
+The second is `stampede`, in which a crowd returns at once. These runs are of 3803715, each on an 8-core VM of its own. Both versions missed the limits on catching up.
+
+| Seed | Old p99 | New p99 | Old catch-up | New catch-up | Promises that the new one broke (the old broke none) |
+| --- | --- | --- | --- | --- | --- |
+| 912 | 0.48 s | 6.9 s | 7.8 s | 19.8 s | `adoption`, `delivery` |
+| 913 | 0.75 s | 7.1 s | 10.0 s | 19.9 s | `delivery` |
+| 914 | 0.84 s | 12.1 s | 9.4 s | 24.7 s | `adoption`, `delivery` |
+| 915 | 0.66 s | 9.8 s | 9.4 s | 23.8 s | `adoption`, `delivery` |
+| 916 | 0.81 s | 3.2 s | 8.4 s | 15.1 s | `adoption`, `delivery` |
+| 917 | 0.61 s | 0.88 s | 7.8 s | 12.3 s | None |
+
+An earlier build of the pool had a p99 of 270 ms on the scenario's own seed, against the old 950, and we took that one run for a gain.
+We also ran the large scenario last, when we should have run it as soon as the client compiled.
+
+Calm traffic is slower too.
 
 | Run | Figure | Old | New |
 | --- | --- | --- | --- |
@@ -48,9 +74,9 @@ given. `moot-lab run scenarios/overload/NAME.toml` plays them.
 | | Download amplification | 1.23 | 1.63 |
 | `ban-wave` | p99 | 25 ms | 67 ms |
 | `relays-censor` | p99 | 23 ms | 58 ms |
-| `stampede` | Time for a returner to catch up | 2.3 s | 5.6 s |
 
-So calm chat is slower by about 40 ms. We have not profiled that yet. The primary may gather envelopes for 20 ms, which explains part of it.
+So calm chat is slower by about 40 ms. The primary may gather envelopes for 20 ms, which explains part of it. One profile of a calm run, on a
+busy machine, was flat: a third of the time was in the kernel, and no function of ours took more than 1%.
 
 Two behaviours went with the old code. A member who had seven relays used to return to the eighth at leisure, over 24 s, and now a relay that
 comes back gets its whole crowd within 4 s. And a client no longer notices a standing queue and asks for less chat; the relay skips instead.
@@ -59,9 +85,14 @@ comes back gets its whole crowd within 4 s. And a client no longer notices a sta
 
 - `surge` recovers, but does not pass. Between 39 and 222 deliveries are counted against `delivery`. Those that we looked into were for readers who left
   during the burst with a gap still to fill. Its download amplification is 1.66 to 1.75, against a limit of 1.5.
-- `stampede` misses its limits on catching up (5.6 and 7.4 s, against 3 and 5).
+- `rift` passed on its own seed, but broke `delivery` on both new seeds (910 and 911), for 6 and 2 deliveries. The old transport broke promises on other seeds too.
 - The relay checks write keys, but the client does not use them yet. Anyone who knows an address can still make its readers download junk.
 - Positions are kept only while the client runs. After a restart it resumes from a date for each relay.
+
+### What passes
+
+At 3803715, all 47 scenarios in `scenarios/faults` passed, once each on 8-core VMs. So did `gatecrash` on seeds 908 and 909, `trickle` on seed 913,
+and 600 new seeds of the simulator in each of its three modes. The black box passed 33 of 36 new seeds, and [TODO.md](../TODO.md) has the other three.
 
 ## Choices along the way
 
