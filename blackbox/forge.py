@@ -2,6 +2,7 @@
 
 import base64
 import os
+import time
 
 import front
 import wire
@@ -17,6 +18,13 @@ def seal(key, text):
     for at in range(0, len(covered), 16):
         total = (total + int.from_bytes(covered[at : at + 16] + b"\1", "little")) * r % (2**130 - 5)
     return nonce + sealed + ((total + int.from_bytes(stream[16:32], "little")) % 2**128).to_bytes(16, "little")
+
+
+def junk(addresses, size=60):
+    """An envelope of random bytes, dated now, that anyone can publish at these addresses."""
+    tags = [*(["z", address] for address in addresses), ["y", "00"]]
+    content = base64.b64encode(os.urandom(size)).decode()
+    return front.signed({"kind": 4747, "created_at": int(time.time()), "tags": tags, "content": content})
 
 
 def copy_under(new_key, envelopes, old_key, members):

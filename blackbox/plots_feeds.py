@@ -7,19 +7,9 @@ from asyncio import sleep
 
 import check
 import front
-from steps import send
+from steps import PATIENCE, send_and_save, shown_live
 
-PATIENCE = 30  # Seconds to wait for something that must happen.
 SHORTEST_ROUND = 2  # Seconds for which each lie is told, at least.
-
-
-def shown_live(w, device):
-    return [post["text"] for l in w.record if l["kind"] == "shown" and l["dev"] == device for post in l["posts"]]
-
-
-async def send_and_save(w, device, text):
-    told = await send(device, text)
-    assert await w.until(lambda: any(l["state"] == "saved" for l in told()), PATIENCE), f"{text} was not saved"
 
 
 async def every_lie(w):

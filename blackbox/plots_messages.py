@@ -9,7 +9,7 @@ from asyncio import sleep
 import feeds
 import front
 from device import INCOMPLETE
-from steps import first_page, page, publish, read_afresh, send, stop_all
+from steps import PATIENCE, first_page, page, publish, read_afresh, send, send_and_save, shown_live, stop_all
 
 
 async def liars_first(w):
@@ -66,6 +66,31 @@ async def timeout_eats_the_past(w):
     return "said before" in found[0]
 
 
+async def missed_before(w, restrict):
+    """A follower is cut off. Someone posts, and staff then restrict them. The follower must be shown the post."""
+    offline = w.task(w.cut([("m1", i) for i in range(8)], "reset", 14))
+    await sleep(1)
+    await send_and_save(w, w.devices["m2"], "before")
+    await sleep(8)
+    print("staff:", await restrict())
+    await offline
+    await w.until(lambda: shown_live(w, "m1"), PATIENCE)
+    await sleep(2)
+    print("a follower who stayed connected was shown:", shown_live(w, "m3"))
+    print("the one who was cut off:", shown := shown_live(w, "m1"), "and its history:", await page(w.devices["m1"]))
+    return shown == ["before"]
+
+
+async def missed_before_lockdown(w):
+    """The restriction is a lockdown."""
+    return await missed_before(w, lambda: w.owner.cli("lockdown", "on"))
+
+
+async def missed_before_timeout(w):
+    """The restriction is a timeout."""
+    return await missed_before(w, lambda: w.owner.act("timeout", member=w.keys["m2"], seconds=600))
+
+
 async def rival_tried_once(w):
     """Both sides of a partition rotate. A reader hears of the losing rotation before it can reach its keys."""
     left, right, honest = (
@@ -114,7 +139,7 @@ async def nine_rotations(w, count=9):
         await sleep(0.4)
     await split
     await sleep(40)
-    shown = [post["text"] for l in w.record if l["kind"] == "shown" and l["dev"] == "m1" for post in l["posts"]]
+    shown = shown_live(w, "m1")
     print(
         "shown live:",
         shown,
@@ -191,6 +216,26 @@ async def saved_then_refused(w):
 async def refused_but_shown(w):
     """A message reaches every relay, and no acknowledgement comes back. Its sender is killed, banned and restarted."""
     return await removed_while_down(w, "no_acks", range(8))
+
+
+async def given_up_unseen(w):
+    """A member with queued messages stops, and is banned. A command that is about something else gives them up.
+
+    The outbox must still list their texts, and the app must say what became of each.
+    """
+    ann, texts = w.devices["m1"], [f"queued {n}" for n in range(3)]
+    w.task(w.cut([("m1", i) for i in range(8)], "reset", 3))
+    await sleep(1)
+    reports = [await send(ann, text) for text in texts]
+    await ann.stop(signal.SIGTERM)
+    print("ban:", await w.owner.act("ban", "m1"))
+    assert await w.until(lambda: not w.cuts, PATIENCE)
+    assert (await ann.cli("status"))[1]["membership"] == "banned", "the sender must learn of the ban"
+    print("outbox:", outbox := await ann.cli("outbox"))
+    await ann.start()
+    told = await w.until(lambda: all("unconfirmed" in str(report()[-1:]) for report in reports), PATIENCE)
+    print("the app reported:", [report() for report in reports])
+    return told and all(text in str(outbox[1]) for text in texts)
 
 
 async def void_ban(w):

@@ -11,6 +11,7 @@ from device import Device
 
 BATCH = 500  # Events sent on one connection, which keeps within the relay's default rate limit.
 PAGE = 512  # The most that one LIST may ask for.
+PATIENCE = 30  # Seconds to wait for something that must happen.
 
 
 async def new_device(w, who):
@@ -36,6 +37,16 @@ async def send(device, text, channel="general"):
         for l in device.world.record
         if l["kind"] == "delivery" and l["id"] == name
     ]
+
+
+def shown_live(w, device):
+    """The texts that the app of the device with this name has pushed as new."""
+    return [post["text"] for l in w.record if l["kind"] == "shown" and l["dev"] == device for post in l["posts"]]
+
+
+async def send_and_save(w, device, text):
+    told = await send(device, text)
+    assert await w.until(lambda: any(l["state"] == "saved" for l in told()), PATIENCE), f"{text} was not saved"
 
 
 async def page(device):
