@@ -15,6 +15,7 @@ import wire
 STORED, EPHEMERAL = 4747, 24747
 ID_DIGITS = 24
 LARGEST = 2**64 - 1
+LEFT_OUT = "00" * 32  # No write key has this value.
 
 Type = namedtuple("Type", "read write")
 
@@ -28,6 +29,10 @@ def event_id(e):
     tags = ",".join(['["' + '","'.join(tag) + '"]' for tag in e["tags"]])
     text = f'[0,"{e["pubkey"]}",{e["created_at"]},{e["kind"]},[{tags}],"{e["content"]}"]'
     return hashlib.sha256(text.encode()).hexdigest()
+
+
+def from_base64url(text):
+    return base64.urlsafe_b64decode(text + "==")
 
 
 def fixed(size):
@@ -71,7 +76,7 @@ FLAG = Type(lambda r: (False, True)[BYTE.read(r)], BYTE.write)
 NUMBER = Type(wire.Reader.number, wire.varint)
 BYTES = Type(wire.Reader.blob, lambda data: wire.varint(len(data)) + data)
 TEXT = Type(lambda r: r.blob().decode(), lambda text: BYTES.write(text.encode()))
-ADDRESS = Type(lambda r: wire.base64url(r.take(16)), lambda text: base64.urlsafe_b64decode(text + "=="))
+ADDRESS = Type(lambda r: wire.base64url(r.take(16)), from_base64url)
 ID, KEY = fixed(12), fixed(32)
 FIELDS = struct(
     ephemeral=FLAG,
@@ -85,30 +90,48 @@ FIELDS = struct(
 )
 
 
+def permit_tags(key, proof):
+    return [["w", wire.base64url(bytes.fromhex(key))], ["proof", wire.base64url(bytes.fromhex(proof))]]
+
+
 def read_envelope(r):
+    """An envelope that leaves its write key out gets LEFT_OUT in its place, until `with_write_key` is called."""
     e = FIELDS.read(r)
-    assert e.permit is None, "the client now uses write keys, which this harness does not know"
+    permit = permit_tags(e.permit.key or LEFT_OUT, e.permit.proof) if e.permit else []
     event = {
         "pubkey": e.pubkey,
         "created_at": e.created_at,
         "kind": EPHEMERAL if e.ephemeral else STORED,
-        "tags": [*(["z", address] for address in e.addresses), ["y", e.bucket]],
+        "tags": [*(["z", address] for address in e.addresses), *permit, ["y", e.bucket]],
         "content": base64.b64encode(e.content).decode(),
         "sig": e.sig,
     }
     return {**event, "id": event_id(event)}
 
 
+def write_key(event):
+    return next((from_base64url(value).hex() for name, value in event["tags"] if name == "w"), None)
+
+
+def with_write_key(event, key):
+    """Puts back the write key that was left out because the filter named only that one."""
+    if write_key(event) != LEFT_OUT:
+        return event
+    tags = [["w", wire.base64url(bytes.fromhex(key))] if tag[0] == "w" else tag for tag in event["tags"]]
+    return {**event, "tags": tags, "id": event_id({**event, "tags": tags})}
+
+
 @lru_cache(maxsize=4096)
-def write_addresses(*texts):
-    return many(ADDRESS).write(texts)
+def write_tags(*tags):
+    values = {name: value for name, value in tags}
+    permit = b"\1\1" + from_base64url(values["w"]) + from_base64url(values["proof"]) if "w" in values else b"\0"
+    return many(ADDRESS).write([value for name, value in tags if name == "z"]) + permit
 
 
 def write_envelope(event):
-    """Writes FIELDS by hand, for speed: the liars forge thousands of envelopes a second."""
-    assert len(places := addresses(event)) == len(event["tags"]) - 1, "this harness does not know write keys"
+    """Writes FIELDS by hand, for speed: the liars forge thousands of envelopes a second. It leaves no write key out."""
     head = bytes([event["kind"] == EPHEMERAL]) + bytes.fromhex(event["pubkey"]) + wire.varint(event["created_at"])
-    tags = write_addresses(*places) + b"\0" + bytes.fromhex(event["tags"][-1][1])
+    tags = write_tags(*map(tuple, event["tags"][:-1])) + bytes.fromhex(event["tags"][-1][1])
     sig = b"\1" + bytes.fromhex(event["sig"]) if event["sig"] else b"\0"
     return head + tags + BYTES.write(base64.b64decode(event["content"])) + sig
 

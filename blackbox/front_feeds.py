@@ -1,5 +1,6 @@
 """The lies that the proxy tells in binary records: on feeds, lists, fetches and syncs."""
 
+import collections
 import time
 from types import SimpleNamespace
 
@@ -24,6 +25,8 @@ class FeedLiar:
         self.asked = {}  # The open feeds and the unanswered requests, by number.
         self.offsets = {}  # How far the client was told that each feed has come, once it has been opened.
         self.cut_short = set()  # The numbers for which "truncate" passes on nothing more.
+        self.opening = collections.defaultdict(collections.deque)  # By number, the OPENs that the relay has to answer.
+        self.served = {}  # By number, the filter by which the relay is sending.
         self.present = 0  # The greatest offset that the relay has named.
 
     def lying(self, *lies, chance=1):
@@ -105,6 +108,10 @@ class FeedLiar:
                 if asked.kind in ("FETCH", "LIST"):
                     self.tell(*self.extras(asked))
             kept.append(asked)
+            if asked.kind == "OPEN":
+                self.opening[asked.number].append(asked.filter)
+            elif asked.kind == "LIST":
+                self.served[asked.number] = asked.filter
         return feeds.encode(feeds.FROM_CLIENT, kept)
 
     def forget(self, number):
@@ -143,6 +150,7 @@ class FeedLiar:
         told, honest = [], not self.front.lies
         for said in feeds.decode(feeds.FROM_RELAY, message):
             self.present = max(self.present, getattr(said, "offset", 0))
+            self.follow_filters(said)
             if said.kind == "REFUSED":
                 self.world.log("turned_down", dev=self.link.device, relay=self.front.index, reason=said.reason)
             asked = self.asked.get(said.number)  # It is None for a feed that has just been closed.
@@ -156,6 +164,13 @@ class FeedLiar:
             self.link.pass_down(message)
         else:
             self.tell(*told)
+
+    def follow_filters(self, said):
+        """Notes which filter the relay is serving, and gives an envelope the write key that this filter implies."""
+        if said.kind in ("OPENED", "REFUSED") and self.opening[said.number]:
+            self.served[said.number] = self.opening[said.number].popleft()
+        elif said.kind == "EVENT" and said.number in self.served and self.served[said.number].write_keys:
+            said.event = feeds.with_write_key(said.event, self.served[said.number].write_keys[0].key)
 
     def twist(self, asked, said):
         """The records that the client gets in place of one that the relay sent."""
