@@ -20,11 +20,11 @@ def seal(key, text):
     return nonce + sealed + ((total + int.from_bytes(stream[16:32], "little")) % 2**128).to_bytes(16, "little")
 
 
-def junk(addresses, size=60):
-    """An envelope of random bytes, dated now, that anyone can publish at these addresses."""
+def junk(addresses, size=60, write_secret=None):
+    """An envelope of random bytes at these addresses, dated now."""
     tags = [*(["z", address] for address in addresses), ["y", "00"]]
     content = base64.b64encode(os.urandom(size)).decode()
-    return front.signed({"kind": 4747, "created_at": int(time.time()), "tags": tags, "content": content})
+    return front.signed({"kind": 4747, "created_at": int(time.time()), "tags": tags, "content": content}, write_secret)
 
 
 def copy_under(new_key, envelopes, old_key, members):

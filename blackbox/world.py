@@ -44,6 +44,7 @@ class World:
         self.liars = self.rng.sample(range(8), args.liars)
         self.stock = random.Random(f"stock {args.seed}").sample(range(8), args.stock)
         self.told = collections.Counter()  # How often each (lie, "nostr" or "feeds") changed what a client got.
+        self.downloaded = collections.Counter()  # The bytes that each device was sent, by all relays together.
         self.false_clock, self.page = self.rng.choice([-86400, -600, 600, 86400]), self.rng.choice([37, 100, 1000])
 
     def now(self):

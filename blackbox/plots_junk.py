@@ -1,0 +1,143 @@
+"""Plots in which an outsider floods honest relays. Each returns whether the promise held.
+
+With our relays, a stranger or an account locked out over 15 s ago makes a member download at most 1 KB/s more, and
+hides nothing. A reader may first take a fixed amount of junk, by which it notices the flood.
+"""
+
+import asyncio
+import json
+import signal
+from asyncio import sleep
+
+import feeds
+import forge
+import front
+import wire
+import ws
+from steps import PATIENCE, new_device, query, send_and_save, shown_live
+
+MOST_EXTRA = 1024  # Bytes a second.
+MOST_AT_FIRST = 1_000_000  # Bytes, from all eight relays, before a reader has noticed the flood.
+CALM, NOTICING, FLOODED = 10, 15, 20  # Seconds for which the download is measured in each phase.
+WRITE_KEY_CLOSES = 17  # Seconds after a rotation: the 15 that are promised, and the one more that a relay may take.
+ADOPTION = 10
+JUNK_BYTES, JUNK_INTERVAL = 2000, 0.2  # Each address gets 10 KB a second, on each relay.
+
+
+def addresses_read_by(w, device):
+    """All that the device listens to, as any relay's operator can see."""
+    links = [link for proxy in w.fronts for link in proxy.links if link.device == device]
+    return sorted({a for link in links for feed in link.feeds.open_feeds() for a in feed.filter.addresses})
+
+
+async def flood(w, device, write_secrets):
+    """Publishes on all eight relays, at whatever addresses the device reads, until it is cancelled."""
+    addresses = set()
+    while True:
+        addresses.update(addresses_read_by(w, device))
+        junk = [forge.junk([a], JUNK_BYTES, w.noise.choice(write_secrets)) for a in addresses]
+        frames = [front.dump(["EVENT", event]) for event in junk]
+        await asyncio.gather(sleep(JUNK_INTERVAL), *(offer(w, proxy.backend, frames) for proxy in w.fronts))
+
+
+async def offer(w, url, frames):
+    try:
+        relay = await ws.connect(url)
+        for frame in frames:
+            relay.send(frame)
+        answers = [json.loads(await relay.receive()) for _ in frames]
+        relay.close()
+    except ws.GONE:
+        return  # The plot is wiping this relay.
+    assert all(answer[2] for answer in answers), f"the relay must accept the junk: {answers}"
+    w.polluted += len(frames)
+
+
+async def download(w, device, seconds):
+    """The bytes a second that the device downloads."""
+    began, before = w.now(), w.downloaded[device]
+    await sleep(seconds)
+    return (w.downloaded[device] - before) / (w.now() - began)
+
+
+async def newcomer_reads(w, who):
+    """What a new device reads, with its exit code, and the bytes that it downloads for that."""
+    device = await new_device(w, who)
+    await device.cli("recover", w.address)
+    code, posts, _ = await device.read("general")
+    return code, [post["text"] for post in posts], w.downloaded[device.name]
+
+
+async def costs_little_and_hides_nothing(w, write_secrets, meanwhile=None):
+    """Floods all that m1 reads. `meanwhile` happens once the flood is on, before the download is measured."""
+    reader, texts = w.devices["m1"], ["before", "during", "after a rotation"]
+    await send_and_save(w, w.devices["m3"], texts[0])
+    await w.devices["m4"].stop(signal.SIGTERM)
+    *_, calm_start = await newcomer_reads(w, "m5")
+    calm = await download(w, "m1", CALM)
+    attack = w.task(flood(w, "m1", write_secrets))
+    at_first = (await download(w, "m1", NOTICING) - calm) * NOTICING
+    if meanwhile:
+        await meanwhile()
+    extra = await download(w, "m1", FLOODED) - calm
+    print(f"junk: {w.polluted * JUNK_BYTES / 8e6:.1f} MB on each relay. In calm a member downloads {calm:.0f} B/s")
+    print(f"the flood costs {at_first:.0f} B in its first {NOTICING} s, and then {extra:.0f} B/s")
+
+    await send_and_save(w, w.devices["m3"], texts[1])
+    epoch = reader.last["epoch"]
+    await w.owner.act("rotate")
+    adopted = await w.until(lambda: reader.last["epoch"] != epoch and not reader.last["hold"], ADOPTION)
+    assert await w.until(lambda: w.devices["m3"].last["epoch"] != epoch, PATIENCE), "the sender must rotate too"
+    await send_and_save(w, w.devices["m3"], texts[2])
+    await w.until(lambda: len(shown_live(w, "m1")) >= len(texts), PATIENCE)
+    print("the member adopted a rotation in time:", adopted, "and was shown:", live := shown_live(w, "m1"))
+
+    before = w.downloaded["m4"]
+    code, posts, warnings = await w.devices["m4"].read("general")
+    returner = code, [post["text"] for post in posts], w.downloaded["m4"] - before
+    print("a member who was away (exit code, posts, bytes):", returner, repr(warnings))
+    print("a new device:", newcomer := await newcomer_reads(w, "m5"), f"where calm took {calm_start} bytes")
+    attack.cancel()
+    whole = live == texts and returner[:2] == newcomer[:2] == (0, texts)
+    once = max(at_first, returner[2] - calm_start, newcomer[2] - calm_start)
+    return adopted and whole and extra <= MOST_EXTRA and once <= MOST_AT_FIRST
+
+
+async def write_secrets_of_the_banned(w):
+    """Bans m2, and waits until its write keys are closed. Returns the secrets of those."""
+    await w.owner.act("rotate")
+    await sleep(2)
+    events, _ = wire.read(w.hoard, w.link, w.identities())
+    genesis = next(e for e in events.values() if e.kind == "genesis")
+    epochs = [e for e in events.values() if e.kind in ("genesis", "rotate")]
+    secrets = [wire.write_secret(wire.epoch_secret(epoch, genesis, w.identities())) for epoch in epochs]
+    assert (await w.owner.cli("ban", "m2", "--now"))[1]["locked_out"], "the account must be locked out"
+    await sleep(WRITE_KEY_CLOSES)
+    return secrets
+
+
+async def stranger_floods(w):
+    """A stranger floods every address that a member reads, with no write key and with one of their own."""
+    return await costs_little_and_hides_nothing(w, [None, 7])
+
+
+async def banned_floods(w):
+    """A banned member floods them under the write keys that it had."""
+    return await costs_little_and_hides_nothing(w, await write_secrets_of_the_banned(w))
+
+
+async def banned_floods_refilled(w):
+    """The same, and a relay loses its disk and is refilled. There the flood comes before the rotation that closes it."""
+    secrets = await write_secrets_of_the_banned(w)
+    real = list(w.hoard)
+
+    async def refill():
+        await w.wipe_relay(0)
+        rotation = {"ids": [e["id"] for e in real if len(feeds.addresses(e)) > 3][-1:]}
+        for _ in range(2 * PATIENCE):
+            if await query(w.fronts[0].backend, rotation):
+                return await sleep(WRITE_KEY_CLOSES)
+            await sleep(1)
+        raise AssertionError("the relay was not refilled")
+
+    return await costs_little_and_hides_nothing(w, secrets, refill)
