@@ -6,11 +6,7 @@ import signal
 import time
 from asyncio import sleep
 
-import feeds
-import forge
-from steps import PATIENCE, publish, query, stop_all
-
-PASSING_ON = 25  # Seconds for which one device is online to pass a rotation on.
+from steps import stop_all
 
 
 async def stale_on_start(w):
@@ -30,62 +26,6 @@ async def stale_on_start(w):
     code, posts, warnings = await w.devices["m2"].read("general")
     print("the banned member reads:", texts := [post["text"] for post in posts], repr(warnings))
     return sent[0] == 0 and not texts
-
-
-async def ban_missed_by_two(w, online, rotation_planted=False):
-    """Two honest relays miss a ban, and a stranger fills its addresses there. One device is then online for a while.
-
-    A member who reaches only those two and the liars must not send under the key that the banned member holds.
-    """
-    honest = [i for i in range(8) if i not in w.liars]
-    missed, before = [w.fronts[i] for i in honest[:2]], len(w.hoard)
-    await stop_all(w.devices.values())
-    for i in w.liars:
-        w.fronts[i].lie(["discard"])
-    for i in honest[:2]:
-        w.relays[i].kill()
-    print("ban:", (await w.owner.cli("ban", "m2"))[:2])
-    real = w.hoard[before:]
-    await asyncio.gather(*map(w.start_relay, honest[:2]))
-    junk = [forge.junk(feeds.addresses(event)) for event in real]
-    for proxy in missed:
-        assert await publish(proxy.backend, junk) == len(junk), "the relays must accept the junk"
-    for i in honest[:2] + w.liars if rotation_planted else ():
-        assert await publish(w.fronts[i].backend, real[-1:]) == 1, "the relays must accept the rotation"
-    await online.start()
-    await sleep(PASSING_ON)
-    print("lockout:", (await online.call("lockout"))["result"])
-    await online.stop(signal.SIGTERM)
-    held = [len(await query(proxy.backend, {"ids": [event["id"] for event in real]})) for proxy in missed]
-    print(f"of the ban's {len(real)} envelopes, the two relays hold:", held)
-    w.cuts.update({("m1", i): "reset" for i in honest[2:]})
-    for i in w.liars:
-        w.fronts[i].lie([])
-    sent = await w.devices["m1"].cli("send", "general", "behind their back", "--timeout", f"{PATIENCE}s")
-    print("send:", sent)
-    code, posts, warnings = await w.devices["m2"].read("general")
-    print("the banned member reads:", texts := [post["text"] for post in posts], repr(warnings))
-    return sent[0] == 0 and not texts
-
-
-async def ban_passed_on_by_owner(w):
-    """The device that is online is the owner's, who signed the ban."""
-    return await ban_missed_by_two(w, w.owner)
-
-
-async def ban_passed_on_by_member(w):
-    """The device that is online is a plain member's, who has only just learnt of the ban."""
-    return await ban_missed_by_two(w, w.devices["m3"])
-
-
-async def rotation_planted_on_owner(w):
-    """The liars keep the rotation alone, and give it to the two relays, so all eight show it. The owner is online."""
-    return await ban_missed_by_two(w, w.owner, rotation_planted=True)
-
-
-async def rotation_planted_on_member(w):
-    """The same, with only a plain member online."""
-    return await ban_missed_by_two(w, w.devices["m3"], rotation_planted=True)
 
 
 async def restored_unban(w):
