@@ -14,7 +14,7 @@ import forge
 import front
 import wire
 import ws
-from steps import PATIENCE, new_device, query, send_and_save, shown_live
+from steps import PATIENCE, new_device, publish, query, send_and_save, shown_live, stop_all
 
 MOST_EXTRA = 1024  # Bytes a second.
 MOST_AT_FIRST = 1_000_000  # Bytes, from all eight relays, before a reader has noticed the flood.
@@ -22,6 +22,8 @@ CALM, NOTICING, FLOODED = 10, 15, 20  # Seconds for which the download is measur
 WRITE_KEY_CLOSES = 17  # Seconds after a rotation: the 15 that are promised, and the one more that a relay may take.
 ADOPTION = 10
 JUNK_BYTES, JUNK_INTERVAL = 2000, 0.2  # Each address gets 10 KB a second, on each relay.
+HEAP, ADDRESSES_EACH = 600, 16  # A heap is more than a page, and each of its envelopes has many addresses.
+EVENTS_MISSED = 20  # More than a returning client is sent unasked, so it must look for their parents.
 
 
 def addresses_read_by(w, device):
@@ -141,3 +143,32 @@ async def banned_floods_refilled(w):
         raise AssertionError("the relay was not refilled")
 
     return await costs_little_and_hides_nothing(w, secrets, refill)
+
+
+async def stranger_heaps(w):
+    """A stranger leaves a heap of junk at every address that was ever used: the log's, the keys' and the channels'.
+
+    A member who was away meanwhile and a new device must read everything, and the returner must use the new key.
+    """
+    await w.devices["m4"].stop(signal.SIGTERM)
+    await send_and_save(w, w.devices["m3"], "before")
+    assert (await w.owner.cli("ban", "m2"))[1]["locked_out"], "the account must be locked out"
+    for _ in range(EVENTS_MISSED):
+        await w.owner.act("createInvite", needsApproval=False, withholdsHistory=False)
+    await send_and_save(w, w.devices["m3"], "after")
+    *_, calm_start = await newcomer_reads(w, "m5")
+    await stop_all(w.devices.values())
+    addresses = sorted({address for event in w.hoard for address in feeds.addresses(event)})
+    groups = [addresses[at : at + ADDRESSES_EACH] for at in range(0, len(addresses), ADDRESSES_EACH)]
+    junk = [forge.junk(group, JUNK_BYTES) for group in groups for _ in range(HEAP)]
+    for proxy in w.fronts:
+        assert await publish(proxy.backend, junk) == len(junk), "the relays must accept the junk"
+    print(f"junk: {len(junk) * JUNK_BYTES / 1e6:.1f} MB on each relay, at {len(addresses)} addresses")
+
+    before = w.downloaded["m4"]
+    sent = await w.devices["m4"].cli("send", "general", "I am back", "--timeout", f"{PATIENCE}s")
+    print("a member who was away sends:", sent, "and downloads", returner := w.downloaded["m4"] - before)
+    print("a new device:", newcomer := await newcomer_reads(w, "m5"), f"where calm took {calm_start} bytes")
+    print("the banned member reads:", banned := [post["text"] for post in (await w.devices["m2"].read("general"))[1]])
+    whole = sent[0] == 0 and newcomer[:2] == (0, ["before", "after", "I am back"]) and banned == ["before"]
+    return whole and max(returner, newcomer[2]) - calm_start <= MOST_AT_FIRST
