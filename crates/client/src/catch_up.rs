@@ -3,7 +3,7 @@
 //! The relays' newest events name their parents, so whatever is missing shows as a gap. A small gap is closed by id.
 //! A large one is climbed from our own newest event upwards: through the packs, and then the loose events after them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use crate::first_answers::FirstAnswers;
 use crate::limits::*;
 use crate::log::Log;
 use crate::net::{Purpose, RelaySet, Search, SearchId};
-use crate::rules;
+use crate::{Reach, orphans, rules};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -63,10 +63,13 @@ pub struct CatchUp {
     whole_at: Option<Duration>,
     /// Levels of the present gap that have been asked for by id.
     fetches_by_id: u32,
-    /// Signers whose events waited through a whole pass. They have had their one wait, until that past arrives.
-    waited_for: BTreeSet<MemberKey>,
-    /// Signers whose events hold sends up at the moment.
+    /// Signers whose events waited through a whole pass, and the relays that have said that they lack their past. They
+    /// have had their one wait, until that past arrives.
+    waited_for: BTreeMap<MemberKey, RelaySet>,
+    /// Signers whose events hold up messages and staff work at the moment.
     pub held_up_by: Vec<MemberKey>,
+    /// Those who answer for a rotation that we cannot judge. It holds up messages alone, so that they can be removed.
+    unjudged: BTreeSet<MemberKey>,
     complain_at: Option<Duration>,
     /// Events that only a message or a request has named, and when to look for them.
     unresolved_heads: Vec<EventId>,
@@ -78,6 +81,17 @@ impl CatchUp {
     /// Whether a rotation may be hiding in what is being fetched.
     pub fn is_behind(&self, core: &Core) -> bool {
         !core.settled || !self.held_up_by.is_empty()
+    }
+
+    /// Whether there is reason to think that our key is not the newest.
+    pub fn may_lack_rotation(&self, core: &Core) -> bool {
+        self.is_behind(core) || !self.first_answers.is_complete() || !self.unjudged.is_empty()
+    }
+
+    /// The staff whose events hold messages up.
+    pub fn blamed(&self) -> Vec<MemberKey> {
+        let all: BTreeSet<_> = self.held_up_by.iter().chain(&self.unjudged).copied().collect();
+        all.into_iter().collect()
     }
 
     /// Whether events that the relays have shown may yet lead to other staff than we know.
@@ -135,6 +149,11 @@ impl CatchUp {
             core.settled = true;
             core.net.stirred = true;
         }
+        // A saved event is on a majority, so with this many answers one is from an honest relay that has it.
+        let enough = Reach::new(0, core.net.count(), core.net.majority()).needed;
+        self.unjudged = orphans::sponsors(core)
+            .filter(|signer| self.waited_for.get(signer).is_none_or(|asked| asked.len() < enough))
+            .collect();
         self.first_answers.drive(core);
         if !self.first_answers.is_complete() {
             self.whole_at = None;
@@ -170,13 +189,13 @@ impl CatchUp {
             by_staff.insert(event.signer());
             let holds = old || matches!(event.action(), Action::Rotate { .. });
             if holds
-                && !self.waited_for.contains(&event.signer())
+                && !self.waited_for.contains_key(&event.signer())
                 && !self.held_up_by.contains(&event.signer())
             {
                 self.held_up_by.push(event.signer());
             }
         }
-        self.waited_for.retain(|signer| by_staff.contains(signer));
+        self.waited_for.retain(|signer, _| by_staff.contains(signer));
         if self.fruitless > 0 && by_staff.len() > self.waited_for.len() {
             // Someone new is waiting, who should not suffer for the last one's gap.
             self.next_pass = self.next_pass.min(core.io.now + GAP_GRACE);
@@ -254,20 +273,23 @@ impl CatchUp {
                 } else if found.answered.len() < core.quorum && core.authority.genesis().is_some() {
                     self.next_pass = core.io.now + SEARCH_AGAIN.0;
                 } else {
-                    self.give_up(core, log);
+                    self.give_up(core, log, found.answered);
                 }
             }
         }
     }
 
-    fn give_up(&mut self, core: &mut Core, log: &mut Log) {
+    fn give_up(&mut self, core: &mut Core, log: &mut Log, answered: RelaySet) {
         log.drop_stash(core);
         let (staff, others): (Vec<_>, Vec<_>) = core
             .authority
             .waiting()
             .map(|event| event.signer())
             .partition(|&signer| rules::is_staff(&core.authority, signer));
-        self.waited_for.extend(staff);
+        for signer in staff {
+            let asked = self.waited_for.entry(signer).or_default();
+            *asked = *asked | answered;
+        }
         others.into_iter().for_each(|signer| log.note_junk(core, signer));
         self.next_pass = core.io.now + core.io.backoff(SEARCH_AGAIN, self.fruitless);
         self.fruitless += u32::from(core.authority.genesis().is_some() || self.fruitless < 3);

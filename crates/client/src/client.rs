@@ -114,6 +114,7 @@ impl Client {
                     }
                 }
                 Purpose::Copy => self.replication.copy(core, &incoming.event),
+                Purpose::PassOn => self.replication.pass_on.receive(core, &incoming.event),
                 Purpose::Control | Purpose::Requests => self.receive_payload(&incoming),
             }
         }
@@ -397,7 +398,7 @@ impl Client {
         let reached = core.net.open().len();
         if reached < core.quorum {
             Some(Hold::Offline { reached, needed: core.quorum })
-        } else if self.catch_up.is_behind(core) || !self.catch_up.first_answers.is_complete() {
+        } else if self.catch_up.may_lack_rotation(core) {
             Some(Hold::CatchingUp)
         } else if !core.is_member() {
             Some(Hold::NotAdmitted)
@@ -445,7 +446,7 @@ impl Client {
             epoch: authority.epoch(Scope::Community),
             awaiting_lockout: authority.awaiting_lockout(),
             rotation_reach: self.replication.reach.status(&self.core),
-            held_up_by: self.catch_up.held_up_by.clone(),
+            held_up_by: self.catch_up.blamed(),
             unsaved: self.unsaved(),
             set_aside: self.staff.set_aside_count(),
             busy: self.is_busy(),

@@ -18,6 +18,8 @@ mod limits;
 mod log;
 mod membership;
 mod net;
+mod orphans;
+mod pass_on;
 mod payload;
 mod pieces;
 mod record;

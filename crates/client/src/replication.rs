@@ -6,15 +6,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::{ControlEvent, Field};
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
 
 use crate::core::Core;
-use crate::holding::{Look, reissue, shows};
+use crate::holding::Look;
 use crate::limits::*;
 use crate::net::{Found, Purpose, Rejection, RelayId, RelaySet, Search, SearchId};
+use crate::pass_on::{PassOn, envelope_from_disk};
 use crate::payload::DecodedPayload;
 use crate::rotation_reach::RotationReach;
 use crate::{Event, Outcome, Refusal, Task, rules};
@@ -38,15 +38,12 @@ struct Record {
     unfinished: bool,
     /// It would not take some of that refill. Trying again would not help.
     refused: bool,
+    /// We had to pass a rotation on to it, so holding that rotation says nothing of what else it has.
+    missed_rotation: bool,
 }
 
 #[derive(Debug)]
 enum Copying {
-    /// One event, which we put in a new envelope if no relay serves its signer's.
-    Rotation {
-        id: EventId,
-        copied: bool,
-    },
     /// The log and the keys, and after them the chat if `chat` is set.
     Log {
         chat: bool,
@@ -58,6 +55,7 @@ enum Copying {
 pub struct Replication {
     proofs: BTreeMap<RelayId, Proof>,
     pub reach: RotationReach,
+    pub pass_on: PassOn,
     records: BTreeMap<RelayId, Record>,
     /// A search for the genesis, and one for each of some recent events.
     checks: Vec<Look>,
@@ -76,7 +74,7 @@ fn whole_log(core: &Core) -> Search {
 
 impl Replication {
     pub fn is_busy(&self) -> bool {
-        matches!(self.copying, Some((_, _, Copying::Log { .. } | Copying::Chat)))
+        self.copying.is_some()
     }
 
     /// For a new list of relays.
@@ -117,17 +115,13 @@ impl Replication {
 
     /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
     pub fn copy(&mut self, core: &mut Core, event: &Received) {
-        let Some((_, targets, copying)) = &mut self.copying else { return };
+        let Some((_, targets, copying)) = &self.copying else { return };
         let ours = match copying {
-            Copying::Rotation { id, .. } => shows(core, event, *id),
             Copying::Log { .. } => core.address.control.open(&event.content).is_ok(),
             Copying::Chat => true,
         };
         if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
-            if let Copying::Rotation { copied, .. } = copying {
-                *copied = true;
-            }
-            pass(core, copying, envelope, *targets);
+            core.net.post_copy(envelope, *targets, &core.io);
         }
     }
 
@@ -140,10 +134,11 @@ impl Replication {
         let Some(epoch) = core.authority.epoch(Scope::Community) else { return };
         let unfilled = core.net.take_unfilled();
         self.give_up(core, unfilled);
-        for (rotation, lacking) in self.reach.drive(core) {
-            self.pass_on(core, rotation, lacking);
-        }
         self.prove(core, epoch, place_in_line);
+        for relay in self.reach.drive(core, &mut self.pass_on).iter() {
+            self.records.entry(relay).or_default().missed_rotation = true;
+        }
+        self.pass_on.drive(core);
         if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && !self.demand_begun) {
             self.check_relays(core, epoch, turn);
         }
@@ -197,23 +192,8 @@ impl Replication {
                 proof.search = Some(Look::start(core, epoch, link.into()));
             }
         }
-        self.pass_on(core, epoch, lacking);
-    }
-
-    fn pass_on(&mut self, core: &mut Core, epoch: EventId, lacking: RelaySet) {
-        if !lacking.is_empty() && self.copying.is_none() {
-            let signer = core.authority.event(epoch).map(|event| event.signer());
-            let search = Search::new(Purpose::Copy, vec![core.at(Place::Event(epoch))])
-                .by(signer.into_iter().collect())
-                .at(Priority::Rotation)
-                .sample(PROOF_SAMPLE);
-            self.start_copying(
-                core,
-                search,
-                lacking,
-                Copying::Rotation { id: epoch, copied: false },
-            );
-        }
+        self.reach.note_offered(epoch, lacking);
+        self.pass_on.event(core, epoch, lacking);
     }
 
     fn start_copying(
@@ -227,6 +207,7 @@ impl Replication {
             for (_, record) in self.records.iter_mut().filter(|(link, _)| targets.contains(**link))
             {
                 (record.was_empty, record.unfinished, record.refused) = (chat, false, false);
+                record.missed_rotation = false;
             }
         }
         let sources = core.net.open() - targets;
@@ -237,7 +218,7 @@ impl Replication {
     fn give_up(&mut self, core: &mut Core, unfilled: RelaySet) {
         let records = self.records.iter_mut();
         records.for_each(|(&link, record)| record.unfinished |= unfilled.contains(link));
-        if let Some((search, targets, Copying::Log { .. } | Copying::Chat)) = &mut self.copying {
+        if let Some((search, targets, _)) = &mut self.copying {
             *targets = *targets - unfilled;
             if targets.is_empty() {
                 core.net.cancel(*search);
@@ -280,7 +261,8 @@ impl Replication {
         let (mut empty, mut behind) = (RelaySet::default(), RelaySet::default());
         for (&link, record) in &mut self.records {
             let unfinished = record.unfinished && found[0].answered.contains(link);
-            if !unfinished && !found.iter().any(|found| lacks(found, link)) {
+            let is_suspect = record.missed_rotation && found[0].answered.contains(link);
+            if !unfinished && !is_suspect && !found.iter().any(|found| lacks(found, link)) {
                 record.refills = record.refills.saturating_sub(1);
             } else if record.spared_until <= core.io.now
                 || (lacks(&found[0], link) && record.refills < 3)
@@ -319,71 +301,44 @@ impl Replication {
             had_sources && found.answered.is_empty() && (found.failed & found.holders).is_empty();
         let broke_off = !(found.holders - found.answered).is_empty();
         let sources_failed = none_served || (broke_off && self.demand_begun);
-        if sources_failed && !matches!(copying, Copying::Rotation { .. }) {
+        if sources_failed {
             self.give_up(core, targets);
         }
-        let authority = core.authority.clone();
-        let mut envelopes = Vec::new();
-        match copying {
-            Copying::Rotation { id, copied: false } => {
-                let event = authority.event(id).zip(authority.offset(id));
-                envelopes
-                    .extend(event.map(|(event, offset)| envelope_from_disk(core, event, offset)));
-            }
-            // No other relay can be counted on to have had it all, so the log also goes from our own disk.
-            Copying::Log { chat: true } => {
-                if found.holders.len() < core.saved_acks() {
-                    let mut events: Vec<_> = authority.events().cloned().collect();
-                    events.sort_by_key(|event| authority.offset(event.id()));
-                    let (publisher, rng) = core.as_staff();
-                    envelopes = publisher.packs(&events, &authority, rng);
-                    let loose = [authority.community().genesis()]
-                        .into_iter()
-                        .chain(authority.epoch(Scope::Community))
-                        .chain(authority.heads());
-                    let loose =
-                        loose.filter_map(|id| authority.event(id).zip(authority.offset(id)));
-                    envelopes.extend(
-                        loose.map(|(event, offset)| envelope_from_disk(core, event, offset)),
-                    );
-                }
-                // Sources that all still owe an answer cannot be asked for more. The refill is unfinished anyway.
-                if !(none_served && found.failed.is_empty()) {
-                    let search = Search::new(Purpose::Copy, chat_addresses(core));
-                    self.start_copying(core, search, targets, Copying::Chat);
-                }
-            }
-            _ => {}
+        if !matches!(copying, Copying::Log { chat: true }) {
+            return;
         }
-        envelopes.into_iter().for_each(|envelope| pass(core, &copying, envelope, targets));
+        // No other relay can be counted on to have had it all, so the log also goes from our own disk.
+        if found.holders.len() < core.saved_acks() {
+            for envelope in log_from_disk(core) {
+                core.net.post_copy(envelope, targets, &core.io);
+            }
+        }
+        // Sources that all still owe an answer cannot be asked for more. The refill is unfinished anyway.
+        if !(none_served && found.failed.is_empty()) {
+            let search = Search::new(Purpose::Copy, chat_addresses(core));
+            self.start_copying(core, search, targets, Copying::Chat);
+        }
     }
 }
 
-/// For an event whose own envelope no relay serves.
-fn envelope_from_disk(core: &mut Core, event: &ControlEvent, offset: u64) -> Envelope {
-    reissue(core, event.id(), |core| match rules::is_staff(&core.authority, core.key()) {
-        true => {
-            let (publisher, rng) = core.as_staff();
-            publisher.control(event, offset, rng)
-        }
-        false => core.anonymously(|publisher, rng| publisher.control(event, offset, rng)),
-    })
+/// The whole log in packs, and the events that a client asks for first in envelopes of their own.
+fn log_from_disk(core: &mut Core) -> Vec<Envelope> {
+    let authority = core.authority.clone();
+    let mut events: Vec<_> = authority.events().cloned().collect();
+    events.sort_by_key(|event| authority.offset(event.id()));
+    let (publisher, rng) = core.as_staff();
+    let mut envelopes = publisher.packs(&events, &authority, rng);
+    let loose = [authority.community().genesis()]
+        .into_iter()
+        .chain(authority.epoch(Scope::Community))
+        .chain(authority.heads());
+    envelopes.extend(loose.filter_map(|id| envelope_from_disk(core, id)));
+    envelopes
 }
 
 fn head_envelope(core: &mut Core, id: EventId) -> Option<Envelope> {
-    let authority = core.authority.clone();
-    let head = authority.heads().find(|&head| head == id)?;
-    Some(envelope_from_disk(core, authority.event(head)?, authority.offset(head)?))
-}
-
-/// A relay without the rotation counts for nothing, so that goes first. The rest must not hold up a ban or its keys.
-fn pass(core: &mut Core, copying: &Copying, envelope: Envelope, targets: RelaySet) {
-    match copying {
-        Copying::Rotation { .. } => {
-            core.net.post(Priority::Rotation, envelope, targets, core.io.now + CONTROL_LIFETIME)
-        }
-        Copying::Log { .. } | Copying::Chat => core.net.post_copy(envelope, targets, &core.io),
-    }
+    let head = core.authority.heads().find(|&head| head == id)?;
+    envelope_from_disk(core, head)
 }
 
 /// Every address that a channel we are in has ever had.

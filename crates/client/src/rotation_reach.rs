@@ -12,6 +12,7 @@ use crate::core::Core;
 use crate::holding::Look;
 use crate::limits::*;
 use crate::net::RelaySet;
+use crate::pass_on::PassOn;
 use crate::{Reach, rules};
 
 #[derive(Debug, Clone, Copy)]
@@ -29,6 +30,9 @@ struct Tracked {
     shown: RelaySet,
     /// The relays that have acknowledged our copy. Each either holds it or is a liar.
     acknowledged: RelaySet,
+    /// The relays that we have passed it on to, and those of them that we have also given its past.
+    offered: RelaySet,
+    given_past: RelaySet,
     check: Check,
     checks: u32,
 }
@@ -43,6 +47,12 @@ impl RotationReach {
         }
     }
 
+    pub fn note_offered(&mut self, rotation: EventId, relays: RelaySet) {
+        for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
+            tracked.offered = tracked.offered | relays;
+        }
+    }
+
     /// For each scope that this member is in.
     pub fn status(&self, core: &Core) -> BTreeMap<Scope, Reach> {
         let reach = |(&scope, tracked): (&Scope, &Tracked)| {
@@ -53,15 +63,26 @@ impl RotationReach {
         self.0.iter().map(reach).collect()
     }
 
-    /// Gives the rotations to pass on, each with the relays that lack it.
-    pub fn drive(&mut self, core: &mut Core) -> Vec<(EventId, RelaySet)> {
+    /// Returns the relays that have just been found to keep a rotation that we passed on. They had missed it.
+    pub fn drive(&mut self, core: &mut Core, pass_on: &mut PassOn) -> RelaySet {
         self.follow_epochs(core);
         for (rotation, relay) in core.net.take_rotation_acks() {
             for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
                 tracked.acknowledged.insert(relay);
             }
         }
-        self.0.iter_mut().filter_map(|(&scope, tracked)| tracked.drive(core, scope)).collect()
+        let mut recovering = RelaySet::default();
+        for (&scope, tracked) in &mut self.0 {
+            if let Some(lacking) = tracked.drive(core, scope) {
+                tracked.offered = tracked.offered | lacking;
+                pass_on.event(core, tracked.rotation, lacking);
+            }
+            // The past follows only once a relay has kept the rotation, so one that discards everything costs little.
+            let kept = (tracked.offered & tracked.shown) - tracked.given_past;
+            pass_on.past(core, tracked.rotation, kept);
+            (tracked.given_past, recovering) = (tracked.given_past | kept, recovering | kept);
+        }
+        recovering
     }
 
     fn follow_epochs(&mut self, core: &mut Core) {
@@ -86,15 +107,23 @@ impl RotationReach {
                 false => Check::Finished,
             };
             let (learned_at, none) = (core.io.now, RelaySet::default());
-            let tracked =
-                Tracked { rotation, learned_at, shown: none, acknowledged: none, check, checks: 0 };
+            let tracked = Tracked {
+                rotation,
+                learned_at,
+                shown: none,
+                acknowledged: none,
+                offered: none,
+                given_past: none,
+                check,
+                checks: 0,
+            };
             self.0.insert(scope, tracked);
         }
     }
 }
 
 impl Tracked {
-    fn drive(&mut self, core: &mut Core, scope: Scope) -> Option<(EventId, RelaySet)> {
+    fn drive(&mut self, core: &mut Core, scope: Scope) -> Option<RelaySet> {
         match self.check {
             Check::Due(time) if core.io.due(time) => {
                 // A new connection is already being asked for the community's rotation.
@@ -116,7 +145,7 @@ impl Tracked {
                 self.check = self.next_check(core);
                 let lacking = found.answered - found.holders;
                 let is_overdue = found.began >= self.learned_at + ROTATION_ARRIVES;
-                is_overdue.then_some((self.rotation, lacking))
+                is_overdue.then_some(lacking)
             }
             Check::Due(_) | Check::Finished => None,
         }

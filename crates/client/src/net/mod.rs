@@ -40,6 +40,8 @@ pub enum Purpose {
     Unread,
     /// Envelopes on their way to a relay that lacks them.
     Copy,
+    /// The same for a few control events, which must not wait for a refill.
+    PassOn,
     /// Evidence that a relay holds this event.
     Proof(EventId),
 }

@@ -45,6 +45,7 @@ impl Search {
             Purpose::Control => (Priority::Control, Retrieval::Once),
             Purpose::Proof(_) => (Priority::Control, Retrieval::FromEach),
             Purpose::Copy => (Priority::Refill, Retrieval::Authentic),
+            Purpose::PassOn => (Priority::Rotation, Retrieval::Authentic),
             Purpose::Unread => (Priority::History, Retrieval::Whole),
             Purpose::Requests | Purpose::Chat | Purpose::History => {
                 (Priority::History, Retrieval::Once)
@@ -360,9 +361,7 @@ impl Net {
         let mut ended = Vec::new();
         for (&id, running) in &mut self.searches.running {
             // A refill fetches no faster than its relay takes the copies.
-            if running.search.purpose == Purpose::Copy
-                && running.search.priority == Priority::Refill
-            {
+            if running.search.purpose == Purpose::Copy {
                 let paused = self.publications.copies() >= REFILL_WINDOW;
                 running.queries.iter().for_each(|&query| self.pool.set_paused(query, paused));
                 running.progress = if paused { io.now } else { running.progress };

@@ -18,6 +18,7 @@ mod links;
 mod mentions;
 mod moot;
 mod moved_addresses;
+mod orphans;
 mod outages;
 mod outsiders;
 mod overtaking;

@@ -166,7 +166,9 @@ impl<'a> Session<'a> {
                 |relay: &RelayStatus| relay.connecting || relay.connected && !relay.caught_up;
             let pending = matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp));
             // The client's own wait for the slower relays is short, and ends by itself.
-            let is_nearly_done = status.caught_up && status.hold == Some(Hold::CatchingUp);
+            let is_nearly_done = status.caught_up
+                && status.hold == Some(Hold::CatchingUp)
+                && status.held_up_by.is_empty();
             let is_moving = is_nearly_done || status.relays.iter().any(awaited);
             status.caught_up && !pending || !is_moving && began.elapsed() >= CATCH_UP_GRACE
         };

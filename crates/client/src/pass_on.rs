@@ -1,0 +1,133 @@
+//! Passing single control events on to relays that lack them, with what a reader needs to make use of them.
+//!
+//! The signers' own envelopes are fetched from the other relays and published as they are. They then keep their ids,
+//! so nobody downloads them twice, and they get past the filters on authors.
+
+use std::iter::successors;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::keys::{Piece, PieceName, SignedHeader};
+use folkmoot_protocol::wire::{Envelope, Payload, Place, Received};
+use tracing::debug;
+
+use crate::core::Core;
+use crate::holding::{reissue, shows};
+use crate::limits::{CONTROL_LIFETIME, PROOF_SAMPLE};
+use crate::net::{Purpose, RelaySet, Search, SearchId};
+use crate::rules;
+
+/// How much of an event's past goes with it. A relay that missed more is left to the stewards, since a liar can make
+/// every member pay this once for each rotation.
+const RECENT_PAST: usize = 32;
+
+#[derive(Debug)]
+struct Job {
+    search: SearchId,
+    targets: RelaySet,
+    events: Vec<EventId>,
+    piece: Option<PieceName>,
+    /// The event that goes from our own disk, unless a relay serves its envelope first.
+    fallback: Option<EventId>,
+}
+
+#[derive(Debug, Default)]
+pub struct PassOn(Vec<Job>);
+
+impl PassOn {
+    /// Passes on an event and the grants that its signer acts under. With those, a member who has never heard of the
+    /// signer can tell the event from a stranger's.
+    pub fn event(&mut self, core: &mut Core, id: EventId, mut targets: RelaySet) {
+        for job in self.0.iter().filter(|job| job.fallback == Some(id)) {
+            targets = targets - job.targets;
+        }
+        if !targets.is_empty() {
+            let under = |&id: &EventId| core.authority.event(id)?.under();
+            let events = successors(Some(id), under).collect();
+            self.start(core, targets, events, None, Some(id));
+        }
+    }
+
+    /// Passes on the newest events in an event's past, and for a rotation its top piece. In a community of up to a
+    /// thousand members that is the only piece.
+    pub fn past(&mut self, core: &mut Core, id: EventId, targets: RelaySet) {
+        if targets.is_empty() || id == core.address.community.genesis() {
+            return;
+        }
+        let header = core.authority.event(id).and_then(|event| SignedHeader::of(event).ok());
+        let events = recent_past(&core.authority, id);
+        self.start(core, targets, events, header.and_then(|signed| signed.header.top), None);
+    }
+
+    fn start(
+        &mut self,
+        core: &mut Core,
+        targets: RelaySet,
+        events: Vec<EventId>,
+        piece: Option<PieceName>,
+        fallback: Option<EventId>,
+    ) {
+        debug!(?targets, events = events.len(), "passing control events on");
+        let mut addresses: Vec<_> = events.iter().map(|&id| core.at(Place::Event(id))).collect();
+        addresses.extend(piece.map(|name| core.address.control.piece_address(name)));
+        let signers = events.iter().filter_map(|&id| Some(core.authority.event(id)?.signer()));
+        let count = PROOF_SAMPLE + addresses.len() as u32;
+        let search = Search::new(Purpose::PassOn, addresses).by(signers.collect()).sample(count);
+        let search = core.net.search(search.on(core.net.open() - targets), &core.io);
+        self.0.push(Job { search, targets, events, piece, fallback });
+    }
+
+    pub fn receive(&mut self, core: &mut Core, received: &Received) {
+        let payload = core.address.control.open(&received.content);
+        let (Ok(payload), Ok(envelope)) = (payload, received.authenticate()) else { return };
+        for job in &mut self.0 {
+            let is_wanted = match &payload {
+                Payload::Control(event) => {
+                    let id = event.id();
+                    let is_shown = job.events.contains(&id) && shows(core, received, id);
+                    job.fallback.take_if(|fallback| is_shown && *fallback == id);
+                    is_shown
+                }
+                Payload::Piece(bytes) => job.piece == Some(Piece::new(bytes).name()),
+                _ => false,
+            };
+            if is_wanted {
+                post(core, envelope.clone(), job.targets);
+            }
+        }
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        let is_over = |job: &mut Job| core.net.finished(job.search).is_some();
+        for job in Vec::from_iter(self.0.extract_if(.., is_over)) {
+            if let Some(envelope) = job.fallback.and_then(|id| envelope_from_disk(core, id)) {
+                post(core, envelope, job.targets);
+            }
+        }
+    }
+}
+
+fn post(core: &mut Core, envelope: Envelope, targets: RelaySet) {
+    core.net.post(Priority::Rotation, envelope, targets, core.io.now + CONTROL_LIFETIME);
+}
+
+/// The event itself comes first, since its signer published the pieces. The genesis is left out, because stewards take
+/// its absence as the sign that a relay has lost everything.
+fn recent_past(authority: &Authority, id: EventId) -> Vec<EventId> {
+    let newest_first = authority.events().skip(1).rev().map(|event| event.id());
+    let past = newest_first.filter(|&other| other == id || authority.in_past(other, id));
+    past.take(1 + RECENT_PAST).collect()
+}
+
+/// For a placed event whose own envelope no relay serves.
+pub fn envelope_from_disk(core: &mut Core, id: EventId) -> Option<Envelope> {
+    let (event, offset) = (core.authority.event(id)?.clone(), core.authority.offset(id)?);
+    Some(reissue(core, id, |core| match rules::is_staff(&core.authority, core.key()) {
+        true => {
+            let (publisher, rng) = core.as_staff();
+            publisher.control(&event, offset, rng)
+        }
+        false => core.anonymously(|publisher, rng| publisher.control(&event, offset, rng)),
+    }))
+}
