@@ -149,13 +149,15 @@ pub const PIECES: (usize, Duration) = (6 << 20, secs(30));
 /// The newest bytes of it are kept for good, since cohorts may be dealt long before their rotation: those of some 2,500
 /// comings and goings among 40,000 members. Any that are gone by then cost a round trip.
 pub const PIECES_KEPT: usize = 96 << 10;
+/// How long the one stock relay that is asked first has to send a piece, beyond two round trips, before all are asked.
+pub const PIECE_FIRST_WAIT: Duration = ms(500);
 /// Earlier epochs opened at once, so that their pieces fit.
 pub const EPOCHS_AT_ONCE: usize = 64;
 /// Losing epochs that a member opens at a time to learn their addresses, and void ones that it opens at all.
 pub const RIVALS: usize = 8;
-/// How far outside the dates in the log a void rotation may still have been used. It allows for wrong clocks, and for a
+/// How far outside the dates in the log an epoch may still have been used. It allows for wrong clocks, and for a
 /// rotation that was published some time after it was signed.
-pub const VOID_EPOCH_MARGIN: Duration = secs(600);
+pub const EPOCH_DATE_MARGIN: Duration = secs(600);
 /// Delivered secrets kept until their rotations arrive.
 pub const EARLY_SECRETS: usize = 8_192;
 /// Requests for a key before a client stops, unless it comes to want that key again. It may not be meant to have it.
@@ -182,8 +184,10 @@ pub const HISTORIES_AT_ONCE: usize = 8;
 pub const HISTORY_TRIES: u32 = 4;
 /// Envelopes of those searches that are remembered. Any more may be passed on twice.
 pub const HISTORY_IDS: usize = 10_000;
-/// How long history waits for the keys of its epochs, and for word of any that we have missed.
-pub const HISTORY_KEY_WAIT: Duration = secs(5);
+/// How long history waits for keys that are on their way. That is time to try every relay, and then two stewards.
+pub const HISTORY_KEY_WAIT: Duration = secs(10);
+/// How long it waits for word of any rotation that we have missed.
+pub const HISTORY_SYNC_WAIT: Duration = secs(5);
 /// How long it waits for a gap in the log that is still being closed.
 pub const HISTORY_LOG_WAIT: Duration = secs(30);
 /// The time between looks for activity in channels that are not followed.

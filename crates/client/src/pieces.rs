@@ -9,7 +9,7 @@ use folkmoot_protocol::keys::{Piece, PieceCache, PieceName, Pieces};
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Purpose, RelaySet, Search, SearchId};
+use crate::net::{Purpose, Search, SearchId};
 
 #[derive(Debug, Default)]
 struct Need {
@@ -21,10 +21,37 @@ struct Need {
 }
 
 #[derive(Debug)]
+struct Fetch {
+    search: SearchId,
+    /// Those that have yet to arrive.
+    names: Vec<PieceName>,
+    /// If some relays were left out, when it began or last brought one of its pieces.
+    thrifty_since: Option<Duration>,
+}
+
+impl Fetch {
+    /// Whatever else is at their addresses is junk, so it is over as soon as its pieces are here.
+    fn is_over(&mut self, core: &mut Core, needs: &BTreeMap<PieceName, Need>) -> bool {
+        let before = self.names.len();
+        self.names.retain(|name| needs.contains_key(name));
+        if self.names.len() < before {
+            self.thrifty_since = self.thrifty_since.map(|_| core.io.now);
+        }
+        // The relay that we picked may be a liar that never finishes its answer.
+        let patience = PIECE_FIRST_WAIT + 2 * core.net.round_trip();
+        self.names.is_empty()
+            || core.net.finished(self.search).is_some()
+            || self.thrifty_since.is_some_and(|since| core.io.due(since + patience))
+    }
+}
+
+#[derive(Debug)]
 pub struct PieceStore {
     pub cache: PieceCache,
     needs: BTreeMap<PieceName, Need>,
-    searches: Vec<(SearchId, Vec<PieceName>)>,
+    fetches: Vec<Fetch>,
+    /// How often the stock relay that was asked first has failed us. Each time, the next one takes its place.
+    misses: usize,
     last_used: Option<Duration>,
     /// Goes up whenever a piece arrives or a search for one ends.
     pub version: u64,
@@ -32,8 +59,8 @@ pub struct PieceStore {
 
 impl PieceStore {
     pub fn new() -> Self {
-        let cache = PieceCache::new(PIECES.0);
-        Self { cache, needs: BTreeMap::new(), searches: Vec::new(), last_used: None, version: 0 }
+        let (cache, needs) = (PieceCache::new(PIECES.0), BTreeMap::new());
+        Self { cache, needs, fetches: Vec::new(), misses: 0, last_used: None, version: 0 }
     }
 
     pub fn insert(&mut self, core: &mut Core, pusher: MemberKey, piece: Piece) {
@@ -60,14 +87,11 @@ impl PieceStore {
     }
 
     pub fn drive(&mut self, core: &mut Core) {
-        // Whatever else is at their addresses is junk, so a search ends as soon as its pieces are here.
-        let is_over = |(search, names): &mut (SearchId, Vec<PieceName>)| {
-            names.iter().all(|name| !self.needs.contains_key(name))
-                || core.net.finished(*search).is_some()
-        };
-        let ended: Vec<_> = self.searches.extract_if(.., is_over).collect();
-        for (search, names) in ended {
+        let ended: Vec<_> =
+            self.fetches.extract_if(.., |fetch| fetch.is_over(core, &self.needs)).collect();
+        for Fetch { search, names, thrifty_since } in ended {
             core.net.cancel(search);
+            self.misses += usize::from(thrifty_since.is_some() && !names.is_empty());
             for name in names {
                 let Some(need) = self.needs.get_mut(&name) else { continue };
                 let wait = if need.attempts == 0 {
@@ -113,11 +137,13 @@ impl PieceStore {
                 Purpose::Control,
                 names.iter().map(|&name| core.address.control.piece_address(name)).collect(),
             );
-            let relays = if retry { RelaySet::ALL } else { core.net.thrifty(self.searches.len()) };
+            let turn = self.misses + self.fetches.len();
+            let relays = if retry { core.net.all() } else { core.net.thrifty(turn) };
+            let thrifty_since = (relays != core.net.all()).then_some(core.io.now);
             // Most pieces are by sitting staff, whom no junk can bury.
             let search = if retry { search } else { search.by(core.authors.clone()) };
             let search = core.net.search(search.at(Priority::Rotation).on(relays), &core.io);
-            self.searches.push((search, names));
+            self.fetches.push(Fetch { search, names, thrifty_since });
         }
     }
 }

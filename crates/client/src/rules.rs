@@ -129,6 +129,13 @@ pub fn hides(authority: &Authority, author: MemberKey, id: MessageId) -> Option<
     purged.then_some(Hidden::Purged)
 }
 
+/// Whether a member is handed the keys of epochs from before they joined.
+pub fn gets_history(authority: &Authority, member: MemberKey) -> bool {
+    let first = authority.admissions(Scope::Community, member).first().map(|event| event.action());
+    let withheld = matches!(first, Some(Action::Admit { invite: Some(invite), .. }) if flag(authority, Field::InviteWithholdsHistory(*invite)));
+    !withheld && !flag(authority, Field::WithholdHistory)
+}
+
 /// Lifting a ban is already a decision to let someone back, so only a kick makes them need approval.
 pub fn was_kicked(authority: &Authority, member: MemberKey) -> bool {
     authority.removals(Scope::Community, member).iter().any(|removal| {

@@ -159,7 +159,7 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
           <h2>{partial ? `That’s all of #${channel.name} for now` : `This is where #${channel.name} begins`}</h2>
           <p>
             {partial
-              ? "Some relays have not answered, so there may be earlier messages that this device has not seen."
+              ? "Not everything has arrived, so there may be earlier messages that this device has not seen."
               : channel.topic ||
                 (channel.private
                   ? "Only the people added to it hold its key."
@@ -175,8 +175,8 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
       {locked > 0 && (
         <p className="note locked">
           <KeyRound />
-          {community.hold?.kind === "noKey"
-            ? "Some messages are waiting for a key that your app has asked a moderator for."
+          {partial
+            ? "Some messages are under keys that your app does not have. It has asked for those that are yours to have."
             : "Some messages here were sent before you joined, or while you were not a member. You have not been given the keys to that time."}
         </p>
       )}

@@ -120,6 +120,8 @@ pub enum Outcome {
         next: Option<u64>,
         /// Envelopes under keys that this member does not have. At least 1 while it cannot tell where the messages of some epoch are.
         locked: usize,
+        /// The member is entitled to some of those keys, so the page is incomplete.
+        lacks_key: bool,
         /// Relays that did not answer in full. Messages that only they hold are missing.
         unanswered: usize,
         /// A void rotation that this member cannot open may have moved the channel during the time that the page covers.

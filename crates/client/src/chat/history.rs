@@ -5,7 +5,7 @@ use std::time::Duration;
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::wire::Tag;
 
-use super::{Reader, void_epochs};
+use super::{Reader, missing_keys, void_epochs};
 use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
@@ -25,6 +25,8 @@ struct Page {
     tries: u32,
     /// Our last interruption before the first of them. What we knew of the log until then may be out of date.
     woken: Duration,
+    /// Since when we have been waiting for a key that may lead to more addresses.
+    keyless_since: Option<Duration>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -56,6 +58,7 @@ impl History {
             tags,
             tries: 0,
             woken: Duration::ZERO,
+            keyless_since: None,
         });
     }
 
@@ -114,7 +117,7 @@ impl Page {
         epochs: &mut Epochs,
     ) -> Option<Result<Outcome, Refusal>> {
         if !self.has_begun() {
-            self.tags = match addresses(core, epochs, self.channel)? {
+            self.tags = match self.addresses(core, epochs)? {
                 Ok(tags) => tags,
                 Err(refusal) => return Some(Err(refusal)),
             };
@@ -149,11 +152,13 @@ impl Page {
             false => RelaySet::default(),
         };
         let patience =
-            if has_gap && !catch_up.stalled { HISTORY_LOG_WAIT } else { HISTORY_KEY_WAIT };
-        if (coming || !unheard.is_empty()) && !core.io.due(since + patience) {
+            if has_gap && !catch_up.stalled { HISTORY_LOG_WAIT } else { HISTORY_SYNC_WAIT };
+        if coming && !core.io.due(since + HISTORY_KEY_WAIT)
+            || !unheard.is_empty() && !core.io.due(since + patience)
+        {
             return None;
         }
-        if let Ok(tags) = addresses(core, epochs, self.channel)?
+        if let Ok(tags) = self.addresses(core, epochs)?
             && tags.iter().any(|tag| !self.tags.contains(tag))
         {
             if self.tries <= HISTORY_TRIES {
@@ -178,45 +183,56 @@ impl Page {
             let end = (self.channel, self.until.unwrap_or(u64::MAX));
             let newest = reader.history_seconds.range(..=end).next_back();
             found.continuing.len() >= (found.answered - found.continuing).len()
-                || newest.is_some_and(|&newest| newest > (self.channel, next))
+                || newest.is_some_and(|(&newest, _)| newest > (self.channel, next))
         });
         let believed =
             if next.is_some() { found.answered } else { found.answered - found.continuing };
         let unanswered = core.net.count().saturating_sub((believed - unheard).len());
-        // Without the key of an epoch that counts, we cannot even tell where its messages are.
         let scope = self.channel.scope();
-        let keyless = core.scopes.contains(&scope)
-            && !core.keyring.unlinked(&core.authority, scope).is_empty();
-        let locked = (locked + reader.overflowed).max(keyless.into());
+        let inside = core.scopes.contains(&scope);
         let seconds = next.unwrap_or(0)..=self.until.unwrap_or(u64::MAX);
-        let unknown_address =
-            core.scopes.contains(&scope) && void_epochs::may_hide_messages(core, scope, seconds);
-        Outcome::History { next, locked, unanswered, unknown_address }
+        // Without the key of an epoch that counts, we cannot even tell where its messages are.
+        let unlocated =
+            if inside { missing_keys::unlocated(core, scope, &seconds) } else { Vec::new() };
+        let locked = (locked + reader.overflowed).max((!unlocated.is_empty()).into());
+        let lacks_key = reader.lacks_key(core, scope, &self.tags)
+            || unlocated.into_iter().any(|epoch| missing_keys::is_owed(core, epoch));
+        let unknown_address = inside && void_epochs::may_hide_messages(core, scope, seconds);
+        Outcome::History { next, locked, lacks_key, unanswered, unknown_address }
     }
-}
 
-/// Every address that a channel has had, once we know.
-fn addresses(
-    core: &mut Core,
-    epochs: &mut Epochs,
-    channel: ChannelId,
-) -> Option<Result<Vec<Tag>, Refusal>> {
-    // With too few relays for a quorum, whatever the rest hold must still be found.
-    if !core.informed {
-        return None;
+    /// Every address that the channel has had, once we know, or have waited long enough for the keys that say.
+    fn addresses(
+        &mut self,
+        core: &mut Core,
+        epochs: &mut Epochs,
+    ) -> Option<Result<Vec<Tag>, Refusal>> {
+        // With too few relays for a quorum, whatever the rest hold must still be found.
+        if !core.informed {
+            return None;
+        }
+        let scope = self.channel.scope();
+        let secrets = core.keyring.addresses(&core.authority, scope);
+        let inside = core.scopes.contains(&scope);
+        if !inside && secrets.is_empty() && core.authority.genesis().is_some() {
+            let refusal = if core.is_member() { Refusal::NotInChannel } else { Refusal::NotMember };
+            return Some(Err(refusal));
+        }
+        let current = core.authority.epoch(scope);
+        if current.is_some() && secrets.is_empty() {
+            return None;
+        }
+        if current.is_some_and(|epoch| epochs.is_coming(core, epoch))
+            || (inside && epochs.try_for_rivals(core, scope))
+        {
+            // A rotator who publishes no keys can keep one on its way for ever.
+            let since = *self.keyless_since.get_or_insert(core.io.now);
+            if !core.io.due(since.max(core.io.resumed.unwrap_or_default()) + HISTORY_KEY_WAIT) {
+                return None;
+            }
+        } else {
+            self.keyless_since = None;
+        }
+        Some(Ok(secrets.iter().map(|(_, secret)| Tag::channel(secret, self.channel)).collect()))
     }
-    let scope = channel.scope();
-    let secrets = core.keyring.addresses(&core.authority, scope);
-    let inside = core.scopes.contains(&scope);
-    if !inside && secrets.is_empty() && core.authority.genesis().is_some() {
-        let refusal = if core.is_member() { Refusal::NotInChannel } else { Refusal::NotMember };
-        return Some(Err(refusal));
-    }
-    let lacks_key = |epoch| secrets.is_empty() || epochs.is_coming(core, epoch);
-    if core.authority.epoch(scope).is_some_and(lacks_key)
-        || (inside && epochs.try_for_rivals(core, scope))
-    {
-        return None;
-    }
-    Some(Ok(secrets.iter().map(|(_, secret)| Tag::channel(secret, channel)).collect()))
 }

@@ -4,6 +4,7 @@ mod following;
 mod heard;
 mod history;
 mod lost;
+mod missing_keys;
 mod outbox;
 mod overlap;
 mod reader;

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
-use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
 
 use super::lost::Lost;
+use super::missing_keys;
 use super::overlap::Overlap;
 use super::restrictions::{Case, Restrictions};
 use crate::catch_up::CatchUp;
@@ -38,6 +39,12 @@ struct Locked {
     date: u64,
     content: Vec<u8>,
     way: Way,
+}
+
+impl Locked {
+    fn is_history_at(&self, addresses: &[Tag]) -> bool {
+        self.way == Way::History && self.address.is_some_and(|at| addresses.contains(&at))
+    }
 }
 
 #[derive(Debug)]
@@ -69,10 +76,11 @@ pub struct Reader {
     dropped_ids: Vec<ShortId>,
     /// Whether anything has happened that could open one of them.
     retry: bool,
-    /// Envelopes of history that there was no room to keep.
+    /// Envelopes of history that there was no room to keep, and whether any of them named a real epoch.
     pub overflowed: usize,
-    /// The seconds in which history has turned out to have a genuine message.
-    pub history_seconds: BTreeSet<(ChannelId, u64)>,
+    overflowed_known: bool,
+    /// The genuine messages that history has turned out to have in each second, once for each envelope.
+    pub history_seconds: BTreeMap<(ChannelId, u64), Vec<MessageId>>,
     /// The envelopes of the pages in progress, so that a page which is begun again shows nothing twice.
     history_ids: BTreeSet<ShortId>,
     pub(super) overlap: Overlap,
@@ -101,7 +109,8 @@ impl Reader {
             dropped_ids: Vec::new(),
             retry: false,
             overflowed: 0,
-            history_seconds: BTreeSet::new(),
+            overflowed_known: false,
+            history_seconds: BTreeMap::new(),
             history_ids: BTreeSet::new(),
             overlap: Overlap::default(),
             strangers: VecDeque::new(),
@@ -179,6 +188,7 @@ impl Reader {
             self.locked_bytes -= bytes;
             let history = envelopes.iter().filter(|envelope| envelope.way == Way::History).count();
             self.overflowed += history;
+            self.overflowed_known |= history > 0 && victim.is_some_and(|(epoch, _)| named(&epoch));
             self.junk += (envelopes.len() - history) as u64;
             // A backlog comes after what is live, so the first need not be the oldest.
             let chat = envelopes.iter().filter(|envelope| envelope.way != Way::History);
@@ -239,7 +249,8 @@ impl Reader {
     ) {
         let Some(message) = opened else { return self.junk += 1 };
         if way == Way::History {
-            self.history_seconds.insert((message.content.channel, message.sent_ms / 1000));
+            let second = (message.content.channel, message.sent_ms / 1000);
+            self.history_seconds.entry(second).or_default().push(message.id);
         } else if self.known_head != Some(message.head) {
             catch_up.hear_of(core, message.head);
             self.known_head = Some(message.head);
@@ -408,12 +419,8 @@ impl Reader {
     /// How many envelopes of history at `addresses` we have not opened, and whether we may yet.
     pub fn locked_history(&self, core: &Core, epochs: &Epochs, addresses: &[Tag]) -> (usize, bool) {
         let (mut count, mut coming) = (0, !core.informed);
-        let asked = |envelope: &&Locked| {
-            envelope.way == Way::History
-                && envelope.address.is_some_and(|at| addresses.contains(&at))
-        };
         for (&(community, channel), envelopes) in &self.locked {
-            let history = envelopes.iter().filter(asked).count();
+            let history = envelopes.iter().filter(|each| each.is_history_at(addresses)).count();
             let named = core.scopes.iter().flat_map(|&scope| {
                 [Some(community), channel].map(|named| find_epoch(core, scope, named?))
             });
@@ -421,6 +428,21 @@ impl Reader {
             count += history;
         }
         (count, coming)
+    }
+
+    /// Whether the member is entitled to read some of those envelopes, which belong to `scope`.
+    pub fn lacks_key(&self, core: &Core, scope: Scope, addresses: &[Tag]) -> bool {
+        let may_have = |scope, named| {
+            find_epoch(core, scope, named).is_some_and(|epoch| {
+                core.keyring.secret(epoch).is_some() || missing_keys::is_owed(core, epoch)
+            })
+        };
+        self.overflowed_known
+            || self.locked.iter().any(|(&(community, channel), envelopes)| {
+                envelopes.iter().any(|each| each.is_history_at(addresses))
+                    && may_have(Scope::Community, community)
+                    && channel.is_none_or(|named| may_have(scope, named))
+            })
     }
 
     /// Forgets the history that could not be opened. Asking for it again fetches it again.
@@ -431,7 +453,7 @@ impl Reader {
         self.locked.retain(|_, envelopes| !envelopes.is_empty());
         self.locked_bytes =
             self.locked.values().flatten().map(|envelope| envelope.content.len()).sum();
-        self.overflowed = 0;
+        (self.overflowed, self.overflowed_known) = (0, false);
         self.history_seconds.clear();
         self.history_ids.clear();
         self.overlap.forget_found();

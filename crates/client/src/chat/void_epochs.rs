@@ -12,11 +12,11 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 
 use crate::core::Core;
-use crate::limits::VOID_EPOCH_MARGIN;
+use crate::limits::EPOCH_DATE_MARGIN;
 
 /// Whether a message from these Unix seconds may be at the address of a void rotation, which we do not know.
 pub fn may_hide_messages(core: &Core, scope: Scope, seconds: RangeInclusive<u64>) -> bool {
-    let (authority, margin) = (&*core.authority, VOID_EPOCH_MARGIN.as_secs());
+    let (authority, margin) = (&*core.authority, EPOCH_DATE_MARGIN.as_secs());
     let mut replacements = BTreeMap::new();
     let rotations = authority.rotations(scope).filter(|rotation| !rotation.verdict.counts());
     rotations.map(|rotation| rotation.event).any(|void| {

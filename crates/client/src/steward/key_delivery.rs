@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::{Action, Field, Permissions};
+use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys;
 
@@ -178,7 +178,7 @@ impl KeyDelivery {
             held.filter_map(|&epoch| Some((epoch, authority.audience(epoch)?))).collect();
         let mut all_served = true;
         for &member in members.iter().filter(|&&member| authority.is_member(scope, member)) {
-            let history = gets_history(core, member);
+            let history = rules::gets_history(authority, member);
             for (epoch, audience) in &held {
                 let is_current = authority.epoch(scope) == Some(*epoch);
                 match keys::may_deliver(authority, audience, member, history) {
@@ -221,12 +221,4 @@ fn scope_of(core: &Core, epoch: EventId) -> Option<Scope> {
         Action::Rotate { scope, .. } => Some(*scope),
         _ => None,
     }
-}
-
-/// Whether a member is handed the keys of epochs from before they joined.
-fn gets_history(core: &Core, member: MemberKey) -> bool {
-    let first =
-        core.authority.admissions(Scope::Community, member).first().map(|event| event.action());
-    let withheld = matches!(first, Some(Action::Admit { invite: Some(invite), .. }) if rules::flag(&core.authority, Field::InviteWithholdsHistory(*invite)));
-    !withheld && !rules::flag(&core.authority, Field::WithholdHistory)
 }

@@ -16,6 +16,7 @@ mod invites;
 mod late_reading;
 mod links;
 mod mentions;
+mod missing_keys;
 mod moot;
 mod moved_addresses;
 mod orphans;

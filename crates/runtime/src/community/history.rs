@@ -31,8 +31,8 @@ impl Community {
         count: usize,
     ) -> Result<Fetched> {
         match self.task(Command::History { channel, until, count }).await? {
-            Outcome::History { next, locked, unanswered, unknown_address } => {
-                Ok(Fetched { next, locked, unanswered, unknown_address })
+            Outcome::History { next, locked, lacks_key, unanswered, unknown_address } => {
+                Ok(Fetched { next, locked, lacks_key, unanswered, unknown_address })
             }
             _ => unreachable!("history ends in its own outcome"),
         }

@@ -11,6 +11,8 @@ pub(super) struct Span {
     pub last: u64,
     /// Messages in it that could not be opened.
     pub locked: usize,
+    /// See [`Fetched::lacks_key`].
+    pub lacks_key: bool,
     /// Relays that did not answer for it in full.
     pub unanswered: usize,
     /// See [`Fetched::unknown_address`].
@@ -20,9 +22,10 @@ pub(super) struct Span {
 impl Span {
     /// What a fetch back from the second `until`, or else from the present, has covered.
     pub fn of(until: Option<u64>, fetched: Fetched) -> Self {
-        let Fetched { next, locked, unanswered, unknown_address } = fetched;
+        let Fetched { next, locked, lacks_key, unanswered, unknown_address } = fetched;
         let first = next.map_or(0, |next| next.saturating_add(1));
-        Self { first, last: until.unwrap_or(u64::MAX), locked, unanswered, unknown_address }
+        let last = until.unwrap_or(u64::MAX);
+        Self { first, last, locked, lacks_key, unanswered, unknown_address }
     }
 
     /// One span for both, if no second lies between them and they are equally certain. A span that lacks a key

@@ -9,7 +9,7 @@ mod tests;
 
 use std::fmt;
 
-use folkmoot_client::{Hold, SAVED_ACKS, Status};
+use folkmoot_client::{SAVED_ACKS, Status};
 
 pub use self::coverage::Coverage;
 use self::coverage::Span;
@@ -25,6 +25,8 @@ pub struct Fetched {
     pub next: Option<u64>,
     /// Messages under keys that this member does not have. At least 1 without the current key, which says where to look.
     pub locked: usize,
+    /// The member is entitled to some of those keys, and they have not come.
+    pub lacks_key: bool,
     /// Relays that did not answer in full. Messages that only they hold are missing.
     pub unanswered: usize,
     /// A void rotation that the member cannot open may have moved the channel, so messages may be where nobody looked.
@@ -36,13 +38,12 @@ pub struct Fetched {
 pub struct Connection {
     pub relays: usize,
     pub connected: usize,
-    pub hold: Option<Hold>,
 }
 
 impl From<Status> for Connection {
     fn from(status: Status) -> Self {
         let connected = status.relays.iter().filter(|relay| relay.connected).count();
-        Self { relays: status.relays.len(), connected, hold: status.hold }
+        Self { relays: status.relays.len(), connected }
     }
 }
 
@@ -87,7 +88,7 @@ pub struct Request {
 pub enum Doubt {
     Offline,
     TimedOut,
-    /// Something is locked, and the member is still waiting for the current key.
+    /// See [`Fetched::lacks_key`].
     NoKey,
     /// See [`Fetched::unknown_address`].
     UnknownAddress,
@@ -105,7 +106,10 @@ impl fmt::Display for Doubt {
                 write!(f, "the relays did not finish answering, so messages may be missing")
             }
             Self::NoKey => {
-                write!(f, "you do not have the newest key yet, so messages may be missing")
+                write!(
+                    f,
+                    "a key that you are entitled to has not arrived, so messages may be missing"
+                )
             }
             Self::UnknownAddress => {
                 write!(
@@ -132,7 +136,7 @@ pub struct Stretch {
     pub locked: usize,
     /// The most relays that left one fetch unanswered. A few do no harm.
     pub unanswered: usize,
-    /// If there are none, every saved message in the stretch is among the posts, or is hidden or locked.
+    /// If there are none, every saved message in the stretch is among the posts, or is hidden or not the member's to read.
     pub doubts: Vec<Doubt>,
 }
 
@@ -147,9 +151,9 @@ impl Stretch {
         Self { posts, more: extra > 0, ..Self::default() }
     }
 
-    /// Whether the relays may have more to give if they are asked again. A missing key shows in `locked` instead.
+    /// Whether asking again may give more.
     pub fn is_partial(&self) -> bool {
-        self.doubts.iter().any(|doubt| *doubt != Doubt::NoKey)
+        !self.doubts.is_empty()
     }
 }
 
@@ -167,10 +171,7 @@ pub async fn read<S: Source>(source: &mut S, request: Request) -> Result<Stretch
         None => reading.stored().await?,
     };
     let Reading { source, locked, unanswered, mut doubts, .. } = reading;
-    let Connection { relays, hold, .. } = source.connection().await?;
-    if locked > 0 && hold == Some(Hold::NoKey) {
-        doubts.push(Doubt::NoKey);
-    }
+    let Connection { relays, .. } = source.connection().await?;
     if unanswered >= SAVED_ACKS.min(relays / 2 + 1) {
         doubts.push(Doubt::Unanswered(unanswered));
     }
@@ -258,8 +259,12 @@ impl<S: Source> Reading<'_, S> {
     fn rely_on(&mut self, span: Span) {
         self.locked += span.locked;
         self.unanswered = self.unanswered.max(span.unanswered);
-        if span.unknown_address && !self.doubts.contains(&Doubt::UnknownAddress) {
-            self.doubts.push(Doubt::UnknownAddress);
+        for (applies, doubt) in
+            [(span.lacks_key, Doubt::NoKey), (span.unknown_address, Doubt::UnknownAddress)]
+        {
+            if applies && !self.doubts.contains(&doubt) {
+                self.doubts.push(doubt);
+            }
         }
     }
 

@@ -37,7 +37,7 @@ struct Channel {
     relays: Relays,
     locked: usize,
     unknown_address: bool,
-    hold: Option<Hold>,
+    lacks_key: bool,
     fetches: usize,
 }
 
@@ -54,7 +54,7 @@ impl Source for Channel {
 
     async fn connection(&mut self) -> Result<Connection, Infallible> {
         let connected = if self.relays == Relays::Unreachable { 0 } else { RELAYS };
-        Ok(Connection { relays: RELAYS, connected, hold: self.hold })
+        Ok(Connection { relays: RELAYS, connected })
     }
 
     async fn stored(&mut self, page: Page, limit: usize) -> Result<Vec<Post>, Infallible> {
@@ -87,6 +87,7 @@ impl Source for Channel {
         Ok(Some(Fetched {
             next: (start > 0).then(|| first - 1),
             locked: self.locked,
+            lacks_key: self.lacks_key,
             unanswered,
             unknown_address: self.unknown_address,
         }))
@@ -241,9 +242,9 @@ fn locked_messages_are_counted_once_and_are_a_doubt_only_while_the_key_is_awaite
     assert_eq!((stretch.locked, stretch.doubts), (2, vec![]));
     assert_eq!(channel.page(Page::Before(channel.cursor(55))).locked, 0);
 
-    channel.hold = Some(Hold::NoKey);
+    channel.lacks_key = true;
     let stretch = channel.page(Page::Before(channel.cursor(40)));
-    assert!(!stretch.is_partial());
+    assert!(stretch.is_partial());
     assert_eq!(stretch.doubts, [Doubt::NoKey]);
     // The first stretch is fetched again, since its key may have come.
     assert_eq!(channel.page(Page::Before(channel.cursor(55))).locked, 2);
