@@ -182,6 +182,8 @@ pub const LEAVE_IS_NEWS: Duration = secs(15);
 pub const HISTORIES_AT_ONCE: usize = 8;
 /// Searches for a page of history that no relay answers, or that are interrupted at our end, before it is reported as it is.
 pub const HISTORY_TRIES: u32 = 4;
+/// Further searches for a page that is short because some messages were sealed more than once.
+pub const HISTORY_TOP_UPS: u32 = 4;
 /// Envelopes of those searches that are remembered. Any more may be passed on twice.
 pub const HISTORY_IDS: usize = 10_000;
 /// How long history waits for keys that are on their way. That is time to try every relay, and then two stewards.

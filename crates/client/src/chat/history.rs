@@ -1,5 +1,6 @@
 //! Paging back through a channel, across every address that it has had.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::ChannelId;
@@ -27,6 +28,17 @@ struct Page {
     woken: Duration,
     /// Since when we have been waiting for a key that may lead to more addresses.
     keyless_since: Option<Duration>,
+    top_up: Option<TopUp>,
+}
+
+/// A search that goes on from where the last one ended.
+#[derive(Debug, Clone, Copy)]
+struct TopUp {
+    until: u64,
+    /// How many there have been, this one included.
+    number: u32,
+    /// The most relays that left one of the earlier searches unanswered.
+    unanswered: usize,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -59,6 +71,7 @@ impl History {
             tries: 0,
             woken: Duration::ZERO,
             keyless_since: None,
+            top_up: None,
         });
     }
 
@@ -103,10 +116,31 @@ impl Page {
     fn search(&mut self, core: &mut Core) {
         // It may be on the very relay that was last out of reach.
         core.net.summon_absent(&core.io);
-        let search =
-            Search::new(Purpose::History, self.tags.clone()).until(self.until).page(self.count);
+        (self.tries, self.top_up) = (self.tries + 1, None);
+        self.search_for(core, self.count);
+    }
+
+    fn search_for(&mut self, core: &mut Core, envelopes: usize) {
+        let search = Search::new(Purpose::History, self.tags.clone());
+        let search = search.until(self.searched_until()).page(envelopes);
         self.stage = Stage::Searching(core.net.search(search, &core.io));
-        self.tries += 1;
+    }
+
+    fn searched_until(&self) -> Option<u64> {
+        self.top_up.map(|top_up| top_up.until).or(self.until)
+    }
+
+    /// How many more envelopes to ask for, if the page would end at `next`. Relays count envelopes, and a message that was
+    /// sealed again has several. Junk is not made up for, or whoever wrote it would decide how long a page takes.
+    fn shortfall(&self, reader: &Reader, next: u64, locked: usize) -> usize {
+        let seconds = reader.history_seconds.range((self.channel, next.saturating_add(1))..);
+        let last = (self.channel, self.until.unwrap_or(u64::MAX));
+        let ids = seconds.take_while(|(second, _)| **second <= last).flat_map(|(_, ids)| ids);
+        let (envelopes, messages) = (ids.clone().count(), BTreeSet::from_iter(ids).len());
+        let lacking = self.count.saturating_sub(messages + locked).min(envelopes - messages);
+        // The older ones may have as many copies.
+        let copies = envelopes.div_ceil(messages.max(1)).min(1 + RESEALS_AFTER_SAVED as usize);
+        lacking * copies
     }
 
     fn advance(
@@ -168,19 +202,29 @@ impl Page {
             }
             unheard = RelaySet::ALL;
         }
-        Some(Ok(self.outcome(core, reader, (found, unheard), now_locked)))
+        let (next, unanswered) = self.extent(core, reader, found, unheard);
+        let number = self.top_up.map_or(1, |top_up| top_up.number + 1);
+        if let Some(until) = next.filter(|_| number <= HISTORY_TOP_UPS)
+            && let envelopes @ 1.. = self.shortfall(reader, until, now_locked)
+        {
+            self.top_up = Some(TopUp { until, number, unanswered });
+            self.search_for(core, envelopes);
+            return None;
+        }
+        Some(Ok(self.outcome(core, reader, (next, unanswered), now_locked)))
     }
 
-    fn outcome(
+    /// Where the next page would start, and how many relays have not answered for this one.
+    fn extent(
         &self,
         core: &Core,
         reader: &Reader,
-        (found, unheard): (Found, RelaySet),
-        locked: usize,
-    ) -> Outcome {
+        found: Found,
+        unheard: RelaySet,
+    ) -> (Option<u64>, usize) {
         // A minority may be all that holds the rest, or may be lying to keep us paging. It must have had something to show.
         let next = found.next.filter(|&next| {
-            let end = (self.channel, self.until.unwrap_or(u64::MAX));
+            let end = (self.channel, self.searched_until().unwrap_or(u64::MAX));
             let newest = reader.history_seconds.range(..=end).next_back();
             found.continuing.len() >= (found.answered - found.continuing).len()
                 || newest.is_some_and(|(&newest, _)| newest > (self.channel, next))
@@ -188,6 +232,16 @@ impl Page {
         let believed =
             if next.is_some() { found.answered } else { found.answered - found.continuing };
         let unanswered = core.net.count().saturating_sub((believed - unheard).len());
+        (next, unanswered.max(self.top_up.map_or(0, |top_up| top_up.unanswered)))
+    }
+
+    fn outcome(
+        &self,
+        core: &Core,
+        reader: &Reader,
+        (next, unanswered): (Option<u64>, usize),
+        locked: usize,
+    ) -> Outcome {
         let scope = self.channel.scope();
         let inside = core.scopes.contains(&scope);
         let seconds = next.unwrap_or(0)..=self.until.unwrap_or(u64::MAX);

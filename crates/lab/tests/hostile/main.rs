@@ -30,6 +30,7 @@ mod queued_work;
 mod rate_limits;
 mod relay_delay;
 mod relays;
+mod resealed;
 mod restarts;
 mod restrictions;
 mod returning;
