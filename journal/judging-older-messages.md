@@ -30,7 +30,9 @@ their signer outranked that member both then and now. `docs/protocol.md` has the
 - A message that is on its way when a timeout or lockdown arrives is hidden live, and appears when history is next fetched. The old 5 s of
   grace showed it, but showed backdated posts too.
 - During a lockdown, everything by members that a device fetches is marked, and so does not notify or count as unread. That includes
-  what it missed while offline. A stored message loses its mark if it is fetched again after the restriction has ended.
+  what it missed while offline. At first we did not pass those on as new either, and an independent review found that a bot which was
+  cut off for 18 s never saw a message from 8 s before a lockdown. They are now passed on with their mark. So a restricted member can
+  get a backdated post, marked, in front of a follower who reconnects, as they already could in history. A stored message loses its mark if it is fetched again after the restriction has ended.
 - A reaction cannot carry a mark. Dropping all of them during a lockdown would hide honest ones, so a backdated one is shown.
 
 Six of the eight tests in `crates/lab/tests/hostile/restrictions.rs` failed on the old code. The other two guard what was already right.

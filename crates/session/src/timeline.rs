@@ -38,6 +38,12 @@ pub struct Post {
 }
 
 impl Post {
+    /// Whether a follower is told of it. One whose date is unverified counts only if it was missed while following, since
+    /// in history it may be a removed account's.
+    pub fn is_news(&self) -> bool {
+        self.live || !self.unverified
+    }
+
     pub fn cursor(&self) -> Cursor {
         Cursor { at_ms: self.at_ms, id: self.id }
     }

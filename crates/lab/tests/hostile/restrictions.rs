@@ -121,6 +121,24 @@ fn a_reader_who_was_away_gets_what_was_said_before_a_demotion() {
 }
 
 #[test]
+fn a_reader_who_was_away_gets_a_banned_authors_posts_only_as_history() {
+    let mut moot = Moot::new();
+    moot.members[YUL].running = false;
+    moot.wait(10);
+    say(&mut moot, XAN, "spam");
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(60);
+    moot.restart_with_records(YUL);
+    let since_ms = Some(moot.now().unix_ms - 100_000);
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+    moot.wait(10);
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(3);
+    let first = arrival(&moot, YUL, "spam");
+    assert_eq!((first.live, first.hidden), (false, MARKED));
+}
+
+#[test]
 fn a_backdated_post_is_hidden_live_and_marked_in_history_while_the_timeout_lasts() {
     let mut moot = Moot::new();
     let before = moot.now().unix_ms - 2_000;

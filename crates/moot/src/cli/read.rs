@@ -190,7 +190,7 @@ async fn follow(session: &Session<'_>, channel: &Channel, limit: Option<usize>) 
             && !shown
             && post.at_ms >= oldest_ms
             && !post.deleted
-            && !post.unverified
+            && post.is_news()
     };
     while let Some(update) = updates.next().await {
         match update {

@@ -1,6 +1,7 @@
 //! The `moot` command from the outside, with every client and relay a process with real sockets and disks.
 
 mod commands;
+mod following;
 mod harness;
 mod incomplete;
 mod invites;

@@ -205,7 +205,7 @@ impl<F: Fn(Update)> Worker<F> {
         let (mut new, mut changed) = (Vec::new(), Vec::new());
         if posts > self.announced.0 {
             new = self.reader.stored_after(self.announced.0, usize::MAX)?;
-            new.retain(|post| !post.unverified);
+            new.retain(Post::is_news);
         }
         if amendments > self.announced.1 {
             changed = self.reader.amended(self.announced.1)?;

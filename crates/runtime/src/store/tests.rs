@@ -217,7 +217,8 @@ async fn a_post_keeps_only_each_members_latest_reactions_in_any_order() {
 async fn the_removed_cannot_announce_posts_or_rewrite_old_ones_by_backdating() {
     let folder = tempdir().unwrap();
     let mut process = Process::open(folder.path());
-    let unverified = |arrival| Arrival { hidden: Some(Hidden::Unverified), ..arrival };
+    // The client passes on their messages only as history.
+    let unverified = |arrival| Arrival { hidden: Some(Hidden::Unverified), live: false, ..arrival };
     let (seen, late) = (post(1, "seen in time"), unverified(post(2, "fetched late")));
     let edit = |of: &Arrival| {
         unverified(arrival(ANA, HALL, 3, Body::Edit { of: of.message.id, text: "edited".into() }))

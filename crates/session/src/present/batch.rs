@@ -34,7 +34,7 @@ impl Batch {
     pub fn add(&mut self, me: MemberKey, update: Update) -> bool {
         match update {
             Update::Posted { post, live } => {
-                if live && post.author != me && post.mentions.contains(&me) {
+                if live && !post.unverified && post.author != me && post.mentions.contains(&me) {
                     self.mentions.push(Post::clone(&post));
                 }
                 !keep(&mut self.channels.entry(post.channel).or_default().new, post)
