@@ -79,3 +79,35 @@ test("a message that went out before its author was banned is not called unsent"
   await expect(bede.text("May or may not have been sent")).toBeVisible();
   await bede.inspect("unconfirmed-message");
 });
+
+test("a message that was given up is kept, over restarts, until it is dismissed", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await Promise.all(world.relays.map((relay) => relay.kill()));
+  await bede.say("Written in the dark");
+  await expect(bede.post("Written in the dark")).toContainText("Queued");
+  await bede.app.kill();
+  await Promise.all(world.relays.map((relay) => relay.start()));
+  await expect(async () => {
+    expect((await ada.bot.call("configure", { change: { name: "High Tide" } })).saved).toBe(true);
+  }).toPass();
+  await ada.bot.call("ban", { members: [bede.key], purge: false, reason: "" });
+
+  const notice = bede.text("gave up sending 1 message");
+  for (let run = 0; run < 2; run++) {
+    await bede.restart();
+    await expect(notice).toBeVisible();
+    if (run === 0) await bede.app.kill();
+  }
+  await bede.inspect("given-up");
+  await bede.button("See which").click();
+  const dialog = bede.page.getByRole("dialog");
+  await expect(dialog).toContainText("Written in the dark");
+  await expect(dialog).toContainText("you are banned");
+  await bede.inspect("given-up-list");
+  await dialog.getByRole("button", { name: "Dismiss" }).click();
+  await expect(notice).toBeHidden();
+  await bede.app.kill();
+  await bede.restart();
+  await expect(bede.text(/banned/).first()).toBeVisible();
+  await expect(notice).toBeHidden();
+});

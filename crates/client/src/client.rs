@@ -174,6 +174,7 @@ impl Client {
             Command::WatchUnread(channels) => self.unread.watch(channels),
             Command::Typing => core.net.attend(&core.io),
             Command::Cancel(id) => self.outbox.cancel(core, id)?,
+            Command::Dismiss(id) => self.outbox.given_up.dismiss(core, id),
             Command::CancelWork(id) => self.staff.cancel(core, id)?,
             Command::Send { channel, body } => {
                 self.last_written_ms = core.io.unix_ms().max(self.last_written_ms + 1);
@@ -448,6 +449,7 @@ impl Client {
             rotation_reach: self.replication.reach.status(&self.core),
             held_up_by: self.catch_up.blamed(),
             unsaved: self.unsaved(),
+            given_up: self.outbox.given_up.count(),
             set_aside: self.staff.set_aside_count(),
             busy: self.is_busy(),
             steward_online: self.steward.has_company(&self.core),
@@ -484,9 +486,10 @@ impl Client {
         self.staff.list()
     }
 
-    /// The member's own messages that are not saved yet.
+    /// The member's own messages that are not saved: those given up, and then those that wait.
     pub fn outbox(&self) -> Vec<(Content, Progress)> {
-        self.outbox.unsaved().map(|(content, progress)| (content.clone(), progress)).collect()
+        let all = self.outbox.given_up.list().chain(self.outbox.unsaved());
+        all.map(|(content, progress)| (content.clone(), progress)).collect()
     }
 }
 

@@ -20,6 +20,8 @@ pub enum Key {
     /// Our last post in a channel in slow mode.
     LastPost(ChannelId),
     Outbox(MessageId),
+    /// A message that will not be sent, kept until the member dismisses it.
+    GivenUp(MessageId),
     /// A staff command that has not been signed yet.
     Staff([u8; 16]),
     /// One that will never be signed, kept until the member has seen why.
@@ -42,6 +44,7 @@ codec_enum!(Key {
     8 => SetAside(name),
     9 => Copied(signer),
     10 => Lagging(channel),
+    11 => GivenUp(message),
 });
 
 /// Whether a record is unfinished work, which only one running client should take up. The others may be shared.

@@ -128,6 +128,7 @@ impl Client {
                 Key::LastPost(channel) => {
                     _ = client.outbox.last_posts.insert(channel, Codec::from_bytes(value)?)
                 }
+                Key::GivenUp(id) => client.outbox.given_up.restore(id, Codec::from_bytes(value)?),
                 Key::SetAside(name) => client.staff.restore_set_aside(name, value)?,
                 Key::Copied(signer) => {
                     _ = client.steward.copies.progress.insert(signer, Codec::from_bytes(value)?)

@@ -6,7 +6,7 @@ export type AccountCall = { "method": "start", name: string, key: string | null,
  */
 addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, };
 
-export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
+export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
 
@@ -202,7 +202,7 @@ partial: boolean, };
 
 export type Delivery = { id: string, channel: string, 
 /**
- * Given while a post waits. Absent for a reaction, an edit or a deletion.
+ * Given while a post waits, and once it is given up. Absent for a reaction, an edit or a deletion.
  */
 text: string | null, progress: Progress, };
 

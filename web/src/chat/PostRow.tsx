@@ -187,7 +187,7 @@ export function PendingRow({ delivery, continued }: { delivery: Delivery; contin
   );
 }
 
-function Waiting({ id, progress }: { id: string; progress: Progress }) {
+export function Waiting({ id, progress }: { id: string; progress: Progress }) {
   const ask = useAsk();
   const community = use(CommunityId);
   switch (progress.state) {
@@ -212,7 +212,11 @@ function Waiting({ id, progress }: { id: string; progress: Progress }) {
         <p className="progress refused">
           <CircleAlert /> {progress.state === "refused" ? "Not sent" : "May or may not have been sent"}:{" "}
           {progress.reason}
-          <button type="button" className="link" onClick={() => dismissDelivery(community, id)}>
+          <button
+            type="button"
+            className="link"
+            onClick={() => ask("dismiss", { post: id }).then(() => dismissDelivery(community, id), complain)}
+          >
             Dismiss
           </button>
         </p>

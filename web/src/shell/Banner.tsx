@@ -13,6 +13,7 @@ import {
   WifiOff,
 } from "lucide-react";
 import type { Community } from "../api/types";
+import { GivenUpNotice } from "../chat/GivenUp";
 import { useCommunity } from "../state/community";
 import { messageOf } from "../state/overlays";
 import { useStore } from "../state/store";
@@ -108,6 +109,7 @@ export function Banner() {
           </span>
         </p>
       )}
+      <GivenUpNotice />
     </div>
   );
 }

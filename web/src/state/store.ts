@@ -3,7 +3,6 @@
 import { create } from "zustand";
 import type { Link } from "../api/connection";
 import type { Account, Community, Delivery, Layout, Push, Unread } from "../api/types";
-import { toast } from "./overlays";
 
 export interface Seat {
   community: Community;
@@ -61,9 +60,6 @@ function deliver(community: string, delivery: Delivery) {
     const saved = [...deliveries.values()].filter((each) => each.progress.state === "saved");
     for (const old of saved.slice(0, -SAVED_KEPT)) deliveries.delete(old.id);
     if (progress.state === "cancelled") deliveries.delete(id);
-    if (progress.state === "refused" && text === null) toast(`A change was not sent: ${progress.reason}.`, "trouble");
-    if (progress.state === "unconfirmed" && text === null)
-      toast(`Something that you wrote may or may not have been sent: ${progress.reason}.`, "trouble");
     return { deliveries };
   });
 }

@@ -32,6 +32,8 @@ pub enum Command {
     },
     /// Takes a message out of the outbox. If it may have been sent, it ends as [`super::Progress::Unconfirmed`].
     Cancel(MessageId),
+    /// Forgets a message that was given up, once the member has seen that.
+    Dismiss(MessageId),
     /// Fetches at least the newest `count` messages from the Unix second `until` and before, if there are so many.
     /// If `until` is the last page's `next`, what that page has shown is left out. Gives [`Accepted::Task`].
     History {

@@ -23,6 +23,8 @@ pub struct Status {
     pub held_up_by: Vec<MemberKey>,
     /// Messages and staff work not yet saved.
     pub unsaved: usize,
+    /// Messages that will not be sent, and that the member has yet to dismiss.
+    pub given_up: usize,
     /// Staff commands from an earlier run that will never be signed, and that the member has yet to dismiss.
     pub set_aside: usize,
     /// Something is still on its way to a connected relay, or this steward has work in hand.

@@ -1,6 +1,7 @@
 //! Messages: following channels, reading, history and the outbox.
 
 mod following;
+mod given_up;
 mod heard;
 mod history;
 mod lost;

@@ -14,6 +14,7 @@ use folkmoot_protocol::wire::NostrId;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
 use super::Following;
+use super::given_up::{Entry, GivenUp};
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
@@ -90,6 +91,7 @@ struct Flight {
 pub struct Outbox {
     queued: VecDeque<Intent>,
     flights: Vec<Flight>,
+    pub given_up: GivenUp,
     /// Saved under a small send quorum, by so few relays that all may be liars. They go out again once more are in reach.
     provisional: VecDeque<Intent>,
     /// Saved lately, and when.
@@ -149,13 +151,15 @@ impl Intent {
         }
     }
 
-    fn refuse(mut self, core: &mut Core, refusal: Refusal) {
+    fn refuse(mut self, core: &mut Core, given_up: &mut GivenUp, refusal: Refusal) {
+        let unconfirmed = self.exposure != Exposure::NeverSealed;
+        if self.acks().is_none() && refusal != Refusal::Cancelled {
+            let (content, reason) = (self.content.clone(), refusal.to_string());
+            given_up.keep(core, self.id, Entry { content, reason, unconfirmed });
+        }
         core.io.delete(Key::Outbox(self.id));
-        let progress = match self.exposure {
-            Exposure::NeverSealed => Progress::Refused(refusal),
-            Exposure::Sealed | Exposure::Restored { .. } => Progress::Unconfirmed(refusal),
-        };
-        self.tell(core, progress);
+        let progress = if unconfirmed { Progress::Unconfirmed } else { Progress::Refused };
+        self.tell(core, progress(refusal));
     }
 }
 
@@ -198,9 +202,11 @@ impl Outbox {
         let place =
             self.queued.iter().position(|intent| intent.id == id && intent.acks().is_none());
         let intent = place.and_then(|place| self.queued.remove(place));
-        intent
-            .ok_or(Refusal::Invalid("that message is not waiting to be sent".into()))?
-            .refuse(core, Refusal::Cancelled);
+        intent.ok_or(Refusal::Invalid("that message is not waiting to be sent".into()))?.refuse(
+            core,
+            &mut self.given_up,
+            Refusal::Cancelled,
+        );
         Ok(())
     }
 
@@ -251,7 +257,8 @@ impl Outbox {
             core.net.attend(&core.io);
         }
         if let Some(refusal) = outside {
-            return self.queued.drain(..).for_each(|intent| intent.refuse(core, refusal.clone()));
+            let queued = self.queued.drain(..);
+            return queued.for_each(|each| each.refuse(core, &mut self.given_up, refusal.clone()));
         }
         if let Some(hold) = hold {
             let changed = self.hold.replace(hold) != Some(hold);
@@ -276,9 +283,9 @@ impl Outbox {
             && let Some(mut intent) = self.queued.pop_front()
         {
             if intent.predates_a_removal(core) {
-                intent.refuse(core, Refusal::RemovedSince);
+                intent.refuse(core, &mut self.given_up, Refusal::RemovedSince);
             } else if let Some(refusal) = refusal(core, &intent.content) {
-                intent.refuse(core, refusal);
+                intent.refuse(core, &mut self.given_up, refusal);
             } else if let Some(hold) = self.channel_hold(core, parts.0, &intent) {
                 intent.tell(core, Progress::Queued(hold));
                 waiting.push(intent);

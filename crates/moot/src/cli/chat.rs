@@ -3,6 +3,7 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
+use folkmoot_client::Command as Order;
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
@@ -151,6 +152,12 @@ async fn await_saved(session: &Session<'_>, messages: Vec<Sent>) -> Result<()> {
                 sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());
             return Err(Queued { id: Some(sent.id), reason }.into());
         };
+        // The error tells the member now, so there is no need to tell them again.
+        if saved.is_err()
+            && let Err(error) = session.community.command(Order::Dismiss(sent.id)).await
+        {
+            note(format_args!("warning: {error}"));
+        }
         let Acks { acks, relays } = saved?;
         session.options.show(
             json!({ "state": "saved", "id": sent.id, "acks": acks, "relays": relays }),

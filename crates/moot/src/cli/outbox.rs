@@ -1,4 +1,4 @@
-//! Listing and cancelling what is queued: messages, and staff work that has not been signed.
+//! Listing and cancelling what is queued or was given up: messages, and staff work that has not been signed.
 
 use anyhow::Result;
 use folkmoot_client::{Command as Order, Progress, Refusal};
@@ -7,6 +7,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_runtime::Community;
 use folkmoot_session::audit;
 use folkmoot_session::status::obstacle;
+use futures_util::future::try_join_all;
 use serde_json::json;
 
 use super::Session;
@@ -17,6 +18,9 @@ pub struct Args {
     /// Take this one out
     #[arg(long, value_name = "ID")]
     cancel: Option<String>,
+    /// Forget the messages that were given up, once they have been listed
+    #[arg(long)]
+    dismiss: bool,
 }
 
 impl Args {
@@ -30,12 +34,16 @@ impl Args {
         // The queue is on this device, so being offline does not make the list incomplete.
         session.take_doubts();
 
-        let (mut json, mut rows) = (Vec::new(), Vec::new());
+        let (mut json, mut rows, mut given_up) = (Vec::new(), Vec::new(), Vec::new());
         for (content, progress) in community.outbox().await? {
-            let reason = if let Progress::Queued(hold) = progress {
-                hold.to_string()
-            } else {
-                "sending".into()
+            given_up.extend(is_given_up(&progress).then(|| content.id()));
+            let (state, reason) = match progress {
+                Progress::Refused(why) => ("refused", format!("not sent: {why}")),
+                Progress::Unconfirmed(why) => {
+                    ("unconfirmed", format!("may or may not have been sent: {why}"))
+                }
+                Progress::Queued(hold) => ("queued", hold.to_string()),
+                Progress::Sending { .. } | Progress::Saved { .. } => ("sending", "sending".into()),
             };
             let text = match &content.body {
                 Body::Post { text, .. }
@@ -44,11 +52,12 @@ impl Args {
                 Body::Delete { of } => format!("(deleting {of:.8})"),
             };
             json.push(json!({
-                "kind": "message", "id": content.id(), "channel": content.channel, "text": text, "reason": reason,
+                "kind": "message", "id": content.id(), "channel": content.channel, "text": text,
+                "state": state, "reason": reason,
             }));
             rows.push([content.id().to_string(), reason, text]);
         }
-        let mut listed = rows.len();
+        let mut listed = rows.len() - given_up.len();
         let (view, status) = (community.view().await?, community.status().await?);
         for work in community.queued_work().await? {
             let (id, text) = (work.id.to_string(), audit::describe_command(&view, &work.command));
@@ -66,8 +75,17 @@ impl Args {
                 count(others, "item")
             ));
         }
-        session.answer(json, table(rows))
+        let answer = session.answer(json, table(rows));
+        if self.dismiss {
+            try_join_all(given_up.into_iter().map(|id| community.command(Order::Dismiss(id))))
+                .await?;
+        }
+        answer
     }
+}
+
+fn is_given_up(progress: &Progress) -> bool {
+    matches!(progress, Progress::Refused(_) | Progress::Unconfirmed(_))
 }
 
 async fn cancel(community: &Community, id: &str) -> Result<()> {
@@ -75,8 +93,12 @@ async fn cancel(community: &Community, id: &str) -> Result<()> {
         community.command(Order::CancelWork(id.parse()?)).await?;
         return Ok(());
     };
-    if !community.outbox().await?.iter().any(|(content, _)| content.id() == message) {
-        return Err(Refusal::NoSuchWork.into());
+    let outbox = community.outbox().await?;
+    let (_, progress) =
+        outbox.iter().find(|(content, _)| content.id() == message).ok_or(Refusal::NoSuchWork)?;
+    if is_given_up(progress) {
+        community.command(Order::Dismiss(message)).await?;
+        return Ok(());
     }
     community.command(Order::Cancel(message)).await?;
     note("Cancelled. If a copy went out earlier, others may still have it.");

@@ -81,7 +81,14 @@ impl<'a> Session<'a> {
             _ = super::moderation::finish_removals(&self).await;
             _ = idle().await;
         }
-        if let Ok(Status { set_aside: set_aside @ 1.., .. }) = self.community.status().await {
+        let status = self.community.status().await;
+        if let Ok(Status { given_up: given_up @ 1.., .. }) = status {
+            note(format_args!(
+                "warning: gave up sending {}. `moot outbox` shows which and why, and --dismiss then clears the list",
+                super::output::count(given_up, "message")
+            ));
+        }
+        if let Ok(Status { set_aside: set_aside @ 1.., .. }) = status {
             note(format_args!(
                 "warning: {} from an earlier run will not be signed now. `moot outbox` says why, and --cancel dismisses one",
                 super::output::count(set_aside, "staff action")

@@ -120,6 +120,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         "epoch": epoch, "rotations": rotations, "fingerprint": fingerprint,
         "members": log.member_count(Scope::Community), "bans": log.banned_count(),
         "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
+        "given_up": status.given_up,
         "relays": Vec::from_iter(status.relays.iter().map(relay)),
     });
     let unless_zero = |number: usize| if number == 0 { String::new() } else { number.to_string() };
@@ -138,6 +139,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         ("awaiting lockout", unless_zero(status.awaiting_lockout)),
         ("held up by", held_up_by.join(", ")),
         ("queued", unless_zero(queued)),
+        ("given up", unless_zero(status.given_up)),
     ];
     let facts = facts
         .into_iter()

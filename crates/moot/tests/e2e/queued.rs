@@ -28,3 +28,24 @@ fn a_ban_that_two_relays_missed_is_not_reported_as_a_lockout() {
     assert_eq!((&ban["rotated"], &ban["locked_out"]), (&true.into(), &false.into()));
     assert!(olive.ok(["ban", "ben"]).contains("of 8 relays have confirmed it"));
 }
+
+#[test]
+fn a_message_that_is_given_up_while_nobody_looks_is_kept_until_it_is_dismissed() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, [ana]) = (world.owner.clone(), world.admit(["ana"]));
+    world.only([]);
+    ana.queue("written in the dark");
+    world.only([0]);
+    olive.ok(["ban", "ana"]);
+    for _ in 0..2 {
+        assert!(ana.start(["status"]).exits(0).errors().contains("gave up sending 1 message"));
+    }
+    let listed = ana.json(["outbox", "--dismiss"]);
+    assert_eq!(listed[0]["text"], "written in the dark");
+    assert_eq!(listed[0]["state"], "unconfirmed");
+    assert!(listed[0]["reason"].as_str().unwrap().contains("banned"), "{listed}");
+
+    // A sender who waits for the answer has been told.
+    ana.start(["send", "general", "again"]).wait();
+    assert!(ana.list(["outbox"], "text").is_empty());
+}

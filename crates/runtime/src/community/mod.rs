@@ -99,7 +99,7 @@ impl Community {
         self.ask(Client::applicants).await
     }
 
-    /// The messages that this process has yet to see saved.
+    /// The messages that this process has yet to see saved, and those that were given up.
     pub async fn outbox(&self) -> Result<Vec<(Content, Progress)>> {
         self.ask(Client::outbox).await
     }

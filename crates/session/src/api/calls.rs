@@ -96,6 +96,10 @@ pub enum ChatCall {
     Cancel {
         post: Id<MessageId>,
     },
+    /// Forgets a message that was given up.
+    Dismiss {
+        post: Id<MessageId>,
+    },
     /// Takes a staff action out of the queue before it is signed, or dismisses one that was set aside.
     CancelWork {
         work: String,

@@ -92,7 +92,7 @@ pub struct Page {
 pub struct Delivery {
     pub id: Id<MessageId>,
     pub channel: Id<ChannelId>,
-    /// Given while a post waits. Absent for a reaction, an edit or a deletion.
+    /// Given while a post waits, and once it is given up. Absent for a reaction, an edit or a deletion.
     pub text: Option<String>,
     pub progress: Progress,
 }
