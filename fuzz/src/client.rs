@@ -139,15 +139,21 @@ fn take(session: &mut Session, step: Step) -> Option<()> {
             let epoch = log.epoch(Scope::Community)?;
             let key = KeyRef { community: epoch_ref(epoch), channel: None };
             let secret = view.keyring().chat_key(epoch, None)?;
-            let sealed =
-                sealing.seal(&SAMPLE.member, community, publisher.control, (key, &secret), rng);
-            let address = view.keyring().address(log, epoch)?;
+            let sealed = sealing.seal(
+                &SAMPLE.member,
+                publisher.key.public(),
+                community,
+                publisher.control,
+                (key, &secret),
+                rng,
+            );
+            let address = view.keyring().destination(log, epoch)?;
             session.publish(&publisher.message(&sealing.content, &sealed, &address));
         }
         Step::Request(request) => {
             let request_key = RequestKey::of_owner(&SAMPLE.owner).public();
             let sealed = request.seal(&SAMPLE.member, community, request_key, rng).ok()?;
-            session.publish(&publisher.request(sealed, rng));
+            session.publish(&publisher.request(sealed, None, rng));
         }
         Step::History => {
             let history = Command::History { channel: SAMPLE.channel, until: None, count: 10 };

@@ -181,7 +181,7 @@ impl Sample {
                 (join(&invite, account), RequestKey::of_owner(&owner).public());
             let sealed = request.seal(account, address.community, request_key, &mut rng()).unwrap();
             let publisher = Publisher { control: &address.control, key: account, date: START_S };
-            session.publish(&publisher.request(sealed, &mut rng()));
+            session.publish(&publisher.request(sealed, None, &mut rng()));
         }
         session.wait(SETTLING);
 

@@ -73,13 +73,22 @@ pub const MESSAGES: Target = Target {
         let (address, secret) = (&SAMPLE.invite.address, Secret([1; 32]));
         let open = |content: &[u8]| {
             let key = KeyRef::of(content, &address.control).ok()?;
-            Decrypted::open(content, (key, &secret)).ok()?.verify(address.community).ok()
+            Decrypted::open(content, (key, &secret))
+                .ok()?
+                .verify(address.community, SAMPLE.member.public())
+                .ok()
         };
         assert_eq!(open(input), None);
         let sealing = canonical::<Sealing>(input)?;
         let (key, author) = (KeyRef { community: [1; 12], channel: None }, &SAMPLE.member);
-        let sealed =
-            sealing.seal(author, address.community, &address.control, (key, &secret), &mut rng());
+        let sealed = sealing.seal(
+            author,
+            author.public(),
+            address.community,
+            &address.control,
+            (key, &secret),
+            &mut rng(),
+        );
         let valid = sealing.content.author == author.public() && sealing.content.check().is_ok();
         assert_eq!(open(&sealed), valid.then(|| sealing.into_message(key)));
         valid.then_some(())

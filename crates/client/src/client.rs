@@ -364,7 +364,7 @@ impl Client {
         let outside = self.standing.refusal().filter(|_| core.settled);
         self.outbox.drive(
             core,
-            (&self.epochs, &self.following),
+            &self.epochs,
             hold.or((!fresh).then_some(Hold::CatchingUp)),
             outside,
         );

@@ -53,6 +53,8 @@ pub struct Core {
     pub relays_changed: Option<Duration>,
     pub originals: Originals,
     pub reissued: Reissued,
+    /// The key of the invite that we asked to join by in this run. It is the write key of our requests until we have an epoch's.
+    pub invite_key: Option<SecretKey>,
 }
 
 #[derive(Debug, Default)]
@@ -161,15 +163,27 @@ impl Core {
             Ask::Join { .. } | Ask::Leave => Priority::Admission,
             Ask::Keys { .. } | Ask::Stuck { .. } => Priority::Control,
         };
+        let write_key = match ask {
+            Ask::Join { .. } => None,
+            _ => self.newest_write_key(),
+        };
+        let write_key = write_key.or_else(|| self.invite_key.clone());
         let request = Request { member: self.key(), round, at, ask };
         let Some(request_key) = self.request_key() else { return };
         // With an invalid request key, the owner has made a community that nobody can ask anything of.
         if let Ok(sealed) =
             request.seal(&self.me, self.address.community, request_key, &mut self.io.rng)
         {
-            let envelope = self.anonymously(|publisher, rng| publisher.request(sealed, rng));
+            let envelope = self
+                .anonymously(|publisher, rng| publisher.request(sealed, write_key.as_ref(), rng));
             self.post(priority, envelope);
         }
+    }
+
+    fn newest_write_key(&self) -> Option<SecretKey> {
+        let epochs = self.authority.rotations(Scope::Community).rev();
+        let mut counting = epochs.filter(|rotation| rotation.verdict.counts());
+        Some(counting.find_map(|rotation| self.keyring.text_key(rotation.event.id()))?.write_key())
     }
 
     /// A random wait that grows with the community, so that of many members who could do something, a few do.

@@ -18,7 +18,7 @@ use crate::{Joining, Membership, Refusal, invites, rules};
 #[derive(Debug, Clone)]
 pub enum Wish {
     /// `at` is when the member asked, so that being declined once does not answer a later wish.
-    Join { invite: Box<Endorsement>, at: u64 },
+    Join { invite: Box<SecretKey>, at: u64 },
     /// `round` is that of the membership to be left, so that the wish does not outlive it.
     Leave { round: u32 },
 }
@@ -57,14 +57,12 @@ impl Standing {
         if invite.address.community != core.address.community {
             return Err(Refusal::Invalid("that invite is to another community".into()));
         }
-        let invite = Box::new(Endorsement::new(&invite.key(), core.address.community, core.key()));
+        let invite = Box::new(invite.key());
         let declined =
             rules::number(&core.authority, folkmoot_protocol::control::Field::Declined(core.key()));
         let at = match &self.wish {
             // Opening the same link again repeats the request, which may be older than the invite's expiry.
-            Some(Wish::Join { invite: same, at }) if same.key == invite.key && *at > declined => {
-                *at
-            }
+            Some(Wish::Join { invite: same, at }) if *same == invite && *at > declined => *at,
             _ => core.io.unix_s().max(declined.saturating_add(1)),
         };
         self.set(core, Wish::Join { invite, at });
@@ -123,7 +121,7 @@ impl Standing {
             Some(Wish::Join { invite, at }) => Membership::Joining(invites::joining(
                 authority,
                 me,
-                InviteId::of(invite.key),
+                InviteId::of(invite.public()),
                 *at,
                 core.io.unix_s(),
             )),
@@ -172,9 +170,11 @@ impl Standing {
         let (at, ask) = match &self.wish {
             // Every repeat has the date of the wish, so that we and the stewards agree on whether it was declined.
             Some(Wish::Join { invite, at }) if !core.is_member() => {
-                let identity =
-                    Box::new(Endorsement::new(&self.identity, core.address.community, core.key()));
-                (*at, Ask::Join { invite: invite.clone(), identity, name: core.name.clone() })
+                core.invite_key = Some(SecretKey::clone(invite));
+                let endorse =
+                    |by| Box::new(Endorsement::new(by, core.address.community, core.key()));
+                let (invite, identity) = (endorse(invite), endorse(&self.identity));
+                (*at, Ask::Join { invite, identity, name: core.name.clone() })
             }
             Some(Wish::Leave { .. }) if core.settled => (core.io.unix_s(), Ask::Leave),
             _ => return,

@@ -33,6 +33,7 @@ pub enum DecodedPayload {
         device: [u8; 8],
         claim_ms: u32,
     },
+    Copies,
 }
 
 impl DecodedPayload {
@@ -51,6 +52,7 @@ impl DecodedPayload {
             Payload::Delivery(sealed) => Self::Delivery(sealed),
             Payload::Request(sealed) => Self::Request(sealed),
             Payload::Presence { device, claim_ms } => Self::Presence { device, claim_ms },
+            Payload::Copies(_) => Self::Copies,
         })
     }
 

@@ -185,6 +185,7 @@ impl Client {
             relays_from: None,
             relays_changed: None,
             originals: Default::default(),
+            invite_key: None,
             reissued: Default::default(),
         };
         let mut client = Self {

@@ -339,6 +339,12 @@ fn a_frame_that_gives_its_sender_away() {
     caught(Promise::RelayPrivacy, |tape| publish(tape, &identity, b"sealed"));
     caught(Promise::RelayPrivacy, |tape| publish(tape, &key(SENDER), b"sealed"));
     caught(Promise::RelayPrivacy, |tape| publish(tape, &throwaway(), name));
+    for write_key in [&identity, &key(SENDER)] {
+        let (signer, addresses) = (throwaway(), [Tag([0; 16])]);
+        let envelope = Envelope::under(Some(write_key), &signer, KIND, 0, &addresses, b"sealed");
+        let sent = Observation::Sent(0, Frame::Text(envelope.frame));
+        caught(Promise::RelayPrivacy, |tape| add(tape, SECOND, SENDER, sent.clone()));
+    }
     caught(Promise::RelayPrivacy, |tape| {
         let frame = format!(r##"["REQ","1",{{"#p":["{}"]}}]"##, identity.public());
         add(tape, SECOND, SENDER, Observation::Sent(0, Frame::Text(frame.into())));

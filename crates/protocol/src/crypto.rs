@@ -4,8 +4,9 @@ use std::fmt;
 
 use chacha20poly1305::aead::{Aead, KeyInit, Payload};
 use chacha20poly1305::{ChaCha20Poly1305, XChaCha20Poly1305};
+use folkmoot_feeds::WriteProof;
 use rand::CryptoRng;
-use secp256k1::{Keypair, Message, Parity, SECP256K1, XOnlyPublicKey, ecdh, schnorr};
+use secp256k1::{Keypair, Message, Parity, SECP256K1, Scalar, XOnlyPublicKey, ecdh, schnorr};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use crate::codec::{Codec, DecodeError, Reader};
@@ -169,6 +170,18 @@ impl SecretKey {
         Self::from_seed(&self.secret().derive("folkmoot/1/owner", &[salt]))
     }
 
+    /// The secret of [`PublicKey::tweaked`].
+    pub fn tweaked(&self, tweak: &Secret) -> Result<Self, CryptoError> {
+        let pair = self.pair.add_xonly_tweak(SECP256K1, &scalar(tweak)?);
+        let pair = pair.map_err(|_| CryptoError::BadKey)?;
+        Ok(Self { pair, public: PublicKey(pair.x_only_public_key().0.serialize()) })
+    }
+
+    /// Lets `author` write under this key.
+    pub fn write_proof(&self, author: PublicKey) -> WriteProof {
+        WriteProof::new(&self.pair, author.into())
+    }
+
     /// Signs a hash. The signature is a function of the key and the hash alone.
     pub fn sign(&self, hash: &[u8; 32]) -> Signature {
         SECP256K1.sign_schnorr_no_aux_rand(&Message::from_digest(*hash), &self.pair).serialize()
@@ -220,9 +233,19 @@ impl Codec for SecretKey {
     }
 }
 
+fn scalar(secret: &Secret) -> Result<Scalar, CryptoError> {
+    Scalar::from_be_bytes(secret.0).map_err(|_| CryptoError::BadKey)
+}
+
 impl PublicKey {
     fn point(&self) -> Result<XOnlyPublicKey, CryptoError> {
         XOnlyPublicKey::from_slice(&self.0).map_err(|_| CryptoError::BadKey)
+    }
+
+    /// This point plus `tweak` times the generator, as in BIP-32.
+    pub fn tweaked(&self, tweak: &Secret) -> Result<Self, CryptoError> {
+        let sum = self.point()?.add_tweak(SECP256K1, &scalar(tweak)?);
+        Ok(Self(sum.map_err(|_| CryptoError::BadKey)?.0.serialize()))
     }
 
     pub fn is_on_curve(&self) -> bool {

@@ -1,10 +1,10 @@
-//! Chat messages: signed by their author inside the ciphertext, so that any envelope can carry them.
+//! Chat messages: signed by their author inside the ciphertext, so that a reader need not check the envelope's signature.
 
 use rand::CryptoRng;
 
 use crate::codec::{Codec, DecodeError, Reader};
 use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
-use crate::ids::{ChannelId, CommunityId, EventId, MemberKey, MessageId};
+use crate::ids::{ChannelId, CommunityId, EventId, MemberKey, MessageId, PublicKey};
 use crate::limits::{MAX_MENTIONS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_REACTION_BYTES};
 use crate::wire::{ControlKey, EnvelopeError, pad, unpad};
 use crate::{codec_enum, codec_struct};
@@ -123,6 +123,12 @@ fn mask(bytes: [u8; KeyRef::BYTES], sealed: &[u8], control: &ControlKey) -> [u8;
     std::array::from_fn(|i| bytes[i] ^ mask[i])
 }
 
+/// Added to a member key, this gives the key that signs the member's envelopes under `chat_key`. So only the member can
+/// sign with it, and only those who can read the messages can tell whose it is.
+pub fn envelope_tweak(chat_key: &Secret, member: MemberKey) -> Secret {
+    chat_key.derive("folkmoot/1/envelope", &[&member.0])
+}
+
 /// One sealing of a content.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Sealing {
@@ -136,8 +142,9 @@ pub struct Sealing {
 codec_struct!(Sealing { content, sent_ms, head });
 
 impl Sealing {
-    fn digest(&self, community: CommunityId, key: KeyRef) -> [u8; 32] {
-        crypto::hash("folkmoot/1/message", &[&community.0, &key.bytes(), &self.to_bytes()])
+    fn digest(&self, community: CommunityId, key: KeyRef, publisher: PublicKey) -> [u8; 32] {
+        let parts: [&[u8]; 4] = [&community.0, &key.bytes(), &publisher.0, &self.to_bytes()];
+        crypto::hash("folkmoot/1/message", &parts)
     }
 
     /// The message as its readers will have it.
@@ -146,17 +153,19 @@ impl Sealing {
         Message { id: content.id(), content, sent_ms, head, key }
     }
 
-    /// Signs and encrypts, giving an envelope's content.
+    /// Signs and encrypts, giving the content for an envelope that `publisher` will sign. It is void in any other, so
+    /// nobody can flood a channel with replays.
     pub fn seal(
         &self,
         author: &SecretKey,
+        publisher: PublicKey,
         community: CommunityId,
         control: &ControlKey,
         (key, secret): (KeyRef, &Secret),
         rng: &mut impl CryptoRng,
     ) -> Vec<u8> {
         let mut plaintext = self.to_bytes();
-        author.sign(&self.digest(community, key)).encode(&mut plaintext);
+        author.sign(&self.digest(community, key, publisher)).encode(&mut plaintext);
         let sealed = secret.seal(&pad(plaintext), &[], rng);
         [&mask(key.bytes(), &sealed, control)[..], &sealed].concat()
     }
@@ -179,9 +188,14 @@ impl Decrypted {
         Ok(Self { sealing, key, signature })
     }
 
-    pub fn verify(self, community: CommunityId) -> Result<Message, CryptoError> {
+    /// `publisher` is the envelope's key.
+    pub fn verify(
+        self,
+        community: CommunityId,
+        publisher: PublicKey,
+    ) -> Result<Message, CryptoError> {
         let Self { sealing, key, signature } = self;
-        sealing.content.author.verify(&sealing.digest(community, key), &signature)?;
+        sealing.content.author.verify(&sealing.digest(community, key, publisher), &signature)?;
         Ok(sealing.into_message(key))
     }
 }

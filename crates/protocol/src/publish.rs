@@ -15,11 +15,19 @@ use crate::message::Content;
 use crate::pack::pack;
 use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag};
 
+/// What the messages of one scope and epoch are published with.
+#[derive(Debug, Clone)]
+pub struct Destination {
+    pub address_secret: Secret,
+    pub write_key: SecretKey,
+}
+
 /// Makes envelopes of one date, signed by one key.
 #[derive(Debug, Clone, Copy)]
 pub struct Publisher<'a> {
     pub control: &'a ControlKey,
-    /// Staff use their member key, so that a flooded client can ask for theirs alone. Others use a throwaway.
+    /// Staff use their member key, so that a flooded client can ask for theirs alone. Chat uses its author's envelope
+    /// key, and the rest a throwaway.
     pub key: &'a SecretKey,
     pub date: u64,
 }
@@ -111,17 +119,25 @@ impl Publisher<'_> {
         groups.into_iter().map(envelope).collect()
     }
 
-    pub fn request(&self, sealed: Box<[u8]>, rng: &mut impl CryptoRng) -> Envelope {
-        self.payload(&Payload::Request(sealed), &[Place::Requests], rng)
+    pub fn request(
+        &self,
+        sealed: Box<[u8]>,
+        write_key: Option<&SecretKey>,
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        let content = self.control.encrypt(&Payload::Request(sealed), rng);
+        let address = self.control.address(Place::Requests);
+        Envelope::under(write_key, self.key, KIND, self.date, &[address], &content)
     }
 
-    /// `sealed` is a sealing of `content`, and `address_secret` that of its channel's scope.
-    pub fn message(&self, content: &Content, sealed: &[u8], address_secret: &Secret) -> Envelope {
+    /// `sealed` is a sealing of `content` for this publisher's key.
+    pub fn message(&self, content: &Content, sealed: &[u8], to: &Destination) -> Envelope {
+        let Destination { address_secret, write_key } = to;
         let mentioned =
             content.body.mentions().iter().map(|&member| Tag::mentions(address_secret, member));
         let addresses: Vec<_> =
             [Tag::channel(address_secret, content.channel)].into_iter().chain(mentioned).collect();
-        Envelope::new(self.key, KIND, self.date, &addresses, sealed)
+        Envelope::under(Some(write_key), self.key, KIND, self.date, &addresses, sealed)
     }
 }
 

@@ -47,10 +47,15 @@ impl Telltales {
             Some("a field or tag that is not opaque")
         } else if anonymous && stage.account_of(event.pubkey).is_some() {
             Some("its member key")
+        } else if event.write_key().is_some_and(|key| stage.account_of(key).is_some()) {
+            Some("a member key as its write key")
         } else if event.addresses.iter().any(|address| channel(address.0)) {
             Some("a channel's id")
         } else {
-            self.in_bytes(json.as_bytes()).or_else(|| self.in_bytes(&event.content))
+            let in_write_key = || self.in_bytes(&event.write_key()?.0);
+            self.in_bytes(json.as_bytes())
+                .or_else(|| self.in_bytes(&event.content))
+                .or_else(in_write_key)
         }
     }
 }
@@ -59,7 +64,7 @@ fn has_only_opaque_fields(json: &str) -> bool {
     let Ok(Value::Object(event)) = serde_json::from_str(json) else { return false };
     let opaque = |tag: &Value| match tag.as_array().map(Vec::as_slice) {
         Some([Value::String(name), Value::String(value)]) => {
-            matches!((name.as_str(), value.len()), ("z", 22) | ("y", 2))
+            matches!((name.as_str(), value.len()), ("z", 22) | ("w", 43) | ("proof", 86) | ("y", 2))
         }
         _ => false,
     };

@@ -210,7 +210,7 @@ impl Sending {
                 });
             }
             Err(_) => {
-                if let Some(message) = self.open(context, &event.content) {
+                if let Some(message) = self.open(context, &event) {
                     payload_kind = self.sealed(context, &message, short(&event.id.0));
                     if let (PayloadKind::Message(_), Body::Post { text, .. }) =
                         (payload_kind, &message.content.body)
@@ -226,7 +226,8 @@ impl Sending {
     }
 
     /// Opens a chat envelope with the secrets on the client's own disk.
-    fn open(&mut self, context: &Context<'_>, content: &[u8]) -> Option<Message> {
+    fn open(&mut self, context: &Context<'_>, event: &Received) -> Option<Message> {
+        let content = &event.content;
         let (address, disk) = (&context.stage.script().address, context.disk);
         let key = KeyRef::of(content, &address.control).ok()?;
         let open = |secret: &Secret| Decrypted::open(content, (key, secret)).ok();
@@ -242,7 +243,7 @@ impl Sending {
             unknown.insert((secret, Sample { content: content.to_vec(), count: 0 }));
         }
         let (secret, sample) = self.keys.get_mut(&key)?;
-        let message = open(secret)?.verify(address.community).ok()?;
+        let message = open(secret)?.verify(address.community, event.pubkey).ok()?;
         sample.count += 1;
         Some(message)
     }

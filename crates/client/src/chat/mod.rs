@@ -12,6 +12,7 @@ mod reader;
 mod restrictions;
 mod unread;
 mod void_epochs;
+mod writer;
 
 pub use following::Following;
 pub use history::History;

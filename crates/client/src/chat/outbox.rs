@@ -6,15 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 use folkmoot_protocol::message::{Content, EpochRef, KeyRef, Message, Sealing, epoch_ref};
-use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::NostrId;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
-use super::Following;
 use super::given_up::{Entry, GivenUp};
+use super::writer::Writer;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
@@ -107,8 +105,7 @@ pub struct Outbox {
     last_sent_ms: u64,
     /// Our last post in each channel in slow mode.
     pub last_posts: BTreeMap<ChannelId, (MessageId, u64)>,
-    /// Signs envelopes. Each epoch gets another, and none is known to anyone else.
-    throwaway: Option<(EventId, SecretKey)>,
+    writer: Option<Writer>,
 }
 
 impl Flight {
@@ -238,11 +235,11 @@ impl Outbox {
     pub fn drive(
         &mut self,
         core: &mut Core,
-        parts: (&Epochs, &Following),
+        epochs: &Epochs,
         hold: Option<Hold>,
         outside: Option<Refusal>,
     ) {
-        self.watch_lingering(core, parts.0);
+        self.watch_lingering(core, epochs);
         if std::mem::take(&mut self.recall) || core.news.revised {
             self.recall(core);
         }
@@ -252,7 +249,7 @@ impl Outbox {
         if self.flights.is_empty() && self.queued.is_empty() {
             return;
         }
-        self.watch_flights(core, parts.0);
+        self.watch_flights(core, epochs);
         if !self.queued.is_empty() {
             core.net.attend(&core.io);
         }
@@ -286,10 +283,10 @@ impl Outbox {
                 intent.refuse(core, &mut self.given_up, Refusal::RemovedSince);
             } else if let Some(refusal) = refusal(core, &intent.content) {
                 intent.refuse(core, &mut self.given_up, refusal);
-            } else if let Some(hold) = self.channel_hold(core, parts.0, &intent) {
+            } else if let Some(hold) = self.channel_hold(core, epochs, &intent) {
                 intent.tell(core, Progress::Queued(hold));
                 waiting.push(intent);
-            } else if let Err(intent) = self.seal(core, parts.1, intent) {
+            } else if let Err(intent) = self.seal(core, intent) {
                 waiting.push(*intent);
             }
         }
@@ -439,21 +436,16 @@ impl Outbox {
     }
 
     /// The caller has checked every sending condition.
-    fn seal(
-        &mut self,
-        core: &mut Core,
-        following: &Following,
-        mut intent: Intent,
-    ) -> Result<(), Box<Intent>> {
+    fn seal(&mut self, core: &mut Core, mut intent: Intent) -> Result<(), Box<Intent>> {
         let scope = intent.content.channel.scope();
-        let epoch = core.authority.epoch(Scope::Community);
-        let private = core.authority.epoch(scope).filter(|_| scope != Scope::Community);
-        let secret = epoch.and_then(|epoch| core.keyring.chat_key(epoch, private));
-        let (Some(epoch), Some(key), Some(secret), Some(address)) =
-            (epoch, current_key(core, scope), secret, following.address(scope))
+        let key = current_key(core, scope);
+        self.writer.take_if(|writer| Some(writer.key) != key);
+        self.writer = self.writer.take().or_else(|| Writer::new(core, scope, key?));
+        let (Some(epoch), Some(writer)) = (core.authority.epoch(Scope::Community), &self.writer)
         else {
             return Err(Box::new(intent));
         };
+        let key = writer.key;
         // Strictly increasing, to keep the order of those sealed together; unless the clock has been set back.
         let now_ms = core.io.unix_ms();
         self.last_sent_ms = if (now_ms..now_ms + 1000).contains(&self.last_sent_ms) {
@@ -464,23 +456,7 @@ impl Outbox {
         let head =
             core.authority.heads().max_by_key(|&head| core.authority.offset(head)).unwrap_or(epoch);
         let sealing = Sealing { content: intent.content.clone(), sent_ms: self.last_sent_ms, head };
-        let sealed = sealing.seal(
-            &core.me,
-            core.address.community,
-            &core.address.control,
-            (key, &secret),
-            &mut core.io.rng,
-        );
-
-        self.throwaway.take_if(|(of, _)| *of != epoch);
-        let (_, throwaway) =
-            self.throwaway.get_or_insert_with(|| (epoch, SecretKey::random(&mut core.io.rng)));
-        let publisher = Publisher {
-            control: &core.address.control,
-            key: throwaway,
-            date: sealing.sent_ms / 1000,
-        };
-        let envelope = publisher.message(&intent.content, &sealed, address);
+        let envelope = writer.envelope(core, &sealing);
         let envelope = core.net.publish(Priority::Chat, envelope);
 
         if rules::slow_mode(&core.authority, &intent.content, core.io.unix_s()).is_some() {

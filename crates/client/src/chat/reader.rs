@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::Secret;
-use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, PublicKey, Scope};
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
 
@@ -35,6 +35,7 @@ enum Way {
 #[derive(Debug)]
 struct Locked {
     id: NostrId,
+    publisher: PublicKey,
     address: Option<Tag>,
     date: u64,
     content: Vec<u8>,
@@ -142,7 +143,7 @@ impl Reader {
         };
         // Until we have read the log, we cannot tell who has been silenced.
         if core.informed && (self.keys.contains_key(&key) || self.find_key(core, key).is_ok()) {
-            let opened = self.open(core, key, event.id, &event.content);
+            let opened = self.open(core, key, event.id, event.pubkey, &event.content);
             if opened.is_none() {
                 core.net.excuse(incoming);
             }
@@ -151,6 +152,7 @@ impl Reader {
         core.net.excuse(incoming);
         let envelope = Locked {
             id: event.id,
+            publisher: event.pubkey,
             date: event.created_at,
             address: event.addresses.first().copied(),
             content: event.content.clone(),
@@ -229,11 +231,18 @@ impl Reader {
         Ok(())
     }
 
-    fn open(&self, core: &Core, key: KeyRef, id: NostrId, content: &[u8]) -> Option<Arc<Message>> {
+    fn open(
+        &self,
+        core: &Core,
+        key: KeyRef,
+        id: NostrId,
+        publisher: PublicKey,
+        content: &[u8],
+    ) -> Option<Arc<Message>> {
         let ChatKey { secret, scope, .. } = self.keys.get(&key)?;
         let open = || {
             let decrypted = Decrypted::open(content, (key, secret)).ok()?;
-            let message = decrypted.verify(core.address.community).ok()?;
+            let message = decrypted.verify(core.address.community, publisher).ok()?;
             // Under any other key, those outside a private channel could post in it.
             (message.content.channel.scope() == *scope).then(|| Arc::new(message))
         };
@@ -407,7 +416,13 @@ impl Reader {
                 Ok(()) => {
                     for envelope in self.locked.remove(&(community, channel)).unwrap_or_default() {
                         self.locked_bytes -= envelope.content.len();
-                        let opened = self.open(core, key, envelope.id, &envelope.content);
+                        let opened = self.open(
+                            core,
+                            key,
+                            envelope.id,
+                            envelope.publisher,
+                            &envelope.content,
+                        );
                         self.take(core, catch_up, opened, envelope.way);
                     }
                 }

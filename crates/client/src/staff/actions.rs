@@ -6,7 +6,7 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{
     Action, Admission, Edit, Field, Permissions, Rank, SealedText, Value,
 };
-use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
+use folkmoot_protocol::ids::{InviteId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::keys::TextError;
 use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES};
@@ -253,7 +253,8 @@ pub fn actions(
     })
 }
 
-pub fn invite_edits(invite: InviteId, terms: InviteTerms, now: u64) -> Vec<(Field, Setting)> {
+pub fn invite_edits(key: PublicKey, terms: InviteTerms, now: u64) -> Vec<(Field, Setting)> {
+    let invite = InviteId::of(key);
     let expiry = terms.valid_for_s.map_or(0, |seconds| now.saturating_add(seconds));
     let optional = [
         terms.max_uses.map(|uses| (Field::InviteMaxUses(invite), Setting::Number(uses))),
@@ -262,10 +263,13 @@ pub fn invite_edits(invite: InviteId, terms: InviteTerms, now: u64) -> Vec<(Fiel
             .withholds_history
             .then_some((Field::InviteWithholdsHistory(invite), Setting::Flag(true))),
     ];
-    [(Field::InviteExpiry(invite), Setting::Number(expiry))]
-        .into_iter()
-        .chain(optional.into_iter().flatten())
-        .collect()
+    [
+        (Field::InviteExpiry(invite), Setting::Number(expiry)),
+        (Field::InviteKey(invite), Setting::Text(key.to_string())),
+    ]
+    .into_iter()
+    .chain(optional.into_iter().flatten())
+    .collect()
 }
 
 /// Editions that each fit an event, and each need only one permission, since an event acts under one term.
@@ -279,7 +283,9 @@ pub fn editions(
             Setting::Flag(flag) => Value::Flag(flag),
             Setting::Number(number) => Value::Number(number),
             // Newcomers and returners must find the relays before they have any key.
-            Setting::Text(relays) if field == Field::Relays => Value::Plain(relays),
+            Setting::Text(text) if matches!(field, Field::Relays | Field::InviteKey(_)) => {
+                Value::Plain(text)
+            }
             Setting::Text(text) => {
                 Value::Text(seal_text(core, &text::of_field(field), text.as_bytes())?)
             }

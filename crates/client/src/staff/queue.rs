@@ -322,7 +322,7 @@ fn carry_out(
         StaffCommand::Invite(terms) => {
             let (view, secret) = (View::of(core), crypto::random(&mut core.io.rng));
             let made = Invite { address: view.address(&core.address), secret, name: view.name() };
-            let edits = invite_edits(made.id(), terms, core.io.unix_s());
+            let edits = invite_edits(made.key().public(), terms, core.io.unix_s());
             invite = Some(Box::new(made));
             editions(core, edits.into_iter())?
         }

@@ -219,6 +219,10 @@ impl<'a> HistoryBuilder<'a> {
         let mut edits = vec![
             Edit { field: Field::Relays, value: Value::Plain(invite.address.relays.join("\n")) },
             Edit { field: Field::InviteExpiry(invite.id()), value: Value::Number(0) },
+            Edit {
+                field: Field::InviteKey(invite.id()),
+                value: Value::Plain(invite.key().public().to_string()),
+            },
         ];
         if let Some(Quorum::Relays(relays)) = population.send_quorum {
             edits.push(Edit { field: Field::SendQuorum, value: Value::Number(relays as u64) });

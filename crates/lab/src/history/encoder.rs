@@ -5,9 +5,9 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::Context;
-use folkmoot_protocol::crypto::{self, SecretKey};
+use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::Scope;
-use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
+use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, envelope_tweak, epoch_ref};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::Envelope;
 use rand_chacha::ChaCha8Rng;
@@ -96,8 +96,8 @@ impl Encoder<'_> {
         let (send, address) = (&self.plan.sends[number as usize], &invite.address);
         let (author, date) = (&accounts[send.member as usize].0, at_ms / 1000);
         let epoch = epochs[epochs.partition_point(|epoch| epoch.at <= date) - 1].id;
-        let keys = keyring.chat_key(epoch, None).zip(keyring.address(authority, epoch));
-        let (secret, address_secret) = keys.context("the history lacks a key of its own")?;
+        let keys = keyring.chat_key(epoch, None).zip(keyring.destination(authority, epoch));
+        let (secret, destination) = keys.context("the history lacks a key of its own")?;
 
         let rng = &mut self.plan.seed().rng("messages", number.into());
         let content = Content {
@@ -110,8 +110,16 @@ impl Encoder<'_> {
         };
         let key = KeyRef { community: epoch_ref(epoch), channel: None };
         let sealing = Sealing { content, sent_ms: at_ms, head: epoch };
-        let sealed = sealing.seal(author, address.community, &address.control, (key, &secret), rng);
-        let publisher = Publisher { control: &address.control, key: &SecretKey::random(rng), date };
-        Ok(publisher.message(&sealing.content, &sealed, &address_secret))
+        let signer = author.tweaked(&envelope_tweak(&secret, author.public()))?;
+        let sealed = sealing.seal(
+            author,
+            signer.public(),
+            address.community,
+            &address.control,
+            (key, &secret),
+            rng,
+        );
+        let publisher = Publisher { control: &address.control, key: &signer, date };
+        Ok(publisher.message(&sealing.content, &sealed, &destination))
     }
 }

@@ -5,7 +5,8 @@ use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::Prefix;
 use folkmoot_protocol::limits::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
-use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
+use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, envelope_tweak, epoch_ref};
+use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::wire::{Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag};
 use rand::distr::{Alphabetic, SampleString};
 use rand::seq::IndexedRandom;
@@ -20,7 +21,7 @@ const BACKDATED_BY_MS: u64 = 20_000;
 struct Epoch {
     id: EventId,
     chat_key: Secret,
-    address: Secret,
+    destination: Destination,
 }
 
 impl Known {
@@ -28,14 +29,14 @@ impl Known {
         let rotations =
             self.log.rotations(Scope::Community).rev().map(|rotation| rotation.event.id());
         self.log.epoch(Scope::Community).into_iter().chain(rotations).find_map(|id| {
-            let (chat_key, address) =
-                (self.keys.chat_key(id, None)?, self.keys.address(&self.log, id)?);
-            Some(Epoch { id, chat_key, address })
+            let (chat_key, destination) =
+                (self.keys.chat_key(id, None)?, self.keys.destination(&self.log, id)?);
+            Some(Epoch { id, chat_key, destination })
         })
     }
 
     pub fn address_of(&self, channel: ChannelId) -> Option<Tag> {
-        Some(Tag::channel(&self.newest_epoch()?.address, channel))
+        Some(Tag::channel(&self.newest_epoch()?.destination.address_secret, channel))
     }
 }
 
@@ -74,8 +75,11 @@ impl Attacker {
         };
         let address = &self.invite.address;
         let key = (KeyRef { community: epoch_ref(epoch.id), channel: None }, &epoch.chat_key);
-        let sealed = Sealing { content, sent_ms, head: epoch.id }.seal(
+        let signer = self.key.tweaked(&envelope_tweak(&epoch.chat_key, self.me())).ok()?;
+        let sealing = Sealing { content, sent_ms, head: epoch.id };
+        let sealed = sealing.seal(
             &self.key,
+            signer.public(),
             address.community,
             &address.control,
             key,
@@ -83,7 +87,9 @@ impl Attacker {
         );
         // An envelope dated now reaches live readers, and one dated back hides among the history.
         let created_at = if self.rng.random() { self.now_s() } else { sent_ms / 1000 };
-        self.throw(Tag::channel(&epoch.address, channel), created_at, &sealed);
+        let publisher = Publisher { control: &address.control, key: &signer, date: created_at };
+        self.shots
+            .push((Aim::All, publisher.message(&sealing.content, &sealed, &epoch.destination)));
         Some(())
     }
 
@@ -91,7 +97,7 @@ impl Attacker {
     pub(super) fn replay_message(&mut self, attack: &Attack, known: &Known) -> Option<()> {
         let sealed = known.overheard.choose(&mut self.rng)?;
         let channel = *attack.channels.choose(&mut self.rng)?;
-        self.throw(known.address_of(channel)?, self.now_s(), sealed);
+        self.throw(known, known.address_of(channel)?, sealed);
         Some(())
     }
 
@@ -115,21 +121,23 @@ impl Attacker {
             }
             _ => {
                 let channel = *attack.channels.choose(&mut self.rng)?;
-                self.throw(known.address_of(channel)?, self.now_s(), &noise);
+                self.throw(known, known.address_of(channel)?, &noise);
                 return Some(());
             }
         };
         if self.rng.random() {
-            self.throw(self.invite.address.control.address(place), self.now_s(), &noise);
+            self.throw(known, self.invite.address.control.address(place), &noise);
         } else {
             self.publish(Aim::All, |publisher, rng| publisher.payload(&payload, &[place], rng));
         }
         Some(())
     }
 
-    fn throw(&mut self, address: Tag, created_at: u64, content: &[u8]) {
-        let throwaway = SecretKey::random(&mut self.rng);
-        self.shots
-            .push((Aim::All, Envelope::new(&throwaway, KIND, created_at, &[address], content)));
+    /// Publishes under the newest write key that the insider has.
+    fn throw(&mut self, known: &Known, address: Tag, content: &[u8]) {
+        let write_key = known.newest_epoch().map(|epoch| epoch.destination.write_key);
+        let (key, date) = (SecretKey::random(&mut self.rng), self.now_s());
+        let envelope = Envelope::under(write_key.as_ref(), &key, KIND, date, &[address], content);
+        self.shots.push((Aim::All, envelope));
     }
 }

@@ -37,7 +37,8 @@ impl Attacker {
         let ask = Ask::Join { invite, identity, name: "insider".into() };
         let request = Request { member, round: 0, at: self.now_s(), ask };
         let sealed = request.seal(&self.key, log.community(), *request_key, &mut self.rng).ok()?;
-        self.publish(Aim::All, |publisher, rng| publisher.request(sealed, rng));
+        let write_key = self.invite.key();
+        self.publish(Aim::All, |publisher, rng| publisher.request(sealed, Some(&write_key), rng));
         Some(())
     }
 

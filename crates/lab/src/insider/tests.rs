@@ -105,6 +105,10 @@ impl World {
 
     /// Gives the contents of the envelopes, with their aims.
     fn strike(&mut self, behaviour: InsiderBehaviour) -> Vec<(Aim, Vec<u8>)> {
+        self.envelopes(behaviour).into_iter().map(|(aim, event)| (aim, event.content)).collect()
+    }
+
+    fn envelopes(&mut self, behaviour: InsiderBehaviour) -> Vec<(Aim, Received)> {
         let attack = Attack {
             behaviour,
             bytes: 300,
@@ -114,10 +118,7 @@ impl World {
         let overheard = Arc::new([b"someone's ciphertext".to_vec()]);
         let known = Known { log: Arc::new(self.log.clone()), keys: self.keys.clone(), overheard };
         let shots = self.attacker.strike(&attack, &known, (NOW_S + 100) * 1000);
-        shots
-            .into_iter()
-            .map(|(aim, shot)| (aim, Received::parse(shot.json()).unwrap().content))
-            .collect()
+        shots.into_iter().map(|(aim, shot)| (aim, Received::parse(shot.json()).unwrap())).collect()
     }
 
     fn payloads(&mut self, behaviour: InsiderBehaviour) -> Vec<Payload> {
@@ -153,10 +154,15 @@ impl World {
     }
 
     fn read(&mut self, behaviour: InsiderBehaviour) -> Option<Message> {
-        let [(_, content)] = &self.strike(behaviour)[..] else { panic!("one post") };
+        let [(_, Received { content, pubkey, .. })] = &self.envelopes(behaviour)[..] else {
+            panic!("one post")
+        };
         let key = KeyRef::of(content, &self.address.control).unwrap();
         let secret = self.keys.chat_key(self.address.community.genesis(), None).unwrap();
-        Decrypted::open(content, (key, &secret)).unwrap().verify(self.address.community).ok()
+        Decrypted::open(content, (key, &secret))
+            .unwrap()
+            .verify(self.address.community, *pubkey)
+            .ok()
     }
 }
 

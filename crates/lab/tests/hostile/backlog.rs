@@ -18,7 +18,7 @@ use crate::traffic::*;
 /// Leaves only Yul running, to spare the others the flood, and gives #general's address.
 pub fn alone(moot: &mut Moot) -> Tag {
     [OWNER, ANN, MEG, XAN].into_iter().for_each(|member| moot.members[member].running = false);
-    Tag::channel(&moot.seal(XAN, "", 0).2, moot.general())
+    Tag::channel(&moot.seal(XAN, "", 0).2.address_secret, moot.general())
 }
 
 fn flood(moot: &mut Moot, address: Tag, count: u32) {
@@ -65,7 +65,7 @@ fn a_relay_that_returns_makes_a_busy_reader_download_nothing_again() {
 fn chat_that_overflows_before_its_rotation_is_known_is_fetched_again() {
     let mut moot = Moot::on(3, false);
     // Everything at the chat's address passes, and the rest waits.
-    let address = Tag::channel(&moot.seal(XAN, "", 0).2, moot.general()).to_string();
+    let address = Tag::channel(&moot.seal(XAN, "", 0).2.address_secret, moot.general()).to_string();
     let held = Rc::new(RefCell::new(Vec::new()));
     let holding = held.clone();
     moot.tamper = Box::new(move |passing| {
@@ -117,7 +117,7 @@ fn a_returning_relay_is_not_asked_for_a_channel_that_was_left() {
 #[test]
 fn a_late_rotation_does_not_make_a_returning_relay_send_everything_again() {
     let mut moot = Moot::on(3, true);
-    let address = Tag::channel(&moot.seal(XAN, "", 0).2, moot.general());
+    let address = Tag::channel(&moot.seal(XAN, "", 0).2.address_secret, moot.general());
     let mut away = moot.stop_relay(0);
     flood_all(&mut moot, &mut away, address, 5_000);
     moot.wait(60);
@@ -174,7 +174,7 @@ fn liars_who_serve_their_junk_slowly_do_not_starve_a_backlog() {
         Vec::new()
     });
     let (key, mut number) = (moot.secret_key(XAN), 0u32);
-    let mentions = Tag::mentions(&moot.seal(XAN, "", 0).2, moot.key(YUL));
+    let mentions = Tag::mentions(&moot.seal(XAN, "", 0).2.address_secret, moot.key(YUL));
     for tick in 0..1_600 {
         for liar in 0..3 {
             // One envelope comes each tick, and the end of the answer only on the liar's turn.

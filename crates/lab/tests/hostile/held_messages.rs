@@ -30,6 +30,7 @@ fn post_as(moot: &mut Moot, author: &SecretKey, text: &str) {
     let secret = moot.members[XAN].client.view().keyring().chat_key(head, None).unwrap();
     let sealed = Sealing { content: content.clone(), sent_ms, head }.seal(
         author,
+        moot.key(XAN),
         moot.address.community,
         &moot.address.control,
         (KeyRef { community: epoch_ref(head), channel: None }, &secret),
@@ -95,6 +96,7 @@ fn flood_before_the_key(silent_s: u64) {
     let (author, head) = (moot.secret_key(XAN), moot.epoch());
     let mut junk = Sealing { content: content.clone(), sent_ms: 0, head }.seal(
         &author,
+        author.public(),
         moot.address.community,
         &moot.address.control,
         (KeyRef { community: [0; 12], channel: None }, &Secret([0; 32])),

@@ -15,7 +15,7 @@ use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
-use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::request::{Ask, Request};
 use folkmoot_protocol::wire::Envelope;
 use moot_lab::simulate::{Relay, RelayPlot};
@@ -302,8 +302,13 @@ impl Moot {
         event.id()
     }
 
-    /// A post under the newest key that its author holds.
-    pub fn seal(&mut self, member: usize, text: &str, sent_ms: u64) -> (Content, Vec<u8>, Secret) {
+    /// A post under the newest key that its author holds, for an envelope signed with their member key.
+    pub fn seal(
+        &mut self,
+        member: usize,
+        text: &str,
+        sent_ms: u64,
+    ) -> (Content, Vec<u8>, Destination) {
         let view = self.members[member].client.view();
         let mut epochs = view.authority().rotations(Scope::Community).rev().map(|r| r.event.id());
         let epoch = epochs.find(|&epoch| view.keyring().secret(epoch).is_some()).unwrap();
@@ -318,12 +323,13 @@ impl Moot {
         let key = KeyRef { community: epoch_ref(epoch), channel: None };
         let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(
             &self.secret_key(member),
+            self.key(member),
             self.address.community,
             &self.address.control,
             (key, &view.keyring().chat_key(epoch, None).unwrap()),
             &mut self.rng,
         );
-        (content, sealed, view.keyring().address(view.authority(), epoch).unwrap())
+        (content, sealed, view.keyring().destination(view.authority(), epoch).unwrap())
     }
 
     /// Posts without the checks of the author's own client, claiming any time.
@@ -361,7 +367,7 @@ impl Moot {
         };
         let request = Request { member: key.public(), round: 0, at, ask };
         let sealed = request.seal(key, self.address.community, request_key, &mut self.rng);
-        self.publish(XAN, |publisher, rng| publisher.request(sealed.unwrap(), rng));
+        self.publish(XAN, |publisher, rng| publisher.request(sealed.unwrap(), None, rng));
     }
 
     /// Gives every relay an envelope signed with a member's key.

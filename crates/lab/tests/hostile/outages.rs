@@ -181,10 +181,10 @@ fn moved_in_her_sleep(moot: &mut Moot) {
     moot.command(YUL, Command::Unfollow(moot.general()));
     moot.wait(1);
     moot.members[YUL].running = false;
-    let before = moot.seal(ANN, "", 0).2;
+    let before = moot.seal(ANN, "", 0).2.address_secret;
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
     moot.wait(5);
-    assert!(moot.seal(ANN, "", 0).2 != before);
+    assert!(moot.seal(ANN, "", 0).2.address_secret != before);
     moot.post(ANN, "hello", moot.now().unix_ms);
     moot.wait(300);
     moot.members[YUL].lag = Duration::from_millis(40);

@@ -216,7 +216,7 @@ fn a_relay_cannot_pass_off_the_banned_as_history_that_nobody_asked_for() {
         let (content, sealed, address) = moot.seal(XAN, "spam", moot.now().unix_ms);
         moot.ban(OWNER, moot.key(XAN));
         page_back(&mut moot, 10);
-        let tags = [Tag::channel(&address, content.channel)];
+        let tags = [Tag::channel(&address.address_secret, content.channel)];
         let envelope = Envelope::new(&moot.secret_key(XAN), KIND, moot.unix_s(), &tags, &sealed);
         // It tries the page that has ended, every other number so far, and those that come next.
         let newest = moot.requests(0, YUL).filter_map(Asked::number).max().unwrap();
@@ -281,7 +281,8 @@ fn mentions_are_asked_for_again_if_no_relay_answered() {
     }
     moot.command(XAN, Command::Send { channel: moot.general(), body });
     moot.wait(60);
-    let (address, lies) = (Tag::mentions(&moot.seal(XAN, "", 0).2, moot.key(YUL)), Lies::default());
+    let (address, lies) =
+        (Tag::mentions(&moot.seal(XAN, "", 0).2.address_secret, moot.key(YUL)), Lies::default());
     let told = lies.clone();
     moot.tamper = Box::new(move |p| {
         let refused = told.tell_if(lists(p.cause, address) && p.frame.offers_events());

@@ -54,11 +54,11 @@ fn have_the_steward_open(moot: &mut Moot, thief: usize, epoch: EventId) -> Optio
 pub fn readable_with(moot: &Moot, chat_key: &Secret) -> Vec<String> {
     let events = moot.relays[0].as_ref().unwrap().events();
     let open = |json| {
-        let content = Received::parse(json).ok()?.content;
+        let Received { content, pubkey, .. } = Received::parse(json).ok()?;
         let key = KeyRef::of(&content, &moot.address.control).ok()?;
         let message =
             folkmoot_protocol::message::Decrypted::open(&content, (key, chat_key)).ok()?;
-        match message.verify(moot.address.community).ok()?.content.body {
+        match message.verify(moot.address.community, pubkey).ok()?.content.body {
             Body::Post { text, .. } => Some(text),
             _ => None,
         }

@@ -82,7 +82,7 @@ pub fn announce(moot: &mut Moot, relay: usize, address: Tag, ids: Vec<ShortId>) 
 }
 
 pub fn general_address(moot: &mut Moot) -> Tag {
-    Tag::channel(&moot.seal(XAN, "", 0).2, moot.general())
+    Tag::channel(&moot.seal(XAN, "", 0).2.address_secret, moot.general())
 }
 
 /// A well-signed envelope that nobody can open.

@@ -55,6 +55,8 @@ pub enum Field {
     InviteWithholdsHistory(InviteId),
     /// Flag.
     InviteRevoked(InviteId),
+    /// Plain: the invite's public key in hex, which is the write key of requests to join by it.
+    InviteKey(InviteId),
     /// Number: the Unix time until which the member may not post.
     Timeout(MemberKey),
     /// Flag: staff have removed this message of this author.
@@ -88,6 +90,7 @@ codec_enum!(Field {
     50 => InviteNeedsApproval(invite),
     51 => InviteWithholdsHistory(invite),
     52 => InviteRevoked(invite),
+    53 => InviteKey(invite),
     64 => Timeout(member),
     65 => MessageRemoved(author, message),
     66 => Declined(member),
@@ -116,7 +119,8 @@ impl Field {
             | InviteMaxUses(_)
             | InviteNeedsApproval(_)
             | InviteWithholdsHistory(_)
-            | InviteRevoked(_) => Permissions::INVITES,
+            | InviteRevoked(_)
+            | InviteKey(_) => Permissions::INVITES,
             Declined(_) => Permissions::ADMIT,
         })
     }

@@ -3,7 +3,7 @@
 use super::wrap::xor;
 use super::{Header, Link, Wrap};
 use crate::codec::{Codec, DecodeError, Reader};
-use crate::crypto::Secret;
+use crate::crypto::{Secret, SecretKey};
 use crate::ids::{EventId, MemberKey, Scope};
 
 /// What a rotation gives to its audience.
@@ -75,6 +75,11 @@ impl TextKey {
 
     pub fn sealing_key(&self) -> Secret {
         self.0.derive("folkmoot/1/text-seal", &[])
+    }
+
+    /// Shows a relay that an envelope is from someone who holds this epoch.
+    pub fn write_key(&self) -> SecretKey {
+        SecretKey::from_seed(&self.0.derive("folkmoot/1/write", &[]))
     }
 
     fn address_pad(&self) -> Secret {

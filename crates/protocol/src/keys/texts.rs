@@ -10,6 +10,7 @@ use crate::authority::{Authority, Verdict};
 use crate::control::SealedText;
 use crate::crypto::Secret;
 use crate::ids::{EventId, Scope};
+use crate::publish::Destination;
 
 /// How much of its epoch's id a text starts with. Ids that share it are all tried, so grinding gains nothing.
 const REFERENCE_BYTES: usize = 6;
@@ -53,6 +54,12 @@ impl Keyring {
     /// The secret from which the addresses of channels derive in `epoch`.
     pub fn address(&self, authority: &Authority, epoch: EventId) -> Option<Secret> {
         Some(self.text_key(epoch)?.address(&rotation(authority, epoch).ok()?.header))
+    }
+
+    /// Where messages go that are sealed under `epoch` of their channel's scope.
+    pub fn destination(&self, authority: &Authority, epoch: EventId) -> Option<Destination> {
+        let address_secret = self.address(authority, epoch)?;
+        Some(Destination { address_secret, write_key: self.text_key(epoch)?.write_key() })
     }
 
     /// Every address secret of `scope` that we can find, oldest first, with the first epoch that used it.

@@ -80,13 +80,25 @@ impl Envelope {
         addresses: &[Tag],
         content: &[u8],
     ) -> Self {
+        Self::under(None, signer, kind, created_at, addresses, content)
+    }
+
+    /// The same, with the proof of a write key if one is given.
+    pub fn under(
+        write_key: Option<&SecretKey>,
+        signer: &SecretKey,
+        kind: u16,
+        created_at: u64,
+        addresses: &[Tag],
+        content: &[u8],
+    ) -> Self {
         let [bucket] = crypto::hash("folkmoot/1/bucket", &[content]);
         let mut compact = feeds::Envelope {
             ephemeral: kind == EPHEMERAL_KIND,
             author: signer.public().into(),
             created_at,
             addresses: addresses.iter().map(|&tag| tag.into()).collect(),
-            write: None,
+            write: write_key.map(|key| key.write_proof(signer.public())),
             bucket,
             content: content.into(),
             signature: None,
@@ -141,6 +153,11 @@ impl Received {
         let (id, envelope) =
             feeds::Envelope::from_json(json).map_err(|_| EnvelopeError::Damaged)?;
         Ok(Self::new(id, envelope))
+    }
+
+    /// The write key that it claims. Only [`Self::authenticate`] checks the proof.
+    pub fn write_key(&self) -> Option<PublicKey> {
+        self.rest.write_key().map(|key| PublicKey(key.0))
     }
 
     /// Checks the Nostr signature, which makes the event fit to pass on and shows that `pubkey` published it.

@@ -2,7 +2,7 @@
 
 use rand::CryptoRng;
 
-use super::{EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, Tag, pad, unpad};
+use super::{EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, ShortId, Tag, pad, unpad};
 use crate::codec::Codec;
 use crate::codec_enum;
 use crate::control::Unverified;
@@ -35,6 +35,8 @@ pub enum Place<'a> {
     Archive,
     /// Requests to the stewards, and their word to each other.
     Requests,
+    /// Lists of the envelopes that a refill copied to this address of a channel.
+    Copies(Tag),
 }
 
 /// What an envelope under the control key holds.
@@ -53,6 +55,8 @@ pub enum Payload {
         device: [u8; 8],
         claim_ms: u32,
     },
+    /// The steward who signed the envelope has copied these messages, which are therefore late through no fault of theirs.
+    Copies(Vec<ShortId>),
 }
 
 codec_enum!(Payload {
@@ -62,6 +66,7 @@ codec_enum!(Payload {
     3 => Delivery(keys),
     4 => Request(sealed),
     5 => Presence { device, claim_ms },
+    6 => Copies(ids),
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -85,6 +90,7 @@ impl ControlKey {
             Place::Requests => (7, &[]),
             Place::Archive => (8, &[]),
             Place::Rotations => (9, &[]),
+            Place::Copies(address) => (10, &address.0),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }
@@ -99,8 +105,11 @@ impl ControlKey {
     ) -> Envelope {
         let kind = if matches!(payload, Payload::Presence { .. }) { EPHEMERAL_KIND } else { KIND };
         let addresses: Vec<Tag> = places.iter().map(|&place| self.address(place)).collect();
-        let content = self.payload_key().seal(&pad(payload.to_bytes()), &[], rng);
-        Envelope::new(publisher, kind, created_at, &addresses, &content)
+        Envelope::new(publisher, kind, created_at, &addresses, &self.encrypt(payload, rng))
+    }
+
+    pub(crate) fn encrypt(&self, payload: &Payload, rng: &mut impl CryptoRng) -> Vec<u8> {
+        self.payload_key().seal(&pad(payload.to_bytes()), &[], rng)
     }
 
     pub fn open(&self, content: &[u8]) -> Result<Payload, EnvelopeError> {

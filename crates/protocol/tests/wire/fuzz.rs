@@ -78,7 +78,7 @@ proptest! {
     fn ciphertext(bytes in damaged(vec![seal(&sealing(Body::text("hello")), &key(1))])) {
         prop_assert!(control().open(&bytes).is_err());
         let opened = KeyRef::of(&bytes, &control()).and_then(|key| Decrypted::open(&bytes, (key, &chat_key())));
-        if opened.is_ok_and(|opened| opened.verify(COMMUNITY).is_ok()) {
+        if opened.is_ok_and(|opened| opened.verify(COMMUNITY, key(2).public()).is_ok()) {
             prop_assert_eq!(bytes, seal(&sealing(Body::text("hello")), &key(1)));
         }
     }

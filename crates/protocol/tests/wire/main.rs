@@ -8,8 +8,9 @@ mod vectors;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, CommunityId, EventId};
 use folkmoot_protocol::invite::{Address, Invite};
+use folkmoot_protocol::keys::TextKey;
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing};
-use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::wire::{ControlKey, Envelope};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -46,12 +47,14 @@ fn sealing(body: Body) -> Sealing {
 }
 
 fn seal(sealing: &Sealing, signer: &SecretKey) -> Vec<u8> {
-    sealing.seal(signer, COMMUNITY, &control(), (KEY, &chat_key()), &mut rng())
+    sealing.seal(signer, key(2).public(), COMMUNITY, &control(), (KEY, &chat_key()), &mut rng())
 }
 
 fn envelope(sealing: &Sealing) -> Envelope {
     let publisher = Publisher { control: &control(), key: &key(2), date: 1_800_000_000 };
-    publisher.message(&sealing.content, &seal(sealing, &key(1)), &Secret([5; 32]))
+    let write_key = TextKey(Secret([12; 32])).write_key();
+    let to = Destination { address_secret: Secret([5; 32]), write_key };
+    publisher.message(&sealing.content, &seal(sealing, &key(1)), &to)
 }
 
 fn invite() -> Invite {

@@ -2,7 +2,7 @@ use folkmoot_protocol::codec::DecodeError;
 use folkmoot_protocol::crypto::CryptoError;
 use folkmoot_protocol::ids::{MemberKey, MessageId, PublicKey};
 use folkmoot_protocol::limits::*;
-use folkmoot_protocol::message::Decrypted;
+use folkmoot_protocol::message::{Decrypted, envelope_tweak};
 use folkmoot_protocol::wire::{EnvelopeError, Payload, Place, Received};
 
 use crate::*;
@@ -17,23 +17,47 @@ fn a_message_arrives_as_it_was_written() {
     let envelope = envelope(&sent);
     let received = Received::parse(envelope.json()).unwrap();
     assert_eq!(received.authenticate().unwrap().frame, envelope.frame);
-    let message = open(&received.content).unwrap().verify(COMMUNITY).unwrap();
+    let message = open(&received.content).unwrap().verify(COMMUNITY, key(2).public()).unwrap();
     assert_eq!(message, sent.into_message(KEY));
 }
 
 #[test]
 fn a_member_cannot_forge_an_author() {
     let forged = seal(&sealing(Body::text("hello")), &key(2));
-    assert_eq!(open(&forged).unwrap().verify(COMMUNITY), Err(CryptoError::BadSignature));
+    assert_eq!(
+        open(&forged).unwrap().verify(COMMUNITY, key(2).public()),
+        Err(CryptoError::BadSignature)
+    );
 }
 
 #[test]
 fn a_message_cannot_be_moved_to_another_community_or_epoch() {
     let sealed = seal(&sealing(Body::text("hello")), &key(1));
-    assert_eq!(open(&sealed).unwrap().verify(CommunityId([1; 32])), Err(CryptoError::BadSignature));
+    assert_eq!(
+        open(&sealed).unwrap().verify(CommunityId([1; 32]), key(2).public()),
+        Err(CryptoError::BadSignature)
+    );
     let later = KeyRef { community: [1; 12], channel: None };
     let moved = Decrypted::open(&sealed, (later, &chat_key())).unwrap();
-    assert_eq!(moved.verify(COMMUNITY), Err(CryptoError::BadSignature));
+    assert_eq!(moved.verify(COMMUNITY, key(2).public()), Err(CryptoError::BadSignature));
+}
+
+#[test]
+fn a_message_cannot_be_replayed_under_another_envelope_key() {
+    let sealed = seal(&sealing(Body::text("hello")), &key(1));
+    let replayed = open(&sealed).unwrap().verify(COMMUNITY, key(3).public());
+    assert_eq!(replayed, Err(CryptoError::BadSignature));
+}
+
+#[test]
+fn readers_derive_the_envelope_key_that_its_author_signs_with() {
+    // Some of these have an odd y.
+    for author in (1..=8).map(key) {
+        let tweak = envelope_tweak(&chat_key(), author.public());
+        let (secret, public) = (author.tweaked(&tweak).unwrap(), author.public().tweaked(&tweak));
+        assert_eq!(public.unwrap().verify(&[0; 32], &secret.sign(&[0; 32])), Ok(()));
+        assert_ne!(secret.public(), author.public());
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The wire vectors in `docs/protocol.md`.
 
+use folkmoot_protocol::message::envelope_tweak;
 use folkmoot_protocol::wire::Place;
 
 use crate::*;
@@ -7,11 +8,14 @@ use crate::*;
 #[test]
 fn the_specification_holds_what_the_code_makes() {
     let sent = sealing(Body::text("hello"));
+    let tweak = envelope_tweak(&chat_key(), key(1).public());
     let vectors = [
         ("salt", hex::encode(control().salt())),
         ("control", control().address(Place::Control).to_string()),
         ("packs 2", control().address(Place::Packs(2)).to_string()),
         ("member key", key(1).member_key(COMMUNITY).public().to_string()),
+        ("envelope key", key(1).public().tweaked(&tweak).unwrap().to_string()),
+        ("write key", TextKey(Secret([12; 32])).write_key().public().to_string()),
         ("message id", sent.content.id().to_string()),
         ("envelope", envelope(&sent).json().to_owned()),
         ("invite", invite().to_string()),

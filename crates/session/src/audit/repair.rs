@@ -184,6 +184,7 @@ fn restored_settings(view: &View, undone: &BTreeSet<EventId>) -> Vec<(Field, Set
             (None, Field::ChannelName(id), _) => withdraw(Field::ChannelDeleted(id)),
             (None, Field::RoleName(id), _) => withdraw(Field::RoleDeleted(id)),
             (None, Field::InviteExpiry(id), _) => withdraw(Field::InviteRevoked(id)),
+            (None, Field::InviteKey(_), _) => None,
             (None, _, Value::Flag(_)) => Some((field, Setting::Flag(false))),
             (None, _, Value::Number(_)) => Some((field, Setting::Number(0))),
             (None, ..) => Some((field, Setting::Text(String::new()))),

@@ -155,6 +155,7 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         }
         RoleDeleted(id) => either("deleted", "restored", role(view, *id)),
         InviteExpiry(id)
+        | InviteKey(id)
         | InviteMaxUses(id)
         | InviteNeedsApproval(id)
         | InviteWithholdsHistory(id) => {

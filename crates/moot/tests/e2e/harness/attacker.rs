@@ -33,12 +33,12 @@ impl World {
 
         let mut texts = BTreeSet::new();
         for event in self.relays.iter().flat_map(super::Relay::events) {
-            let content = Received::parse(&event).unwrap().content;
+            let Received { content, pubkey, .. } = Received::parse(&event).unwrap();
             let Ok(named) = KeyRef::of(&content, &address.control) else { continue };
             for opened in keys.iter().filter_map(|key| Decrypted::open(&content, (named, key)).ok())
             {
                 if let Body::Post { text, .. } =
-                    opened.verify(address.community).unwrap().content.body
+                    opened.verify(address.community, pubkey).unwrap().content.body
                 {
                     texts.insert(text);
                 }

@@ -1,0 +1,43 @@
+//! The keys that a member's messages are sealed and published with, derived once for each chat key.
+
+use folkmoot_protocol::crypto::{Secret, SecretKey};
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::{KeyRef, Sealing, envelope_tweak};
+use folkmoot_protocol::publish::{Destination, Publisher};
+use folkmoot_protocol::wire::Envelope;
+
+use crate::core::Core;
+
+#[derive(Debug)]
+pub struct Writer {
+    pub key: KeyRef,
+    chat_key: Secret,
+    envelope_key: SecretKey,
+    destination: Destination,
+}
+
+impl Writer {
+    /// For the current epochs of `scope`, which `key` names. `None` while we lack one of their secrets.
+    pub fn new(core: &Core, scope: Scope, key: KeyRef) -> Option<Self> {
+        let (community, own) =
+            (core.authority.epoch(Scope::Community)?, core.authority.epoch(scope)?);
+        let chat_key = core.keyring.chat_key(community, key.channel.map(|_| own))?;
+        let envelope_key = core.me.tweaked(&envelope_tweak(&chat_key, core.key())).ok()?;
+        let destination = core.keyring.destination(&core.authority, own)?;
+        Some(Self { key, chat_key, envelope_key, destination })
+    }
+
+    pub fn envelope(&self, core: &mut Core, sealing: &Sealing) -> Envelope {
+        let (control, key) = (&core.address.control, &self.envelope_key);
+        let sealed = sealing.seal(
+            &core.me,
+            key.public(),
+            core.address.community,
+            control,
+            (self.key, &self.chat_key),
+            &mut core.io.rng,
+        );
+        let publisher = Publisher { control, key, date: sealing.sent_ms / 1000 };
+        publisher.message(&sealing.content, &sealed, &self.destination)
+    }
+}
