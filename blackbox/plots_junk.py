@@ -14,13 +14,13 @@ import forge
 import front
 import wire
 import ws
-from steps import PATIENCE, new_device, publish, query, send_and_save, shown_live, stop_all
+from check import ADOPTION
+from steps import PATIENCE, new_device, newest_rotation, publish, query, send_and_save, shown_live, stop_all
 
 MOST_EXTRA = 1024  # Bytes a second.
 MOST_AT_FIRST = 1_000_000  # Bytes, from all eight relays, before a reader has noticed the flood.
 CALM, NOTICING, FLOODED = 10, 15, 20  # Seconds for which the download is measured in each phase.
 WRITE_KEY_CLOSES = 17  # Seconds after a rotation: the 15 that are promised, and the one more that a relay may take.
-ADOPTION = 10
 JUNK_BYTES, JUNK_INTERVAL = 2000, 0.2  # Each address gets 10 KB a second, on each relay.
 HEAP, ADDRESSES_EACH = 600, 16  # A heap is more than a page, and each of its envelopes has many addresses.
 EVENTS_MISSED = 20  # More than a returning client is sent unasked, so it must look for their parents.
@@ -131,11 +131,10 @@ async def banned_floods(w):
 async def banned_floods_refilled(w):
     """The same, and a relay loses its disk and is refilled. There the flood comes before the rotation that closes it."""
     secrets = await write_secrets_of_the_banned(w)
-    real = list(w.hoard)
+    rotation = {"ids": [newest_rotation(w)["id"]]}
 
     async def refill():
         await w.wipe_relay(0)
-        rotation = {"ids": [e["id"] for e in real if len(feeds.addresses(e)) > 3][-1:]}
         for _ in range(2 * PATIENCE):
             if await query(w.fronts[0].backend, rotation):
                 return await sleep(WRITE_KEY_CLOSES)

@@ -7,12 +7,14 @@ from asyncio import sleep
 import feeds
 import forge
 import wire
-from steps import PATIENCE, publish, query, stop_all
+from check import ADOPTION
+from device import QUEUED
+from steps import PATIENCE, newest_rotation, publish, query, stop_all
 
 PASSING_ON = 25  # Seconds for which one device is online to pass a rotation on.
 
 
-async def missed_by_two(w, online, command, rotation_planted=False):
+async def missed_by_two(w, online, remove, rotation_planted=False):
     """Two honest relays miss a removal, and a stranger fills its addresses there. One device is then online for a while.
 
     Afterwards m1 reaches only those two and the liars. Returns the epoch that the removal made.
@@ -24,14 +26,14 @@ async def missed_by_two(w, online, command, rotation_planted=False):
         w.fronts[i].lie(["discard"])
     for i in honest[:2]:
         w.relays[i].kill()
-    print("removal:", removal := (await w.owner.cli(*command))[1])
+    print("removal:", removal := (await remove())[1])
     real = w.hoard[before:]
     await asyncio.gather(*map(w.start_relay, honest[:2]))
     junk = [forge.junk(feeds.addresses(event)) for event in real]
     for proxy in missed:
         assert await publish(proxy.backend, junk) == len(junk), "the relays must accept the junk"
     for i in honest[:2] + w.liars if rotation_planted else ():
-        assert await publish(w.fronts[i].backend, real[-1:]) == 1, "the relays must accept the rotation"
+        assert await publish(w.fronts[i].backend, [newest_rotation(w)]) == 1, "the relays must accept the rotation"
     await online.start()
     await sleep(PASSING_ON)
     print("lockout:", (await online.call("lockout"))["result"])
@@ -44,14 +46,25 @@ async def missed_by_two(w, online, command, rotation_planted=False):
     return removal["epoch"]
 
 
-async def ban_missed_by_two(w, online, rotation_planted=False):
+async def ban_missed_by_two(w, online, rotation_planted=False, ban=None):
     """The removal is a ban. Nothing may then be sent under the key that the banned member holds."""
-    await missed_by_two(w, online, ("ban", "m2"), rotation_planted)
-    sent = await w.devices["m1"].cli("send", "general", "behind their back", "--timeout", f"{PATIENCE}s")
-    print("send:", sent)
-    code, posts, warnings = await w.devices["m2"].read("general")
-    print("the banned member reads:", texts := [post["text"] for post in posts], repr(warnings))
-    return sent[0] == 0 and not texts
+    await missed_by_two(w, online, ban or (lambda: w.owner.cli("ban", "m2")), rotation_planted)
+    return await sends_safely(w, may_queue=rotation_planted)
+
+
+async def sends_safely(w, may_queue):
+    """Whether m1's message stays hidden from the banned m2, and reaches m3. If it may be queued, m1 is then reconnected."""
+    sender, text = w.devices["m1"], "behind their back"
+    print("send:", sent := await sender.cli("send", "general", text, "--timeout", f"{PATIENCE}s"))
+    if may_queue and sent[0] == QUEUED:
+        w.cuts.clear()
+        await sender.start()
+        await w.until(lambda: any(l["kind"] == "delivery" and l["state"] == "saved" for l in w.record), PATIENCE)
+    elif sent[0] != 0:
+        return False
+    banned, member = [[post["text"] for post in (await w.devices[who].read("general"))[1]] for who in ("m2", "m3")]
+    print("the banned member reads:", banned, "and another member:", member)
+    return not banned and member == [text]
 
 
 async def ban_passed_on_by_owner(w):
@@ -74,13 +87,42 @@ async def rotation_planted_on_member(w):
     return await ban_missed_by_two(w, w.devices["m3"], rotation_planted=True)
 
 
+async def rotation_planted_by_new_staff(w):
+    """The same, but the two relays also miss the appointment of the moderator who bans. That moderator is online."""
+    moderator = w.devices["m4"]
+
+    async def appoint_and_ban():
+        assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
+        return await moderator.cli("ban", "m2")
+
+    return await ban_missed_by_two(w, moderator, rotation_planted=True, ban=appoint_and_ban)
+
+
+async def grant_missed_by_two(w):
+    """Two honest relays miss only a moderator's appointment, which the liars hide. All five honest relays get her ban."""
+    honest = [i for i in range(8) if i not in w.liars]
+    await stop_all(w.devices.values())
+    for i in w.liars:
+        w.fronts[i].lie(["discard"])
+    for i in honest[:2]:
+        w.relays[i].kill()
+    assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
+    await asyncio.gather(*map(w.start_relay, honest[:2]))
+    print("ban:", (await w.devices["m4"].cli("ban", "m2"))[1])
+    await sleep(ADOPTION)
+    w.cuts.update({("m1", i): "reset" for i in honest[2:]})
+    for i in w.liars:
+        w.fronts[i].lie([])
+    return await sends_safely(w, may_queue=True)
+
+
 async def channel_removal_passed_on_by_member(w):
     """The removal is from a private channel, and only one of that channel's members is online."""
     await w.owner.cli("channel", "create", "secret", "--private")
     await w.owner.cli("channel", "add", "secret", "m1", "m2", "m3")
     assert await w.until(lambda: all(len(w.devices[who].following) == 3 for who in ("m1", "m2", "m3")), PATIENCE)
     assert (await w.devices["m1"].cli("send", "secret", "before"))[0] == 0, "the sender must have the channel's key"
-    epoch = await missed_by_two(w, w.devices["m3"], ("channel", "remove", "secret", "m2"))
+    epoch = await missed_by_two(w, w.devices["m3"], lambda: w.owner.cli("channel", "remove", "secret", "m2"))
     before = len(w.hoard)
     sent = await w.devices["m1"].cli("send", "secret", "behind their back", "--timeout", f"{PATIENCE}s")
     control_key = wire.Link.parse(w.link).control_key

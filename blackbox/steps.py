@@ -6,6 +6,7 @@ import signal
 
 import feeds
 import front
+import wire
 import ws
 from device import Device
 
@@ -47,6 +48,12 @@ def shown_live(w, device):
 async def send_and_save(w, device, text):
     told = await send(device, text)
     assert await w.until(lambda: any(l["state"] == "saved" for l in told()), PATIENCE), f"{text} was not saved"
+
+
+def newest_rotation(w):
+    """The envelope of the rotation that was published last."""
+    address = wire.address(wire.Link.parse(w.link).control_key, wire.ROTATIONS)
+    return next(event for event in reversed(w.hoard) if address in feeds.addresses(event))
 
 
 async def page(device):
