@@ -59,6 +59,7 @@ fn script(rng: &mut ChaCha8Rng) -> Script {
         channels: (0..CHANNELS).map(|_| ChannelId::random(false, rng)).collect(),
         classes: Vec::new(),
         latency_windows: Vec::new(),
+        overload: None,
         heals: Vec::new(),
         send_quorum: None,
         unreliable_relays: Vec::new(),

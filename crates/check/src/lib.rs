@@ -31,7 +31,7 @@ pub use promise::{Finding, Promise};
 pub use record::Record;
 pub use recorder::{Reach, Recorder, Start};
 pub use report::{FIGURES, Figure, Limit, Report};
-pub use script::{Account, Planned, Script, Stage, text};
+pub use script::{Account, Overload, Planned, Script, Stage, text};
 
 /// Microseconds from the start of the timed part by the true clock, negative before it.
 pub type Time = i64;

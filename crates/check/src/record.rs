@@ -8,7 +8,9 @@ use crate::belief::Belief;
 use crate::histogram::{Coarse, Code, Fine};
 use crate::limits::WINDOW;
 use crate::promise::Tally;
-use crate::recorder::{Bytes, Epochs, FirstFolded, Gap, Presence, Publication, Run, Sample, Sent};
+use crate::recorder::{
+    Bytes, Epochs, FirstCopies, FirstFolded, Gap, Presence, Publication, Run, Sample, Sent,
+};
 use crate::{Planned, Recorder, SECOND, Short, Stage, Time};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -76,6 +78,7 @@ pub struct Witness {
     /// How long each fetch of a channel's newest messages took.
     pub backlogs: Vec<Time>,
     pub bytes: Bytes,
+    pub first_copies: FirstCopies,
     /// The epoch secrets on its disk, if it may be removed.
     pub secrets: Vec<[u8; 32]>,
 }
@@ -125,20 +128,27 @@ impl Slice {
     }
 }
 
-/// Send-to-read latencies, filed by when the message was due. All but `seconds` keep to the latency windows.
+/// Send-to-read latencies, filed by when the message was due. All but `seconds` and `overload` keep to the latency windows.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Latencies {
     pub windows: Vec<Fine>,
     pub quiet: Fine,
     pub senders: foldhash::HashMap<u32, Coarse>,
     pub seconds: Vec<Coarse>,
+    /// For the messages that were due in the overload, how long after its start they were shown.
+    pub overload: Fine,
 }
 
 impl Latencies {
     /// Counts one pair of message and reader at each call. `None` never arrived.
     pub fn adder<'a>(&'a mut self, stage: &'a Stage) -> impl FnMut(&Planned, Option<Code>) + 'a {
         let windows = &stage.script().latency_windows;
+        let overload = stage.script().overload.as_ref().map_or(0..0, |load| load.during.clone());
         move |planned, latency| {
+            if overload.contains(&planned.at) {
+                let since_start = |code: Code| planned.at - overload.start + code.latency();
+                self.overload.add(latency.map(since_start).map(Code::of), 1);
+            }
             slot(&mut self.seconds, (planned.at / SECOND) as usize).add(latency, 1);
             if windows.is_empty() || windows.iter().any(|window| window.contains(&planned.at)) {
                 slot(&mut self.windows, (planned.at / WINDOW) as usize).add(latency, 1);
@@ -161,10 +171,11 @@ impl Latencies {
             self.senders.entry(*sender).or_default().merge(latencies);
         }
         self.quiet.merge(&other.quiet);
+        self.overload.merge(&other.overload);
     }
 }
 
-fn slot<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+pub(crate) fn slot<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
     if index >= list.len() {
         list.resize_with(index + 1, T::default);
     }

@@ -28,10 +28,20 @@ pub struct Script {
     pub messages: Vec<Planned>,
     /// Empty for the whole run.
     pub latency_windows: Vec<Range<Time>>,
+    pub overload: Option<Overload>,
     pub heals: Vec<Time>,
     pub send_quorum: Option<usize>,
     /// Those that at some time lie, are wiped or are destroyed, so that their acknowledgements promise nothing.
     pub unreliable_relays: Vec<usize>,
+}
+
+/// A time in which the relays cannot keep up, and from which the run should recover.
+#[derive(Debug, Clone)]
+pub struct Overload {
+    pub during: Range<Time>,
+    pub recovered_p99_ms: f64,
+    /// What all the relays together can send, if that is limited.
+    pub line_bytes_per_s: Option<f64>,
 }
 
 #[derive(Debug, Clone)]

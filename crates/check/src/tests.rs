@@ -130,6 +130,7 @@ fn judged(events: &[Arc<ControlEvent>], clients: Vec<Vec<Belief>>) -> Report {
         classes: Vec::new(),
         messages: Vec::new(),
         latency_windows: Vec::new(),
+        overload: None,
         heals: Vec::new(),
         send_quorum: None,
         unreliable_relays: Vec::new(),

@@ -13,6 +13,7 @@ pub mod replay;
 pub mod run;
 pub mod scenario;
 pub mod simulate;
+mod strangers;
 pub mod tally;
 pub mod time;
 mod victims;

@@ -6,7 +6,8 @@ use std::sync::Mutex as SyncMutex;
 
 use anyhow::Context;
 use futures_util::future::try_join_all;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use tokio::process::Child;
 use tokio::sync::Mutex;
 
 use crate::run::{RelayProcess, Run};
@@ -16,8 +17,14 @@ use crate::time::{SECOND, micros};
 use crate::victims;
 
 /// Returns once the last of this relay's outages is over.
-pub async fn play(run: &Run, relay: usize, process: &RelayProcess) -> anyhow::Result<()> {
-    let host = Host { run, relay, process, downs: Mutex::new(0), tally: SyncMutex::default() };
+pub async fn play(
+    run: &Run,
+    relay: usize,
+    process: &RelayProcess,
+    fronts: &[Child],
+) -> anyhow::Result<()> {
+    let host =
+        Host { run, relay, process, fronts, downs: Mutex::new(0), tally: SyncMutex::default() };
     let faults = run.plan.scenario.relay_faults.iter().enumerate();
     let outages = faults.filter(|(_, fault)| fault.behaviour.is_outage());
     try_join_all(outages.map(|(index, _)| host.suffer(index))).await.map(drop)
@@ -27,6 +34,7 @@ struct Host<'a> {
     run: &'a Run,
     relay: usize,
     process: &'a RelayProcess,
+    fronts: &'a [Child],
     /// How many faults are keeping the relay down. They may overlap.
     downs: Mutex<usize>,
     tally: SyncMutex<Tally>,
@@ -86,6 +94,12 @@ impl Host<'_> {
                 clock.sleep_until(during.end).await;
                 self.resume().await
             }
+            RelayBehaviour::Pause => {
+                self.signal(Signal::STOP)?;
+                self.count(index)?;
+                clock.sleep_until(during.end).await;
+                self.signal(Signal::CONT)
+            }
             lie => unreachable!("{lie:?} is no outage"),
         }
     }
@@ -100,6 +114,15 @@ impl Host<'_> {
         let mut downs = self.downs.lock().await;
         *downs -= 1;
         if *downs == 0 { self.process.start().await } else { Ok(()) }
+    }
+
+    /// Signals the relay, and any liar in front of it, which would otherwise go on answering.
+    fn signal(&self, signal: Signal) -> anyhow::Result<()> {
+        let pids = self.fronts.iter().map(Child::id).chain([self.process.pid()]).flatten();
+        for pid in pids.filter_map(|pid| Pid::from_raw(pid as i32)) {
+            kill_process(pid, signal)?;
+        }
+        Ok(())
     }
 
     /// With a limit of 0 the kernel fails every write to a file, which needs no privilege and no file system of its own.

@@ -15,6 +15,8 @@ const PREFIX: &str = "tally-";
 pub struct Tally {
     pub relay_faults: BTreeMap<usize, u64>,
     pub insiders: BTreeMap<usize, u64>,
+    /// The bytes that they downloaded.
+    pub strangers: BTreeMap<usize, u64>,
 }
 
 impl Tally {
@@ -36,6 +38,7 @@ impl Tally {
                         .with_context(|| format!("cannot read {}", entry.path().display()))?;
                     add(&mut sum.relay_faults, part.relay_faults);
                     add(&mut sum.insiders, part.insiders);
+                    add(&mut sum.strangers, part.strangers);
                 }
             }
         }
@@ -47,16 +50,22 @@ impl Tally {
             |counts: &BTreeMap<usize, u64>, index| counts.get(&index).is_none_or(|&n| n == 0);
         let faults = scenario.relay_faults.iter().enumerate();
         let faults = faults.filter(|&(index, _)| idle(&self.relay_faults, index));
-        let insiders = scenario.insiders.iter().enumerate();
-        let insiders = insiders.filter(|&(index, _)| idle(&self.insiders, index));
-        faults
-            .map(|(index, fault)| {
-                format!("relay fault {index} ({:?}) never fired", fault.behaviour)
-            })
-            .chain(insiders.map(|(index, insider)| {
-                format!("insider {index} ({:?}) never got to attack", insider.behaviour)
-            }))
-            .collect()
+        let faults = faults.map(|(index, fault)| {
+            format!("relay fault {index} ({:?}) never fired", fault.behaviour)
+        });
+        let insiders = scenario.insiders.iter().enumerate().filter_map(|(index, insider)| {
+            let name = format!("insider {index} ({:?})", insider.behaviour);
+            match (self.insiders.get(&index).copied().unwrap_or(0), insider.at_least) {
+                (0, _) => Some(format!("{name} never got to attack")),
+                (count, Some(least)) if count < least => {
+                    Some(format!("{name} got to attack only {count} times of {least}"))
+                }
+                _ => None,
+            }
+        });
+        let strangers = (0..scenario.strangers.len()).filter(|&index| idle(&self.strangers, index));
+        let strangers = strangers.map(|index| format!("strangers {index} never got to attack"));
+        faults.chain(insiders).chain(strangers).collect()
     }
 }
 

@@ -22,7 +22,7 @@ pub use knowledge::FirstFolded;
 pub use presence::{CatchUp, Presence, Reach, Start};
 pub use reading::{Gap, Owed};
 pub use sending::{Epochs, Fate, Publication, Run, Sample, Sent};
-pub use traffic::Bytes;
+pub use traffic::{Bytes, FirstCopies};
 
 use self::disk::Disk;
 use self::knowledge::Knowledge;
@@ -187,6 +187,7 @@ impl Recorder {
         let account = stage.account(witness.account);
         witness.presence.close();
         witness.bytes = self.traffic.bytes;
+        witness.first_copies = std::mem::take(&mut self.traffic.first_copies);
         witness.healed = knowledge.healed(stage, &witness.presence);
         if account.removable {
             witness.secrets = self.disk.epoch_secrets(knowledge.rotations());

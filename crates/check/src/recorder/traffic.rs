@@ -8,14 +8,16 @@ use folkmoot_protocol::message::{EpochRef, KeyRef};
 use folkmoot_protocol::wire::{FromRelay, Place};
 use serde::{Deserialize, Serialize};
 
-use crate::{Stage, Time};
+use crate::record::slot;
+use crate::{SECOND, Short, Stage, Time, short};
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Bytes {
     pub received: u64,
     /// Both ways, in the timed part.
     pub timed: u64,
-    /// Frames and records with chat envelopes, and how many there were. Only an independent client counts them.
+    /// Frames and records with chat envelopes, and how many there were. Only an independent client counts them,
+    /// unless the run measures how the relays' lines are used.
     pub chat: u64,
     pub chat_frames: u64,
     /// Records of ids, but for those of the control log, and the positions on feeds of chat.
@@ -24,9 +26,27 @@ pub struct Bytes {
     pub shown: u64,
 }
 
+/// The frames and records that brought a client a chat envelope for the first time, from the start of the timed part.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct FirstCopies {
+    pub bytes_by_second: Vec<u64>,
+    pub count: u64,
+}
+
+impl FirstCopies {
+    /// A second that is only partly within the times counts for that part.
+    pub fn bytes_between(&self, from_s: f64, to_s: f64) -> f64 {
+        let part = |second: f64| (to_s.min(second + 1.0) - from_s.max(second)).max(0.0);
+        (0..).zip(&self.bytes_by_second).map(|(n, &bytes)| part(f64::from(n)) * bytes as f64).sum()
+    }
+}
+
 #[derive(Debug)]
 pub struct Traffic {
     pub bytes: Bytes,
+    pub first_copies: FirstCopies,
+    /// The chat envelopes that have come, if the run measures how the relays' lines are used.
+    seen: Option<HashSet<Short>>,
     /// Telling chat from the rest costs a hash a frame.
     sorts: bool,
     control_address: Address,
@@ -39,9 +59,13 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn new(stage: &Stage, account: u32) -> Self {
+        let overload = stage.script().overload.as_ref();
+        let measures_lines = overload.is_some_and(|overload| overload.line_bytes_per_s.is_some());
         Self {
             bytes: Bytes::default(),
-            sorts: stage.account(account).independent,
+            first_copies: FirstCopies::default(),
+            seen: measures_lines.then(HashSet::default),
+            sorts: stage.account(account).independent || measures_lines,
             control_address: Address(stage.script().address.control.address(Place::Control).0),
             control_numbers: HashSet::default(),
             chat_feeds: HashSet::default(),
@@ -90,7 +114,7 @@ impl Traffic {
             && let Some(Ok(content)) =
                 rest.split('"').next().map(|text| STANDARD.decode_to_vec(text))
         {
-            self.count_envelope(stage, &content, frame.len());
+            self.count_envelope(now, stage, &content, frame.len());
         }
     }
 
@@ -106,7 +130,7 @@ impl Traffic {
             encode(&reply, &mut record);
             counted = match reply {
                 Reply::Event { envelope, .. } => {
-                    counted = self.count_envelope(stage, &envelope.content, record.len());
+                    counted = self.count_envelope(now, stage, &envelope.content, record.len());
                     continue;
                 }
                 Reply::Ids { number, .. } => !self.control_numbers.contains(&(relay, number)),
@@ -122,7 +146,7 @@ impl Traffic {
     /// Counts an envelope if it is chat, and says whether it was.
     ///
     /// Chat is whatever does not open as a payload. Its first bytes name its epoch, which spares trying more than once.
-    fn count_envelope(&mut self, stage: &Stage, content: &[u8], bytes: usize) -> bool {
+    fn count_envelope(&mut self, now: Time, stage: &Stage, content: &[u8], bytes: usize) -> bool {
         let control = &stage.script().address.control;
         let Ok(key) = KeyRef::of(content, control) else { return false };
         let is_chat = self.epochs.contains(&key.community) || control.open(content).is_err();
@@ -130,6 +154,13 @@ impl Traffic {
             self.epochs.insert(key.community);
             self.bytes.chat += bytes as u64;
             self.bytes.chat_frames += 1;
+            // A ciphertext ends with its authentication tag, which tells it from every other.
+            let tag = short(&content[content.len().saturating_sub(size_of::<Short>())..]);
+            if self.seen.as_mut().is_some_and(|seen| seen.insert(tag)) && now >= 0 {
+                let FirstCopies { bytes_by_second, count } = &mut self.first_copies;
+                *slot(bytes_by_second, (now / SECOND) as usize) += bytes as u64;
+                *count += 1;
+            }
         }
         is_chat
     }

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::Figure;
+use super::{Figure, overload};
 use crate::histogram::{Coarse, Fine, quantile};
 use crate::record::{Latencies, Slice, Witness};
 use crate::recorder::{CatchUp, Start};
 use crate::{Measured, Reach, SECOND, Stage, Time, seconds};
 
 /// Those that a scenario may limit.
-pub const FIGURES: [&str; 22] = [
+pub const FIGURES: [&str; 26] = [
     "send_to_read_p50_ms",
     "send_to_read_p99_ms",
     "send_to_read_p999_ms",
@@ -34,6 +34,10 @@ pub const FIGURES: [&str; 22] = [
     "download_amplification_max",
     "idle_bytes_per_client_s",
     "client_memory_max_mb",
+    "overload_factor",
+    "drain_s",
+    "first_copy_share",
+    "recovery_s",
 ];
 
 pub type Figures = BTreeMap<&'static str, Figure>;
@@ -72,10 +76,12 @@ pub struct Second {
 type Chosen<'a> = &'a dyn Fn(Slice) -> bool;
 
 /// A figure's name, and its value if the run had a case of it.
-type Entry = (&'static str, Option<f64>);
+pub type Entry = (&'static str, Option<f64>);
 
 impl Observed {
     pub fn figures(&self, stage: &Stage, witnesses: &[Witness], chosen: Chosen<'_>) -> Figures {
+        let overload = (stage.script().overload.as_ref())
+            .map(|load| overload::figures(load, &self.latencies(&|_| true), witnesses));
         let witnesses: Vec<&Witness> = witnesses
             .iter()
             .filter(|witness| {
@@ -92,6 +98,7 @@ impl Observed {
         entries
             .concat()
             .into_iter()
+            .chain(overload.into_iter().flatten())
             .filter_map(|(name, value)| Some((name, Figure(value?))))
             .collect()
     }

@@ -1,6 +1,7 @@
 //! The report of `docs/scenarios.md`.
 
 mod figures;
+mod overload;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -37,11 +38,15 @@ impl fmt::Display for Figure {
     }
 }
 
-/// An upper bound on a figure.
+/// A bound on a figure. It is an upper one unless it says otherwise.
 #[derive(Debug, Clone, Deserialize)]
-#[serde(untagged, expecting = "a number, or a table of numbers by network class")]
+#[serde(
+    untagged,
+    expecting = "a number, {at_least = a number}, or a table of numbers by network class"
+)]
 pub enum Limit {
     Overall(f64),
+    AtLeast { at_least: f64 },
     ByClass(BTreeMap<String, f64>),
 }
 
@@ -104,7 +109,9 @@ impl Report {
     pub fn apply_limits(&mut self, limits: &BTreeMap<String, Limit>) {
         for (name, limit) in limits {
             let bounds = match limit {
-                Limit::Overall(limit) => vec![(name.clone(), Some(&self.figures), *limit)],
+                Limit::Overall(limit) | Limit::AtLeast { at_least: limit } => {
+                    vec![(name.clone(), Some(&self.figures), *limit)]
+                }
                 Limit::ByClass(limits) => limits
                     .iter()
                     .map(|(class, limit)| {
@@ -112,12 +119,12 @@ impl Report {
                     })
                     .collect(),
             };
+            let is_minimum = matches!(limit, Limit::AtLeast { .. });
             for (label, figures, limit) in bounds {
                 match figures.and_then(|figures| figures.get(name.as_str())) {
                     Some(&figure) => {
-                        _ = self
-                            .limits
-                            .insert(label, Verdict { figure, limit, met: figure.0 <= limit })
+                        let met = if is_minimum { figure.0 >= limit } else { figure.0 <= limit };
+                        self.limits.insert(label, Verdict { figure, limit, met });
                     }
                     None => self
                         .not_run

@@ -80,6 +80,8 @@ impl Attacker {
             FloodAddresses => self.flood_addresses(attack, known),
             Rejoin => self.rejoin(known),
             JunkControl => self.junk_control(attack, known),
+            FloodControl => self.flood_control(known),
+            FloodLog => self.flood_log(known),
             Backdate => self.backdate(attack, known),
             FalseSummary => self.false_summary(attack, known),
             BadKeyRotation => self.bad_key_rotation(attack, known),

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Admission, ControlEvent, Draft, Permissions, Rank};
-use folkmoot_protocol::crypto;
+use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::limits::{MAX_CONTROL_EVENT_BYTES, MAX_NOSTR_EVENT_BYTES};
 use folkmoot_protocol::pack::pack;
 use folkmoot_protocol::request::{Ask, Endorsement, Request};
-use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Payload, Place};
+use folkmoot_protocol::wire::{Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -16,6 +17,12 @@ use super::attacker::{Aim, Attack, Attacker, Known, heads};
 
 /// How many true events from before its fall go into a false summary, so that it looks like any other.
 const SUMMARY_LEAD: usize = 32;
+
+/// The content of the largest envelope that relays take, which leaves 600 bytes for the rest of its JSON.
+const LARGEST_CONTENT_BYTES: usize = (MAX_NOSTR_EVENT_BYTES - 600) / 4 * 3;
+
+/// The longest reason that leaves a control event room for its other fields, with every parent that it may have.
+const LARGEST_REASON_BYTES: usize = MAX_CONTROL_EVENT_BYTES - 1_400;
 
 impl Attacker {
     /// Publishes a control event where honest staff would. `offset` says in which bucket of the log.
@@ -79,6 +86,54 @@ impl Attacker {
             Draft { community: Some(log.community()), under, parents, at: self.now_s(), action };
         self.announce(Aim::All, &draft.sign(&self.key).ok()?, log.frontier());
         Some(())
+    }
+
+    /// Publishes the largest junk that it can at the control address, under its own key: noise, a well-sealed pack
+    /// of noise, or a well-signed event that does not count.
+    pub(super) fn flood_control(&mut self, known: &Known) -> Option<()> {
+        let log = &known.log;
+        match self.rng.random_range(0..3) {
+            0 => {
+                let address = self.invite.address.control.address(Place::Control);
+                let noise = self.noise(LARGEST_CONTENT_BYTES);
+                self.publish(Aim::All, |publisher, _| {
+                    Envelope::new(publisher.key, KIND, publisher.date, &[address], &noise)
+                });
+            }
+            1 => {
+                let pack = Payload::Pack(self.noise(MAX_CONTROL_EVENT_BYTES));
+                self.publish(Aim::All, |publisher, rng| {
+                    publisher.payload(&pack, &[Place::Control], rng)
+                });
+            }
+            _ => {
+                let (community, action) = (Some(log.community()), self.large_ban());
+                let draft =
+                    Draft { community, under: None, parents: heads(log), at: self.now_s(), action };
+                self.announce(Aim::All, &draft.sign(&self.key).ok()?, log.frontier());
+            }
+        }
+        Some(())
+    }
+
+    /// Publishes the largest event that counts. Staff who have folded it will cite it, so nobody can leave it aside.
+    pub(super) fn flood_log(&mut self, known: &Known) -> Option<()> {
+        let (mut log, action) = (self.position(known), self.large_ban());
+        let ban = self.sign(&mut log, action)?;
+        self.announce(Aim::All, &ban, log.frontier());
+        Some(())
+    }
+
+    /// A ban of someone who was never a member.
+    fn large_ban(&mut self) -> Action {
+        let targets = vec![SecretKey::random(&mut self.rng).public()];
+        Action::Ban { targets, purge: false, reason: Some(self.noise(LARGEST_REASON_BYTES)) }
+    }
+
+    fn noise(&mut self, bytes: usize) -> Box<[u8]> {
+        let mut noise = vec![0; bytes];
+        self.rng.fill(&mut noise[..]);
+        noise.into()
     }
 
     /// Waits for its fall, since until then a ban would simply be lawful.

@@ -11,7 +11,7 @@ mod tests;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use folkmoot_protocol::wire::{Filter, Received};
+use folkmoot_protocol::wire::{Envelope, Filter, Received};
 use folkmoot_runtime::driver::{Connector, Handle};
 use futures_util::future::join_all;
 use rand::Rng;
@@ -37,7 +37,7 @@ const JOINING: Micros = 3 * SECOND;
 /// The default rate of the attacks that make every cohort anew, each of which takes seconds in a large community.
 const REBUILDS_PER_S: f64 = 1.0 / 30.0;
 
-/// A turn this late is skipped, so that a slow attack does not outlast its time.
+/// A turn this late is skipped, so that a slow attack does not outlast its time. With `at_least`, it is made up.
 const LATE: Micros = SECOND;
 
 /// How often an insider listens for messages to replay, and saves its tally.
@@ -120,11 +120,15 @@ impl Insiders {
         let rng = plan.seed().rng(&format!("insider {index} from turn {first}"), member.into());
         let mut attacker = Attacker::new(plan.seed().identity(member), past.invite.clone(), rng);
         let (mut overheard, mut listened) = (Arc::default(), Micros::MIN);
-        for &turn in &turns[first..] {
+        let makes_up = plan.scenario.insiders[index].at_least.is_some();
+        let mut turns = turns[first..].iter().peekable();
+        while let Some(&turn) = turns.next() {
             clock.sleep_until(turn).await;
-            if clock.now() > turn + LATE {
+            if clock.now() > turn + LATE && !makes_up {
                 continue;
             }
+            let overdue = || turns.next_if(|&&turn| makes_up && turn <= clock.now());
+            let count = 1 + std::iter::from_fn(overdue).count();
             let look = client.call(|client, _| {
                 (client.view().authority().clone(), client.view().keyring().clone())
             });
@@ -143,35 +147,53 @@ impl Insiders {
             overheard = known.overheard.clone();
 
             let (attack, now_ms) = (plot.attack.clone(), clock.unix_ms(clock.now()));
-            let strike = move || (attacker.strike(&attack, &known, now_ms), attacker);
-            let shots;
-            (shots, attacker) =
+            let strike = move || {
+                let strikes = (0..count).map(|_| attacker.strike(&attack, &known, now_ms));
+                (Vec::from_iter(strikes), attacker)
+            };
+            let strikes;
+            (strikes, attacker) =
                 tokio::task::spawn_blocking(strike).await.expect("an attack does not panic");
-            let mut sent = false;
-            for (aim, envelope) in shots {
-                for (_, relay) in mouth.iter().enumerate().filter(|(relay, _)| aim.hits(*relay)) {
-                    sent |= relay.try_send(envelope.frame.clone()).is_ok();
+            for shots in strikes {
+                if shoot(mouth, shots) {
+                    self.count(index);
                 }
             }
-            if sent {
-                self.count(index);
-            }
         }
+        self.save_tally();
         // Its connections close with it, and the last attack may still be on its way.
         std::future::pending().await
     }
 
     fn count(&self, plot: usize) {
-        let (tally, saved) = &mut *self.tally.lock().expect("no holder panics");
+        let mut guard = self.tally.lock().expect("no holder panics");
+        let (tally, saved) = &mut *guard;
         let count = tally.insiders.entry(plot).or_default();
         *count += 1;
         let now = self.run.clock.now();
         if *count == 1 || now > *saved + CHORES_EVERY {
             *saved = now;
-            // A tally that cannot be saved has its attacks reported as not run, which is the safe mistake.
-            let _ = tally.save(&self.run.args.out, &format!("insiders-{}", std::process::id()));
+            drop(guard);
+            self.save_tally();
         }
     }
+
+    fn save_tally(&self) {
+        let (tally, _) = &*self.tally.lock().expect("no holder panics");
+        // A tally that cannot be saved has its attacks reported as not run, which is the safe mistake.
+        let _ = tally.save(&self.run.args.out, &format!("insiders-{}", std::process::id()));
+    }
+}
+
+/// Says whether anything was sent.
+fn shoot(mouth: &Mouth, shots: Vec<(Aim, Envelope)>) -> bool {
+    let mut sent = false;
+    for (aim, envelope) in shots {
+        for (_, relay) in mouth.iter().enumerate().filter(|(relay, _)| aim.hits(*relay)) {
+            sent |= relay.try_send(envelope.frame.clone()).is_ok();
+        }
+    }
+    sent
 }
 
 fn open_mouth(connector: impl Connector, url: &str) -> mpsc::Sender<Arc<str>> {

@@ -188,6 +188,28 @@ fn a_flood_is_part_noise_and_part_well_sealed() {
 }
 
 #[test]
+fn floods_of_the_control_address_are_as_large_as_relays_allow_and_only_one_kind_counts() {
+    let mut world = World::new();
+    let known =
+        Known { log: Arc::new(world.log.clone()), keys: world.keys.clone(), overheard: [].into() };
+    for behaviour in [FloodControl, FloodLog].repeat(12) {
+        let attack = Attack { behaviour, bytes: 0, channels: Vec::new(), victims: Vec::new() };
+        let [(_, shot)] = &world.attacker.strike(&attack, &known, NOW_S * 1000)[..] else {
+            panic!("one envelope")
+        };
+        assert!((58_000..=65_536).contains(&shot.json().len()), "{}", shot.json().len());
+        let content = Received::parse(shot.json()).unwrap().content;
+        let mut counts = false;
+        if let Ok(Payload::Control(event)) = world.address.control.open(&content) {
+            let event = Arc::new(event.verify(world.address.community).unwrap());
+            world.log.insert(event.clone()).unwrap();
+            counts = world.log.verdict(event.id()).unwrap().counts();
+        }
+        assert_eq!(counts, behaviour == FloodLog);
+    }
+}
+
+#[test]
 fn rejoining_replays_the_admission_and_a_sound_first_request() {
     let mut world = World::new();
     world.ban_rogue();

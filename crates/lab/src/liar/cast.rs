@@ -64,7 +64,7 @@ pub fn lie(plan: &Plan, index: usize, facts: Facts<'_>) -> Option<Lie> {
         ServeRubbish => Trick::Substitute { share },
         PassOn => Trick::PassOn,
         Impersonate => Trick::Impersonate { per_s: fault.per_s.unwrap_or(10.0) },
-        PowerLoss | Destroyed | WipeInTurn | RestoreOldDisk | DiskFull => return None,
+        PowerLoss | Destroyed | WipeInTurn | RestoreOldDisk | DiskFull | Pause => return None,
     };
     let salt = mix(plan.scenario.seed) ^ index as u64;
     Some(Lie { trick, during, toward: cast.toward.as_deref().map(keys), salt })

@@ -2,6 +2,7 @@
 //! It is imposed at the member's end, so honest relays need nothing in front of them.
 
 mod line;
+pub mod relay_lines;
 pub mod source;
 #[cfg(test)]
 mod tests;

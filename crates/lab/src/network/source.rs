@@ -16,6 +16,14 @@ pub fn of_member(member: MemberNo) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_MEMBER.to_bits() + member)
 }
 
+/// Strangers' addresses count up from this one, and end where the members' begin.
+const FIRST_STRANGER: Ipv4Addr = Ipv4Addr::new(127, 63, 0, 0);
+pub const MOST_STRANGERS: u32 = FIRST_MEMBER.to_bits() - FIRST_STRANGER.to_bits();
+
+pub fn of_stranger(stranger: u32) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_STRANGER.to_bits() + stranger)
+}
+
 /// The loopback address from which a front connects on behalf of a client. For a loopback client, it is the client's own.
 pub fn standing_for(client: IpAddr) -> Ipv4Addr {
     let [.., b, c, d] = match client {

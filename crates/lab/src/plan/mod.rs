@@ -379,7 +379,7 @@ impl Plan {
         })
     }
 
-    /// Whether so many relays are destroyed, or black holes to this member, that it cannot reach a quorum; or its
+    /// Whether so many relays are destroyed, paused, or black holes to this member, that it cannot reach a quorum; or its
     /// own machine is out of action.
     pub fn is_stranded(&self, member: MemberNo, at: Micros) -> bool {
         let mut lost = 0u16;
@@ -389,6 +389,7 @@ impl Plan {
             let out_of_reach = match fault.behaviour {
                 RelayBehaviour::Destroyed => cast.during.start <= at,
                 RelayBehaviour::BlackHole => cast.during.contains(&at) && aimed(),
+                RelayBehaviour::Pause => cast.during.contains(&at),
                 _ => false,
             };
             if let (true, Relays::Numbered(relays)) = (out_of_reach, &fault.relays) {

@@ -12,8 +12,9 @@ use super::program::{RelayProgram, moot, private_address};
 use super::usage::{Role, Usage, cpu_under_load, peak_memory_mb};
 use super::{Run, RunArgs, process, sync};
 use crate::history::Folder;
+use crate::network::relay_lines;
 use crate::time::{Micros, SECOND, seconds};
-use crate::{front, outage};
+use crate::{front, outage, strangers};
 
 /// The relays outlast the final checks by this much, so that no client sees them go.
 const LINGER: Micros = 2 * SECOND;
@@ -63,8 +64,11 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
         run.clock.sleep_until(run.plan.end() + LINGER).await;
         Ok(cpu_s)
     };
-    let ((), [cpu_s, fronts_cpu_s]) =
-        tokio::try_join!(outage::play(&run, index, &relay), watching)?;
+    let ((), (), [cpu_s, fronts_cpu_s]) = tokio::try_join!(
+        outage::play(&run, index, &relay, &fronts),
+        strangers::play(&run, index, listen),
+        watching
+    )?;
     time.abort();
 
     let liars = fronts.iter_mut().filter_map(|front| front.try_wait().ok().flatten());
@@ -72,6 +76,9 @@ pub async fn main(args: HostArgs) -> anyhow::Result<()> {
     let mut not_run: Vec<_> =
         deaths.map(|how| format!("relay {index} ended by itself: {how}")).collect();
     not_run.extend(program.unapplied(limits));
+    if run.plan.scenario.network.relay_line_mbit.is_some() && !relay_lines::is_in_own_network() {
+        not_run.push("`relay_line_mbit`, which only `moot-lab run` imposes".into());
+    }
     let (was_up, name) = (relay.pid().is_some(), format!("relay-{index}"));
     let usage = Usage {
         peak_memory_mb: relay.pid().map_or(0.0, peak_memory_mb),

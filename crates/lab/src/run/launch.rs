@@ -12,6 +12,7 @@ use super::process::{raise_open_files, subcommand};
 use super::program::{RelayProgram, private_address, publish};
 use super::setting::{PlanArgs, RunArgs};
 use crate::history::{Folder, Past};
+use crate::network::relay_lines;
 use crate::plan::{OWNER, Origin, Plan};
 use crate::time::{seconds, unix_micros};
 
@@ -55,6 +56,11 @@ pub struct LaunchArgs {
 /// Whether the scenario passed.
 pub async fn main(args: LaunchArgs) -> anyhow::Result<bool> {
     let plan = args.plan.plan()?;
+    if plan.scenario.network.relay_line_mbit.is_some() {
+        let is_alone = args.relays.is_empty() && !args.visitors;
+        ensure!(is_alone, "with `relay_line_mbit`, the run has a network that nobody else reaches");
+        relay_lines::enter_own_network()?;
+    }
     let scratch = tempfile::Builder::new().prefix("moot-lab-").tempdir()?;
     args.keep.as_ref().map(std::fs::create_dir).transpose()?;
     let folder = args.keep.as_deref().unwrap_or(scratch.path());
@@ -106,6 +112,9 @@ async fn play(
     let hosted: Vec<_> = (args.relays.len()..relays).map(|_| private_address()).collect();
     let urls: Vec<_> =
         args.relays.iter().cloned().chain(hosted.iter().map(|at| format!("ws://{at}"))).collect();
+    if let Some(mbit) = plan.scenario.network.relay_line_mbit {
+        relay_lines::limit(&hosted, mbit)?;
+    }
     let history = args.history.clone().unwrap_or(folder.join("history"));
     if args.history.is_none() {
         let mut prepare = subcommand("prepare")?;
@@ -129,7 +138,8 @@ async fn play(
         Some(workers) => (workers.get(), 0),
         None => (idlers + readers, readers),
     };
-    let warm_up = args.warm_up.unwrap_or_else(|| warm_up_s(plan, cores));
+    let warm_up =
+        args.warm_up.or(plan.scenario.warm_up_s).unwrap_or_else(|| warm_up_s(plan, cores));
     let mut program = args.program.clone();
     if program.relay_command.is_none() {
         // Each relay would otherwise take the whole machine for its own.

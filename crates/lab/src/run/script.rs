@@ -1,10 +1,10 @@
 //! Tells the checker what the plan intends.
 
-use folkmoot_check::{Account, Planned, Script};
+use folkmoot_check::{Account, Overload, Planned, Script};
 
 use super::Run;
 use crate::plan::{ChannelNo, Deed, Mishap, NEXT_ROTATOR, Plan, Send, channel_id, member_name};
-use crate::scenario::{Quorum, RelayBehaviour, Relays};
+use crate::scenario::{Quorum, RelayBehaviour, Relays, Scenario};
 use crate::time::micros;
 use crate::victims;
 
@@ -29,6 +29,7 @@ pub fn script(run: &Run, busiest: &[(usize, usize)]) -> Script {
         classes: scenario.network.classes.iter().map(|class| class.name.clone()).collect(),
         messages,
         latency_windows: windows.iter().map(|&(from, to)| micros(from)..micros(to)).collect(),
+        overload: overload(scenario),
         heals: heals.map(|heal| heal.at).collect(),
         send_quorum: match scenario.population.send_quorum {
             Some(Quorum::Relays(relays)) => Some(relays),
@@ -36,6 +37,17 @@ pub fn script(run: &Run, busiest: &[(usize, usize)]) -> Script {
         },
         unreliable_relays: unreliable_relays(plan, busiest),
     }
+}
+
+fn overload(scenario: &Scenario) -> Option<Overload> {
+    let overload = scenario.pass.overload.as_ref()?;
+    let limits = [scenario.relay_limits.egress_mbit, scenario.network.relay_line_mbit];
+    let mbit = limits.into_iter().flatten().reduce(f64::min);
+    Some(Overload {
+        during: micros(overload.from_s)..micros(overload.to_s),
+        recovered_p99_ms: overload.recovered_p99_ms,
+        line_bytes_per_s: mbit.map(|mbit| scenario.population.relays as f64 * mbit * 1e6 / 8.0),
+    })
 }
 
 fn planned(plan: &Plan, send: &Send) -> Planned {
@@ -91,6 +103,7 @@ fn unreliable_relays(plan: &Plan, busiest: &[(usize, usize)]) -> Vec<usize> {
             fault.behaviour,
             PowerLoss
                 | DiskFull
+                | Pause
                 | Reorder
                 | Replay
                 | CorruptFirst

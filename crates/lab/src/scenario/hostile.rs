@@ -1,4 +1,4 @@
-//! `[[relay_fault]]` and `[[insider]]`.
+//! `[[relay_fault]]`, `[[insider]]` and `[[strangers]]`.
 
 use serde::Deserialize;
 
@@ -69,13 +69,14 @@ pub enum RelayBehaviour {
     ServeRubbish,
     PassOn,
     Impersonate,
+    Pause,
 }
 
 impl RelayBehaviour {
     /// Whether it befalls the relay's process or disk. Every other behaviour is a lie told in front of the relay.
     pub fn is_outage(self) -> bool {
         use RelayBehaviour::*;
-        matches!(self, PowerLoss | Destroyed | WipeInTurn | RestoreOldDisk | DiskFull)
+        matches!(self, PowerLoss | Destroyed | WipeInTurn | RestoreOldDisk | DiskFull | Pause)
     }
 }
 
@@ -89,6 +90,8 @@ pub struct Insider {
     pub to_s: Option<f64>,
     pub behaviour: InsiderBehaviour,
     pub per_s: Option<f64>,
+    /// If it got to attack fewer times than this, it is reported as not run.
+    pub at_least: Option<u64>,
     pub bytes: Option<u32>,
     pub channels: Option<u32>,
     #[serde(default)]
@@ -115,4 +118,27 @@ pub enum InsiderBehaviour {
     SignTwice,
     WithholdParent,
     LeaveOut,
+    FloodControl,
+    FloodLog,
+}
+
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Strangers {
+    /// How many IP addresses they have. Each makes one connection to every relay.
+    pub addresses: u32,
+    #[serde(default)]
+    pub from_s: f64,
+    /// Without it, the attack lasts until the load stops.
+    pub to_s: Option<f64>,
+    pub behaviour: StrangerBehaviour,
+    pub bytes: Option<u32>,
+    #[serde(default)]
+    pub note: Remark,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum StrangerBehaviour {
+    Download,
 }

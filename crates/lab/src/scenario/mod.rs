@@ -13,7 +13,9 @@ use anyhow::Context;
 use indexmap::IndexMap;
 use serde::Deserialize;
 
-pub use hostile::{Insider, InsiderBehaviour, RelayBehaviour, RelayFault, Relays};
+pub use hostile::{
+    Insider, InsiderBehaviour, RelayBehaviour, RelayFault, Relays, StrangerBehaviour, Strangers,
+};
 pub use pass::Pass;
 pub use step::{Channel, Side, StaffRank, State, Step, Verb, When};
 pub use values::{Curve, Remark, Who};
@@ -29,6 +31,8 @@ pub struct Scenario {
     pub duration_s: f64,
     #[serde(default)]
     pub settle_s: f64,
+    /// How long `run` gives members to connect and catch up. By default it depends on the scenario's size.
+    pub warm_up_s: Option<f64>,
     pub population: Population,
     #[serde(default)]
     pub history: History,
@@ -50,6 +54,8 @@ pub struct Scenario {
     pub relay_faults: Vec<RelayFault>,
     #[serde(default, rename = "insider")]
     pub insiders: Vec<Insider>,
+    #[serde(default)]
+    pub strangers: Vec<Strangers>,
     #[serde(default)]
     pub pass: Pass,
     #[serde(default)]

@@ -19,7 +19,7 @@ fn times(values: impl IntoIterator<Item = Option<f64>>) -> anyhow::Result<()> {
 
 impl Scenario {
     pub(super) fn validate(&self) -> anyhow::Result<()> {
-        times([Some(self.duration_s), Some(self.settle_s)])?;
+        times([Some(self.duration_s), Some(self.settle_s), self.warm_up_s])?;
         ensure!(self.duration_s >= 1.0, "`duration_s` must be at least 1");
         self.validate_population().context("in [population]")?;
         self.validate_network().context("in [network]")?;
@@ -37,6 +37,11 @@ impl Scenario {
         }
         for insider in &self.insiders {
             times([Some(insider.from_s), insider.to_s])?;
+        }
+        for strangers in &self.strangers {
+            times([Some(strangers.from_s), strangers.to_s])?;
+            let most = crate::network::source::MOST_STRANGERS;
+            ensure!(strangers.addresses <= most, "strangers can have at most {most} addresses");
         }
         self.validate_pass().context("in [pass]")
     }
@@ -64,6 +69,8 @@ impl Scenario {
         let network = &self.network;
         ensure!(network.classes.iter().any(|class| class.share > 0.0), "no class has a share");
         network.classes.iter().try_for_each(|class| share("share", class.share))?;
+        let line = network.relay_line_mbit;
+        ensure!(line.is_none_or(|mbit| mbit > 0.0), "`relay_line_mbit` must be more than 0");
         network.staff_class.iter().try_for_each(|name| self.validate_class(name))
     }
 
@@ -93,6 +100,10 @@ impl Scenario {
 
     fn validate_pass(&self) -> anyhow::Result<()> {
         ensure!(self.pass.promises.0.iter().all(|name| name == "all"), "`promises` is `all`");
+        if let Some(overload) = &self.pass.overload {
+            times([Some(overload.from_s), Some(overload.to_s)])?;
+            ensure!(overload.from_s < overload.to_s, "the overload must end after it begins");
+        }
         for (name, bound) in &self.pass.limits {
             ensure!(FIGURES.contains(&name.as_str()), "there is no figure named {name}");
             if let Limit::ByClass(bounds) = bound {

@@ -133,6 +133,8 @@ pub struct Network {
     pub classes: Vec<Class>,
     pub staff_class: Option<String>,
     pub relay_extra_rtt_ms: Vec<f64>,
+    /// The speed of each relay's line, which the relay is not told.
+    pub relay_line_mbit: Option<f64>,
     pub clock_skew: Vec<ClockSkew>,
     pub note: Remark,
 }
@@ -143,6 +145,7 @@ impl Default for Network {
             classes: vec![Class::default()],
             staff_class: None,
             relay_extra_rtt_ms: Vec::new(),
+            relay_line_mbit: None,
             clock_skew: Vec::new(),
             note: Remark::default(),
         }

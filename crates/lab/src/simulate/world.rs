@@ -78,6 +78,7 @@ impl World {
             classes: Vec::new(),
             messages: plot.messages.clone(),
             latency_windows: Vec::new(),
+            overload: None,
             heals: heals.map(|(at, _)| *at).chain([plot.healed]).collect(),
             send_quorum: plot.scenes.iter().find_map(|(_, scene)| match scene {
                 Scene::Deed(_, Deed::SetQuorum(relays)) => Some(*relays),
