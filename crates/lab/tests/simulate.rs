@@ -1,5 +1,5 @@
 use folkmoot_check::SECOND;
-use moot_lab::simulate::{Deed, Plot, play, simulate};
+use moot_lab::simulate::{Deed, Plot, RateLimit, Scarcity, play, simulate};
 
 #[test]
 fn every_promise_holds_on_three_hundred_seeds() {
@@ -20,6 +20,35 @@ fn every_promise_holds_on_three_hundred_seeds_whose_troubles_coincide() {
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
+#[test]
+fn every_promise_holds_on_a_hundred_seeds_with_limited_rates_lines_and_processors_and_junk() {
+    let summary = simulate(0..100, |seed| Plot::random(seed).with_scarcity(seed), None);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+/// The sweep above would pass just as well if they did nothing.
+#[test]
+fn each_kind_of_scarcity_slows_a_burst_of_messages() {
+    let p99_ms = |scarcity| {
+        let mut plot = Plot { scarcity, ..Plot::calm(3, 30 * SECOND) };
+        (0..8).for_each(|_| plot.send(SECOND, 5, 0, 2_000));
+        let (tape, played) = play(1, plot).unwrap();
+        played.unwrap();
+        tape.judge().figures["send_to_read_p99_ms"].0
+    };
+    let none = Scarcity::default;
+    let usual = p99_ms(none());
+    for scarcity in [
+        Scarcity { rate_limits: vec![Some(RateLimit { per_s: 1, burst: 4 }); 3], ..none() },
+        Scarcity { relay_kbit: vec![Some(1_000); 3], ..none() },
+        Scarcity { member_kbit: vec![Some(1_000); 11], ..none() },
+        Scarcity { frame_costs: vec![Some(SECOND / 20); 11], ..none() },
+    ] {
+        let slowed = p99_ms(scarcity.clone());
+        assert!(slowed > usual + 100.0, "{slowed} ms against {usual} with {scarcity:?}");
+    }
+}
+
 /// Random plots seldom put a message into the moment for which such a rotation is current.
 #[test]
 fn what_is_said_under_a_rotation_that_turns_out_void_is_delivered() {
@@ -37,8 +66,9 @@ fn what_is_said_under_a_rotation_that_turns_out_void_is_delivered() {
 
 #[test]
 fn a_seed_replays_frame_for_frame() {
+    let scarce = |seed| Plot::random(seed).with_scarcity(seed);
     for (seed, draw) in
-        (0..4).flat_map(|seed| [Plot::random, Plot::compound].map(|draw| (seed, draw)))
+        (0..4).flat_map(|seed| [Plot::random, Plot::compound, scarce].map(|draw| (seed, draw)))
     {
         let trace = || play(seed, draw(seed)).unwrap().0.trace(true).collect::<Vec<_>>();
         let (first, second) = (trace(), trace());

@@ -74,6 +74,9 @@ pub struct Member {
     pub ahead_ms: i64,
     /// What its monotonic clock has missed.
     pub slept: Time,
+    /// How long its processor takes for each frame or timer, if it is slow.
+    pub frame_cost: Option<Time>,
+    busy_until: Option<Time>,
 }
 
 impl Member {
@@ -83,6 +86,16 @@ impl Member {
 
     pub fn is_awake(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.frozen_since.is_none())
+    }
+
+    /// When its client can next take a frame or a timer, unless it is frozen or down.
+    pub fn ready_at(&self) -> Option<Time> {
+        self.is_awake().then_some(self.busy_until.unwrap_or(Time::MIN))
+    }
+
+    /// Keeps a slow processor busy for as long as so many frames take it.
+    pub fn work(&mut self, now: Time, frames: usize) {
+        self.busy_until = self.frame_cost.map(|cost| now + cost * frames as Time);
     }
 
     pub fn clocks(&self, now: Time) -> Now {

@@ -5,10 +5,13 @@
 mod compound;
 mod deeds;
 mod feed_lies;
+mod junk;
+mod line;
 mod member;
 mod network;
 mod plot;
 mod relay;
+mod scarcity;
 mod tape;
 mod treachery;
 mod trouble;
@@ -25,7 +28,9 @@ use folkmoot_check::Promise;
 
 pub use plot::{Deed, Disk, Plot, RelayPlot, Scene};
 pub use relay::Relay;
+pub use scarcity::{RateLimit, Scarcity};
 pub use tape::{Entry, Observation, Tape};
+pub use treachery::Treachery;
 
 use self::world::World;
 
@@ -43,6 +48,9 @@ pub struct SimulateArgs {
     /// Add an insider, whom the owner bans, to each run
     #[arg(long)]
     insider: bool,
+    /// Add limited rates, slow lines, slow processors and junk from strangers to each run
+    #[arg(long)]
+    scarce: bool,
     /// Print what each client was asked and told. Given twice, print every frame too
     #[arg(long, action = clap::ArgAction::Count)]
     trace: u8,
@@ -65,8 +73,8 @@ pub fn play(seed: u64, mut plot: Plot) -> anyhow::Result<(Tape, anyhow::Result<(
     world.observe(
         0,
         Observation::Note(format!(
-            "{:?}, shaky {:?}, delay {:?}, distances {:?}, {:?}",
-            plot.relays, plot.shaky, plot.delay, plot.distances, plot.treachery
+            "{:?}, shaky {:?}, delay {:?}, distances {:?}, {:?}, {:?}",
+            plot.relays, plot.shaky, plot.delay, plot.distances, plot.treachery, plot.scarcity
         )),
     );
     let played = catch_unwind(AssertUnwindSafe(|| world.play(&plot)));
@@ -135,9 +143,9 @@ pub fn simulate(
 
 pub fn main(args: SimulateArgs, mut out: impl Write) -> anyhow::Result<bool> {
     let draw = if args.compound { Plot::compound } else { Plot::random };
-    let plot = |seed| match args.insider {
-        true => draw(seed).with_insider(seed),
-        false => draw(seed),
+    let plot = |seed| {
+        let plot = if args.insider { draw(seed).with_insider(seed) } else { draw(seed) };
+        if args.scarce { plot.with_scarcity(seed) } else { plot }
     };
     for seed in args.seeds.clone().filter(|_| args.trace > 0) {
         play(seed, plot(seed))?

@@ -1,7 +1,8 @@
 //! Connections between clients and relays on a virtual clock, each through its relay's lies.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -14,12 +15,15 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::START_UNIX_MS;
-use super::plot::{Plot, RelayPlot};
-use super::relay::{Outgoing, Relay};
+use super::junk::Junk;
+use super::line::{Lane, Line};
+use super::plot::{ACCOUNTS, Plot, RelayPlot};
+use super::relay::{Outgoing, Relay, rate_limited};
+use super::scarcity::{RateLimit, Throttle};
 use crate::liar::{Liar, Lie, Session, To};
 
-/// The link over which a liar passes events on to other relays. Nobody hears its answers.
-const LIAR: usize = usize::MAX - 1;
+/// The link over which liars and strangers give events to relays. Nobody hears its answers.
+const OUTSIDER: usize = usize::MAX - 1;
 
 /// What reaches a client.
 #[derive(Debug)]
@@ -44,9 +48,10 @@ struct Link {
     connection: Connection,
     /// Gone once either end has closed.
     session: Option<Session>,
-    /// What is on its way, in order, and when it is due. Nothing is the handshake.
-    up: VecDeque<(Time, Option<Frame>)>,
-    down: VecDeque<(Time, Packet)>,
+    /// What is on its way, where nothing is the handshake.
+    up: Lane<Option<Frame>>,
+    down: Lane<Packet>,
+    throttle: Option<Throttle>,
     /// The relay's, when the link was made. The link does not outlive it.
     incarnation: Option<Incarnation>,
 }
@@ -63,6 +68,12 @@ pub struct Network {
     agenda: BTreeSet<(Time, usize)>,
     delay: Range<Time>,
     distances: Vec<Time>,
+    /// These two are by relay.
+    rate_limits: Vec<Option<RateLimit>>,
+    relay_lines: Vec<Line>,
+    /// These two are by account.
+    up_lines: Vec<Line>,
+    down_lines: Vec<Line>,
     rng: ChaCha8Rng,
 }
 
@@ -95,6 +106,10 @@ impl Network {
             agenda: BTreeSet::new(),
             delay: plot.delay.clone(),
             distances: plot.distances.clone(),
+            rate_limits: plot.scarcity.rate_limits.clone(),
+            relay_lines: Line::all(plot.relays.len(), &plot.scarcity.relay_kbit),
+            up_lines: Line::all(ACCOUNTS, &plot.scarcity.member_kbit),
+            down_lines: Line::all(ACCOUNTS, &plot.scarcity.member_kbit),
             rng,
         }
     }
@@ -115,26 +130,63 @@ impl Network {
             Some(Session::new(&self.liars[relay], unix(now), Some(key), self.rng.random()));
         let (up, down) = Default::default();
         let incarnation = self.relays[relay].incarnation();
-        self.links.push(Link { account, relay, connection, session, up, down, incarnation });
+        let throttle = self.rate_limits.get(relay).copied().flatten().map(Throttle::new);
+        self.links.push(Link {
+            account,
+            relay,
+            connection,
+            session,
+            up,
+            down,
+            throttle,
+            incarnation,
+        });
         self.send(now, self.links.len() - 1, None);
         self.links.len() - 1
     }
 
     pub fn send(&mut self, now: Time, link: usize, frame: Option<Frame>) {
-        let due = self.due(now, link);
-        self.links[link].up.push_back((due, frame));
+        self.links[link].up.push(frame.as_ref().map_or(0, Frame::size), frame);
+        self.transmit(now, link);
     }
 
     fn answer(&mut self, now: Time, link: usize, packet: Packet) {
-        let due = self.due(now, link);
-        self.links[link].down.push_back((due, packet));
+        let bytes = if let Packet::Frame(frame) = &packet { frame.size() } else { 0 };
+        self.links[link].down.push(bytes, packet);
+        self.transmit(now, link);
     }
 
-    fn due(&mut self, now: Time, link: usize) -> Time {
-        let distance = self.distances.get(self.links[link].relay).unwrap_or(&0);
-        let due = now + distance + self.rng.random_range(self.delay.clone());
-        self.agenda.insert((due, link));
-        due
+    /// Puts on the lines what they have room for, in both directions.
+    fn transmit(&mut self, now: Time, number: usize) {
+        let &mut Link { account, relay, ref mut up, ref mut down, .. } = &mut self.links[number];
+        let distance = self.distances.get(relay).unwrap_or(&0);
+        let mut delay = || distance + self.rng.random_range(self.delay.clone());
+        let upward = |bytes| self.up_lines[account].carry(now, bytes);
+        let downward = |bytes| {
+            self.down_lines[account].carry(self.relay_lines[relay].carry(now, bytes), bytes)
+        };
+        let times = [up.transmit(now, upward, &mut delay), down.transmit(now, downward, delay)];
+        self.agenda.extend(times.into_iter().flatten().map(|at| (at, number)));
+    }
+
+    pub fn publish_junk(&mut self, now: Time, junk: &Junk) -> anyhow::Result<()> {
+        let envelopes = junk.envelopes(&self.relays, unix(now).as_secs());
+        envelopes.into_iter().try_for_each(|junk| self.give_to_relays(now, junk.frame, None))
+    }
+
+    /// Gives an event to every relay that is running, past their lies and limits.
+    fn give_to_relays(
+        &mut self,
+        now: Time,
+        frame: Arc<str>,
+        except: Option<usize>,
+    ) -> anyhow::Result<()> {
+        for relay in (0..self.relays.len()).filter(|&relay| Some(relay) != except) {
+            if self.running[relay] {
+                self.request(now, relay, OUTSIDER, &Frame::Text(frame.clone()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Whatever is on its way is lost.
@@ -171,11 +223,11 @@ impl Network {
         self.agenda.first().map(|&(at, _)| at)
     }
 
-    /// Does what is due on one link. A client that is not `awake` leaves its packets in the socket.
+    /// Does what is due on one link. A client leaves its packets in the socket until it is `ready_at`.
     pub fn step(
         &mut self,
         now: Time,
-        awake: impl Fn(usize) -> bool,
+        ready_at: impl Fn(usize) -> Option<Time>,
     ) -> anyhow::Result<Option<Arrival>> {
         let Some((_, number)) = self.agenda.pop_first() else { return Ok(None) };
         let Link { account, relay, connection, ref session, incarnation, .. } = self.links[number];
@@ -197,15 +249,21 @@ impl Network {
             }
         }
         let down = &mut self.links[number].down;
-        let due =
-            std::iter::from_fn(|| down.pop_front_if(|(due, _)| *due <= now && awake(account)));
-        let packets: Vec<Packet> = due.map(|(_, packet)| packet).collect();
-        Ok((!packets.is_empty()).then_some(Arrival { account, relay, connection, packets }))
+        let Some(ready_at) = ready_at(account).filter(|_| down.has_arrived(now)) else {
+            return Ok(None);
+        };
+        if ready_at > now {
+            self.agenda.insert((ready_at, number));
+            return Ok(None);
+        }
+        let packets = std::iter::from_fn(|| down.pop_arrived(now)).collect();
+        Ok(Some(Arrival { account, relay, connection, packets }))
     }
 
     fn serve(&mut self, now: Time, number: usize) -> anyhow::Result<()> {
         let relay = self.links[number].relay;
-        while let Some((_, frame)) = self.links[number].up.pop_front_if(|(due, _)| *due <= now) {
+        self.transmit(now, number);
+        while let Some(frame) = self.links[number].up.pop_arrived(now) {
             match frame {
                 Some(frame) => self.pass(now, number, Some((To::Relay, frame)))?,
                 None => {
@@ -215,7 +273,10 @@ impl Network {
                 }
             }
         }
-        while let Some(replies) = self.relays[relay].poll(unix(now), number) {
+        // Records wait in the relay while the line is full, so that the most urgent go first.
+        while self.links[number].down.full_until(now).is_none()
+            && let Some(replies) = self.relays[relay].poll(unix(now), number)
+        {
             let mut message = Vec::new();
             replies.iter().for_each(|reply| encode(reply, &mut message));
             self.pass(now, number, Some((To::Client, Frame::Binary(message))))?;
@@ -227,7 +288,8 @@ impl Network {
     /// Looks at a link again when its relay will have records for it.
     fn expect_records(&mut self, now: Time, number: usize) {
         let due = self.relays[self.links[number].relay].due(number);
-        self.agenda.extend(due.map(|due| (time(due.max(unix(now))), number)));
+        let earliest = self.links[number].down.full_until(now).unwrap_or(now);
+        self.agenda.extend(due.map(|due| (time(due.max(unix(earliest))), number)));
     }
 
     /// Shows a frame to the liar, and passes on whatever comes out of it.
@@ -252,11 +314,7 @@ impl Network {
             std::iter::from_fn(|| session.poll_frame(liar, unix(now))).chain(passing).collect();
         self.agenda.extend(session.poll_timeout().map(|due| (time(due), number)));
         for frame in self.liars[relay].take_passed_on() {
-            for other in (0..self.relays.len()).filter(|&other| other != relay) {
-                if self.running[other] {
-                    self.request(now, other, LIAR, &Frame::Text(frame.clone()))?;
-                }
-            }
+            self.give_to_relays(now, frame, Some(relay))?;
         }
         for (to, frame) in frames {
             match to {
@@ -279,6 +337,12 @@ impl Network {
     ) -> anyhow::Result<()> {
         match frame {
             Frame::Text(text) => {
+                if let Some(Link { throttle: Some(throttle), .. }) = self.links.get_mut(number)
+                    && let Some(refusal) = rate_limited(text)
+                    && !throttle.takes(now)
+                {
+                    return self.pass(now, number, Some((To::Client, Frame::Text(refusal.into()))));
+                }
                 for Outgoing { link, frame } in
                     self.relays[relay].handle_text(unix(now), number, text)?
                 {

@@ -5,6 +5,8 @@ use std::ops::Range;
 use folkmoot_check::{Planned, SECOND, Time};
 use folkmoot_protocol::control::{Permissions, Rank};
 
+use super::junk::Junk;
+use super::scarcity::Scarcity;
 use super::treachery::Treachery;
 use crate::liar::Trick;
 
@@ -87,6 +89,8 @@ pub enum Scene {
         wiped: bool,
     },
     RelayUp(usize),
+    /// A stranger publishes it on every relay that is running.
+    Junk(Junk),
 }
 
 #[derive(Debug, Clone)]
@@ -105,6 +109,7 @@ pub struct Plot {
     pub delay: Range<Time>,
     /// What each relay adds to that, each way. Empty if all are equally near.
     pub distances: Vec<Time>,
+    pub scarcity: Scarcity,
     pub scenes: Vec<(Time, Scene)>,
     pub messages: Vec<Planned>,
     pub treachery: Option<Treachery>,
@@ -122,6 +127,7 @@ impl Plot {
             shaky: Vec::new(),
             delay: 200..1_000,
             distances: Vec::new(),
+            scarcity: Scarcity::default(),
             scenes: Vec::new(),
             messages: Vec::new(),
             treachery: None,

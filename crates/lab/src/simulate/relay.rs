@@ -252,6 +252,12 @@ impl Relay {
     }
 }
 
+/// How a relay that limits rates would refuse this frame, if it publishes an event.
+pub fn rate_limited(frame: &str) -> Option<String> {
+    let ("EVENT", Event { id, .. }) = serde_json::from_str(frame).ok()? else { return None };
+    Some(format!(r#"["OK","{id}",false,"rate-limited: too many events; slow down"]"#))
+}
+
 impl Event {
     /// `name` is the subscription's, in its quotes.
     fn frame(&self, name: &str) -> String {

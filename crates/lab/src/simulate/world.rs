@@ -46,6 +46,9 @@ impl World {
     pub fn new(seed: u64, plot: &Plot) -> anyhow::Result<Self> {
         let mut rng = Seed(seed).rng("clients", 0);
         let mut members: Vec<Member> = (0..ACCOUNTS).map(|_| Member::default()).collect();
+        for (member, &cost) in members.iter_mut().zip(&plot.scarcity.frame_costs) {
+            member.frame_cost = cost;
+        }
         let relays =
             (0..plot.relays.len()).map(|relay| format!("ws://relay{relay}.test")).collect();
         let now = members[OWNER].clocks(FOUNDED);
@@ -110,7 +113,9 @@ impl World {
             let Some((scene_at, _)) = scenes.peek() else { break };
             let sleepers = self.members.iter_mut().enumerate();
             let alarm = sleepers
-                .filter_map(|(account, member)| Some((member.awake()?.wakes, account)))
+                .filter_map(|(account, member)| {
+                    Some((member.ready_at()?.max(member.awake()?.wakes), account))
+                })
                 .min();
             let (alarm_at, sleeper) = alarm.unwrap_or((Time::MAX, 0));
             let network_at = self.network.next().unwrap_or(Time::MAX);
@@ -118,7 +123,7 @@ impl World {
             if network_at <= self.now {
                 let members = &self.members;
                 if let Some(arrival) =
-                    self.network.step(self.now, |account| members[account].is_awake())?
+                    self.network.step(self.now, |account| members[account].ready_at())?
                 {
                     self.arrive(arrival);
                 }
@@ -130,6 +135,7 @@ impl World {
                     .awake()
                     .into_iter()
                     .for_each(|process| process.client.handle_timeout(now));
+                self.members[sleeper].work(self.now, 1);
                 self.drain(sleeper);
             }
         }
@@ -146,6 +152,7 @@ impl World {
                 self.network.set_storm(self.now, Some((reach.clone(), *silent)))
             }
             Scene::Heal => self.network.set_storm(self.now, None),
+            Scene::Junk(junk) => self.network.publish_junk(self.now, junk)?,
             Scene::RelayUp(relay) => self.network.set_running(self.now, *relay, true),
             Scene::RelayDown { relay, wiped } => {
                 self.network.set_running(self.now, *relay, false);
@@ -194,6 +201,7 @@ impl World {
 
     fn arrive(&mut self, Arrival { account, relay, connection, packets }: Arrival) {
         let now = self.members[account].clocks(self.now);
+        self.members[account].work(self.now, packets.len());
         for packet in packets {
             if let Packet::Frame(frame) = &packet {
                 self.observe(account, Observation::Received(relay, frame.clone()));

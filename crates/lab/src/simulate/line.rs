@@ -1,0 +1,89 @@
+//! Lines of limited speed, and the frames of one connection on their way over them.
+
+use std::collections::VecDeque;
+
+use folkmoot_check::{SECOND, Time};
+
+/// How far ahead one connection may book a line. Beyond it frames wait at the sender, so that connections take turns.
+const BOOKING: Time = SECOND / 10;
+
+/// What all of a machine's connections share, in one direction.
+#[derive(Debug, Clone)]
+pub struct Line {
+    kbit: Option<u32>,
+    free_at: Time,
+}
+
+impl Line {
+    /// `count` lines, with the speeds that are given for them.
+    pub fn all(count: usize, kbit: &[Option<u32>]) -> Vec<Self> {
+        let line = |n| Self { kbit: kbit.get(n).copied().flatten(), free_at: Time::MIN };
+        (0..count).map(line).collect()
+    }
+
+    /// When a frame that is put on it at `at` has left it.
+    pub fn carry(&mut self, at: Time, bytes: usize) -> Time {
+        let Some(kbit) = self.kbit else { return at };
+        self.free_at = self.free_at.max(at) + bytes as Time * 8 * SECOND / 1000 / Time::from(kbit);
+        self.free_at
+    }
+}
+
+/// One direction of one connection. Nothing overtakes in it.
+#[derive(Debug)]
+pub struct Lane<T> {
+    /// With their sizes.
+    waiting: VecDeque<(usize, T)>,
+    /// With when they are due.
+    flying: VecDeque<(Time, T)>,
+    open_at: Time,
+}
+
+impl<T> Default for Lane<T> {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), flying: VecDeque::new(), open_at: Time::MIN }
+    }
+}
+
+impl<T> Lane<T> {
+    pub fn push(&mut self, bytes: usize, item: T) {
+        self.waiting.push_back((bytes, item));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.flying.is_empty()
+    }
+
+    /// When the line will take more, if it takes none now.
+    pub fn full_until(&self, now: Time) -> Option<Time> {
+        Some(self.open_at).filter(|&at| at > now)
+    }
+
+    /// Puts on the line what it has room for. `carry` says when so many bytes have left it, and `delay` how long they
+    /// then travel. Gives the times at which to look at the lane again.
+    pub fn transmit(
+        &mut self,
+        now: Time,
+        mut carry: impl FnMut(usize) -> Time,
+        mut delay: impl FnMut() -> Time,
+    ) -> Vec<Time> {
+        let mut times = Vec::new();
+        while let Some((bytes, item)) = self.waiting.pop_front_if(|_| self.open_at <= now) {
+            let left = carry(bytes);
+            let due = left + delay();
+            self.open_at = left - BOOKING;
+            self.flying.push_back((due, item));
+            times.push(due);
+        }
+        times.extend(self.full_until(now));
+        times
+    }
+
+    pub fn has_arrived(&self, now: Time) -> bool {
+        self.flying.front().is_some_and(|(due, _)| *due <= now)
+    }
+
+    pub fn pop_arrived(&mut self, now: Time) -> Option<T> {
+        self.flying.pop_front_if(|(due, _)| *due <= now).map(|(_, item)| item)
+    }
+}
