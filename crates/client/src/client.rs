@@ -1,5 +1,6 @@
 //! The parts of the client, and the order in which they act.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,8 +53,8 @@ pub struct Client {
     pub(crate) key_scopes: Option<Vec<Scope>>,
     /// The version of the staff that searches are limited to, once junk has turned up, and whether it has pushed events out.
     pub(crate) flooded_staff: Option<([u8; 32], bool)>,
-    /// The version of the staff that we listen to.
-    pub(crate) staff_version: Option<[u8; 32]>,
+    /// The version of the staff that we listen to, and those of them whom we leave out.
+    pub(crate) staff_version: Option<([u8; 32], BTreeSet<MemberKey>)>,
     pub(crate) reported: Option<Summary>,
 }
 
@@ -128,6 +129,9 @@ impl Client {
         let payload = once(&core.shared, |memos| &memos.payloads, id, open);
         if payload.as_deref().is_some_and(|payload| payload.disproves(&core.address)) {
             return self.standing.reject_link(core);
+        }
+        if matches!(incoming.topic, Some(Topic::Control(_))) {
+            self.staff.floods.count(core, event);
         }
         if is_junk(core, incoming, payload.as_deref()) {
             core.net.report_junk(incoming);
@@ -310,7 +314,8 @@ impl Client {
     /// Listens to the present staff. While we catch up they may change hundreds of times, so then it waits.
     fn listen_to_staff(&mut self) {
         let core = &mut self.core;
-        let version = Some(core.authority.staff_version());
+        let ignored = self.staff.ignored_staff(core);
+        let version = Some((core.authority.staff_version(), ignored.clone()));
         core.net.set_control_batch(match self.steward.is_staff() {
             true => STAFF_CONTROL,
             false if self.following.is_idle() => IDLE_CONTROL,
@@ -325,10 +330,11 @@ impl Client {
             && is_time
             && core.net.may_change_staff(core.quorum, &mut core.io)
         {
-            let tiers = match core.authority.genesis() {
+            let mut tiers = match core.authority.genesis() {
                 Some(_) => rules::rank_tiers(&core.authority),
                 None => vec![vec![core.address.owner], core.address.staff.clone()],
             };
+            tiers.iter_mut().for_each(|tier| tier.retain(|key| !ignored.contains(key)));
             core.net.listen_to_staff(tiers, &core.io);
             self.staff_version = version;
             let is_staff = rules::is_staff(&core.authority, core.key());

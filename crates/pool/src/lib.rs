@@ -27,7 +27,7 @@ mod wants;
 pub use api::{
     Connection, Delivery, Event, Features, Frame, Now, Output, Receipt, RelayStatus, Source,
 };
-pub use budget::{Allowance, Backoff};
+pub use budget::{Allowance, Backoff, Budget};
 pub use config::Config;
 pub use pool::{Pool, UsageError};
 pub use query::{Depth, Query, QueryId, QueryStatus, Retrieval};

@@ -157,18 +157,21 @@ fn is_lowering(core: &Core, holder: MemberKey, rank: Rank, permissions: Permissi
         .any(|term| term.rank > rank || !permissions.contains(term.permissions))
 }
 
-/// Whether the command would end a term, and so must be signed only after reading a quorum afresh.
-pub fn ends_term(core: &Core, command: &StaffCommand) -> bool {
+/// Those whose terms the command would end. If there are any, it must be signed only after reading a quorum afresh.
+pub fn ended_terms(core: &Core, command: &StaffCommand) -> Vec<MemberKey> {
     match command {
-        StaffCommand::Demote(_) => true,
-        StaffCommand::Grant { to, rank, permissions, .. } => {
-            is_lowering(core, *to, *rank, *permissions)
+        StaffCommand::Demote(target) => vec![*target],
+        StaffCommand::Grant { to, rank, permissions, .. }
+            if is_lowering(core, *to, *rank, *permissions) =>
+        {
+            vec![*to]
         }
         StaffCommand::Kick { scope: Scope::Community, targets, .. }
         | StaffCommand::Ban { targets, .. } => {
-            targets.iter().any(|&target| rules::is_staff(&core.authority, target))
+            let targets = targets.iter().copied();
+            targets.filter(|&target| rules::is_staff(&core.authority, target)).collect()
         }
-        _ => false,
+        _ => Vec::new(),
     }
 }
 

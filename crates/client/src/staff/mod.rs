@@ -1,6 +1,7 @@
 //! What staff ask for: checking it, signing it, and seeing it saved.
 
 mod actions;
+mod floods;
 mod overtaken;
 mod queue;
 mod removals;

@@ -1,18 +1,19 @@
 //! Staff commands, from being accepted to being saved.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::crypto;
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::keys::TextError;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
 use super::Signer;
-use super::actions::{actions, check, editions, ends_term, invite_edits};
+use super::actions::{actions, check, editions, ended_terms, invite_edits};
+use super::floods::Floods;
 use super::overtaken::{Known, overtakes};
 use super::removals;
 use crate::batching::Batches;
@@ -84,6 +85,7 @@ pub struct StaffQueue {
     set_aside: BTreeMap<[u8; 16], SetAside>,
     last_name: u64,
     removals: Batches,
+    pub floods: Floods,
 }
 
 /// A command cannot be signed yet.
@@ -159,6 +161,18 @@ impl StaffQueue {
 
     pub fn len(&self) -> usize {
         self.jobs.len()
+    }
+
+    /// The staff whose control events are not to be read, because they flood and a queued job will end their terms.
+    pub fn ignored_staff(&mut self, core: &Core) -> BTreeSet<MemberKey> {
+        let mut targets = BTreeSet::new();
+        for command in self.jobs.iter().map(|job| &job.order.command) {
+            let ended = ended_terms(core, command);
+            if !ended.is_empty() && check(core, command).is_ok() {
+                targets.extend(ended);
+            }
+        }
+        self.floods.ignored(core, &targets)
     }
 
     /// `ready` says that we are caught up with a quorum.
@@ -294,7 +308,7 @@ fn carry_out(
     if let Err(refusal) = vet(job, core) {
         return Ok(Err(refusal));
     }
-    let ending = ends_term(core, &job.order.command);
+    let ending = !ended_terms(core, &job.order.command).is_empty();
     if ending {
         // Whatever the target did that was saved before now must be in the ending's past, or it would be voided.
         let began = *job.began.get_or_insert_with(|| {

@@ -3,14 +3,14 @@
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use super::actions::ends_term;
+use super::actions::ended_terms;
 use crate::StaffCommand::{self, Ban, Kick};
 use crate::core::Core;
 
 /// A removal of staff goes alone and at once, because it holds everyone's sends until its rotation.
 pub fn can_share(core: &Core, command: &StaffCommand) -> bool {
     matches!(command, Ban { .. } | Kick { scope: Scope::Community, .. })
-        && !ends_term(core, command)
+        && ended_terms(core, command).is_empty()
 }
 
 /// Whether two removals have the same terms, and one event has room for the targets of both.

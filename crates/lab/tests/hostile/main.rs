@@ -5,6 +5,7 @@ mod banned_raiders;
 mod batches;
 mod churn;
 mod citations;
+mod control_floods;
 mod deletions;
 mod eclipse;
 mod evictions;

@@ -1,0 +1,46 @@
+//! A moderator who floods the control address cannot put off their own ban.
+
+use folkmoot_check::{SECOND, Time};
+use moot_lab::scenario::InsiderBehaviour;
+use moot_lab::simulate::{Deed, Plot, Treachery, play};
+
+const ADMIN: usize = 1;
+const FLOODER: usize = 3;
+const SPEAKER: usize = 5;
+const ACCOUNTS: usize = 11;
+
+/// Together they take a reader's line about 20 s.
+const EVENTS: Time = 200;
+const READER_KBIT: u32 = 4_000;
+
+/// From the command until the last member has the ban, or the last message under the old key if that is later.
+/// The second alone would not do, since a flood holds everyone's messages too.
+fn lockout_s(behaviour: InsiderBehaviour) -> f64 {
+    let mut plot = Plot::calm(5, 60 * SECOND);
+    plot.delay = 10_000..20_000;
+    let line = |account| (account != FLOODER).then_some(READER_KBIT);
+    plot.scarcity.member_kbit = (0..ACCOUNTS).map(line).collect();
+    plot.treachery =
+        Some(Treachery { insider: FLOODER, behaviour, victims: Vec::new(), harm: 0..0 });
+    (0..EVENTS).for_each(|n| plot.deed(SECOND + n * SECOND / EVENTS, FLOODER, Deed::Strike));
+    plot.deed(3 * SECOND, ADMIN, Deed::Ban(vec![FLOODER]));
+    (0..100).for_each(|n| plot.send(n * SECOND / 2, SPEAKER, 0, 20));
+
+    let (tape, played) = play(1, plot).unwrap();
+    played.unwrap();
+    let report = tape.judge();
+    assert_eq!(report.broken().count(), 0, "{report}");
+    report.figures["lockout_max_s"].0.max(report.figures["silence_p99_s"].0)
+}
+
+#[test]
+fn a_flood_of_junk_does_not_put_off_its_authors_lockout() {
+    let took = lockout_s(InsiderBehaviour::FloodControl);
+    assert!(took < 10.0, "{took} s");
+}
+
+#[test]
+fn a_flood_of_events_that_count_does_not_either() {
+    let took = lockout_s(InsiderBehaviour::FloodLog);
+    assert!(took < 10.0, "{took} s");
+}
