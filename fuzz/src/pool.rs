@@ -1,6 +1,6 @@
 //! The pool, with one relay that says whatever the input says and one that is honest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -166,8 +166,7 @@ impl Bench {
             pool.add_relay(relay).unwrap();
         }
         for (place, class) in CLASSES.into_iter().enumerate() {
-            let backlog =
-                Backlog { since: BTreeMap::new(), earlier: BTreeMap::new(), most: u32::MAX };
+            let backlog = Backlog { most: u32::MAX, ..Backlog::default() };
             let junk = Allowance { bytes_per_second: 1_024, burst_bytes: 2_048 };
             let stream =
                 Stream { filter: Arc::new(filter(place)), class, backlog, junk, batch: None };

@@ -114,7 +114,7 @@ impl Client {
                         core.net.note_shown(&incoming);
                     }
                 }
-                Purpose::Copy => self.replication.copy(core, &incoming.event),
+                Purpose::Copy(relay) => self.replication.refills.copy(core, relay, &incoming.event),
                 Purpose::PassOn => self.replication.pass_on.receive(core, &incoming.event),
                 Purpose::Control | Purpose::Requests => self.receive_payload(&incoming),
             }

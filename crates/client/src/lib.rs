@@ -23,6 +23,7 @@ mod pass_on;
 mod payload;
 mod pieces;
 mod record;
+mod refill;
 mod relay_list;
 mod replication;
 mod rotation_reach;

@@ -286,10 +286,10 @@ pub const PACK_AT: (usize, usize) = (128, 40_000);
 pub const MERGE_AFTER: Duration = secs(5);
 /// The usual and the longest time between checks that a relay holds the log.
 pub const REPLICATION_CHECK: (Duration, Duration) = (secs(15), secs(600));
-/// How long a copy may wait for its relay before the refill is given up.
-pub const COPY_LIFETIME: Duration = secs(60);
-/// The same while a refill that the member asked for cannot succeed without that relay, which may take under an event a second.
-pub const REQUESTED_COPY_LIFETIME: Duration = secs(3_600);
+/// How long a relay may take none of its copies before its refill is given up.
+pub const COPY_PATIENCE: Duration = secs(60);
+/// The same while a refill that the member asked for cannot succeed without that relay.
+pub const REQUESTED_COPY_PATIENCE: Duration = secs(3_600);
 /// The least time before a member offers the rotation again to a relay that still lacks it.
 pub const PASS_ON_AGAIN: Duration = ms(2_500);
 /// Copied events awaiting the acknowledgement of a relay that is being refilled.

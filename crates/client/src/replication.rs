@@ -6,18 +6,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
 
 use crate::core::Core;
 use crate::holding::Look;
 use crate::limits::*;
-use crate::net::{Found, Purpose, Rejection, RelayId, RelaySet, Search, SearchId};
-use crate::pass_on::{PassOn, envelope_from_disk};
-use crate::payload::DecodedPayload;
+use crate::net::{Found, RelayId, RelaySet};
+use crate::pass_on::PassOn;
+use crate::refill::{self, Ending, Extent, Refills};
 use crate::rotation_reach::RotationReach;
-use crate::{Event, Outcome, Refusal, Task, rules};
+use crate::{Event, Outcome, Refusal, Task};
 
 #[derive(Debug, Default, Clone)]
 struct Proof {
@@ -33,22 +31,17 @@ struct Record {
     /// Refills that have not made the relay pass a replication check. A liar is not worth refilling again and again.
     refills: u32,
     spared_until: Duration,
-    /// Whether its last refill was of everything, and whether that was cut short. It may pass a replication check all the same.
-    was_empty: bool,
-    unfinished: bool,
-    /// It would not take some of that refill. Trying again would not help.
-    refused: bool,
-    /// We had to pass a rotation on to it, so holding that rotation says nothing of what else it has.
-    missed_rotation: bool,
+    /// A refill that it needs even if it passes a check. Its last was cut short, or we had to pass a rotation on to it.
+    owed: Option<Extent>,
 }
 
+/// A refill that the member asked for, once it has begun.
 #[derive(Debug)]
-enum Copying {
-    /// The log and the keys, and after them the chat if `chat` is set.
-    Log {
-        chat: bool,
-    },
-    Chat,
+struct Requested {
+    targets: RelaySet,
+    full: RelaySet,
+    /// When to stop waiting for the rest, which may be liars, once a majority is full.
+    deadline: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -56,25 +49,20 @@ pub struct Replication {
     proofs: BTreeMap<RelayId, Proof>,
     pub reach: RotationReach,
     pub pass_on: PassOn,
+    pub refills: Refills,
     records: BTreeMap<RelayId, Record>,
-    /// A search for the genesis, and one for each of some recent events.
+    /// A search for the start of the log, and one for each of some recent events.
     checks: Vec<Look>,
     found: Vec<Found>,
     checked: (Duration, RelaySet),
-    copying: Option<(SearchId, RelaySet, Copying)>,
-    /// Refills that the member asked for, and whether the first has begun.
+    /// Refills that the member asked for, and how the first stands.
     demands: VecDeque<(Task, Vec<String>)>,
-    demand_begun: bool,
-}
-
-fn whole_log(core: &Core) -> Search {
-    Search::new(Purpose::Copy, vec![core.at(Place::Control), core.at(Place::Archive)])
-        .by(core.authors.clone())
+    requested: Option<Requested>,
 }
 
 impl Replication {
     pub fn is_busy(&self) -> bool {
-        self.copying.is_some()
+        !self.refills.relays().is_empty()
     }
 
     /// For a new list of relays.
@@ -87,41 +75,36 @@ impl Replication {
     }
 
     fn serve_demand(&mut self, core: &mut Core) {
-        let Some((task, relays)) = self.demands.front().filter(|_| self.copying.is_none()) else {
-            return;
-        };
-        let listed = core.net.urls().filter(|(_, url)| relays.contains(url));
-        let targets: RelaySet = listed.map(|(relay, _)| relay).collect();
-        if !self.demand_begun {
+        let Some((task, relays)) = self.demands.front() else { return };
+        let Some(Requested { targets, full, deadline }) = &mut self.requested else {
+            let listed = core.net.urls().filter(|(_, url)| relays.contains(url));
+            let targets: RelaySet = listed.map(|(relay, _)| relay).collect();
             let in_reach = core.settled && (targets - core.net.open()).is_empty();
             if in_reach && core.net.is_decided(&mut core.io) {
-                (self.demand_begun, core.net.copies().needed) = (true, Some(targets.len() / 2 + 1));
-                self.start_copying(core, whole_log(core), targets, Copying::Log { chat: true });
+                self.refills.start(core, targets, Extent::Requested);
+                self.requested =
+                    Some(Requested { targets, full: RelaySet::default(), deadline: None });
+                core.net.stirred = true;
             }
-        } else if !core.net.is_copying() {
-            let is_full = |(link, record): &(&RelayId, &Record)| {
-                targets.contains(**link) && !record.unfinished && !record.refused
-            };
-            let full = self.records.iter().filter(is_full).count();
-            let result = match core.net.copies().needed.take() <= Some(full) {
-                true => Ok(Outcome::Saved(Vec::new())),
-                false => Err(Refusal::RefillUnfinished),
+            return;
+        };
+        let is_enough = full.len() > targets.len() / 2;
+        let is_late =
+            is_enough && core.io.due(*deadline.get_or_insert(core.io.now + COPY_PATIENCE));
+        let running = *targets & self.refills.relays();
+        if running.is_empty() || is_late {
+            for relay in running.iter() {
+                self.refills.stop(core, relay);
+                self.records.entry(relay).or_default().owed = Some(Extent::Everything);
+            }
+            let result = if is_enough {
+                Ok(Outcome::Saved(Vec::new()))
+            } else {
+                Err(Refusal::RefillUnfinished)
             };
             core.io.emit(Event::Finished { task: *task, result });
             self.demands.pop_front();
-            (self.demand_begun, core.net.stirred) = (false, true);
-        }
-    }
-
-    /// Passes an event on as it is, so that it keeps its id and nobody downloads it twice.
-    pub fn copy(&mut self, core: &mut Core, event: &Received) {
-        let Some((_, targets, copying)) = &self.copying else { return };
-        let ours = match copying {
-            Copying::Log { .. } => core.address.control.open(&event.content).is_ok(),
-            Copying::Chat => true,
-        };
-        if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
-            core.net.post_copy(envelope, *targets, &core.io);
+            (self.requested, core.net.stirred) = (None, true);
         }
     }
 
@@ -132,20 +115,23 @@ impl Replication {
             self.records = core.net.all().iter().map(|relay| (relay, Record::default())).collect();
         }
         let Some(epoch) = core.authority.epoch(Scope::Community) else { return };
-        let unfilled = core.net.take_unfilled();
-        self.give_up(core, unfilled);
         self.prove(core, epoch, place_in_line);
-        for relay in self.reach.drive(core, &mut self.pass_on).iter() {
-            self.records.entry(relay).or_default().missed_rotation = true;
+        for relay in (self.reach.drive(core, &mut self.pass_on) - self.refills.relays()).iter() {
+            self.records.entry(relay).or_default().owed.get_or_insert(Extent::Recent);
         }
         self.pass_on.drive(core);
-        if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && !self.demand_begun) {
+        if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && self.requested.is_none()) {
             self.check_relays(core, epoch, turn);
         }
-        self.finish_copying(core);
-        for Rejection { relay, envelope, was_copy } in core.net.take_rejections() {
-            self.records.entry(relay).or_default().refused |=
-                redate(core, relay, &envelope).is_none() && was_copy;
+        for (relay, extent, ending) in self.refills.drive(core) {
+            let again = if extent == Extent::Recent { extent } else { Extent::Everything };
+            self.records.entry(relay).or_default().owed =
+                (ending == Ending::CutShort).then_some(again);
+            if let Some(requested) = &mut self.requested
+                && (extent, ending) == (Extent::Requested, Ending::Full)
+            {
+                requested.full.insert(relay);
+            }
         }
         self.serve_demand(core);
     }
@@ -196,73 +182,49 @@ impl Replication {
         self.pass_on.event(core, epoch, lacking);
     }
 
-    fn start_copying(
-        &mut self,
-        core: &mut Core,
-        search: Search,
-        targets: RelaySet,
-        copying: Copying,
-    ) {
-        if let Copying::Log { chat } = copying {
-            for (_, record) in self.records.iter_mut().filter(|(link, _)| targets.contains(**link))
-            {
-                (record.was_empty, record.unfinished, record.refused) = (chat, false, false);
-                record.missed_rotation = false;
-            }
-        }
-        let sources = core.net.open() - targets;
-        self.copying = Some((core.net.search(search.on(sources), &core.io), targets, copying));
-    }
-
-    /// Leaves these relays for a later refill, so that they hold up no others.
-    fn give_up(&mut self, core: &mut Core, unfilled: RelaySet) {
-        let records = self.records.iter_mut();
-        records.for_each(|(&link, record)| record.unfinished |= unfilled.contains(link));
-        if let Some((search, targets, _)) = &mut self.copying {
-            *targets = *targets - unfilled;
-            if targets.is_empty() {
-                core.net.cancel(*search);
-                self.copying = None;
-            }
-        }
-    }
-
     fn check_relays(&mut self, core: &mut Core, epoch: EventId, turn: u32) {
         if self.checks.is_empty() && self.found.is_empty() {
-            let open = core.net.open();
-            let newly_open = !(open - self.checked.1).is_empty();
-            let wait = if newly_open { UNRESOLVED_HEAD_WAIT / 4 } else { REPLICATION_CHECK.0 }
-                * (1 + 8 * turn);
-            self.checked.1 = self.checked.1 & open;
-            if self.copying.is_none() && core.io.due(self.checked.0 + wait) {
-                self.checked = (core.io.now, open);
-                // The very newest may still be on their way.
-                let settled = core.authority.events().rev().find(|event| {
-                    event.at().saturating_add(UNRESOLVED_HEAD_WAIT.as_secs()) < core.io.unix_s()
-                        && core.authority.event_rank(event.id()).is_some()
-                });
-                let recent = settled.map(|event| event.id()).into_iter().chain([epoch]);
-                let ids: Vec<_> =
-                    [core.address.community.genesis()].into_iter().chain(recent).collect();
-                self.checks = ids.into_iter().rev().map(|id| Look::start(core, id, open)).collect();
-            }
-            return;
+            return self.begin_check(core, epoch, turn);
         }
         while let Some(found) = self.checks.last_mut().and_then(|look| look.finished(core)) {
             self.checks.pop();
             self.found.push(found);
         }
-        if !self.checks.is_empty() || self.copying.is_some() {
-            return;
+        if self.checks.is_empty() {
+            self.refill_those_lacking(core);
         }
+    }
+
+    fn begin_check(&mut self, core: &mut Core, epoch: EventId, turn: u32) {
+        let open = core.net.open();
+        let newly_open = !(open - self.checked.1).is_empty();
+        let wait = if newly_open { UNRESOLVED_HEAD_WAIT / 4 } else { REPLICATION_CHECK.0 }
+            * (1 + 8 * turn);
+        self.checked.1 = self.checked.1 & open;
+        if core.io.due(self.checked.0 + wait) {
+            self.checked = (core.io.now, open);
+            // The very newest may still be on their way.
+            let settled = core.authority.events().rev().find(|event| {
+                event.at().saturating_add(UNRESOLVED_HEAD_WAIT.as_secs()) < core.io.unix_s()
+                    && core.authority.event_rank(event.id()).is_some()
+            });
+            let recent = settled.map(|event| event.id()).into_iter().chain([epoch]);
+            let ids: Vec<_> = [refill::marker(core)].into_iter().chain(recent).collect();
+            let asked = open - self.refills.relays();
+            self.checks = ids.into_iter().rev().map(|id| Look::start(core, id, asked)).collect();
+        }
+    }
+
+    fn refill_those_lacking(&mut self, core: &mut Core) {
         let found = std::mem::take(&mut self.found);
         let lacks =
             |found: &Found, link| found.answered.contains(link) && !found.holders.contains(link);
         let (mut empty, mut behind) = (RelaySet::default(), RelaySet::default());
         for (&link, record) in &mut self.records {
-            let unfinished = record.unfinished && found[0].answered.contains(link);
-            let is_suspect = record.missed_rotation && found[0].answered.contains(link);
-            if !unfinished && !is_suspect && !found.iter().any(|found| lacks(found, link)) {
+            let owed = record.owed.filter(|_| found[0].answered.contains(link));
+            if self.refills.relays().contains(link) {
+                continue;
+            } else if owed.is_none() && !found.iter().any(|found| lacks(found, link)) {
                 record.refills = record.refills.saturating_sub(1);
             } else if record.spared_until <= core.io.now
                 || (lacks(&found[0], link) && record.refills < 3)
@@ -272,130 +234,11 @@ impl Replication {
                         .io
                         .backoff((REPLICATION_CHECK.0 * 2, REPLICATION_CHECK.1), record.refills);
                 record.refills += 1;
-                let is_empty = lacks(&found[0], link) || (unfinished && record.was_empty);
+                let is_empty = lacks(&found[0], link) || record.owed == Some(Extent::Everything);
                 if is_empty { &mut empty } else { &mut behind }.insert(link);
             }
         }
-        let search = whole_log(core);
-        if !empty.is_empty() {
-            self.start_copying(core, search, empty, Copying::Log { chat: true });
-        } else if !behind.is_empty() {
-            self.start_copying(
-                core,
-                search.sample(REFILL_BEHIND),
-                behind,
-                Copying::Log { chat: false },
-            );
-        }
+        self.refills.start(core, empty, Extent::Everything);
+        self.refills.start(core, behind, Extent::Recent);
     }
-
-    fn finish_copying(&mut self, core: &mut Core) {
-        let Some(found) = self.copying.as_ref().and_then(|(search, ..)| core.net.finished(*search))
-        else {
-            return;
-        };
-        let Some((_, targets, copying)) = self.copying.take() else { return };
-        core.net.stirred = true;
-        let had_sources = targets.len() < core.net.count();
-        let none_served =
-            had_sources && found.answered.is_empty() && (found.failed & found.holders).is_empty();
-        let broke_off = !(found.holders - found.answered).is_empty();
-        let sources_failed = none_served || (broke_off && self.demand_begun);
-        if sources_failed {
-            self.give_up(core, targets);
-        }
-        if !matches!(copying, Copying::Log { chat: true }) {
-            return;
-        }
-        // No other relay can be counted on to have had it all, so the log also goes from our own disk.
-        if found.holders.len() < core.saved_acks() {
-            for envelope in log_from_disk(core) {
-                core.net.post_copy(envelope, targets, &core.io);
-            }
-        }
-        // Sources that all still owe an answer cannot be asked for more. The refill is unfinished anyway.
-        if !(none_served && found.failed.is_empty()) {
-            let search = Search::new(Purpose::Copy, chat_addresses(core));
-            self.start_copying(core, search, targets, Copying::Chat);
-        }
-    }
-}
-
-/// The whole log in packs, and the events that a client asks for first in envelopes of their own.
-fn log_from_disk(core: &mut Core) -> Vec<Envelope> {
-    let authority = core.authority.clone();
-    let mut events: Vec<_> = authority.events().cloned().collect();
-    events.sort_by_key(|event| authority.offset(event.id()));
-    let (publisher, rng) = core.as_staff();
-    let mut envelopes = publisher.packs(&events, &authority, rng);
-    let loose = [authority.community().genesis()]
-        .into_iter()
-        .chain(authority.epoch(Scope::Community))
-        .chain(authority.heads());
-    envelopes.extend(loose.filter_map(|id| envelope_from_disk(core, id)));
-    envelopes
-}
-
-fn head_envelope(core: &mut Core, id: EventId) -> Option<Envelope> {
-    let head = core.authority.heads().find(|&head| head == id)?;
-    envelope_from_disk(core, head)
-}
-
-/// Every address that a channel we are in has ever had.
-fn chat_addresses(core: &Core) -> Vec<Tag> {
-    let mut tags = Vec::new();
-    for &scope in &core.scopes {
-        for (_, secret) in core.keyring.addresses(&core.authority, scope).iter().rev() {
-            tags.extend(core.authority.editions().filter_map(|(field, ..)| match field {
-                Field::ChannelName(channel) if channel.scope() == scope => {
-                    Some(Tag::channel(secret, channel))
-                }
-                _ => None,
-            }));
-        }
-    }
-    tags
-}
-
-/// Puts a copied payload in an envelope of today, for a relay that takes no old dates. It goes only where it will be
-/// looked for, so that nobody takes it for news. Only a head of the log goes to the control address, in one envelope.
-fn redate(core: &mut Core, link: RelayId, envelope: &Envelope) -> Option<()> {
-    let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
-    let event = Received::parse(envelope.json()).ok().filter(|_| old)?;
-    let route = match DecodedPayload::open(&event.content, &core.address)? {
-        DecodedPayload::Piece(_) => {
-            event.addresses.last().copied().filter(|_| event.addresses.len() > 2)
-        }
-        DecodedPayload::Event(control) => {
-            // If this is the one that we made, the relay gets no second.
-            if let Some(head) = head_envelope(core, control.id()).filter(|head| head.id != event.id)
-            {
-                core.net.post_copy(head, link.into(), &core.io);
-                return Some(());
-            }
-            None
-        }
-        _ => None,
-    };
-    let mut addresses = event.addresses.clone();
-    addresses.retain(|&address| Some(address) != route && address != core.at(Place::Control));
-    // Our key gets an envelope past filters on authors, so it goes only on what could pass them before.
-    let is_staff =
-        [core.key(), event.pubkey].iter().all(|&key| rules::is_staff(&core.authority, key));
-    let redate = |publisher: folkmoot_protocol::publish::Publisher<'_>| {
-        Envelope::new(
-            publisher.key,
-            folkmoot_protocol::wire::KIND,
-            publisher.date,
-            &addresses,
-            &event.content,
-        )
-    };
-    let envelope = if is_staff {
-        redate(core.as_staff().0)
-    } else {
-        core.anonymously(|publisher, _| redate(publisher))
-    };
-    core.net.post_copy(envelope, link.into(), &core.io);
-    Some(())
 }

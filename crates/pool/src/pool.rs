@@ -166,6 +166,11 @@ impl Pool {
         Bookmark(self.relays.values().filter_map(progress).collect())
     }
 
+    /// Lets an envelope be delivered again, if a relay names it again.
+    pub fn forget(&mut self, id: &ShortId) {
+        self.reading.arrivals.forget(id);
+    }
+
     /// Has a stream deliver again those of `dropped` that are dated from `since` on, within its backlog.
     pub fn redeliver(&mut self, id: StreamId, dropped: &[ShortId], since: u64) {
         self.reading.revision += 1;

@@ -16,7 +16,7 @@ pub use folkmoot_pool::{RelayId, RelaySet};
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{ControlKey, Received};
 use rand::Rng;
-use tracing::warn;
+use tracing::{debug, warn};
 
 use self::publish::Publications;
 pub use self::publish::Rejection;
@@ -39,7 +39,7 @@ pub enum Purpose {
     /// Signs of life in channels that are not followed.
     Unread,
     /// Envelopes on their way to a relay that lacks them.
-    Copy,
+    Copy(RelayId),
     /// The same for a few control events, which must not wait for a refill.
     PassOn,
     /// Evidence that a relay holds this event.
@@ -373,7 +373,7 @@ impl Net {
                 Event::Incomplete { stream, .. } => self.streams.note_incomplete(stream),
                 Event::Answered { query, .. } => self.searches.progressed(query, io.now),
                 Event::Accepted { id, relay } => self.publications.accepted(id, relay, io.now),
-                Event::Rejected { id, relay, .. } => self.publications.rejected(id, relay),
+                Event::Rejected { id, relay, .. } => self.publications.rejected(id, relay, io.now),
                 Event::Throttled(relay) => self.publications.throttled(relay, io.now),
                 // A relay that has lost envelopes is on a new connection, and stewards check replication on every new connection.
                 Event::Lost(_) | Event::Flooded { .. } => continue,
@@ -394,7 +394,13 @@ impl Net {
                 (None, self.searches.purpose(query)?)
             }
         };
-        Some(Incoming { purpose, live, event: Received::new(id, envelope), topic, receipt })
+        let event = Received::new(id, envelope);
+        if topic.is_some() && purpose == Purpose::Chat && self.is_old_chat(&event, io) {
+            debug!(?id, "dropping chat from before we began to listen");
+            self.pool.excuse(receipt);
+            return None;
+        }
+        Some(Incoming { purpose, live, event, topic, receipt })
     }
 
     fn lost_relay(&mut self, id: RelayId, io: &Io) {

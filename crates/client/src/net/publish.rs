@@ -11,7 +11,9 @@ use tracing::warn;
 
 use super::Net;
 use crate::io::Io;
-use crate::limits::*;
+
+/// The expiry of an envelope that is on offer only as part of a refill.
+const NEVER: Duration = Duration::MAX;
 
 #[derive(Debug)]
 struct Publication {
@@ -30,8 +32,6 @@ enum Kind {
     Ordinary,
     /// Its acknowledgements are reported, since they say how far a ban has taken effect.
     Rotation(EventId),
-    /// Part of a refill.
-    Copy,
     /// No more copies are sent, but those that have gone may still be acknowledged.
     Halted,
 }
@@ -44,21 +44,19 @@ pub struct Rejection {
     pub was_copy: bool,
 }
 
-/// How a refill stands.
-#[derive(Debug, Default)]
-pub struct Copies {
-    /// During a refill that the member asked for, how many relays each copy must reach.
-    pub needed: Option<usize>,
-    /// The relays for which a copy has expired.
-    unfilled: RelaySet,
-    count: usize,
+/// The copies that one relay has yet to answer for. They stay on offer however long that takes.
+#[derive(Debug)]
+struct Copies {
+    ids: BTreeSet<feeds::NostrId>,
+    /// When it last answered for one, or else when it was offered the first.
+    progress: Duration,
 }
 
 #[derive(Debug, Default)]
 pub struct Publications {
     all: BTreeMap<feeds::NostrId, Publication>,
     expiries: BTreeSet<(Duration, feeds::NostrId)>,
-    copies: Copies,
+    copies: BTreeMap<RelayId, Copies>,
     rejections: Vec<Rejection>,
     rotation_acks: Vec<(EventId, RelayId)>,
     /// When each relay last refused an envelope for now.
@@ -74,17 +72,25 @@ impl Publication {
 }
 
 impl Publications {
-    pub fn copies(&self) -> usize {
-        self.copies.count
+    pub fn copies(&self, relay: RelayId) -> usize {
+        self.copies.get(&relay).map_or(0, |copies| copies.ids.len())
     }
 
     fn remove(&mut self, id: &feeds::NostrId) -> Option<Publication> {
         let publication = self.all.remove(id)?;
-        self.copies.count -= usize::from(publication.kind == Kind::Copy);
+        self.copies.values_mut().for_each(|copies| _ = copies.ids.remove(id));
         publication.expires.inspect(|&expires| {
             self.expiries.remove(&(expires, *id));
         });
         Some(publication)
+    }
+
+    /// Returns whether the relay was owing an answer for this envelope as a copy.
+    fn settle_copy(&mut self, id: &feeds::NostrId, relay: RelayId, now: Duration) -> bool {
+        let Some(copies) = self.copies.get_mut(&relay) else { return false };
+        let was_copy = copies.ids.remove(id);
+        copies.progress = if was_copy { now } else { copies.progress };
+        was_copy
     }
 
     fn set_expiry(&mut self, id: feeds::NostrId, expires: Duration) {
@@ -110,24 +116,17 @@ impl Publications {
     pub fn accepted(&mut self, id: feeds::NostrId, relay: RelayId, now: Duration) {
         let Some(publication) = self.all.get_mut(&id) else { return };
         publication.acks.insert(relay);
-        match (publication.kind, publication.expires) {
-            (Kind::Rotation(rotation), _) => self.rotation_acks.push((rotation, relay)),
-            // The rest may be liars, and are not waited for so long.
-            (Kind::Copy, Some(expires)) if self.copies.needed == Some(publication.acks.len()) => {
-                self.set_expiry(id, expires.min(now + COPY_LIFETIME));
-            }
-            _ => {}
+        if let Kind::Rotation(rotation) = publication.kind {
+            self.rotation_acks.push((rotation, relay));
         }
+        self.settle_copy(&id, relay, now);
         self.answered(id, relay);
     }
 
-    pub fn rejected(&mut self, id: feeds::NostrId, relay: RelayId) {
-        if let Some(publication) =
-            self.all.get(&id).filter(|_| self.rejections.len() < REFILL_WINDOW)
-        {
-            let (envelope, was_copy) =
-                (publication.envelope.clone(), publication.kind == Kind::Copy);
-            self.rejections.push(Rejection { relay, envelope, was_copy });
+    pub fn rejected(&mut self, id: feeds::NostrId, relay: RelayId, now: Duration) {
+        let was_copy = self.settle_copy(&id, relay, now);
+        if let Some(Publication { envelope, .. }) = self.all.get(&id) {
+            self.rejections.push(Rejection { relay, envelope: envelope.clone(), was_copy });
         }
         self.answered(id, relay);
     }
@@ -138,16 +137,17 @@ impl Publications {
 
     pub fn expire(&mut self, pool: &mut Pool, io: &mut Io) {
         while let Some(&(_, id)) = self.expiries.first().filter(|(expires, _)| io.due(*expires)) {
-            pool.withdraw(&id, RelaySet::ALL);
-            if let Some(copy) = self.remove(&id).filter(|each| each.kind == Kind::Copy) {
-                self.copies.unfilled = self.copies.unfilled | copy.lacking;
-            }
+            let owing = self.copies.iter().filter(|(_, copies)| copies.ids.contains(&id));
+            let kept: RelaySet = owing.map(|(&relay, _)| relay).collect();
+            pool.withdraw(&id, RelaySet::ALL - kept);
+            self.all.entry(id).and_modify(|publication| publication.lacking = kept);
+            self.set_expiry(id, NEVER);
         }
     }
 
     /// Starts every publication afresh, on a new list of relays.
     pub fn retarget(&mut self, pool: &mut Pool) {
-        let copies = self.all.iter().filter(|(_, each)| each.kind == Kind::Copy);
+        let copies = self.all.iter().filter(|(_, each)| each.expires == Some(NEVER));
         for id in copies.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.remove(&id);
         }
@@ -185,14 +185,20 @@ impl Net {
         self.release(id, expires);
     }
 
-    pub fn post_copy(&mut self, envelope: Envelope, relays: RelaySet, io: &Io) {
-        let needed = self.publications.copies.needed.is_some_and(|needed| relays.len() >= needed);
-        let lifetime = if needed { REQUESTED_COPY_LIFETIME } else { COPY_LIFETIME };
-        let id = self.offer(envelope, Priority::Refill, Kind::Copy, relays).into();
-        // One of our own may be on its way already, and someone may be waiting for it.
-        if self.publications.all.get(&id).is_some_and(|each| each.kind == Kind::Copy) {
-            self.publications.set_expiry(id, io.now + lifetime);
+    /// Publishes part of a refill, until the relay answers or `withdraw_copies`.
+    pub fn post_copy(&mut self, envelope: Envelope, relay: RelayId, io: &Io) {
+        // It may be on its way already, and someone may be waiting for it.
+        let is_new = !self.publications.all.contains_key(&envelope.id.into());
+        let id = self.offer(envelope, Priority::Refill, Kind::Ordinary, relay.into()).into();
+        if is_new {
+            self.publications.set_expiry(id, NEVER);
         }
+        let none = Copies { ids: BTreeSet::new(), progress: io.now };
+        let copies = self.publications.copies.entry(relay).or_insert(none);
+        if copies.ids.is_empty() {
+            copies.progress = io.now;
+        }
+        copies.ids.insert(id);
     }
 
     fn offer(
@@ -202,11 +208,15 @@ impl Net {
         kind: Kind,
         relays: RelaySet,
     ) -> NostrId {
-        let (id, none, Publications { all, copies, .. }) =
+        let (id, none, Publications { all, .. }) =
             (envelope.id, RelaySet::default(), &mut self.publications);
-        let publication = all.entry(id.into()).or_insert_with(|| {
-            copies.count += usize::from(kind == Kind::Copy);
-            Publication { envelope, priority, kind, lacking: none, acks: none, expires: None }
+        let publication = all.entry(id.into()).or_insert_with(|| Publication {
+            envelope,
+            priority,
+            kind,
+            lacking: none,
+            acks: none,
+            expires: None,
         });
         publication.priority = publication.priority.min(priority);
         publication.lacking = publication.lacking | (relays & self.pool.relays());
@@ -282,25 +292,20 @@ impl Net {
         self.publications.throttled.values().filter(|&&at| at >= time).count() >= self.majority()
     }
 
-    pub fn is_copying(&self) -> bool {
-        self.publications.copies.count > 0
+    /// Since when a relay has answered for none of its copies, if it has any left.
+    pub fn copies_stalled_since(&self, relay: RelayId) -> Option<Duration> {
+        let copies = self.publications.copies.get(&relay)?;
+        (!copies.ids.is_empty()).then_some(copies.progress)
     }
 
-    pub fn copies(&mut self) -> &mut Copies {
-        &mut self.publications.copies
-    }
-
-    /// The relays for which a copy has expired since this was last asked. They are sent none of the rest.
-    pub fn take_unfilled(&mut self) -> RelaySet {
-        let unfilled = std::mem::take(&mut self.publications.copies.unfilled);
-        for relay in unfilled.iter() {
-            let copies = self.publications.all.iter().filter(|(_, each)| each.kind == Kind::Copy);
-            for id in copies.map(|(&id, _)| id).collect::<Vec<_>>() {
+    pub fn withdraw_copies(&mut self, relay: RelayId) {
+        let copies = self.publications.copies.remove(&relay);
+        for id in copies.into_iter().flat_map(|copies| copies.ids) {
+            if self.publications.all.get(&id).is_some_and(|each| each.expires == Some(NEVER)) {
                 self.pool.withdraw(&id, relay.into());
                 self.publications.answered(id, relay);
             }
         }
-        unfilled
     }
 
     /// For whoever can put them in new envelopes.

@@ -44,7 +44,7 @@ impl Search {
         let (priority, retrieval) = match purpose {
             Purpose::Control => (Priority::Control, Retrieval::Once),
             Purpose::Proof(_) => (Priority::Control, Retrieval::FromEach),
-            Purpose::Copy => (Priority::Refill, Retrieval::Authentic),
+            Purpose::Copy(_) => (Priority::Refill, Retrieval::Authentic),
             Purpose::PassOn => (Priority::Rotation, Retrieval::Authentic),
             Purpose::Unread => (Priority::History, Retrieval::Whole),
             Purpose::Requests | Purpose::Chat | Purpose::History => {
@@ -213,7 +213,8 @@ impl Running {
         if status.answered.len() > (self.search.relays & pool.relays()).len() / 2 {
             self.majority_at.get_or_insert(io.now);
         }
-        let Some(majority_at) = self.majority_at.filter(|_| self.search.purpose != Purpose::Copy)
+        let Some(majority_at) =
+            self.majority_at.filter(|_| !matches!(self.search.purpose, Purpose::Copy(_)))
         else {
             return self.progress.max(io.resumed.unwrap_or_default()) + SEARCH_SILENCE;
         };
@@ -361,8 +362,8 @@ impl Net {
         let mut ended = Vec::new();
         for (&id, running) in &mut self.searches.running {
             // A refill fetches no faster than its relay takes the copies.
-            if running.search.purpose == Purpose::Copy {
-                let paused = self.publications.copies() >= REFILL_WINDOW;
+            if let Purpose::Copy(relay) = running.search.purpose {
+                let paused = self.publications.copies(relay) >= REFILL_WINDOW;
                 running.queries.iter().for_each(|&query| self.pool.set_paused(query, paused));
                 running.progress = if paused { io.now } else { running.progress };
             }

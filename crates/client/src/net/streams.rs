@@ -9,7 +9,7 @@ use std::time::Duration;
 use folkmoot_feeds::Filter;
 use folkmoot_pool::{Backlog, Batch, Class, RelayId, RelaySet, Stream, StreamId};
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::{ControlKey, Place, ShortId, Tag};
+use folkmoot_protocol::wire::{ControlKey, Place, Received, ShortId, Tag};
 use tracing::warn;
 
 use super::{Net, Purpose, Search};
@@ -102,6 +102,10 @@ pub struct Streams {
     staff_changed: Option<Duration>,
     control_batch: Batch,
     chat_addresses: BTreeSet<Tag>,
+    /// The Unix second from which each address of chat or mentions is owed, by any relay.
+    owed: BTreeMap<Tag, (Topic, u64)>,
+    /// Envelopes that came from before that. The pool takes them as delivered, until it is told otherwise.
+    too_old: Vec<ShortId>,
     /// Some chat was too far back to be read.
     chat_incomplete: bool,
     /// When the newest control events may next be read again, and whether they should be.
@@ -118,6 +122,8 @@ impl Streams {
             staff_changed: None,
             control_batch: IDLE_CONTROL,
             chat_addresses: BTreeSet::new(),
+            owed: BTreeMap::new(),
+            too_old: Vec::new(),
             chat_incomplete: false,
             next_reread: Duration::ZERO,
             reread_wanted: false,
@@ -207,13 +213,41 @@ impl Net {
             self.streams.chat_addresses = addresses.keys().copied().collect();
         }
         let mut backlog = Backlog::default();
+        self.forget_old_chat();
+        self.streams.owed.retain(|_, (of, _)| *of != topic);
         for (tag, Owed { since, earlier }) in addresses {
+            self.streams.owed.insert(tag, (topic, earlier.values().copied().fold(since, u64::min)));
             backlog.since.insert(tag.into(), since);
             backlog
                 .earlier
                 .extend(earlier.into_iter().map(|(relay, since)| ((relay, tag.into()), since)));
         }
+        let earliest = backlog.since.values().chain(backlog.earlier.values()).min();
+        backlog.live_since = self.news_since(earliest.copied().unwrap_or(0));
         self.set_stream(topic, Filter::at(backlog.since.keys().copied()), backlog);
+    }
+
+    /// Whether chat is from before we began to listen at its address. A refill or a replay sends that, and it is no news.
+    pub(super) fn is_old_chat(&mut self, event: &Received, io: &Io) -> bool {
+        let owed = event.addresses.iter().filter_map(|address| self.streams.owed.get(address));
+        let since = owed.map(|&(_, since)| since).min().unwrap_or(0);
+        // Our clock may have been ahead when we began.
+        let is_old = event.created_at < self.news_since(since.min(io.unix_s()));
+        if is_old && self.streams.too_old.len() < CHAT_BACKLOG as usize {
+            self.streams.too_old.push(event.id.short());
+        }
+        is_old
+    }
+
+    /// The earliest date of an envelope that was sent after `since`. Unless the relays set everyone's clocks, it is any.
+    fn news_since(&self, since: u64) -> u64 {
+        let telling_time = self.select(|relay| relay.clock_ms.is_some()).len();
+        if telling_time >= self.majority() { since.saturating_sub(RESUME_SLACK_S) } else { 0 }
+    }
+
+    /// What was too old may be wanted after all, once we listen from further back.
+    fn forget_old_chat(&mut self) {
+        self.streams.too_old.drain(..).for_each(|id| self.pool.forget(&id.into()));
     }
 
     /// The relays that are sending a stream.
@@ -244,6 +278,10 @@ impl Net {
 
     /// Fetches again the envelopes of a stream that we had to drop. None of them is dated before `since`.
     pub fn redeliver(&mut self, topic: Topic, dropped: &[ShortId], since: u64) {
+        self.forget_old_chat();
+        for (_, owed) in self.streams.owed.values_mut().filter(|(of, _)| *of == topic) {
+            *owed = since.min(*owed);
+        }
         let dropped: Vec<_> = dropped.iter().map(|&id| id.into()).collect();
         self.pool.redeliver(topic.id(), &dropped, since);
     }

@@ -29,6 +29,7 @@ mod patience;
 mod precomputed_cohorts;
 mod queued_work;
 mod rate_limits;
+mod refills;
 mod relay_delay;
 mod relays;
 mod resealed;

@@ -62,6 +62,8 @@ pub struct Backlog {
     pub since: BTreeMap<Address, u64>,
     /// Earlier dates for relays that were not read to the end last time.
     pub earlier: BTreeMap<(RelayId, Address), u64>,
+    /// Feeds need not send what is dated before this Unix second. A refill would have them announce all of it.
+    pub live_since: u64,
     /// Only the newest so many of each gap.
     pub most: u32,
 }

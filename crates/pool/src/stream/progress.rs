@@ -196,8 +196,12 @@ mod tests {
 
     use super::*;
 
-    const EVERYTHING: &Backlog =
-        &Backlog { since: BTreeMap::new(), earlier: BTreeMap::new(), most: u32::MAX };
+    const EVERYTHING: &Backlog = &Backlog {
+        since: BTreeMap::new(),
+        earlier: BTreeMap::new(),
+        live_since: 0,
+        most: u32::MAX,
+    };
 
     #[derive(Debug, Clone)]
     enum Step {

@@ -237,13 +237,17 @@ impl Subscription {
             // From the present. What came before is a gap, which the backlog bounds.
             (Feed::Closed, None) => Start::Continue,
         };
+        // Our clock may have been ahead when the stream began, so what is recent is always wanted.
+        let recent = (context.unix_ms / 1000).saturating_sub(context.config.clock_slack.as_secs());
+        let since = stream.backlog.live_since.min(recent);
+        let since = stream.filter.since.max(if channel.has_feeds() { since } else { 0 });
         let request = Request::Open {
             feed: channel.feed_number(self.stream),
             priority: mode.priority,
             form: mode.form,
             interval_ms: mode.interval.as_millis() as u32,
             start,
-            filter: Filter::clone(&stream.filter),
+            filter: Filter { since, ..Filter::clone(&stream.filter) },
         };
         channel.send(request, context);
         let (filter, next_request) = (stream.filter.clone(), channel.next_number());

@@ -1,0 +1,266 @@
+//! Copying the log, the keys and the chat to relays that lack them.
+//!
+//! Each relay has a refill of its own, which fetches no faster than that relay takes the copies. So a refill lasts as
+//! long as its relay needs, and a slow relay holds up no other.
+
+use std::collections::BTreeMap;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
+use tracing::debug;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Found, Purpose, Rejection, RelayId, RelaySet, Search, SearchId};
+use crate::pass_on::envelope_from_disk;
+use crate::payload::DecodedPayload;
+use crate::rules;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    /// The newest of the log and the keys, for a relay that was away.
+    Recent,
+    /// The log, the keys and the chat, for a relay that has lost them.
+    Everything,
+    /// The same because the member asked, who will wait longer and must hear of any source that broke off.
+    Requested,
+}
+
+/// From the best to the worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ending {
+    Full,
+    /// The relay would not take some of it. Trying again would not help.
+    Refused,
+    CutShort,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Stage {
+    Log(SearchId),
+    Chat(SearchId),
+    /// Everything has been fetched, and the relay has yet to take the last of it.
+    Draining,
+}
+
+#[derive(Debug)]
+struct Refill {
+    extent: Extent,
+    /// The relays to copy from, whether or not they are in reach.
+    sources: RelaySet,
+    stage: Stage,
+    /// How it will end, if nothing more goes wrong.
+    ending: Ending,
+}
+
+#[derive(Debug, Default)]
+pub struct Refills {
+    running: BTreeMap<RelayId, Refill>,
+    /// The log from our disk, and how many events it had. Every relay gets the same envelopes, or readers would
+    /// download each relay's.
+    packed: Option<(usize, Vec<Envelope>)>,
+}
+
+impl Refills {
+    pub fn relays(&self) -> RelaySet {
+        self.running.keys().copied().collect()
+    }
+
+    /// The relays that have nothing to give to the others.
+    fn emptied(&self) -> RelaySet {
+        let emptied = self.running.iter().filter(|(_, refill)| refill.extent != Extent::Recent);
+        emptied.map(|(&relay, _)| relay).collect()
+    }
+
+    /// Replaces any refills that these relays have.
+    pub fn start(&mut self, core: &mut Core, relays: RelaySet, extent: Extent) {
+        let sources = core.net.all() - self.emptied() - relays;
+        for relay in relays.iter() {
+            debug!(?relay, ?extent, "refilling a relay");
+            self.stop(core, relay);
+            let addresses = vec![core.at(Place::Control), core.at(Place::Archive)];
+            let search = Search::new(Purpose::Copy(relay), addresses).by(core.authors.clone());
+            let count = if extent == Extent::Recent { REFILL_BEHIND } else { u32::MAX };
+            let stage = Stage::Log(core.net.search(search.sample(count).on(sources), &core.io));
+            self.running.insert(relay, Refill { extent, sources, stage, ending: Ending::Full });
+        }
+    }
+
+    pub fn stop(&mut self, core: &mut Core, relay: RelayId) {
+        let stage = self.running.remove(&relay).map(|refill| refill.stage);
+        if let Some(Stage::Log(search) | Stage::Chat(search)) = stage {
+            core.net.cancel(search);
+        }
+        core.net.withdraw_copies(relay);
+    }
+
+    /// Passes an envelope on as it is, so that it keeps its id and nobody downloads it twice.
+    pub fn copy(&mut self, core: &mut Core, relay: RelayId, event: &Received) {
+        let ours = match self.running.get(&relay).map(|refill| refill.stage) {
+            Some(Stage::Log(_)) => core.address.control.open(&event.content).is_ok(),
+            Some(Stage::Chat(_)) => true,
+            Some(Stage::Draining) | None => false,
+        };
+        if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
+            core.net.post_copy(envelope, relay, &core.io);
+        }
+    }
+
+    /// Returns the refills that have ended.
+    pub fn drive(&mut self, core: &mut Core) -> Vec<(RelayId, Extent, Ending)> {
+        for rejection in core.net.take_rejections() {
+            self.rejected(core, rejection);
+        }
+        let mut ended = Vec::new();
+        for relay in self.relays().iter() {
+            self.advance(core, relay);
+            let Refill { extent, stage, ending, .. } = self.running[&relay];
+            let patience =
+                if extent == Extent::Requested { REQUESTED_COPY_PATIENCE } else { COPY_PATIENCE };
+            let ending = match core.net.copies_stalled_since(relay) {
+                Some(since) if core.io.due(since + patience) => Ending::CutShort,
+                None if matches!(stage, Stage::Draining) => ending,
+                _ => continue,
+            };
+            debug!(?relay, ?ending, "a refill has ended");
+            self.stop(core, relay);
+            core.net.stirred = true;
+            ended.push((relay, extent, ending));
+        }
+        self.packed.take_if(|_| self.running.is_empty());
+        ended
+    }
+
+    fn rejected(&mut self, core: &mut Core, Rejection { relay, envelope, was_copy }: Rejection) {
+        match (redate(core, &envelope), self.running.get_mut(&relay).filter(|_| was_copy)) {
+            (Some(new), Some(_)) => core.net.post_copy(new, relay, &core.io),
+            (Some(new), None) => {
+                let expires = core.io.now + CONTROL_LIFETIME;
+                core.net.post(Priority::Refill, new, relay.into(), expires);
+            }
+            (None, Some(refill)) => refill.ending = refill.ending.max(Ending::Refused),
+            (None, None) => {}
+        }
+    }
+
+    /// Goes on to the next stage, if the search of this one has ended.
+    fn advance(&mut self, core: &mut Core, relay: RelayId) {
+        let Some(refill) = self.running.get_mut(&relay) else { return };
+        let (Stage::Log(search) | Stage::Chat(search)) = refill.stage else { return };
+        let Some(Found { answered, failed, holders, .. }) = core.net.finished(search) else {
+            return;
+        };
+        let none_served =
+            !refill.sources.is_empty() && answered.is_empty() && (failed & holders).is_empty();
+        let broke_off = !(holders - answered).is_empty();
+        if none_served || (broke_off && refill.extent == Extent::Requested) {
+            refill.ending = Ending::CutShort;
+        }
+        let was_log =
+            matches!(std::mem::replace(&mut refill.stage, Stage::Draining), Stage::Log(_));
+        if !was_log || refill.extent == Extent::Recent {
+            return;
+        }
+        // Sources that all still owe an answer cannot be asked for more. The refill is cut short anyway.
+        if !(none_served && failed.is_empty()) {
+            let search = Search::new(Purpose::Copy(relay), chat_addresses(core));
+            refill.stage = Stage::Chat(core.net.search(search.on(refill.sources), &core.io));
+        }
+        // No other relay can be counted on to have had it all, so the log also goes from our own disk.
+        if holders.len() < core.saved_acks() {
+            let events = core.authority.events().len();
+            self.packed.take_if(|(packed, _)| *packed != events);
+            let (_, envelopes) = self.packed.get_or_insert_with(|| (events, log_from_disk(core)));
+            for envelope in envelopes {
+                core.net.post_copy(envelope.clone(), relay, &core.io);
+            }
+        }
+    }
+}
+
+/// An event that only a refill copies, so that a relay without it has lost everything. Until the first rotation, members
+/// pass the genesis on as the current epoch, and then it is the owner's first list of relays.
+pub fn marker(core: &Core) -> EventId {
+    let genesis = core.address.community.genesis();
+    let is_passed_on = core.authority.epoch(Scope::Community) == Some(genesis);
+    let first_list = core.authority.first_edit(Field::Relays).filter(|_| is_passed_on);
+    first_list.map_or(genesis, |edit| edit.id())
+}
+
+/// The whole log in packs, and the events that clients ask for by id in envelopes of their own.
+fn log_from_disk(core: &mut Core) -> Vec<Envelope> {
+    let authority = core.authority.clone();
+    let mut events: Vec<_> = authority.events().cloned().collect();
+    events.sort_by_key(|event| authority.offset(event.id()));
+    let (publisher, rng) = core.as_staff();
+    let mut envelopes = publisher.packs(&events, &authority, rng);
+    let loose = [authority.community().genesis(), marker(core)]
+        .into_iter()
+        .chain(authority.epoch(Scope::Community))
+        .chain(authority.heads());
+    envelopes.extend(loose.filter_map(|id| envelope_from_disk(core, id)));
+    envelopes
+}
+
+fn head_envelope(core: &mut Core, id: EventId) -> Option<Envelope> {
+    let head = core.authority.heads().find(|&head| head == id)?;
+    envelope_from_disk(core, head)
+}
+
+/// Every address that a channel we are in has ever had.
+fn chat_addresses(core: &Core) -> Vec<Tag> {
+    let mut tags = Vec::new();
+    for &scope in &core.scopes {
+        for (_, secret) in core.keyring.addresses(&core.authority, scope).iter().rev() {
+            tags.extend(core.authority.editions().filter_map(|(field, ..)| match field {
+                Field::ChannelName(channel) if channel.scope() == scope => {
+                    Some(Tag::channel(secret, channel))
+                }
+                _ => None,
+            }));
+        }
+    }
+    tags
+}
+
+/// Puts a copied payload in an envelope of today, for a relay that takes no old dates. It goes only where it will be
+/// looked for, so that nobody takes it for news. Only a head of the log goes to the control address, in one envelope.
+fn redate(core: &mut Core, envelope: &Envelope) -> Option<Envelope> {
+    let old = envelope.created_at.saturating_add(STALE_S) < core.io.unix_s();
+    let event = Received::parse(envelope.json()).ok().filter(|_| old)?;
+    let route = match DecodedPayload::open(&event.content, &core.address)? {
+        DecodedPayload::Piece(_) => {
+            event.addresses.last().copied().filter(|_| event.addresses.len() > 2)
+        }
+        DecodedPayload::Event(control) => {
+            // If this is the one that we made, the relay gets no second.
+            if let Some(head) = head_envelope(core, control.id()).filter(|head| head.id != event.id)
+            {
+                return Some(head);
+            }
+            None
+        }
+        _ => None,
+    };
+    let mut addresses = event.addresses.clone();
+    addresses.retain(|&address| Some(address) != route && address != core.at(Place::Control));
+    // Our key gets an envelope past filters on authors, so it goes only on what could pass them before.
+    let is_staff =
+        [core.key(), event.pubkey].iter().all(|&key| rules::is_staff(&core.authority, key));
+    let redate = |publisher: folkmoot_protocol::publish::Publisher<'_>| {
+        Envelope::new(
+            publisher.key,
+            folkmoot_protocol::wire::KIND,
+            publisher.date,
+            &addresses,
+            &event.content,
+        )
+    };
+    Some(if is_staff {
+        redate(core.as_staff().0)
+    } else {
+        core.anonymously(|publisher, _| redate(publisher))
+    })
+}
