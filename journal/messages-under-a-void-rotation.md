@@ -30,24 +30,41 @@ more than ten minutes can still send where a page does not warn of it.
 ## The member whom a void ban left out
 
 If the moderator had banned someone, the rotation left them out. The ban is void too, so they are a member, and they never get what was
-said under that epoch (the plot `void_ban`). A steward could hand them the key. We decided that none may, because **void is not final**
-and a key cannot be taken back. Take two histories:
+said under that epoch (the plot `void_ban`). A steward could hand them the key. We decided that none may. Our first argument claimed that no
+design could do that and keep secrecy. Checked again, it claimed too much, so here is what holds and what does not.
 
-    first:    a moderator bans X ── rotates to E ── somebody sends M under E
-              an admin demotes the moderator, having seen none of that
+    a moderator bans X ── rotates to E ── somebody sends M under E, and goes offline for good
+    a senior demotes the moderator, having seen none of that
 
-    second:   the same, and the owner demotes that admin, having seen none of it. The relays delay this event.
+The plot asks that X can read M. Nothing else can bring that about than giving X the key of E, or having another member copy M, which gives
+X the same text. The promise is that no removed member can decrypt anything sent under an epoch created after their removal. It can be read in two ways.
 
-In the first, X is a member and we would like X to read M. In the second, the admin's demotion is void, the ban counts, and E is an epoch
-created after X's removal, so X must never read M. Until the delayed event arrives, every client that is online holds exactly the same
-events in both, and relays may delay it for as long as they like. Whatever gives X the key after a finite wait in the first history
-does so in the second too, and breaks the promise that no removed member can decrypt anything sent under an epoch created after their
-removal. Having another member copy M into the current epoch gives X the same text, so it is no way round.
+**Removed as the epoch's maker saw it.** This is what the sender knew: their client showed X as banned, and E as the key that shut X out.
+The black box checks this reading. Under it, X reading M *is* the violation, so no design can satisfy both that check and the plot.
 
-The argument needs only that a demotion voids what its target did concurrently, and that the demoter can be demoted in the same
-way. A design without the first would let demoted staff ban people for ever by backdating. A design with a moment at which verdicts become final
-needs someone whom everybody waits for, and there is no server. Even the owner's demotion is not final under our rules: a rotation from
-the owner's other device that had seen the ban, and not the demotion, makes the ban count again (rule 3).
+**Removed as the maker saw it, and in the end too.** The lab checks this reading. It would allow the key to be given once the ban is
+void for good. Under our rules it never is, and a key cannot be taken back. One more event, which relays may delay for as long as they like, makes the ban count:
 
-So the promise wins. Only a message's author may say it again, as their client does if it is online. X is told that something is missing:
+| The senior is | The delayed event |
+| --- | --- |
+| An admin | The owner's demotion of that admin, made without seeing theirs |
+| The owner, as in the plot | A rotation from the owner's other device, which had seen the ban and not the demotion (rule 3). `a_ban_that_the_owner_has_voided_can_still_come_to_count` plays it |
+
+Until it arrives, every client holds the same events as in the history without it. So whatever gives X the key after a finite wait in one
+history does so in the other, and breaks the promise there.
+
+### The design that we had overlooked
+
+We had written that making a verdict final needs someone whom everybody waits for. That is wrong, because only X would have to wait. Add a
+rule that an owner's rotation which has seen a ban as void makes it void for good, whatever was signed concurrently. Stewards could then deliver the
+key of E. That would pass the plot and keep the second reading. We have not built it:
+
+- It breaks the first reading by construction, so the black box's check of secrecy would have to be loosened.
+- It takes away what rule 3 gives, that a ban is final once the owner has rotated after it. An owner's steward on a server could
+  confirm a ban and report the account as locked out, and the owner's laptop, cut off for a moment, could then undo it.
+- Senders could no longer rely on any ban that the owner had not signed. They would see X as banned, speak freely, and have X read it later.
+
+The harms are not equal. A member who misses some messages can ask their authors, but nobody can take back what a banned account has read.
+
+So only a message's author may say it again, as their client does if it is online. X is told that something is missing:
 the messages are counted as locked, or the page is marked as above.

@@ -180,3 +180,27 @@ fn a_snapshot_can_be_read_on_another_thread() {
     let fold = village().0.fold();
     assert!(std::thread::scope(|scope| scope.spawn(|| fold.is_member(ALL, XAN)).join().unwrap()));
 }
+
+/// This is why no steward may give XAN the key of meg's epoch while the ban is void.
+///
+/// ```text
+/// start ─┬─ meg bans xan ── meg rotates ── the owner's other device rotates (delayed)
+///        └─ the owner demotes meg ── the owner rotates
+/// ```
+#[test]
+fn a_ban_that_the_owner_has_voided_can_still_come_to_count() {
+    let (mut log, [_, _, meg]) = village();
+    let start = log.last();
+    let banned = log.then(meg, ban(&[XAN]));
+    let epoch = log.then(meg, rotate(ALL));
+    log.fork(BY_OWNER, &[start], demote(MEG));
+    log.then(BY_OWNER, rotate(ALL));
+    let before = log.fold();
+    assert!(before.is_member(ALL, XAN) && !before.verdict(banned).unwrap().counts());
+    assert!(before.left_out_by_removal(epoch, XAN));
+
+    log.fork(BY_OWNER, &[epoch], rotate(ALL));
+    let after = log.fold();
+    assert!(after.banned().eq([XAN]));
+    assert_eq!([banned, epoch].map(|event| after.verdict(event)), [Some(Verdict::Counts); 2]);
+}
