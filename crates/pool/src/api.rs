@@ -7,6 +7,8 @@ use folkmoot_feeds::{EXTENSION, Envelope, NostrId};
 
 use crate::{QueryId, RelayId, StreamId};
 
+const NEGENTROPY_NIP: u64 = 77;
+
 /// The time, by the caller's two clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Now {
@@ -24,6 +26,8 @@ pub struct Connection(pub u64);
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Features {
     pub feeds: bool,
+    /// It offers NIP-77.
+    pub negentropy: bool,
     /// The most events that it returns for one NIP-01 filter.
     pub max_limit: Option<usize>,
 }
@@ -33,9 +37,11 @@ impl Features {
     pub fn from_nip11(json: &str) -> Self {
         let document: serde_json::Value = serde_json::from_str(json).unwrap_or_default();
         let extensions = document["supported_extensions"].as_array();
+        let nips = document["supported_nips"].as_array();
         let max_limit = document["limitation"]["max_limit"].as_u64();
         Self {
             feeds: extensions.is_some_and(|all| all.iter().any(|name| name == EXTENSION)),
+            negentropy: nips.is_some_and(|all| all.iter().any(|nip| nip == NEGENTROPY_NIP)),
             max_limit: max_limit.and_then(|limit| usize::try_from(limit).ok()),
         }
     }

@@ -56,6 +56,16 @@ pub struct Config {
     pub clock_slack: Duration,
     /// On such a relay, how long a replaced subscription stays open. Some push live events only on a tick.
     pub overlap: Duration,
+    /// Busy chat stays subscribed to on one relay in this many. The rest are polled, if they offer NIP-77.
+    pub relays_per_subscription: usize,
+    /// The time between polls. A message that only a polled relay has is late by about twice this.
+    pub poll_interval: Duration,
+    /// The time between the polls that allow for the whole of `clock_slack`. They cost the relay far more.
+    pub sweep_interval: Duration,
+    /// A relay that leaves a poll unfinished for this long is subscribed to again.
+    pub poll_timeout: Duration,
+    /// How long a relay is not polled after a poll of it has failed or been costly.
+    pub poll_backoff: Duration,
 }
 
 impl Default for Config {
@@ -86,6 +96,11 @@ impl Default for Config {
             publish_timeout: secs(45),
             clock_slack: secs(60),
             overlap: secs(1),
+            relays_per_subscription: 3,
+            poll_interval: secs(2),
+            sweep_interval: secs(30),
+            poll_timeout: secs(30),
+            poll_backoff: secs(600),
         }
     }
 }

@@ -80,7 +80,7 @@ impl Channel {
     pub fn new(connection: Connection, info: Features) -> Self {
         Self {
             connection,
-            stock: (!info.feeds).then(|| Stock::new(connection, info.max_limit)),
+            stock: (!info.feeds).then(|| Stock::new(connection, info)),
             next_number: 0,
             feeds: Vec::new(),
             pending: Default::default(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand_chacha::ChaCha20Rng;
 
+use crate::stock::Held;
 use crate::{Config, Event, Now, Output};
 
 /// Every reason that the pool has to wake up.
@@ -21,6 +22,8 @@ pub enum Timer {
     AskElsewhere,
     Throttled,
     Overlap,
+    /// A relay is to be polled, or has left a poll unfinished for too long.
+    Poll,
 }
 
 /// Each flush works out afresh what the pool is waiting for, so only the earliest timer is kept.
@@ -52,6 +55,7 @@ pub struct Context {
     pub resumed: Duration,
     pub rng: ChaCha20Rng,
     pub timers: Timers,
+    pub held: Held,
     pub events: VecDeque<Event>,
     pub outputs: VecDeque<Output>,
 }

@@ -15,6 +15,7 @@ use crate::primary::Primary;
 use crate::publish::{Publication, Turn};
 use crate::query::Running;
 use crate::relay::{Reading, Relay};
+use crate::stock::Held;
 use crate::stream::{Subscription, covers};
 use crate::{
     Bookmark, Config, Connection, Depth, Event, Features, Now, Output, Query, QueryId, QueryStatus,
@@ -58,6 +59,7 @@ impl Pool {
             timers: Timers::default(),
             events: VecDeque::new(),
             outputs: VecDeque::new(),
+            held: Held::default(),
         };
         let reading = Reading {
             streams: BTreeMap::new(),
@@ -391,6 +393,7 @@ impl Pool {
         self.context.round_trip =
             round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
         self.reading.primary.choose(self.with_feeds(), &self.context);
+        self.choose_spare_relays();
 
         // The first relay in turn gets the fetch for an id that several have named, so the first is a random one.
         let first = self.context.rng.random_range(0..self.relays.len().max(1));
@@ -399,6 +402,29 @@ impl Pool {
         }
         for relay in self.relays.values_mut().take(first) {
             relay.flush(&mut self.reading, &mut self.context);
+        }
+    }
+
+    /// Relays that may be polled for chat. If all the others withhold it, the polls are costly, and they change places.
+    fn choose_spare_relays(&mut self) {
+        let now = self.context.now;
+        let stocks = self.relays.iter_mut().filter_map(|(&id, relay)| Some((id, relay.stock()?)));
+        let mut offering = Vec::from_iter(stocks.filter(|(_, stock)| stock.offers_polls()));
+        self.context.held.is_wanted = !offering.is_empty();
+        if offering.is_empty() {
+            return;
+        }
+        offering.retain(|(_, stock)| stock.can_be_polled(now));
+        let mut spare = Vec::from_iter(offering.into_iter().map(|(id, _)| id));
+        spare.sort_by_key(|&id| self.reading.primary.tie_break(id));
+        let subscribed = self.relays.len().div_ceil(self.context.config.relays_per_subscription);
+        spare.truncate(self.connected().len().saturating_sub(subscribed));
+        for (id, relay) in &mut self.relays {
+            let is_spare = spare.contains(id);
+            if let Some(stock) = relay.stock().filter(|stock| stock.is_spare != is_spare) {
+                stock.is_spare = is_spare;
+                self.reading.revision += 1;
+            }
         }
     }
 

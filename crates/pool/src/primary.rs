@@ -42,6 +42,11 @@ impl Primary {
         self.scores[relay.index()].late.saturating_sub(self.penalties[relay.index()])
     }
 
+    /// A relay's place in an order that is random, and stays the same.
+    pub fn tie_break(&self, relay: RelayId) -> u32 {
+        self.scores[relay.index()].tie_break
+    }
+
     /// Counts a late envelope against the primary, if that relay was there to deliver it. Returns that relay.
     pub fn count_late(&mut self, announced: Duration) -> Option<RelayId> {
         let relay = self.current.filter(|_| announced >= self.responsible_from)?;

@@ -104,7 +104,8 @@ impl Relay {
     }
 
     pub fn info(&self, unix_s: u64) -> RelayInfo {
-        let features = Features { feeds: self.feeds.is_some(), max_limit: Some(self.page) };
+        let features =
+            Features { feeds: self.feeds.is_some(), negentropy: false, max_limit: Some(self.page) };
         RelayInfo { features, unix_ms: Some(unix_s * 1000) }
     }
 

@@ -16,6 +16,7 @@ use crate::context::{Context, Timer};
 use crate::primary::Primary;
 use crate::publish::Publisher;
 use crate::query::Running;
+use crate::stock::Stock;
 use crate::stream::Subscription;
 use crate::{Connection, Event, Features, Output, QueryId, RelayId, RelayStatus, Stream, StreamId};
 
@@ -105,6 +106,11 @@ impl Relay {
 
     pub fn has_feeds(&self) -> bool {
         self.open().is_some_and(|open| open.channel.has_feeds())
+    }
+
+    pub fn stock(&mut self) -> Option<&mut Stock> {
+        let State::Open(open) = &mut self.state else { return None };
+        open.channel.stock()
     }
 
     pub fn connection(&self) -> Option<Connection> {

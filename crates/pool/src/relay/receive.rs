@@ -13,7 +13,7 @@ use crate::connection::{Pending, Purpose};
 use crate::context::Context;
 use crate::stock::{Input, Text, shorten};
 use crate::stream::{Queue, Subscription};
-use crate::{Delivery, Event, Receipt, RelayId, Retrieval, Source, Stream, StreamId};
+use crate::{Class, Delivery, Event, Receipt, RelayId, Retrieval, Source, Stream, StreamId};
 
 /// More than a record takes apart from its ids or content, and more than a NIP-01 frame that holds no event.
 const RECORD_BYTES: usize = 256;
@@ -66,8 +66,8 @@ impl Relay {
                 if awaited { RECORD_BYTES } else { 0 }
             }
             (Some(text), Some(mut receiver)) => {
-                let most =
-                    if matches!(text, Text::Event { .. }) { frame.len() } else { RECORD_BYTES };
+                let is_long = matches!(text, Text::Event { .. } | Text::Compared { .. });
+                let most = if is_long { frame.len() } else { RECORD_BYTES };
                 if receiver.text(text, frame.len()) { most } else { 0 }
             }
         };
@@ -242,6 +242,10 @@ impl Receiver<'_> {
             return self.junk(source, bytes);
         }
         let nostr_id = envelope.id();
+        if stream.class == Class::Chat {
+            let Context { held, unix_ms, config, .. } = self.context;
+            held.note((nostr_id, &envelope), filter, *unix_ms, config);
+        }
         let explained = !subscription.is_closed();
         let is_replayed = subscription.is_replaying(envelope.created_at, self.context.now);
         match self.reading.arrivals.receive(nostr_id.short(), self.relay) {

@@ -1,4 +1,4 @@
-//! NIP-01's text frames, as a client sees them.
+//! The text frames of NIP-01 and NIP-77, as a client sees them.
 
 use folkmoot_feeds::{Address, EPHEMERAL_KIND, Filter, KIND, Key, NostrId};
 use serde::Deserialize;
@@ -13,10 +13,27 @@ const MAX_REASON_BYTES: usize = 200;
 /// A frame from a relay.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Text<'a> {
-    Event { subscription: u64, json: &'a str },
-    EndOfStored { subscription: u64 },
-    Closed { subscription: u64, reason: String },
-    Ok { id: NostrId, accepted: bool, reason: String },
+    Event {
+        subscription: u64,
+        json: &'a str,
+    },
+    EndOfStored {
+        subscription: u64,
+    },
+    Closed {
+        subscription: u64,
+        reason: String,
+    },
+    /// A message of NIP-77, in hex.
+    Compared {
+        subscription: u64,
+        message: &'a str,
+    },
+    Ok {
+        id: NostrId,
+        accepted: bool,
+        reason: String,
+    },
 }
 
 impl<'a> Text<'a> {
@@ -36,7 +53,12 @@ impl<'a> Text<'a> {
         Some(match (text(verb)?, rest) {
             ("EVENT", [event]) => Self::Event { subscription: subscription()?, json: event.get() },
             ("EOSE", _) => Self::EndOfStored { subscription: subscription()? },
-            ("CLOSED", _) => Self::Closed { subscription: subscription()?, reason: reason(rest) },
+            ("NEG-MSG", [message]) => {
+                Self::Compared { subscription: subscription()?, message: text(message)? }
+            }
+            ("CLOSED" | "NEG-ERR", _) => {
+                Self::Closed { subscription: subscription()?, reason: reason(rest) }
+            }
             ("OK", [accepted, rest @ ..]) => Self::Ok {
                 id: NostrId::from_hex(text(subject)?)?,
                 accepted: accepted.get().parse().ok()?,
@@ -80,10 +102,33 @@ pub fn live(subscription: u64, filter: &Filter) -> String {
 
 /// Asks for an event that cannot exist, so that the answer is only `EOSE`.
 pub fn nothing(subscription: u64) -> String {
-    request(
-        subscription,
-        &json!({ "ids": [NostrId([0; 32]).to_hex()], "kinds": [KIND], "limit": 1 }),
-    )
+    by_id(subscription, &[NostrId([0; 32])])
+}
+
+pub fn by_id(subscription: u64, ids: &[NostrId]) -> String {
+    let (limit, ids) = (ids.len(), Value::from_iter(ids.iter().map(NostrId::to_hex)));
+    request(subscription, &json!({ "ids": ids, "kinds": [KIND], "limit": limit }))
+}
+
+/// Opens a NIP-77 comparison of the stored envelopes from these seconds.
+pub fn compare(
+    subscription: u64,
+    filter: &Filter,
+    since: u64,
+    until: Option<u64>,
+    message: &str,
+) -> String {
+    let mut fields = fields(filter, since, until);
+    fields["kinds"] = json!([KIND]);
+    json!(["NEG-OPEN", subscription.to_string(), fields, message]).to_string()
+}
+
+pub fn compare_further(subscription: u64, message: &str) -> String {
+    json!(["NEG-MSG", subscription.to_string(), message]).to_string()
+}
+
+pub fn close_comparison(subscription: u64) -> String {
+    json!(["NEG-CLOSE", subscription.to_string()]).to_string()
 }
 
 pub fn close(subscription: u64) -> String {

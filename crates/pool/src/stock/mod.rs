@@ -2,22 +2,28 @@
 //!
 //! Such a relay has no order of arrival, so an offset here is a time by our own clock, in Unix milliseconds. A range of
 //! offsets is listed by date, with some slack on both sides. It cannot send ids, so every envelope comes whole.
+//! If it offers NIP-77, `polling` may stand in for its subscription to busy chat.
 
+mod comparison;
 mod frames;
+mod held;
 mod listing;
+mod polling;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::{
-    Cursor, DateCursor, Envelope, Filter, Incarnation, Position, Range, Reply, Request, ShortId,
-    Start,
+    Cursor, DateCursor, Envelope, Filter, Incarnation, Position, Priority, Range, Reply, Request,
+    ShortId, Start,
 };
 
 pub use self::frames::{Text, shorten};
+pub use self::held::Held;
 use self::listing::{Listing, Slice};
+use self::polling::Watch;
 use crate::context::{Context, Timer};
-use crate::{Connection, Frame, Output};
+use crate::{Connection, Features, Frame, Output};
 
 /// No relay with feeds picks this one, so a position is not misread if the relay gains or loses them.
 const INCARNATION: Incarnation = Incarnation([0; 8]);
@@ -42,7 +48,7 @@ pub enum Input {
     Truncated {
         request: u32,
     },
-    /// An answer to one of several NIP-01 requests that make up a list.
+    /// An answer to one of several NIP-01 requests that make up a list or a poll.
     Progress,
 }
 
@@ -59,6 +65,18 @@ enum Subscription {
     Replaced {
         feed: u32,
         close_at: Duration,
+    },
+    /// It takes over from polls, which the rest of the pool does not know of.
+    Resuming {
+        feed: u32,
+    },
+    /// The two steps of a poll. `left` envelopes are still to come.
+    Comparing {
+        feed: u32,
+    },
+    Fetching {
+        feed: u32,
+        left: usize,
     },
     List(Box<List>),
     Sync {
@@ -83,10 +101,19 @@ impl Subscription {
     /// Of the feed or the request that it serves.
     fn number(&self) -> u32 {
         match self {
-            Self::Opening { feed, .. } | Self::Live { feed } | Self::Replaced { feed, .. } => *feed,
+            Self::Opening { feed, .. }
+            | Self::Live { feed }
+            | Self::Replaced { feed, .. }
+            | Self::Resuming { feed }
+            | Self::Comparing { feed }
+            | Self::Fetching { feed, .. } => *feed,
             Self::List(list) => list.request,
             Self::Sync { request, .. } => *request,
         }
+    }
+
+    fn is_poll(&self) -> bool {
+        matches!(self, Self::Comparing { .. } | Self::Fetching { .. })
     }
 }
 
@@ -96,17 +123,35 @@ pub struct Stock {
     page_size: usize,
     next_id: u64,
     subscriptions: BTreeMap<u64, Subscription>,
+    /// From when the relay may be polled, if it offers NIP-77.
+    polls_from: Option<Duration>,
+    /// Enough other relays are subscribed to.
+    pub is_spare: bool,
+    watches: BTreeMap<u32, Watch>,
 }
 
 impl Stock {
-    pub fn new(connection: Connection, max_limit: Option<usize>) -> Self {
-        let page_size = max_limit.map_or(UNSTATED_PAGE, |limit| limit.clamp(1, LARGEST_PAGE));
-        Self { connection, page_size, next_id: 0, subscriptions: BTreeMap::new() }
+    pub fn new(connection: Connection, features: Features) -> Self {
+        let page_size =
+            features.max_limit.map_or(UNSTATED_PAGE, |limit| limit.clamp(1, LARGEST_PAGE));
+        Self {
+            connection,
+            page_size,
+            next_id: 0,
+            subscriptions: BTreeMap::new(),
+            polls_from: features.negentropy.then_some(Duration::ZERO),
+            is_spare: false,
+            watches: BTreeMap::new(),
+        }
+    }
+
+    pub fn offers_polls(&self) -> bool {
+        self.polls_from.is_some()
     }
 
     pub fn send(&mut self, request: Request, context: &mut Context) {
         match request {
-            Request::Open { feed, start, filter, .. } => {
+            Request::Open { feed, priority, start, filter, .. } => {
                 let from = match start {
                     Start::Continue => None,
                     Start::At(position) if position.incarnation == INCARNATION => {
@@ -116,8 +161,11 @@ impl Stock {
                 };
                 let frame = frames::live(self.next_id, &filter);
                 self.subscribe(Subscription::Opening { feed, from }, frame, context);
+                if priority == Priority::Chat {
+                    self.watch(feed, filter, context);
+                }
             }
-            Request::Close { feed } => self.close(|each| each.number() == feed, context),
+            Request::Close { feed } => self.end(feed, context),
             Request::List { request, limit, range, filter, .. } => {
                 let (since, until) = dates(range, context.config.clock_slack);
                 let until = until.into_iter().chain(filter.until).min();
@@ -148,7 +196,19 @@ impl Stock {
 
     fn close(&mut self, test: impl Fn(&Subscription) -> bool, context: &mut Context) {
         let closed: Vec<_> = self.subscriptions.extract_if(.., |_, each| test(each)).collect();
-        closed.into_iter().for_each(|(id, _)| self.write(frames::close(id), context));
+        for (id, subscription) in closed {
+            let frame = match subscription {
+                Subscription::Comparing { .. } => frames::close_comparison(id),
+                _ => frames::close(id),
+            };
+            self.write(frame, context);
+        }
+    }
+
+    /// Closes all that serves a feed or a request.
+    fn end(&mut self, number: u32, context: &mut Context) {
+        self.watches.remove(&number);
+        self.close(|each| each.number() == number, context);
     }
 
     /// Gives the list back if it has no more to ask for.
@@ -170,6 +230,7 @@ impl Stock {
         if let Some(at) = self.subscriptions.values().filter_map(close_at).min() {
             context.timers.set(Timer::Overlap, at);
         }
+        self.flush_polls(context);
     }
 
     pub fn receive(&mut self, text: Text<'_>, context: &mut Context) -> Vec<Input> {
@@ -181,12 +242,19 @@ impl Stock {
             Text::Closed { subscription, reason } => match self.subscriptions.remove(&subscription)
             {
                 None | Some(Subscription::Replaced { .. }) => Vec::new(),
+                Some(refused) if refused.is_poll() => {
+                    self.fail(refused.number(), reason, context);
+                    vec![Input::Progress]
+                }
                 Some(refused) => {
                     let number = refused.number();
-                    self.close(|each| each.number() == number, context);
+                    self.end(number, context);
                     vec![Input::Reply(Reply::Refused { number, reason })]
                 }
             },
+            Text::Compared { subscription, message } => {
+                self.compared(subscription, message, context).into_iter().collect()
+            }
             Text::Ok { .. } => Vec::new(),
         }
     }
@@ -200,6 +268,9 @@ impl Stock {
             let date = envelope.as_ref().map(|(_, envelope)| envelope.created_at);
             let date = date.or_else(|| frames::claimed_date(json)).unwrap_or(u64::MAX);
             (list.count, list.oldest) = (list.count + 1, list.oldest.min(date));
+        } else if let Subscription::Fetching { left, .. } = subscription {
+            *left = left.checked_sub(1)?;
+            self.count_fetched(number, json.len());
         }
         Some(match envelope {
             Some((_, envelope)) => Input::Reply(Reply::Event { number, envelope }),
@@ -210,12 +281,28 @@ impl Stock {
     fn end_of_stored(&mut self, id: u64, context: &mut Context) -> Vec<Input> {
         let Some(subscription) = self.subscriptions.remove(&id) else { return Vec::new() };
         let replies = match subscription {
-            Subscription::Opening { feed, from } => self.opened(id, feed, from, context),
-            Subscription::Sync { request, asked_ms: offset } => {
+            Subscription::Opening { feed, from } => {
+                let gap = self.go_live(id, feed, context);
+                gap.into_iter().chain(opened(feed, from, context.unix_ms)).collect()
+            }
+            Subscription::Resuming { feed } => {
+                return vec![self.go_live(id, feed, context).map_or(Input::Progress, Input::Reply)];
+            }
+            Subscription::Fetching { feed, .. } => {
                 self.write(frames::close(id), context);
-                let reached = self.subscriptions.range(..id).filter_map(|(_, each)| match each {
-                    Subscription::Live { feed } => Some(Reply::Reached { feed: *feed, offset }),
+                self.fetch_missing(feed, context);
+                return vec![Input::Progress];
+            }
+            Subscription::Sync { request, asked_ms } => {
+                self.write(frames::close(id), context);
+                let live = self.subscriptions.range(..id).filter_map(|(_, each)| match each {
+                    Subscription::Live { feed } => Some((*feed, Some(asked_ms))),
                     _ => None,
+                });
+                let feeds =
+                    BTreeMap::from_iter(self.watches.keys().map(|&feed| (feed, None)).chain(live));
+                let reached = feeds.into_iter().filter_map(|(feed, asked_ms)| {
+                    Some(Reply::Reached { feed, offset: self.reached(feed, asked_ms)? })
                 });
                 // Every gap is older than the answer, whatever our clock says.
                 reached.chain([Reply::Synced { request, offset: u64::MAX }]).collect()
@@ -224,7 +311,9 @@ impl Stock {
                 self.write(frames::close(id), context);
                 return self.slice_ended(list, context);
             }
-            Subscription::Live { .. } | Subscription::Replaced { .. } => {
+            Subscription::Live { .. }
+            | Subscription::Replaced { .. }
+            | Subscription::Comparing { .. } => {
                 self.subscriptions.insert(id, subscription);
                 Vec::new()
             }
@@ -232,7 +321,8 @@ impl Stock {
         replies.into_iter().map(Input::Reply).collect()
     }
 
-    fn opened(&mut self, id: u64, feed: u32, from: Option<u64>, context: &Context) -> Vec<Reply> {
+    /// Gives the gap that polls left, if they did.
+    fn go_live(&mut self, id: u64, feed: u32, context: &Context) -> Option<Reply> {
         for old in self.subscriptions.values_mut() {
             if matches!(old, Subscription::Live { feed: other } if *other == feed) {
                 *old =
@@ -240,16 +330,7 @@ impl Stock {
             }
         }
         self.subscriptions.insert(id, Subscription::Live { feed });
-        let now = context.unix_ms;
-        let opened = |offset| Reply::Opened {
-            feed,
-            position: Position { incarnation: INCARNATION, offset },
-        };
-        match from {
-            None => vec![opened(now)],
-            // However short the absence was, it is a gap.
-            Some(from) => vec![opened(from.min(now)), Reply::Skipped { feed, offset: now + 1 }],
-        }
+        self.resumed(feed, context)
     }
 
     fn slice_ended(&mut self, mut list: Box<List>, context: &mut Context) -> Vec<Input> {
@@ -274,6 +355,16 @@ impl Stock {
         let request = list.request;
         let truncated = list.listing.truncated.then_some(Input::Truncated { request });
         truncated.into_iter().chain([Input::Reply(Reply::End { request, rest })]).collect()
+    }
+}
+
+fn opened(feed: u32, from: Option<u64>, now: u64) -> Vec<Reply> {
+    let opened =
+        |offset| Reply::Opened { feed, position: Position { incarnation: INCARNATION, offset } };
+    match from {
+        None => vec![opened(now)],
+        // However short the absence was, it is a gap.
+        Some(from) => vec![opened(from.min(now)), Reply::Skipped { feed, offset: now + 1 }],
     }
 }
 

@@ -4,6 +4,7 @@
 mod backlogs;
 mod liars;
 mod overload;
+mod polling;
 mod publishing;
 mod queries;
 mod random;

@@ -298,8 +298,11 @@ impl World {
         match packet {
             Packet::Connect if !relay.up => self.close(index),
             Packet::Connect => {
-                let features =
-                    Features { feeds: relay.stock.is_none(), max_limit: Some(stock_relay::PAGE) };
+                let features = Features {
+                    feeds: relay.stock.is_none(),
+                    negentropy: relay.stock.as_ref().is_some_and(|stock| stock.negentropy),
+                    max_limit: Some(stock_relay::PAGE),
+                };
                 reader.pool.handle_connected(now, link.connection, features);
                 reader.woken = true;
             }
