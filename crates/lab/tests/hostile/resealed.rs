@@ -3,10 +3,27 @@
 use std::collections::BTreeSet;
 
 use folkmoot_client::{Command, Event, Outcome};
+use folkmoot_protocol::message::{KeyRef, Sealing, epoch_ref};
 
 use crate::moot::*;
 
 const MESSAGES: usize = 60;
+
+fn post_three_times(moot: &mut Moot, text: &str) {
+    let (sent_ms, head) = (moot.now().unix_ms, moot.epoch());
+    let (content, _, destination) = moot.seal(XAN, text, sent_ms);
+    let secret = moot.members[XAN].client.view().keyring().chat_key(head, None).unwrap();
+    let key = (KeyRef { community: epoch_ref(head), channel: None }, &secret);
+    let (author, community) = (moot.secret_key(XAN), moot.address.community);
+    let sealing = Sealing { content, sent_ms, head };
+    for _ in 0..3 {
+        moot.publish(XAN, |publisher, rng| {
+            let sealed =
+                sealing.seal(&author, author.public(), community, publisher.control, key, rng);
+            publisher.message(&sealing.content, &sealed, &destination)
+        });
+    }
+}
 
 /// Gives the distinct posts of Yul's page, and where the next one starts.
 fn page(moot: &mut Moot, until: Option<u64>, count: usize) -> (BTreeSet<String>, Option<u64>) {
@@ -25,13 +42,7 @@ fn a_page_has_as_many_messages_as_were_asked_for_though_each_has_three_envelopes
     for feeds in [true, false] {
         let mut moot = Moot::on(3, feeds);
         for number in 0..MESSAGES {
-            let (content, sealed, address) =
-                moot.seal(XAN, &number.to_string(), moot.now().unix_ms);
-            for publisher in [ANN, MEG, XAN] {
-                moot.publish(publisher, |publisher, _| {
-                    publisher.message(&content, &sealed, &address)
-                });
-            }
+            post_three_times(&mut moot, &number.to_string());
             moot.wait(1);
         }
         let (mut shown, next) = page(&mut moot, None, 20);
