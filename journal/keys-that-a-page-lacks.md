@@ -10,8 +10,8 @@ their relays: eight stock ones, and six.
 
 A stock relay cannot list ids, so a piece was first asked of only one of them, and it was always the same one. If that relay never finished
 its answer, the search had no majority, and so lasted 20 s. History waited 5 s for keys. With three such relays on the virtual clock, a new
-device lacked all three messages of its earlier epochs, and called the page complete. That matches the seeds, but it does not prove that they
-failed in the same way.
+device lacked all three messages of its earlier epochs, and called the page complete. So did `moot read` between real processes, with one silent relay among
+eight stock ones, and it printed the same warning. That matches the seeds, but it does not prove that they failed in the same way.
 
 | Option | |
 | --- | --- |

@@ -46,7 +46,7 @@ A subscription delivers an envelope whatever its date, but a poll selects by dat
 every poll would have the relay scan each message thirty times. So most polls cover a few seconds, and a *sweep* covers it all every 30 s. The
 feed's position advances only with sweeps.
 
-Polls begin only after a filter has been open for 60 s. An earlier sweep fetched messages from before the reader's backlog, and passed them on as new.
+Polls begin only after a filter has been open for 60 s. Any sooner, and a sweep fetches messages from before the reader's backlog.
 
 ## A relay that lies
 
