@@ -7,7 +7,7 @@ from asyncio import sleep
 
 import check
 import front
-from steps import PATIENCE, send_and_save, shown_live
+from steps import PATIENCE, send_and_save, shown_live, stop_all
 
 SHORTEST_ROUND = 2  # Seconds for which each lie is told, at least.
 
@@ -31,6 +31,32 @@ async def every_lie(w):
         while wanted - w.told.keys() or not jobs.done() or w.now() - began < SHORTEST_ROUND:
             assert w.now() - began < 2 * PATIENCE, f"these lies touched nothing: {wanted - w.told.keys()}"
             await w.volunteer(victims)
+    await w.conclude(chat, tail)
+    return not check.report([*w.record, w.summary()])
+
+
+async def polled_relays(w):
+    """No relay has feeds, and chat is busy until a reader polls some with NIP-77. Every promise must hold.
+
+    Messages then go only to the relays that this reader polls, and three of the relays lie in their polls.
+    """
+    await stop_all(w.devices.values())
+    for proxy in w.fronts:
+        proxy.stock = True
+    await asyncio.gather(*(device.start() for device in w.devices.values()))
+    assert await w.until(lambda: all(len(d.following) == 2 for d in w.devices.values()), PATIENCE)
+    tail = await w.tail("m1")
+    chat = w.task(w.chat())
+    w.log("phase", name="faults")
+
+    def polled():
+        return {proxy.index for proxy in w.fronts for link in proxy.links if link.device == "m1" and link.polled}
+
+    assert await w.until(lambda: len(polled()) == 5, 4 * PATIENCE), f"the reader must poll five relays: {polled()}"
+    for i, lie in zip(w.liars, front.POLL_LIES):
+        w.fronts[i].lie([lie])
+    print("the reader polls", polled(), "and the liars are", w.liars)
+    await w.cut([(who, i) for who in ("m3", "m4", "m5") for i in set(range(8)) - polled()], "reset", 20)
     await w.conclude(chat, tail)
     return not check.report([*w.record, w.summary()])
 

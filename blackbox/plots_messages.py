@@ -239,7 +239,11 @@ async def given_up_unseen(w):
 
 
 async def void_ban(w):
-    """A moderator's ban and rotation race their demotion. A command sends under that rotation, and then exits."""
+    """A moderator's ban and rotation race their demotion. A command sends under that rotation, and then exits.
+
+    Members must read the message. The one whom the void ban left out is never given that key, because the ban may yet
+    come to count (journal/messages-under-a-void-rotation.md), and must be told that something is missing.
+    """
     left, right, honest = (
         ["mia", "m1"],
         [d for d in w.devices if d not in ("mia", "m1")],
@@ -262,9 +266,12 @@ async def void_ban(w):
     print("send:", await w.devices["m1"].cli("send", "general", "meanwhile"))
     await split
     await sleep(15)
-    for who in ("m3", "m2"):
-        print(who, (await w.devices[who].cli("status"))[1]["membership"], "reads:", found := await read_afresh(w, who))
-    return "meanwhile" in found[0]
+    print("another member reads:", other := await read_afresh(w, "m3"))
+    membership = (await w.devices["m2"].cli("status"))[1]["membership"]
+    texts, warnings = await read_afresh(w, "m2")
+    print("the one who was left out is a", membership, "and reads:", texts, repr(warnings))
+    told = "Not shown: 1 message" in warnings or "incomplete" in warnings
+    return other[0] == ["meanwhile"] and membership == "member" and not texts and told
 
 
 async def bury(w, event, count=5000):
