@@ -164,7 +164,7 @@ impl CatchUp {
         self.has_read_log = core.settled
             || (searched
                 && core.authority.genesis().is_some()
-                && !core.net.read().is_empty()
+                && !core.net.answered_since(Duration::ZERO).is_empty()
                 && core.net.is_decided(&mut core.io));
         let informed = self.has_read_log && core.on_listed_relays;
         core.net.stirred |= informed != std::mem::replace(&mut core.informed, informed);
@@ -213,7 +213,7 @@ impl CatchUp {
             self.begin(core, log, pass.phase, pass.from);
         }
         let Some(Pass { phase, search, from, .. }) = self.pass else {
-            if !core.net.open().is_empty() && core.io.due(self.next_pass) {
+            if !core.net.reachable().is_empty() && core.io.due(self.next_pass) {
                 let phase =
                     if core.settled && self.effort == 0 { Phase::FetchById } else { Phase::Packs };
                 if self.effort == 0 {

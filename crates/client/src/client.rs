@@ -24,6 +24,7 @@ use crate::membership::Standing;
 use crate::net::{Incoming, Purpose, Topic};
 use crate::payload::DecodedPayload;
 use crate::pieces::PieceStore;
+use crate::relay_list::Rescue;
 use crate::replication::Replication;
 use crate::shared::once;
 use crate::staff::{self, Signer, StaffQueue};
@@ -47,6 +48,7 @@ pub struct Client {
     pub(crate) staff: StaffQueue,
     pub(crate) steward: Steward,
     pub(crate) replication: Replication,
+    pub(crate) rescue: Option<Rescue>,
     pub(crate) tasks: u64,
     pub(crate) last_written_ms: u64,
     /// The scopes whose keys we listen for.
@@ -211,6 +213,11 @@ impl Client {
             }
             Command::Refill(relays) => {
                 self.replication.demand(task, relays);
+                self.tasks += 1;
+                return Ok(Accepted::Task(task));
+            }
+            Command::Rescue(relays) => {
+                self.begin_rescue(task, relays)?;
                 self.tasks += 1;
                 return Ok(Accepted::Task(task));
             }
@@ -387,6 +394,11 @@ impl Client {
             self.staff.drive(core, &mut self.signer, &mut self.steward, ready);
             core.news = std::mem::take(&mut core.signed);
         }
+        if !core.news.in_fold() {
+            self.drive_rescue();
+            self.core.news = std::mem::take(&mut self.core.signed);
+        }
+        let core = &mut self.core;
         core.net.stirred |= core.news.in_fold();
         self.signer.drive(core);
         self.pieces.drive(core);
@@ -459,7 +471,8 @@ impl Client {
             set_aside: self.staff.set_aside_count(),
             busy: self.is_busy(),
             steward_online: self.steward.has_company(&self.core),
-            relays: self.core.net.status(),
+            relays: self.core.net.status(self.core.net.all()),
+            former_relays: self.core.net.status(self.core.net.former()),
         }
     }
 

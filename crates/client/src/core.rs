@@ -18,9 +18,8 @@ use rand_chacha::ChaCha20Rng;
 use crate::holding::{Originals, Reissued};
 use crate::io::Io;
 use crate::limits::*;
-use crate::net::{Net, RelaySet};
-use crate::view::listed_relays;
-use crate::{Shared, rules};
+use crate::net::Net;
+use crate::{RelayList, Shared, rules};
 
 #[derive(Debug)]
 pub struct Core {
@@ -102,7 +101,7 @@ impl Core {
     /// Never above a majority: staff need a quorum too, so with one relay down nobody could undo the setting.
     pub fn update_quorum(&mut self) {
         self.on_listed_relays =
-            listed_relays(&self.authority).as_ref() == Some(&self.address.relays);
+            RelayList::of(&self.authority).is_some_and(|list| list.listed == self.address.relays);
         self.quorum = match rules::number(&self.authority, Field::SendQuorum) {
             0 => self.net.majority(),
             set => (set as usize).clamp(self.saved_acks(), self.net.majority()),
@@ -142,7 +141,7 @@ impl Core {
 
     /// Publishes to every relay, without waiting to hear how it went.
     pub fn post(&mut self, priority: Priority, envelope: Envelope) {
-        self.net.post(priority, envelope, RelaySet::ALL, self.io.now + CONTROL_LIFETIME);
+        self.net.post(priority, envelope, self.net.all(), self.io.now + CONTROL_LIFETIME);
     }
 
     pub fn request_key(&self) -> Option<PublicKey> {

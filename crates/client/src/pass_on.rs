@@ -7,9 +7,12 @@ use std::iter::successors;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::control::{Field, Unverified};
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{Piece, PieceName, SignedHeader};
-use folkmoot_protocol::wire::{Envelope, Payload, Place, Received};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{Envelope, OFFSET_BUCKET_BYTES, Payload, Place, Received};
+use rand_chacha::ChaCha20Rng;
 use tracing::debug;
 
 use crate::core::Core;
@@ -36,6 +39,10 @@ struct Job {
 pub struct PassOn(Vec<Job>);
 
 impl PassOn {
+    pub fn is_busy(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// Passes on an event and the grants that its signer acts under. With those, a member who has never heard of the
     /// signer can tell the event from a stranger's.
     pub fn event(&mut self, core: &mut Core, id: EventId, mut targets: RelaySet) {
@@ -74,7 +81,7 @@ impl PassOn {
         let signers = events.iter().filter_map(|&id| Some(core.authority.event(id)?.signer()));
         let count = PROOF_SAMPLE + addresses.len() as u32;
         let search = Search::new(Purpose::PassOn, addresses).by(signers.collect()).sample(count);
-        let search = core.net.search(search.on(core.net.open() - targets), &core.io);
+        let search = core.net.search(search.on(core.net.reachable() - targets), &core.io);
         self.0.push(Job { search, targets, events, piece, fallback });
     }
 
@@ -122,12 +129,25 @@ fn recent_past(authority: &Authority, id: EventId) -> Vec<EventId> {
 
 /// For a placed event whose own envelope no relay serves.
 pub fn envelope_from_disk(core: &mut Core, id: EventId) -> Option<Envelope> {
-    let (event, offset) = (core.authority.event(id)?.clone(), core.authority.offset(id)?);
-    Some(reissue(core, id, |core| match rules::is_staff(&core.authority, core.key()) {
+    let authority = core.authority.clone();
+    let (event, offset) = (authority.event(id)?, authority.offset(id)?);
+    // Old events in envelopes of today would push the newest out of sight, so they go only where they are looked for.
+    let is_news = authority.heads().any(|head| head == id)
+        || core.scopes.iter().any(|&scope| authority.epoch(scope) == Some(id))
+        || authority.epoch(Scope::Community) == Some(id)
+        || authority.edition(Field::Relays).is_some_and(|(_, edit)| edit == id);
+    let places = [Place::Event(id), Place::Loose(offset / OFFSET_BUCKET_BYTES), Place::Archive];
+    let make = |publisher: Publisher<'_>, rng: &mut ChaCha20Rng| match is_news {
+        true => publisher.control(event, offset, rng),
+        false => {
+            publisher.payload(&Payload::Control(Box::new(Unverified::clone(event))), &places, rng)
+        }
+    };
+    Some(reissue(core, id, |core| match rules::is_staff(&authority, core.key()) {
         true => {
             let (publisher, rng) = core.as_staff();
-            publisher.control(&event, offset, rng)
+            make(publisher, rng)
         }
-        false => core.anonymously(|publisher, rng| publisher.control(&event, offset, rng)),
+        false => core.anonymously(make),
     }))
 }

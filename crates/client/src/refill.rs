@@ -76,7 +76,7 @@ impl Refills {
 
     /// Replaces any refills that these relays have.
     pub fn start(&mut self, core: &mut Core, relays: RelaySet, extent: Extent) {
-        let sources = core.net.all() - self.emptied() - relays;
+        let sources = (core.net.all() | core.net.former()) - self.emptied() - relays;
         for relay in relays.iter() {
             debug!(?relay, ?extent, "refilling a relay");
             self.stop(core, relay);
@@ -169,7 +169,7 @@ impl Refills {
             refill.stage = Stage::Chat(core.net.search(search.on(refill.sources), &core.io));
         }
         // No other relay can be counted on to have had it all, so the log also goes from our own disk.
-        if holders.len() < core.saved_acks() {
+        if (holders & core.net.all()).len() < core.saved_acks() {
             let events = core.authority.events().len();
             self.packed.take_if(|(packed, _)| *packed != events);
             let (_, envelopes) = self.packed.get_or_insert_with(|| (events, log_from_disk(core)));

@@ -2,20 +2,124 @@
 //!
 //! Only the relays on that list count toward a quorum, or as saving anything. A newcomer starts on a link's relays,
 //! which anyone may have chosen, and reads nothing there but the log.
+//!
+//! Changing the list usually takes a quorum of the old relays. A *rescue* does not. The relays that it leaves are then
+//! listed as *former* ones, which count for nothing but are still read.
 
 use std::time::Duration;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Edit, Field, Value};
 use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::invite::{LinkError, check_relays};
+use folkmoot_protocol::limits::MAX_RELAYS;
 
-use crate::view::listed_relays;
-use crate::{Client, Now};
+use crate::limits::SLOWER_RELAYS_WAIT;
+use crate::{Client, Event, Now, Outcome, Refusal, Task};
 
 /// How long we stay for the old relays to take what we are still publishing.
 const LONGEST_FAREWELL: Duration = Duration::from_millis(2_500);
 
+/// What the line of a former relay starts with.
+const FORMER: &str = "former ";
+
+/// The value of the owner's relays field.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RelayList {
+    pub listed: Vec<String>,
+    pub former: Vec<String>,
+}
+
+impl RelayList {
+    /// Leaves out any former relay that is listed again, and those beyond the limit.
+    pub fn new(listed: Vec<String>, former: impl IntoIterator<Item = String>) -> Self {
+        let former = former.into_iter().filter(|url| !listed.contains(url));
+        Self { former: former.take(MAX_RELAYS).collect(), listed }
+    }
+
+    pub fn parse(text: &str) -> Result<Self, LinkError> {
+        let listed = text.lines().filter(|line| !line.starts_with(FORMER)).map(str::to_owned);
+        let former = text.lines().filter_map(|line| line.strip_prefix(FORMER)).map(str::to_owned);
+        let list = Self::new(listed.collect(), former);
+        check_relays(&list.listed)?;
+        if !list.former.is_empty() {
+            check_relays(&list.former)?;
+        }
+        Ok(list)
+    }
+
+    pub fn to_text(&self) -> String {
+        let former = self.former.iter().map(|url| format!("{FORMER}{url}"));
+        Vec::from_iter(self.listed.iter().cloned().chain(former)).join("\n")
+    }
+
+    /// The list that the owner has signed, if it is a sound one.
+    pub(crate) fn of(authority: &Authority) -> Option<Self> {
+        let (Value::Plain(text), _) = authority.edition(Field::Relays)? else { return None };
+        Self::parse(text).ok()
+    }
+}
+
+#[derive(Debug)]
+pub enum Rescue {
+    /// Reading whatever the relays in reach have, since this time.
+    Merging {
+        task: Task,
+        relays: Vec<String>,
+        since: Duration,
+    },
+    Signed {
+        task: Task,
+        edit: EventId,
+    },
+}
+
 impl Client {
+    pub(crate) fn begin_rescue(&mut self, task: Task, relays: Vec<String>) -> Result<(), Refusal> {
+        check_relays(&relays)?;
+        if self.core.address.owner != self.core.key() {
+            return Err(Refusal::NotPermitted);
+        }
+        let merging = Rescue::Merging { task, relays, since: self.core.io.now };
+        if let Some(Rescue::Merging { task, .. } | Rescue::Signed { task, .. }) =
+            self.rescue.replace(merging)
+        {
+            self.core.io.emit(Event::Finished { task, result: Err(Refusal::Cancelled) });
+        }
+        self.core.net.summon_absent(&self.core.io);
+        self.core.net.sync(&self.core.io);
+        Ok(())
+    }
+
+    pub(crate) fn drive_rescue(&mut self) {
+        let core = &mut self.core;
+        let (task, result) = match &self.rescue {
+            Some(Rescue::Merging { task, relays, since }) => {
+                let has_heard_all = core.net.all_in_reach_answered(*since)
+                    || core.io.due(*since + SLOWER_RELAYS_WAIT);
+                let is_merged = has_heard_all
+                    && !core.net.answered_since(*since).is_empty()
+                    && self.catch_up.has_read_log
+                    && !self.catch_up.is_searching(core);
+                let Some(old) = RelayList::of(&core.authority).filter(|_| is_merged) else {
+                    return;
+                };
+                let list = RelayList::new(relays.clone(), old.listed.into_iter().chain(old.former));
+                let edit = Edit { field: Field::Relays, value: Value::Plain(list.to_text()) };
+                match self.signer.sign(core, Action::Edit { edits: vec![edit] }) {
+                    Ok(edit) => return self.rescue = Some(Rescue::Signed { task: *task, edit }),
+                    Err(refusal) => (*task, Err(refusal)),
+                }
+            }
+            Some(Rescue::Signed { task, edit }) if self.signer.is_saved(*edit) => {
+                (*task, Ok(Outcome::Saved(vec![*edit])))
+            }
+            Some(Rescue::Signed { .. }) | None => return,
+        };
+        self.rescue = None;
+        core.io.emit(Event::Finished { task, result });
+    }
+
     /// Takes in the log of another client of this community, which has caught up with the relays that this log lists.
     /// This is how a member finds a community that has left every relay that the member knew.
     pub fn import_log(&mut self, now: Now, log: &Authority) {
@@ -35,7 +139,14 @@ impl Client {
     pub(crate) fn follow_relay_list(&mut self) {
         let edit = self.relay_list_edit();
         let core = &mut self.core;
-        if edit == core.relays_from || !self.catch_up.has_read_log {
+        if edit == core.relays_from {
+            return;
+        }
+        // After a rescue the old relays may never answer again. If they do, they are still read.
+        let is_stranded = core.net.reachable().is_empty()
+            && RelayList::of(&core.authority).is_some_and(|list| !list.former.is_empty())
+            && core.net.is_decided(&mut core.io);
+        if !self.catch_up.has_read_log && !is_stranded {
             return;
         }
         let announced =
@@ -49,12 +160,13 @@ impl Client {
     fn move_to_listed_relays(&mut self) {
         (self.core.relays_from, self.core.relays_changed) = (self.relay_list_edit(), None);
         let core = &mut self.core;
-        if let Some(relays) =
-            listed_relays(&core.authority).filter(|relays| *relays != core.address.relays)
-        {
-            core.net.set_relays(&relays, &mut core.io);
+        let is_new = |list: &RelayList| {
+            list.listed != core.address.relays || list.former != core.net.former_urls()
+        };
+        if let Some(list) = RelayList::of(&core.authority).filter(is_new) {
+            core.net.set_relays(&list, &mut core.io);
             core.net.stirred = true;
-            core.address.relays = relays;
+            core.address.relays = list.listed;
             core.update_quorum();
             self.replication.reset();
             self.reported = None;

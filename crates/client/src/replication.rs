@@ -9,6 +9,7 @@ use std::time::Duration;
 use folkmoot_protocol::ids::{EventId, Scope};
 
 use crate::core::Core;
+use crate::former_relays::{LeftBehind, Offers};
 use crate::holding::Look;
 use crate::limits::*;
 use crate::net::{Found, RelayId, RelaySet};
@@ -50,6 +51,8 @@ pub struct Replication {
     pub reach: RotationReach,
     pub pass_on: PassOn,
     pub refills: Refills,
+    left_behind: LeftBehind,
+    offers: Offers,
     records: BTreeMap<RelayId, Record>,
     /// A search for the start of the log, and one for each of some recent events.
     checks: Vec<Look>,
@@ -62,7 +65,7 @@ pub struct Replication {
 
 impl Replication {
     pub fn is_busy(&self) -> bool {
-        !self.refills.relays().is_empty()
+        !self.refills.relays().is_empty() || self.pass_on.is_busy() || self.left_behind.is_busy()
     }
 
     /// For a new list of relays.
@@ -119,11 +122,22 @@ impl Replication {
         for relay in (self.reach.drive(core, &mut self.pass_on) - self.refills.relays()).iter() {
             self.records.entry(relay).or_default().owed.get_or_insert(Extent::Recent);
         }
+        if let Some(moved_by) = core.relays_from.filter(|_| !core.net.former().is_empty())
+            && core.settled
+        {
+            self.left_behind.drive(core, moved_by, &mut self.pass_on);
+            if place_in_line.is_some_and(|turn| turn < 2) {
+                self.offers.drive(core, moved_by, &mut self.pass_on, &mut self.refills);
+            }
+        }
         self.pass_on.drive(core);
         if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && self.requested.is_none()) {
             self.check_relays(core, epoch, turn);
         }
         for (relay, extent, ending) in self.refills.drive(core) {
+            if !core.net.all().contains(relay) {
+                continue;
+            }
             let again = if extent == Extent::Recent { extent } else { Extent::Everything };
             self.records.entry(relay).or_default().owed =
                 (ending == Ending::CutShort).then_some(again);

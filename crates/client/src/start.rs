@@ -20,7 +20,7 @@ use crate::net::Net;
 use crate::pieces::PieceStore;
 use crate::record::Key;
 use crate::steward::Steward;
-use crate::{Client, Now, Refusal, Setting, Shared, StaffCommand, staff};
+use crate::{Client, Now, Refusal, RelayList, Setting, Shared, StaffCommand, staff};
 
 #[derive(Debug, Clone)]
 pub struct Setup {
@@ -164,7 +164,9 @@ impl Client {
 
     fn new(mut io: Io, setup: Setup, address: Address, authority: Arc<Authority>) -> Self {
         let mut net = Net::new(&address.control, &mut io);
-        net.set_relays(&address.relays, &mut io);
+        let signed = RelayList::of(&authority).filter(|list| list.listed == address.relays);
+        let list = signed.unwrap_or_else(|| RelayList::new(address.relays.clone(), None));
+        net.set_relays(&list, &mut io);
         let mut core = Core {
             quorum: net.majority(),
             io,
@@ -203,6 +205,7 @@ impl Client {
             outbox: Default::default(),
             staff: Default::default(),
             replication: Default::default(),
+            rescue: None,
             tasks: 0,
             last_written_ms: 0,
             key_scopes: None,

@@ -7,13 +7,13 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, ControlEvent, Field, Permissions, Rank, Value};
 use folkmoot_protocol::ids::{ChannelId, EventId, InviteId, MemberKey, MessageId, RoleId, Scope};
-use folkmoot_protocol::invite::{Address, check_relays};
+use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::Keyring;
 use folkmoot_protocol::text;
 
 use crate::core::Core;
 use crate::limits::STAFF_IN_LINKS;
-use crate::{Hidden, Setting, invites, rules};
+use crate::{Hidden, RelayList, Setting, invites, rules};
 
 /// A snapshot, cheap to take and to keep for a moment.
 #[derive(Debug, Clone)]
@@ -87,13 +87,6 @@ impl Member {
     }
 }
 
-/// The relays that the owner has named, if they make a sound list.
-pub(crate) fn listed_relays(authority: &Authority) -> Option<Vec<String>> {
-    let (Value::Plain(list), _) = authority.edition(Field::Relays)? else { return None };
-    Some(list.lines().map(str::to_owned).collect::<Vec<_>>())
-        .filter(|relays| check_relays(relays).is_ok())
-}
-
 impl View {
     pub(crate) fn of(core: &Core) -> Self {
         let (authority, keyring) = (core.authority.clone(), core.keyring.clone());
@@ -165,6 +158,11 @@ impl View {
 
     pub fn relays(&self) -> Vec<String> {
         self.relays.clone()
+    }
+
+    /// The relays that a rescue has left, and that the owner has yet to retire.
+    pub fn former_relays(&self) -> Vec<String> {
+        RelayList::of(&self.authority).map(|list| list.former).unwrap_or_default()
     }
 
     /// Whether one of this member's terms has all of `needed`.

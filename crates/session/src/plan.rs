@@ -45,6 +45,10 @@ pub enum Work {
         relays: Vec<String>,
         anyway: bool,
     },
+    Rescue(Vec<String>),
+    RetireRelays {
+        anyway: bool,
+    },
 }
 
 /// The client checks that this member may give these commands. The id of a new channel is put in `done`.
@@ -66,6 +70,11 @@ pub fn staff(
     };
     let command = match call {
         StaffCall::SetRelays { relays, anyway } => return Ok(Work::Relays { relays, anyway }),
+        StaffCall::RescueRelays { relays, accept_risk: true } => return Ok(Work::Rescue(relays)),
+        StaffCall::RescueRelays { accept_risk: false, .. } => {
+            return Err(Error::invalid(crate::status::RESCUE_RISK));
+        }
+        StaffCall::RetireRelays { anyway } => return Ok(Work::RetireRelays { anyway }),
         StaffCall::Grant { member, role } => {
             let role = staff::roles(view).into_iter().find(|known| known.id == role.0);
             staff::grant(member.0, &role.ok_or_else(|| Error::invalid("there is no such role"))?)

@@ -18,6 +18,15 @@ pub fn obstacle(status: &Status) -> String {
     }
 }
 
+/// What an owner must agree to before moving the community without a quorum.
+pub const RESCUE_RISK: &str = "The relays in reach may lack a recent ban, demotion or new key, or may be hiding one. \
+    Until a member who has it comes over, it does not count on the new relays, and a banned account can read there. \
+    Members who can reach only old relays that have not heard of the move go on under the old key, and later bans do \
+    not protect what they write. Messages that only the lost relays hold are left behind.";
+
+pub const COPY_UNFINISHED: &str = "the community has moved, but not all of its history could be copied. \
+    The former relays are still read, and retiring them copies from them again";
+
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.
 pub fn out_of_date(status: &Status) -> Option<String> {
     (!status.caught_up || matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp)))

@@ -22,6 +22,14 @@ maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | {
 /**
  * They go even if not all of the history can be copied.
  */
+anyway: boolean, } | { "method": "rescueRelays", relays: Array<string>, 
+/**
+ * The owner has agreed to `Trust.rescueRisk`. Without this the call is refused.
+ */
+acceptRisk: boolean, } | { "method": "retireRelays", 
+/**
+ * They go even if not all of the history can be copied.
+ */
 anyway: boolean, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, };
 
 export type Failure = { message: string, };
@@ -156,7 +164,15 @@ fingerprint: string,
 /**
  * How many signed actions it was computed from.
  */
-actions: number, address: string, relays: Array<Relay>, };
+actions: number, address: string, relays: Array<Relay>, 
+/**
+ * The relays that a rescue has left. They are still read, but count for nothing.
+ */
+formerRelays: Array<Relay>, 
+/**
+ * What to tell an owner before `rescueRelays`.
+ */
+rescueRisk: string, };
 
 export type Relay = { url: string, connected: boolean, caughtUp: boolean, primary: boolean, roundTripMs: number | null, withheld: number, damaged: number, refusal: string | null, };
 

@@ -10,6 +10,7 @@ import { FormDialog } from "../ui/Overlay";
 import { Name } from "../ui/Person";
 import { Loaded } from "../ui/States";
 import { OWNER_RANK } from "./permissions";
+import { FormerRelays, RescueDialog } from "./Rescue";
 import { Section } from "./Section";
 
 const HEALTH_MS = 2000;
@@ -23,6 +24,7 @@ export function TrustPage() {
           <Fingerprint trust={trust} />
           <CurrentKey trust={trust} />
           <Relays relays={trust.relays} />
+          <FormerRelays relays={trust.formerRelays} />
         </>
       )}
     </Loaded>
@@ -130,9 +132,10 @@ function health({ connected, caughtUp, withheld, damaged }: Relay) {
 }
 
 function Relays({ relays }: { relays: Relay[] }) {
-  const { me } = useCommunity();
+  const { me, hold } = useCommunity();
+  const dialog = hold?.kind === "offline" ? <RescueDialog /> : <RelaysDialog />;
   const edit = me.rank === OWNER_RANK && (
-    <Button icon={Pencil} onPress={() => openDialog(<RelaysDialog />)}>
+    <Button icon={Pencil} onPress={() => openDialog(dialog)}>
       Change relays
     </Button>
   );

@@ -45,6 +45,10 @@ pub enum Command {
     /// stewards do unasked. Gives [`Accepted::Task`], which ends in [`super::Outcome::Saved`] of nothing, or in
     /// [`Refusal::RefillUnfinished`] unless a majority of them took it all.
     Refill(Vec<String>),
+    /// For the owner, when too few relays are left for a quorum. Reads every relay in reach, of which there must be one,
+    /// and then lists these instead. Events that none of them showed do not count until someone brings them over.
+    /// Gives [`Accepted::Task`], which ends once the new list is saved. Follow it with [`Self::Refill`].
+    Rescue(Vec<String>),
     /// Gives [`Accepted::Task`]. Staff work is done in the order asked, and survives a restart unless the log has
     /// overtaken it by then.
     Staff(StaffCommand),

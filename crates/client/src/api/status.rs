@@ -32,6 +32,8 @@ pub struct Status {
     /// A steward that may rotate, other than this device, has lately said that it is online. Only staff know.
     pub steward_online: bool,
     pub relays: Vec<RelayStatus>,
+    /// The relays that a rescue has left. They are still read, but count for nothing.
+    pub former_relays: Vec<RelayStatus>,
 }
 
 /// How many relays have said that they hold a rotation.

@@ -26,7 +26,7 @@ use self::streams::Streams;
 pub use self::streams::{Owed, Topic};
 use crate::io::Io;
 use crate::limits::*;
-use crate::{Connection, Output, RelayInfo, RelayStatus};
+use crate::{Connection, Output, RelayInfo, RelayList, RelayStatus};
 
 /// What an envelope was asked for, which decides the part of the client that gets it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -80,6 +80,8 @@ struct Relay {
 pub struct Net {
     pool: Pool,
     relays: BTreeMap<RelayId, Relay>,
+    /// Those of them that the owner lists. The rest are former relays, which are read but count for nothing.
+    listed: RelaySet,
     streams: Streams,
     searches: Searches,
     publications: Publications,
@@ -99,6 +101,7 @@ impl Net {
         let mut net = Self {
             pool: Pool::new(Config::default(), io.rng.random()),
             relays: BTreeMap::new(),
+            listed: RelaySet::default(),
             streams: Streams::new(control),
             searches: Searches::default(),
             publications: Publications::default(),
@@ -113,44 +116,58 @@ impl Net {
     }
 
     /// Starts over on another list of relays. That is rare, so nothing is kept but what is being published.
-    pub fn set_relays(&mut self, urls: &[String], io: &mut Io) {
+    pub fn set_relays(&mut self, list: &RelayList, io: &mut Io) {
         self.searches.clear(&mut self.pool);
         std::mem::take(&mut self.relays)
             .into_keys()
             .for_each(|relay| self.pool.remove_relay(relay));
         // The old relays' numbers are about to be reused, so nothing more may be heard of them.
         while self.pool.poll_event().is_some() {}
-        for url in urls {
+        self.listed = RelaySet::default();
+        for url in list.listed.iter().chain(&list.former) {
             match self.pool.add_relay(url) {
                 Ok(id) => {
+                    if list.listed.contains(url) {
+                        self.listed.insert(id);
+                    }
                     self.relays
                         .insert(id, Relay { dialled: io.now, expected: true, ..Relay::default() });
                 }
                 Err(error) => warn!(url, %error, "cannot use a relay"),
             }
         }
-        self.publications.retarget(&mut self.pool);
+        self.publications.retarget(&mut self.pool, self.listed);
         self.stirred = true;
     }
 
     pub fn count(&self) -> usize {
-        self.relays.len()
+        self.listed.len()
     }
 
     pub fn majority(&self) -> usize {
-        self.relays.len() / 2 + 1
+        self.count() / 2 + 1
     }
 
     /// The largest minority. Any more relays than this include an honest one.
     pub fn most_liars(&self) -> usize {
-        self.relays.len().saturating_sub(1) / 2
+        self.count().saturating_sub(1) / 2
     }
 
     pub fn all(&self) -> RelaySet {
-        self.pool.relays()
+        self.listed
     }
 
+    pub fn former(&self) -> RelaySet {
+        self.pool.relays() - self.listed
+    }
+
+    /// The listed relays that are connected.
     pub fn open(&self) -> RelaySet {
+        self.reachable() & self.listed
+    }
+
+    /// The same with the former ones.
+    pub fn reachable(&self) -> RelaySet {
         self.pool.connected()
     }
 
@@ -159,23 +176,28 @@ impl Net {
     }
 
     pub fn urls(&self) -> impl Iterator<Item = (RelayId, String)> {
-        self.pool.status().into_iter().map(|status| (status.relay, status.url))
+        let listed = self.pool.status().into_iter().filter(|each| self.listed.contains(each.relay));
+        listed.map(|status| (status.relay, status.url))
     }
 
-    /// The relays that are connected, or that we are connecting to with good hope.
+    pub fn former_urls(&self) -> Vec<String> {
+        self.status(self.former()).into_iter().map(|status| status.url).collect()
+    }
+
+    /// The relays, listed or former, that are connected, or that we are connecting to with good hope.
     fn in_reach(&self) -> RelaySet {
-        self.open() | self.select(|relay| relay.expected)
+        self.pool.connected() | self.select(|relay| relay.expected)
     }
 
     /// Whether every relay has either been read or failed to connect, or has had time enough.
     pub fn is_decided(&self, io: &mut Io) -> bool {
-        let undecided = self.in_reach() - self.read();
+        let undecided = self.in_reach() - self.answered_since(Duration::ZERO);
         undecided.iter().all(|id| io.due(self.relays[&id].dialled + STRAGGLER_WAIT))
     }
 
     /// Whether every relay that is connected, or is being connected to, has shown the control events that it had at `time`.
     pub fn all_in_reach_answered(&self, time: Duration) -> bool {
-        ((self.in_reach() | self.pool.connecting()) - self.read_since(time)).is_empty()
+        ((self.in_reach() | self.pool.connecting()) - self.answered_since(time)).is_empty()
     }
 
     /// The relays that have shown their newest control events on this connection.
@@ -185,6 +207,11 @@ impl Net {
 
     /// Those of them that were asked at `time` or later.
     pub fn read_since(&self, time: Duration) -> RelaySet {
+        self.answered_since(time) & self.listed
+    }
+
+    /// The same with the former relays.
+    pub fn answered_since(&self, time: Duration) -> RelaySet {
         self.select(|relay| relay.read_at >= Some(time))
     }
 
@@ -231,7 +258,7 @@ impl Net {
 
     /// The relays that we are waiting to try again are tried now, and waited for.
     pub fn summon_absent(&mut self, io: &Io) {
-        for id in (self.all() - self.open() - self.pool.connecting()).iter() {
+        for id in (self.pool.relays() - self.pool.connected() - self.pool.connecting()).iter() {
             self.relays
                 .entry(id)
                 .and_modify(|relay| (relay.dialled, relay.expected) = (io.now, true));
@@ -243,19 +270,19 @@ impl Net {
     pub fn thrifty(&self, nth: usize) -> RelaySet {
         let stock = self.open() - self.pool.with_feeds();
         let chosen = stock.iter().nth(nth % stock.len().max(1));
-        (self.all() - stock) | chosen.into_iter().collect()
+        (self.pool.relays() - stock) | chosen.into_iter().collect()
     }
 
     pub fn round_trip(&self) -> Duration {
         self.pool.round_trip()
     }
 
-    pub fn status(&self) -> Vec<RelayStatus> {
+    pub fn status(&self, relays: RelaySet) -> Vec<RelayStatus> {
         let (vouching, in_reach) = (self.vouching_since(Duration::ZERO), self.in_reach());
         let describe = |status: folkmoot_pool::RelayStatus| RelayStatus {
             connected: status.connected,
             connecting: !status.connected && in_reach.contains(status.relay),
-            answered: self.read().contains(status.relay),
+            answered: self.answered_since(Duration::ZERO).contains(status.relay),
             caught_up: vouching.contains(status.relay),
             primary: status.connected && (status.primary || !status.feeds),
             round_trip_ms: status.round_trip.map(|time| time.as_millis() as u64),
@@ -264,7 +291,12 @@ impl Net {
             refusal: status.refusal,
             url: status.url,
         };
-        self.pool.status().into_iter().map(describe).collect()
+        self.pool
+            .status()
+            .into_iter()
+            .filter(|each| relays.contains(each.relay))
+            .map(describe)
+            .collect()
     }
 
     fn relay_on(&mut self, connection: Connection) -> Option<&mut Relay> {
@@ -308,9 +340,9 @@ impl Net {
 
     fn correct_clock(&self, io: &mut Io) {
         // The first few to answer may all be liars.
-        let more_coming = !(self.in_reach() - self.open()).is_empty();
+        let more_coming = !((self.in_reach() & self.listed) - self.open()).is_empty();
         if !more_coming || self.open().len() >= self.small_quorum.unwrap_or(self.majority()) {
-            let clocks = self.relays.values().filter_map(|relay| relay.clock_ms).collect();
+            let clocks = self.listed.iter().filter_map(|id| self.relays[&id].clock_ms).collect();
             let needed = self.small_quorum.unwrap_or(self.count().div_ceil(2));
             io.correction_ms = clock::correction_ms(clocks, needed);
         }
@@ -374,6 +406,7 @@ impl Net {
                 Event::Answered { query, .. } => self.searches.progressed(query, io.now),
                 Event::Accepted { id, relay } => self.publications.accepted(id, relay, io.now),
                 Event::Rejected { id, relay, .. } => self.publications.rejected(id, relay, io.now),
+                Event::Throttled(relay) if !self.listed.contains(relay) => continue,
                 Event::Throttled(relay) => self.publications.throttled(relay, io.now),
                 // A relay that has lost envelopes is on a new connection, and stewards check replication on every new connection.
                 Event::Lost(_) | Event::Flooded { .. } => continue,

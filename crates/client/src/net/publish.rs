@@ -146,7 +146,7 @@ impl Publications {
     }
 
     /// Starts every publication afresh, on a new list of relays.
-    pub fn retarget(&mut self, pool: &mut Pool) {
+    pub fn retarget(&mut self, pool: &mut Pool, listed: RelaySet) {
         let copies = self.all.iter().filter(|(_, each)| each.expires == Some(NEVER));
         for id in copies.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.remove(&id);
@@ -156,8 +156,8 @@ impl Publications {
             self.all.values_mut().filter(|each| each.kind != Kind::Halted).collect();
         all.sort_by_key(|each| each.envelope.created_at);
         for publication in all {
-            (publication.lacking, publication.acks) = (pool.relays(), RelaySet::default());
-            publication.offer(pool, RelaySet::ALL);
+            (publication.lacking, publication.acks) = (listed, RelaySet::default());
+            publication.offer(pool, listed);
         }
     }
 }
@@ -165,12 +165,12 @@ impl Publications {
 impl Net {
     /// Publishes to every relay, until `release` or `withdraw`.
     pub fn publish(&mut self, priority: Priority, envelope: Envelope) -> NostrId {
-        self.offer(envelope, priority, Kind::Ordinary, RelaySet::ALL)
+        self.offer(envelope, priority, Kind::Ordinary, self.listed)
     }
 
     /// The same, with its acknowledgements reported by `take_rotation_acks`.
     pub fn publish_rotation(&mut self, rotation: EventId, envelope: Envelope) -> NostrId {
-        self.offer(envelope, Priority::Rotation, Kind::Rotation(rotation), RelaySet::ALL)
+        self.offer(envelope, Priority::Rotation, Kind::Rotation(rotation), self.listed)
     }
 
     /// Publishes to `relays` without waiting to hear how it went.
@@ -236,7 +236,7 @@ impl Net {
 
     /// How many different relays have acknowledged.
     pub fn acks(&self, id: &NostrId) -> usize {
-        self.publications.all.get(&(*id).into()).map_or(0, |publication| publication.acks.len())
+        self.publications.all.get(&(*id).into()).map_or(0, |each| (each.acks & self.listed).len())
     }
 
     /// Whether every relay in reach has answered, one way or the other.
@@ -252,7 +252,8 @@ impl Net {
     /// Whether each envelope can still get `count` acknowledgements, from relays in reach that have yet to answer for it.
     pub fn may_reach(&self, ids: &[NostrId], count: usize) -> bool {
         let open = self.open();
-        let hopeful = |each: &Publication| (each.acks | (each.lacking & open)).len() >= count;
+        let hopeful =
+            |each: &Publication| ((each.acks & self.listed) | (each.lacking & open)).len() >= count;
         ids.iter().all(|&id| self.publications.all.get(&id.into()).is_some_and(hopeful))
     }
 
@@ -315,6 +316,7 @@ impl Net {
 
     /// Rotations that we have published, each with a relay that has just acknowledged it.
     pub fn take_rotation_acks(&mut self) -> Vec<(EventId, RelayId)> {
-        std::mem::take(&mut self.publications.rotation_acks)
+        let acks = self.publications.rotation_acks.drain(..);
+        acks.filter(|&(_, relay)| self.listed.contains(relay)).collect()
     }
 }

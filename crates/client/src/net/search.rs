@@ -136,6 +136,8 @@ struct Running {
     cut: Option<u64>,
     /// The relays that we no longer wait for.
     given_up: RelaySet,
+    /// The relays whose answers count. Former ones are read too, but count only if they are asked about or copied from.
+    counted: RelaySet,
     /// For a proof, the relays that have shown the event.
     shown: RelaySet,
 }
@@ -187,8 +189,8 @@ impl Running {
     fn found(&self, status: &QueryStatus) -> Found {
         Found {
             began: self.began,
-            answered: status.answered,
-            failed: status.failed,
+            answered: status.answered & self.counted,
+            failed: status.failed & self.counted,
             holders: match self.search.purpose {
                 Purpose::Proof(_) => {
                     let named =
@@ -198,7 +200,7 @@ impl Running {
                 _ => status.holders,
             },
             next: self.cut,
-            continuing: status.rest.keys().copied().collect(),
+            continuing: status.rest.keys().copied().collect::<RelaySet>() & self.counted,
         }
     }
 
@@ -210,7 +212,7 @@ impl Running {
         pool: &Pool,
         io: &Io,
     ) -> Duration {
-        if status.answered.len() > (self.search.relays & pool.relays()).len() / 2 {
+        if (status.answered & self.counted).len() > (self.search.relays & self.counted).len() / 2 {
             self.majority_at.get_or_insert(io.now);
         }
         let Some(majority_at) =
@@ -295,8 +297,13 @@ impl Net {
         self.searches.count += 1;
         let id = SearchId(self.searches.count);
         let (began, progress, given_up) = (io.now, io.now, RelaySet::default());
+        let counted = match search.purpose {
+            Purpose::Proof(_) | Purpose::Copy(_) => self.pool.relays(),
+            _ => self.listed,
+        };
         let running = Running {
             search,
+            counted,
             queries,
             began,
             progress,

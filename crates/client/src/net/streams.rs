@@ -154,7 +154,7 @@ impl Net {
     /// A change starts every sync afresh. So the next waits for a quorum's answers, or frequent changes would starve them.
     pub fn may_change_staff(&self, quorum: usize, io: &mut Io) -> bool {
         let Some(changed) = self.streams.staff_changed else { return true };
-        let synced = self.pool.synced_since(changed);
+        let synced = self.pool.synced_since(changed) & self.listed;
         synced.len() >= quorum || synced == self.open() || io.due(changed + STAFF_CHANGE_WAIT)
     }
 
@@ -241,7 +241,7 @@ impl Net {
 
     /// The earliest date of an envelope that was sent after `since`. Unless the relays set everyone's clocks, it is any.
     fn news_since(&self, since: u64) -> u64 {
-        let telling_time = self.select(|relay| relay.clock_ms.is_some()).len();
+        let telling_time = (self.select(|relay| relay.clock_ms.is_some()) & self.listed).len();
         if telling_time >= self.majority() { since.saturating_sub(RESUME_SLACK_S) } else { 0 }
     }
 
@@ -252,12 +252,12 @@ impl Net {
 
     /// The relays that are sending a stream.
     pub fn subscribed(&self, topic: Topic) -> RelaySet {
-        self.pool.listening(topic.id())
+        self.pool.listening(topic.id()) & self.listed
     }
 
     /// Those of them from which we also have all that came before.
     pub fn hearing(&self, topic: Topic) -> RelaySet {
-        self.pool.caught_up(topic.id())
+        self.pool.caught_up(topic.id()) & self.listed
     }
 
     pub(super) fn caught_up(&mut self, stream: StreamId, relay: RelayId, io: &Io) {
@@ -268,7 +268,7 @@ impl Net {
 
     /// For each relay of which it is known, the time up to which it has told us of all the chat that we follow.
     pub fn chat_heard(&self) -> impl Iterator<Item = (RelayId, Duration)> {
-        self.relays.iter().filter_map(|(&id, relay)| Some((id, relay.chat_heard?)))
+        self.listed.iter().filter_map(|id| Some((id, self.relays[&id].chat_heard?)))
     }
 
     /// Whether some chat has been left unread since this was last asked.
@@ -299,7 +299,7 @@ impl Net {
 
     /// For the same reason, lists again the control events of a time in which we read nothing. Syncs wait for that.
     pub fn relist_control(&mut self, absence: Duration, io: &Io) {
-        if self.open() != self.pool.with_feeds() {
+        if !(self.open() - self.pool.with_feeds()).is_empty() {
             let since = io.unix_s().saturating_sub(absence.as_secs() + UNCORRECTED_SLACK_S);
             (0..RANK_TIERS).for_each(|tier| self.redeliver(Topic::Control(tier), &[], since));
         }

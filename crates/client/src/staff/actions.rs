@@ -7,7 +7,6 @@ use folkmoot_protocol::control::{
     Action, Admission, Edit, Field, Permissions, Rank, SealedText, Value,
 };
 use folkmoot_protocol::ids::{InviteId, MemberKey, PublicKey, Scope};
-use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::keys::TextError;
 use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES};
 use folkmoot_protocol::request::RequestKey;
@@ -15,7 +14,7 @@ use folkmoot_protocol::text;
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::{InviteTerms, Refusal, Setting, StaffCommand, rules};
+use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, rules};
 
 /// Whether the fold, as we have it, lets us do this.
 pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
@@ -126,9 +125,7 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
                 (Field::RolePermissions(_), &Setting::Number(bits)) => {
                     permitted(Permissions::from_bits_truncate(bits as u32))
                 }
-                (Field::Relays, Setting::Text(list)) => {
-                    Ok(check_relays(&list.lines().map(str::to_owned).collect::<Vec<_>>())?)
-                }
+                (Field::Relays, Setting::Text(list)) => Ok(RelayList::parse(list).map(drop)?),
                 (Field::OwnerName, Setting::Text(name)) if name.len() > MAX_NAME_BYTES => {
                     invalid("the name is too long")
                 }

@@ -13,7 +13,7 @@ use folkmoot_protocol::wire::{Payload, Place};
 use crate::batching::is_throttled;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Incoming, RelaySet, Topic};
+use crate::net::{Incoming, Topic};
 use crate::rules;
 
 type Device = (MemberKey, [u8; 8]);
@@ -187,5 +187,5 @@ fn say(core: &mut Core, device: [u8; 8], claim_ms: u32) {
         publisher.payload(&Payload::Presence { device, claim_ms }, &[Place::Requests], rng);
     // A claim is part of its rotation. Any member of staff can have us repeat the rest, so that waits behind chat.
     let priority = if claim_ms > 0 { Priority::Rotation } else { Priority::Admission };
-    core.net.post(priority, envelope, RelaySet::ALL, core.io.now + PRESENCE / 2);
+    core.net.post(priority, envelope, core.net.all(), core.io.now + PRESENCE / 2);
 }

@@ -32,6 +32,7 @@ mod rate_limits;
 mod refills;
 mod relay_delay;
 mod relays;
+mod rescue;
 mod resealed;
 mod restarts;
 mod restrictions;

@@ -11,6 +11,7 @@ mod options;
 mod outbox;
 mod output;
 mod read;
+mod relays;
 mod roster;
 mod session;
 mod settings;

@@ -1,14 +1,12 @@
 //! The community's relays and settings.
 
-use std::pin::pin;
-
 use anyhow::{Result, ensure};
 use folkmoot_client::{Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use serde_json::json;
 
-use super::output::{note, table};
-use super::{Session, time};
+use super::output::table;
+use super::{Session, relays, time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Switch {
@@ -26,7 +24,7 @@ pub enum Command {
     /// List the relays, or change them (the owner only). New ones are filled from the others
     Relays {
         #[command(subcommand)]
-        change: Option<Change>,
+        change: Option<relays::Change>,
         /// Drop the old relays even if not all of the history has been copied from them
         #[arg(long, global = true)]
         anyway: bool,
@@ -47,22 +45,6 @@ pub enum Command {
     },
 }
 
-#[derive(Debug, clap::Subcommand)]
-pub enum Change {
-    /// Add relays to the list
-    Add(Urls),
-    /// Take relays off the list
-    Remove(Urls),
-    /// Replace the whole list
-    Set(Urls),
-}
-
-#[derive(Debug, clap::Args)]
-pub struct Urls {
-    #[arg(required = true, value_name = "URL")]
-    urls: Vec<String>,
-}
-
 fn quorum(text: &str) -> Result<u64> {
     Ok(if text == "majority" { 0 } else { text.parse()? })
 }
@@ -70,7 +52,7 @@ fn quorum(text: &str) -> Result<u64> {
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         match self {
-            Self::Relays { change, anyway } => relays(session, change, anyway).await,
+            Self::Relays { change, anyway } => relays::run(session, change, anyway).await,
             Self::Settings { name, description, quorum, history } => {
                 let majority = session.community.view().await?.relays().len() as u64 / 2 + 1;
                 ensure!(
@@ -93,53 +75,6 @@ impl Command {
             }
         }
     }
-}
-
-async fn relays(session: &Session<'_>, change: Option<Change>, anyway: bool) -> Result<()> {
-    let mut relays = session.community.view().await?.relays();
-    if let Some(change) = change {
-        match change {
-            Change::Add(Urls { urls }) => relays.extend(urls),
-            Change::Set(Urls { urls }) => relays = urls,
-            Change::Remove(Urls { urls }) => {
-                for url in urls {
-                    ensure!(relays.contains(&url), "{url} is not one of the relays");
-                    relays.retain(|kept| *kept != url);
-                }
-            }
-        }
-        session.home.check_relays(&relays, &session.community.view().await?.relays()).await?;
-        for old in session.community.status().await?.relays {
-            if !old.connected && !relays.contains(&old.url) {
-                note(format_args!(
-                    "{} is out of reach, so nothing is copied from it; if it returns, add it and remove it again",
-                    old.url
-                ));
-            }
-        }
-        // A long copy may take any time, as long as the relays are there to take it.
-        let mut moving = pin!(async {
-            match anyway {
-                true => session.community.set_relays_anyway(relays.clone()).await,
-                false => session.community.set_relays(relays.clone()).await,
-            }
-        });
-        while session.wait(session.patience(), &mut moving).await?.transpose()?.is_none() {
-            let status = session.community.status().await?;
-            let lost = status
-                .relays
-                .iter()
-                .filter(|relay| !relay.connected)
-                .map(|relay| relay.url.as_str());
-            let lost = lost.collect::<Vec<_>>().join(", ");
-            ensure!(
-                status.busy && status.caught_up,
-                "the change is unfinished; give it again when the relays are in reach ({lost})"
-            );
-            note("still copying to the new relays…");
-        }
-    }
-    session.answer(&relays, relays.join("\n"))
 }
 
 async fn show(session: &Session<'_>) -> Result<()> {

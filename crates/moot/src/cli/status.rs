@@ -122,6 +122,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
         "given_up": status.given_up,
         "relays": Vec::from_iter(status.relays.iter().map(relay)),
+        "former_relays": Vec::from_iter(status.former_relays.iter().map(|relay| &relay.url)),
     });
     let unless_zero = |number: usize| if number == 0 { String::new() } else { number.to_string() };
     let facts = [

@@ -12,6 +12,7 @@ mod queued;
 mod reasons;
 mod recovery;
 mod relays;
+mod rescue;
 mod staff;
 mod story;
 mod ticking;

@@ -1,6 +1,6 @@
 //! Moving a community to other relays without leaving its history behind.
 
-use folkmoot_client::{Command, Refusal, RelayStatus, Setting, StaffCommand};
+use folkmoot_client::{Command, Refusal, RelayList, RelayStatus, Setting, StaffCommand, Status};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_protocol::limits::MAX_RELAYS;
@@ -21,6 +21,71 @@ impl Community {
     /// If every one of `relays` is listed already, nothing more is copied.
     pub async fn set_relays_anyway(&self, relays: Vec<String>) -> Result<()> {
         self.move_to(relays, true).await
+    }
+
+    /// Moves to `relays` though too few of the old ones are left for a quorum. It waits for one of them to be in reach.
+    ///
+    /// Ask the owner first: [`folkmoot_session::status::RESCUE_RISK`] is the price. The move stands even if not all of
+    /// the history can be copied, so this returns whether it was.
+    pub async fn rescue(&self, relays: Vec<String>) -> Result<bool> {
+        let before = self.view().await?.relays();
+        // If it is listed already, an earlier rescue was interrupted, and only the copying is left.
+        if before != relays {
+            self.task(Command::Rescue(relays.clone())).await?;
+        }
+        let is_decided = |status: &Status| {
+            status.relays.iter().map(|relay| &relay.url).eq(&relays)
+                && status.caught_up
+                && status.relays.iter().all(|relay| !relay.connecting)
+        };
+        let in_reach =
+            self.until(is_decided).await?.relays.into_iter().filter(|each| each.connected);
+        let (kept, new): (Vec<_>, Vec<_>) =
+            in_reach.map(|relay| relay.url).partition(|url| before.contains(url));
+        // Relays that are filled together do not copy from each other.
+        Ok(self.refill(new).await? & self.refill(kept).await?)
+    }
+
+    /// Copies what the former relays hold once more, and then stops reading them. Without `anyway`, they stay unless all
+    /// of it could be copied from all of them.
+    pub async fn retire_former_relays(&self, anyway: bool) -> Result<()> {
+        let all = |status: &Status| [status.relays.clone(), status.former_relays.clone()].concat();
+        let is_decided =
+            |status: &Status| status.caught_up && all(status).iter().all(|relay| !relay.connecting);
+        let (status, view) = (self.until(is_decided).await?, self.view().await?);
+        if view.authority().owner() != Some(self.me()) {
+            return Err(Refusal::NotPermitted.into());
+        } else if status.former_relays.is_empty() {
+            return Err(Error::invalid("there are no former relays"));
+        }
+        if let Some(lost) = status.former_relays.iter().find(|relay| !relay.connected && !anyway) {
+            return Err(Error::invalid(format!(
+                "{} is out of reach, so nothing can be copied from it; --anyway would retire it all the same",
+                lost.url
+            )));
+        }
+        let in_reach = status.relays.into_iter().filter(|relay| relay.connected);
+        if !self.refill(in_reach.map(|relay| relay.url).collect()).await? && !anyway {
+            return Err(Refusal::RefillUnfinished.into());
+        }
+        self.sign_list(&RelayList::new(view.relays(), None)).await?;
+        self.until(|status| status.former_relays.is_empty()).await.map(drop)
+    }
+
+    /// Returns whether a majority of `relays` took everything.
+    async fn refill(&self, relays: Vec<String>) -> Result<bool> {
+        if relays.is_empty() {
+            return Ok(true);
+        }
+        match self.task(Command::Refill(relays)).await {
+            Err(Error::Refused(Refusal::RefillUnfinished)) => Ok(false),
+            copied => copied.map(|_| true),
+        }
+    }
+
+    async fn sign_list(&self, list: &RelayList) -> Result<()> {
+        let edit = (Field::Relays, Setting::Text(list.to_text()));
+        self.staff(StaffCommand::Edit(vec![edit])).await.map(drop)
     }
 
     async fn move_to(&self, relays: Vec<String>, anyway: bool) -> Result<()> {
@@ -49,19 +114,16 @@ impl Community {
             let status = self.until(|status| status.relays.iter().any(stays)).await?;
             unfilled = status.relays.into_iter().filter(stays).map(|relay| relay.url).collect();
         }
-        if !unfilled.is_empty() {
-            match self.task(Command::Refill(unfilled)).await {
-                Err(Error::Refused(Refusal::RefillUnfinished)) if anyway => {}
-                copied => _ = copied?,
-            }
+        if !self.refill(unfilled).await? && !anyway {
+            return Err(Refusal::RefillUnfinished.into());
         }
         self.list_relays(&relays).await
     }
 
     async fn list_relays(&self, relays: &[String]) -> Result<()> {
-        if self.view().await?.relays() != relays {
-            self.staff(StaffCommand::Edit(vec![(Field::Relays, Setting::Text(relays.join("\n")))]))
-                .await?;
+        let view = self.view().await?;
+        if view.relays() != relays {
+            self.sign_list(&RelayList::new(relays.to_vec(), view.former_relays())).await?;
         }
         self.until(|status| status.relays.iter().map(|relay| &relay.url).eq(relays)).await.map(drop)
     }

@@ -256,6 +256,19 @@ pub enum StaffCall {
         #[serde(default)]
         anyway: bool,
     },
+    /// Only the owner may. Moves though too few relays are left for a quorum. One of them must be in reach.
+    #[serde(rename_all = "camelCase")]
+    RescueRelays {
+        relays: Vec<String>,
+        /// The owner has agreed to `Trust.rescueRisk`. Without this the call is refused.
+        accept_risk: bool,
+    },
+    /// Only the owner may. Copies from the relays that a rescue has left, and stops reading them.
+    RetireRelays {
+        /// They go even if not all of the history can be copied.
+        #[serde(default)]
+        anyway: bool,
+    },
     /// Does a void action again under this member's own grant.
     Reissue {
         action: Id<EventId>,

@@ -194,6 +194,10 @@ pub struct Trust {
     pub actions: usize,
     pub address: String,
     pub relays: Vec<Relay>,
+    /// The relays that a rescue has left. They are still read, but count for nothing.
+    pub former_relays: Vec<Relay>,
+    /// What to tell an owner before `rescueRelays`.
+    pub rescue_risk: String,
 }
 
 #[derive(Debug, Serialize, TS)]

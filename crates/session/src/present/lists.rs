@@ -149,5 +149,7 @@ pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
         actions: log.events().count(),
         address,
         relays: status.relays.into_iter().map(relay).collect(),
+        former_relays: status.former_relays.into_iter().map(relay).collect(),
+        rescue_risk: crate::status::RESCUE_RISK.into(),
     }
 }

@@ -1,9 +1,10 @@
 //! Carries out staff calls.
 
 use anyhow::Result;
-use folkmoot_client::Outcome;
+use folkmoot_client::{Outcome, Refusal};
 use folkmoot_session::api::{Done, StaffCall};
 use folkmoot_session::plan::{self, Work};
+use folkmoot_session::status::COPY_UNFINISHED;
 use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
@@ -15,7 +16,7 @@ pub async fn staff(seat: &Seat, call: StaffCall) -> Result<Done> {
     let (community, mut done) = (seat.community.clone(), Done::default());
     let view = community.view().await?;
     let work = plan::staff(&view, call, now_ms() / 1000, &mut rand::rng(), &mut done)?;
-    if let Work::Relays { relays, .. } = &work {
+    if let Work::Relays { relays, .. } | Work::Rescue(relays) = &work {
         seat.home.check_relays(relays, &view.relays()).await?;
     }
     // A task of its own, so that it goes on if the wait runs out.
@@ -26,6 +27,13 @@ pub async fn staff(seat: &Seat, call: StaffCall) -> Result<Done> {
                 false => community.set_relays(relays).await,
             }
             .map(|()| Vec::new()),
+            Work::Rescue(relays) => match community.rescue(relays).await? {
+                true => Ok(Vec::new()),
+                false => Err(Refusal::Invalid(COPY_UNFINISHED.into()).into()),
+            },
+            Work::RetireRelays { anyway } => {
+                community.retire_former_relays(anyway).await.map(|()| Vec::new())
+            }
             Work::Commands(commands) => {
                 try_join_all(commands.into_iter().map(|command| community.staff(command))).await
             }

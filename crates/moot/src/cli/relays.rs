@@ -1,0 +1,135 @@
+//! Listing the community's relays, and moving it to others.
+
+use std::io::{self, IsTerminal};
+use std::pin::pin;
+
+use anyhow::{Result, bail, ensure};
+use folkmoot_client::Refusal;
+use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK};
+
+use super::Session;
+use super::output::note;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Change {
+    /// Add relays to the list
+    Add(Urls),
+    /// Take relays off the list
+    Remove(Urls),
+    /// Replace the whole list
+    Set(Urls),
+    /// Replace the whole list though most relays are gone. One must be in reach. This costs some safety, and asks first
+    Rescue {
+        #[command(flatten)]
+        relays: Urls,
+        /// Accept the risks without being asked
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Copy from the relays that a rescue has left once more, and stop reading them
+    Retire,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Urls {
+    #[arg(required = true, value_name = "URL")]
+    urls: Vec<String>,
+}
+
+pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) -> Result<()> {
+    let community = &session.community;
+    let mut relays = community.view().await?.relays();
+    match change {
+        Some(Change::Add(Urls { urls })) => set(session, [relays, urls].concat(), anyway).await?,
+        Some(Change::Set(Urls { urls })) => set(session, urls, anyway).await?,
+        Some(Change::Remove(Urls { urls })) => {
+            for url in urls {
+                ensure!(relays.contains(&url), "{url} is not one of the relays");
+                relays.retain(|kept| *kept != url);
+            }
+            set(session, relays, anyway).await?;
+        }
+        Some(Change::Rescue { relays: Urls { urls }, yes }) => rescue(session, urls, yes).await?,
+        Some(Change::Retire) => finish(session, community.retire_former_relays(anyway)).await?,
+        None => {}
+    }
+    let view = community.view().await?;
+    for url in view.former_relays() {
+        note(format_args!("{url} is a former relay, which is read until `moot relays retire`"));
+    }
+    session.answer(view.relays(), view.relays().join("\n"))
+}
+
+async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result<()> {
+    let community = &session.community;
+    session.home.check_relays(&relays, &community.view().await?.relays()).await?;
+    for old in community.status().await?.relays {
+        if !old.connected && !relays.contains(&old.url) {
+            note(format_args!(
+                "{} is out of reach, so nothing is copied from it; if it returns, add it and remove it again",
+                old.url
+            ));
+        }
+    }
+    match anyway {
+        true => finish(session, community.set_relays_anyway(relays)).await,
+        false => finish(session, community.set_relays(relays)).await,
+    }
+}
+
+async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result<()> {
+    let community = &session.community;
+    let (status, view) = (community.status().await?, community.view().await?);
+    ensure!(community.address().await?.owner == community.me(), Refusal::NotPermitted);
+    let old = [status.relays, status.former_relays].concat();
+    let in_reach: Vec<_> = old.iter().filter(|old| old.answered).map(|old| &*old.url).collect();
+    ensure!(!in_reach.is_empty(), "none of the relays is in reach, and a rescue needs one");
+    session.home.check_relays(&relays, &view.relays()).await?;
+    note(format_args!("In reach: {} of {} ({}).", in_reach.len(), old.len(), in_reach.join(", ")));
+    note(RESCUE_RISK);
+    if !yes {
+        confirm().await?;
+    }
+    if !finish(session, community.rescue(relays)).await? {
+        note(format_args!("warning: {COPY_UNFINISHED}"));
+    }
+    // They were about the old relays, and the answer is from the new ones.
+    session.take_doubts();
+    note(format_args!(
+        "Moved. Members who reach none of the old relays need this for `moot recover`:\n{}\n\
+         Keep `moot steward` running, so that old relays are told if they come back.",
+        community.address().await?
+    ));
+    Ok(())
+}
+
+async fn confirm() -> Result<()> {
+    ensure!(io::stdin().is_terminal(), "nothing was changed; add --yes to accept this");
+    note("Type \"move\" to accept this:");
+    let answer = tokio::task::spawn_blocking(|| io::stdin().lines().next().transpose()).await??;
+    ensure!(answer.is_some_and(|answer| answer.trim() == "move"), "nothing was changed");
+    Ok(())
+}
+
+/// Waits for a change. A long copy may take any time, as long as the relays are there to take it.
+async fn finish<T>(
+    session: &Session<'_>,
+    change: impl Future<Output = folkmoot_runtime::Result<T>>,
+) -> Result<T> {
+    let mut change = pin!(change);
+    loop {
+        if let Some(done) = session.wait(session.patience(), &mut change).await? {
+            return Ok(done?);
+        }
+        let status = session.community.status().await?;
+        if !(status.busy && status.caught_up) {
+            let lost = status.relays.iter().filter(|relay| !relay.connected);
+            bail!(
+                "the change is unfinished; give it again when the relays are in reach ({}). \
+                 If they are gone for good, use `moot relays rescue`",
+                Vec::from_iter(lost.map(|relay| relay.url.as_str())).join(", ")
+            );
+        }
+        note("still copying to the new relays…");
+    }
+}

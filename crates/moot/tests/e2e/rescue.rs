@@ -1,0 +1,55 @@
+//! Moving a community whose relays are mostly gone.
+
+use crate::harness::{Kind, World, until};
+
+#[test]
+fn an_owner_moves_the_community_from_its_last_relay() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let [ana, away] = world.admit(["ana", "away"]);
+    ana.say("on the old relays");
+    world.only([0]);
+    let new = ["new-0", "new-1", "new-2"].map(|name| world.spare_relay(name));
+    let command = |words: &[&'static str]| {
+        Vec::from_iter(words.iter().copied().chain(new.iter().map(|relay| relay.url())))
+    };
+
+    olive.fails(command(&["--timeout", "2s", "relays", "set"]), "moot relays rescue");
+    ana.fails(command(&["relays", "rescue", "--yes"]), "role does not allow");
+    olive.fails(command(&["relays", "rescue"]), "a banned account can read there");
+    olive.ok(command(&["relays", "rescue", "--yes"]));
+    ana.say("on the new relays");
+
+    // Someone who reaches no old relay needs a new link, and finds the history copied.
+    world.only([]);
+    away.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(away.read(), ["on the old relays", "on the new relays"]);
+    olive.fails(["relays", "retire"], "out of reach");
+    olive.ok(["relays", "retire", "--anyway"]);
+    assert_eq!(ana.status()["former_relays"], serde_json::json!([]));
+}
+
+#[test]
+fn a_ban_and_a_message_on_relays_that_were_only_cut_off_are_brought_over() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let [ana, _spammer] = world.admit(["ana", "spammer"]);
+    olive.ok(["grant", "ana", "admin"]);
+    let new = world.spare_relay("new");
+    world.only([0]);
+    olive.ok(["relays", "rescue", "--yes", new.url()]);
+
+    world.only([1, 2]);
+    ana.ok(["ban", "spammer"]);
+    ana.say("meanwhile");
+    let steward = olive.steward();
+    until("the old relays have been told", || ana.ok(["relays"]).trim_end() == new.url());
+    drop(steward);
+    olive.ok(["relays", "retire", "--anyway"]);
+
+    world.only([]);
+    let phone = olive.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.status()["bans"], 1);
+    assert_eq!(phone.read(), ["meanwhile"]);
+}
