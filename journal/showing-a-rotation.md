@@ -56,9 +56,15 @@ are out of reach, until a senior demotes them or rotates. Strangers and banned a
 
 Five of the seven tests in `hostile/orphans.rs` fail without these changes. The other two check that the wait cannot be abused.
 
-## What is still wrong
+### The signer's grant
 
-A member who was away when the signer was appointed needs the grant to tell the rotation from a stranger's. A relay that missed the grant, was never refilled, and then got the
-rotation straight from its signer does not have it, and still counts toward a lockout.
+We first left one case as an admitted limit: a member who was away when the signer was appointed takes the rotation for a stranger's. An independent review then made it leak in three
+runs of three, with no junk, and with the ban reported as a lockout. Two honest relays had only to miss the grant. Staff now track the signer's grants as they track the rotation, and a
+relay counts only once it has shown or acknowledged them all. Requiring the grants in every member's proof would have added a round trip to every start.
+
+The same review planted the rotation on those relays itself, so that nobody passed anything on. The sender was safe but stayed held, even with a steward online. A steward's check now
+looks for the newest event that is not a rotation.
+
+## What is still wrong
 
 With no staff online, a member also accepts a stranger's complete copy of a rotation in a new envelope, and does not pass the original on.

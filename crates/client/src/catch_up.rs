@@ -353,6 +353,7 @@ impl CatchUp {
         let all = genesis
             .into_iter()
             .chain(urgent)
+            .chain(orphans::missing_grants(authority).take(MAX_PARENTS))
             .chain(log.stash_needs(authority))
             .chain(authority.waiting_for());
         all.filter(|&id| seen.insert(id)).take(FILTER_ADDRESSES).collect()

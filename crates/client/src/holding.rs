@@ -60,11 +60,12 @@ fn search(core: &Core, event: EventId, relays: RelaySet) -> Search {
     search.sample(PROOF_SAMPLE).on(relays)
 }
 
-/// Whose copies will do, or nobody for anyone's. A stranger's copy of a rotation is not on the control streams, and junk
+/// Whose copies will do, or nobody for anyone's. A stranger's copy of a rotation or a grant is not on the control streams, and junk
 /// can bury it. So staff, who are told whether a ban has taken effect, see to it that each relay has one from staff.
 fn copiers(core: &Core, event: EventId) -> Vec<MemberKey> {
-    let is_strict = core.authority.event(event).is_some_and(|event| is_rotation(event))
-        && rules::is_staff(&core.authority, core.key());
+    let is_strict = core.authority.event(event).is_some_and(|event| {
+        matches!(event.action(), Action::Rotate { .. } | Action::Grant { .. })
+    }) && rules::is_staff(&core.authority, core.key());
     let staff = || rules::rank_tiers(&core.authority).into_iter().flatten();
     if is_strict { staff().take(FILTER_AUTHORS).collect() } else { Vec::new() }
 }

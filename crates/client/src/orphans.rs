@@ -7,7 +7,7 @@
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{EventId, MemberKey};
 
 use crate::core::Core;
 use crate::limits::RANK_TIERS;
@@ -29,6 +29,15 @@ pub fn sponsors(core: &Core) -> impl Iterator<Item = MemberKey> {
         });
         (!is_replaced).then_some(sponsor)
     })
+}
+
+/// The grants that we lack, and that would say whether a waiting rotation is by staff.
+pub fn missing_grants(authority: &Authority) -> impl Iterator<Item = EventId> {
+    let in_doubt = authority.waiting().filter(|event| {
+        matches!(event.action(), Action::Rotate { .. } | Action::Grant { .. })
+            && !rules::is_staff(authority, event.signer())
+    });
+    in_doubt.filter_map(|event| event.under()).filter(|&grant| !authority.holds(grant))
 }
 
 fn sponsor<'a>(authority: &'a Authority, mut event: &'a ControlEvent) -> Option<MemberKey> {

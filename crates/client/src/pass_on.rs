@@ -7,7 +7,7 @@ use std::iter::successors;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Field, Unverified};
+use folkmoot_protocol::control::{Action, Field, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{Piece, PieceName, SignedHeader};
 use folkmoot_protocol::publish::Publisher;
@@ -50,8 +50,7 @@ impl PassOn {
             targets = targets - job.targets;
         }
         if !targets.is_empty() {
-            let under = |&id: &EventId| core.authority.event(id)?.under();
-            let events = successors(Some(id), under).collect();
+            let events = with_grants(&core.authority, id).collect();
             self.start(core, targets, events, None, Some(id));
         }
     }
@@ -88,6 +87,7 @@ impl PassOn {
     pub fn receive(&mut self, core: &mut Core, received: &Received) {
         let payload = core.address.control.open(&received.content);
         let (Ok(payload), Ok(envelope)) = (payload, received.authenticate()) else { return };
+        let held = if let Payload::Control(event) = &payload { Some(event.id()) } else { None };
         for job in &mut self.0 {
             let is_wanted = match &payload {
                 Payload::Control(event) => {
@@ -100,7 +100,7 @@ impl PassOn {
                 _ => false,
             };
             if is_wanted {
-                post(core, envelope.clone(), job.targets);
+                post(core, held, envelope.clone(), job.targets);
             }
         }
     }
@@ -109,14 +109,29 @@ impl PassOn {
         let is_over = |job: &mut Job| core.net.finished(job.search).is_some();
         for job in Vec::from_iter(self.0.extract_if(.., is_over)) {
             if let Some(envelope) = job.fallback.and_then(|id| envelope_from_disk(core, id)) {
-                post(core, envelope, job.targets);
+                post(core, job.fallback, envelope, job.targets);
             }
         }
     }
 }
 
-fn post(core: &mut Core, envelope: Envelope, targets: RelaySet) {
-    core.net.post(Priority::Rotation, envelope, targets, core.io.now + CONTROL_LIFETIME);
+/// An event, the grant that it acts under, the grant that that acts under, and so on.
+pub fn with_grants(authority: &Authority, id: EventId) -> impl Iterator<Item = EventId> {
+    let granted = |&id: &EventId| authority.event(id)?.under();
+    successors(Some(id), move |id| granted(id).filter(|&grant| is_grant(authority, grant)))
+}
+
+pub fn is_grant(authority: &Authority, id: EventId) -> bool {
+    authority.event(id).is_some_and(|event| matches!(event.action(), Action::Grant { .. }))
+}
+
+/// `event` is the one that the envelope holds, if any.
+fn post(core: &mut Core, event: Option<EventId>, envelope: Envelope, targets: RelaySet) {
+    let expires = core.io.now + CONTROL_LIFETIME;
+    match event.filter(|&id| is_grant(&core.authority, id)) {
+        Some(grant) => core.net.post_grant(grant, envelope, targets, expires),
+        None => core.net.post(Priority::Rotation, envelope, targets, expires),
+    }
 }
 
 /// The event itself comes first, since its signer published the pieces. The genesis is left out, because stewards take

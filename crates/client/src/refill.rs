@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
 use tracing::debug;
@@ -189,6 +189,16 @@ pub fn marker(core: &Core) -> EventId {
     first_list.map_or(genesis, |edit| edit.id())
 }
 
+/// The newest event that has had time to reach the relays, and that is not one that clients pass on by itself.
+pub fn recent_marker(core: &Core) -> Option<EventId> {
+    let recent = core.authority.events().rev().find(|event| {
+        event.at().saturating_add(UNRESOLVED_HEAD_WAIT.as_secs()) < core.io.unix_s()
+            && core.authority.event_rank(event.id()).is_some()
+            && !matches!(event.action(), Action::Rotate { .. })
+    });
+    recent.map(|event| event.id())
+}
+
 /// The whole log in packs, and the events that clients ask for by id in envelopes of their own.
 fn log_from_disk(core: &mut Core) -> Vec<Envelope> {
     let authority = core.authority.clone();
@@ -198,6 +208,7 @@ fn log_from_disk(core: &mut Core) -> Vec<Envelope> {
     let mut envelopes = publisher.packs(&events, &authority, rng);
     let loose = [authority.community().genesis(), marker(core)]
         .into_iter()
+        .chain(recent_marker(core))
         .chain(authority.epoch(Scope::Community))
         .chain(authority.heads());
     envelopes.extend(loose.filter_map(|id| envelope_from_disk(core, id)));

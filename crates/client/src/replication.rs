@@ -217,12 +217,7 @@ impl Replication {
         self.checked.1 = self.checked.1 & open;
         if core.io.due(self.checked.0 + wait) {
             self.checked = (core.io.now, open);
-            // The very newest may still be on their way.
-            let settled = core.authority.events().rev().find(|event| {
-                event.at().saturating_add(UNRESOLVED_HEAD_WAIT.as_secs()) < core.io.unix_s()
-                    && core.authority.event_rank(event.id()).is_some()
-            });
-            let recent = settled.map(|event| event.id()).into_iter().chain([epoch]);
+            let recent = refill::recent_marker(core).into_iter().chain([epoch]);
             let ids: Vec<_> = [refill::marker(core)].into_iter().chain(recent).collect();
             let asked = open - self.refills.relays();
             self.checks = ids.into_iter().rev().map(|id| Look::start(core, id, asked)).collect();

@@ -1,7 +1,8 @@
 //! Which relays hold the current rotations, and which must be offered them again.
 //!
 //! A rotation locks somebody out only once every sender is sure to learn of it. So a client keeps asking the relays that
-//! have not shown it, for as long as the rotation is current.
+//! have not shown it, for as long as the rotation is current. Staff do the same for the grants that its signer acts under,
+//! because a sender who lacks those takes the rotation for a stranger's.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use crate::core::Core;
 use crate::holding::Look;
 use crate::limits::*;
 use crate::net::RelaySet;
-use crate::pass_on::PassOn;
+use crate::pass_on::{PassOn, is_grant, with_grants};
 use crate::{Reach, rules};
 
 #[derive(Debug, Clone, Copy)]
@@ -24,7 +25,7 @@ enum Check {
 
 #[derive(Debug)]
 struct Tracked {
-    rotation: EventId,
+    event: EventId,
     learned_at: Duration,
     /// The relays that have shown it when asked.
     shown: RelaySet,
@@ -37,28 +38,30 @@ struct Tracked {
     checks: u32,
 }
 
+/// For each scope, its current rotation and then that rotation's grants.
 #[derive(Debug, Default)]
-pub struct RotationReach(BTreeMap<Scope, Tracked>);
+pub struct RotationReach(BTreeMap<Scope, Vec<Tracked>>);
 
 impl RotationReach {
+    fn tracking(&mut self, event: EventId) -> impl Iterator<Item = &mut Tracked> {
+        self.0.values_mut().flatten().filter(move |tracked| tracked.event == event)
+    }
+
     pub fn note_shown(&mut self, rotation: EventId, relays: RelaySet) {
-        for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
-            tracked.shown = tracked.shown | relays;
-        }
+        self.tracking(rotation).for_each(|tracked| tracked.shown = tracked.shown | relays);
     }
 
     pub fn note_offered(&mut self, rotation: EventId, relays: RelaySet) {
-        for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
-            tracked.offered = tracked.offered | relays;
-        }
+        self.tracking(rotation).for_each(|tracked| tracked.offered = tracked.offered | relays);
     }
 
     /// For each scope that this member is in.
     pub fn status(&self, core: &Core) -> BTreeMap<Scope, Reach> {
-        let reach = |(&scope, tracked): (&Scope, &Tracked)| {
-            let is_current = core.authority.epoch(scope) == Some(tracked.rotation);
-            let holders = (tracked.shown | tracked.acknowledged).len();
-            (scope, Reach::new(if is_current { holders } else { 0 }, core.net.count(), core.quorum))
+        let reach = |(&scope, chain): (&Scope, &Vec<Tracked>)| {
+            let of_each = chain.iter().map(|tracked| tracked.shown | tracked.acknowledged);
+            let holders = of_each.fold(RelaySet::ALL, |all, each| all & each);
+            let holders = if is_current(core, scope, chain) { holders.len() } else { 0 };
+            (scope, Reach::new(holders, core.net.count(), core.quorum))
         };
         self.0.iter().map(reach).collect()
     }
@@ -66,31 +69,29 @@ impl RotationReach {
     /// Returns the relays that have just been found to keep a rotation that we passed on. They had missed it.
     pub fn drive(&mut self, core: &mut Core, pass_on: &mut PassOn) -> RelaySet {
         self.follow_epochs(core);
-        for (rotation, relay) in core.net.take_rotation_acks() {
-            for tracked in self.0.values_mut().filter(|tracked| tracked.rotation == rotation) {
-                tracked.acknowledged.insert(relay);
-            }
+        for (event, relay) in core.net.take_rotation_acks() {
+            self.tracking(event).for_each(|tracked| _ = tracked.acknowledged.insert(relay));
         }
         let mut recovering = RelaySet::default();
-        for (&scope, tracked) in &mut self.0 {
-            if let Some(lacking) = tracked.drive(core, scope) {
+        for tracked in self.0.values_mut().flatten() {
+            if let Some(lacking) = tracked.drive(core) {
                 tracked.offered = tracked.offered | lacking;
-                pass_on.event(core, tracked.rotation, lacking);
+                pass_on.event(core, tracked.event, lacking);
             }
             // The past follows only once a relay has kept the rotation, so one that discards everything costs little.
             let kept = (tracked.offered & tracked.shown) - tracked.given_past;
-            pass_on.past(core, tracked.rotation, kept);
+            pass_on.past(core, tracked.event, kept);
             (tracked.given_past, recovering) = (tracked.given_past | kept, recovering | kept);
         }
         recovering
     }
 
     fn follow_epochs(&mut self, core: &mut Core) {
-        let outdated = |scope: &Scope, tracked: &mut Tracked| {
-            !core.scopes.contains(scope) || core.authority.epoch(*scope) != Some(tracked.rotation)
+        let outdated = |&scope: &Scope, chain: &mut Vec<Tracked>| {
+            !core.scopes.contains(&scope) || !is_current(core, scope, chain)
         };
         let ended: BTreeMap<_, _> = self.0.extract_if(.., outdated).collect();
-        for tracked in ended.values() {
+        for tracked in ended.values().flatten() {
             if let Check::Asking(look) = tracked.check {
                 look.cancel(core);
             }
@@ -107,8 +108,8 @@ impl RotationReach {
                 false => Check::Finished,
             };
             let (learned_at, none) = (core.io.now, RelaySet::default());
-            let tracked = Tracked {
-                rotation,
+            let track = |event| Tracked {
+                event,
                 learned_at,
                 shown: none,
                 acknowledged: none,
@@ -117,17 +118,24 @@ impl RotationReach {
                 check,
                 checks: 0,
             };
-            self.0.insert(scope, tracked);
+            let length = if is_staff(core) { usize::MAX } else { 1 };
+            let chain = with_grants(&core.authority, rotation).take(length);
+            self.0.insert(scope, chain.map(track).collect());
         }
     }
 }
 
+fn is_current(core: &Core, scope: Scope, chain: &[Tracked]) -> bool {
+    core.authority.epoch(scope) == chain.first().map(|rotation| rotation.event)
+}
+
 impl Tracked {
-    fn drive(&mut self, core: &mut Core, scope: Scope) -> Option<RelaySet> {
+    /// Returns the relays to pass it on to.
+    fn drive(&mut self, core: &mut Core) -> Option<RelaySet> {
         match self.check {
             Check::Due(time) if core.io.due(time) => {
                 // A new connection is already being asked for the community's rotation.
-                let asked = if scope == Scope::Community {
+                let asked = if core.authority.epoch(Scope::Community) == Some(self.event) {
                     core.net.unproven()
                 } else {
                     RelaySet::default()
@@ -135,7 +143,7 @@ impl Tracked {
                 let doubtful = core.net.open() - self.shown - asked;
                 self.check = match doubtful.is_empty() {
                     true => self.next_check(core),
-                    false => Check::Asking(Look::start(core, self.rotation, doubtful)),
+                    false => Check::Asking(Look::start(core, self.event, doubtful)),
                 };
                 None
             }
@@ -144,7 +152,9 @@ impl Tracked {
                 self.shown = self.shown | found.holders;
                 self.check = self.next_check(core);
                 let lacking = found.answered - found.holders;
-                let is_overdue = found.began >= self.learned_at + ROTATION_ARRIVES;
+                // A rotation may still be on its way from its signer, but nobody else is sending a grant.
+                let is_overdue = is_grant(&core.authority, self.event)
+                    || found.began >= self.learned_at + ROTATION_ARRIVES;
                 is_overdue.then_some(lacking)
             }
             Check::Due(_) | Check::Finished => None,

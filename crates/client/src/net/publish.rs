@@ -185,6 +185,18 @@ impl Net {
         self.release(id, expires);
     }
 
+    /// The same for a grant that a rotation acts under, with its acknowledgements reported by `take_rotation_acks`.
+    pub fn post_grant(
+        &mut self,
+        grant: EventId,
+        envelope: Envelope,
+        relays: RelaySet,
+        expires: Duration,
+    ) {
+        let id = self.offer(envelope, Priority::Rotation, Kind::Rotation(grant), relays);
+        self.release(id, expires);
+    }
+
     /// Publishes part of a refill, until the relay answers or `withdraw_copies`.
     pub fn post_copy(&mut self, envelope: Envelope, relay: RelayId, io: &Io) {
         // It may be on its way already, and someone may be waiting for it.
@@ -219,6 +231,9 @@ impl Net {
             expires: None,
         });
         publication.priority = publication.priority.min(priority);
+        if matches!(kind, Kind::Rotation(_)) {
+            publication.kind = kind;
+        }
         publication.lacking = publication.lacking | (relays & self.pool.relays());
         publication.offer(&mut self.pool, relays);
         self.stirred = true;

@@ -188,3 +188,43 @@ fn with_fewer_relays_a_senior_ends_the_wait_by_a_demotion_or_a_rotation() {
         assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
     }
 }
+
+/// The honest relays that miss Xan's appointment are back for his ban of Meg, and for its rotation.
+#[test]
+fn a_lockout_is_claimed_only_once_the_relays_hold_the_rotators_grant() {
+    for feeds in [false, true] {
+        let mut moot = Moot::on(8, feeds);
+        only_run(&mut moot, &[OWNER]);
+        moot.discarding = LIARS.collect();
+        let missed = stop(&mut moot, MISSED);
+        let (to, rank, permissions) = (moot.key(XAN), Rank::ADMIN, Permissions::ADMIN);
+        moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+        only_run(&mut moot, &[]);
+        start(&mut moot, missed);
+        moot.restart_with_records(XAN);
+        moot.ban(XAN, moot.key(MEG));
+        let reach =
+            |moot: &Moot| moot.members[XAN].client.status().rotation_reach[&Scope::Community];
+        let has_rotated =
+            |moot: &Moot| moot.fold(XAN).epoch(Scope::Community) != Some(moot.epoch());
+        let deadline = moot.unix_s() + 5;
+        while !(has_rotated(&moot) && reach(&moot).locks_out()) {
+            assert!(moot.unix_s() < deadline, "no lockout was reported");
+            moot.tick();
+        }
+        yul_returns(&mut moot);
+        assert!(!sealed_under(&moot, YUL).contains(&moot.epoch()), "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_steward_refills_a_relay_that_was_given_the_rotation_alone_by_someone_else() {
+    let mut moot = missed_ban(true, &[OWNER], |_| {});
+    let rotation = moot.epoch();
+    copy_to_missed(&mut moot, rotation);
+    moot.wait(10);
+    moot.restart_with_records(OWNER);
+    moot.wait(20);
+    yul_returns(&mut moot);
+    assert_eq!(sealed_under(&moot, YUL), [rotation]);
+}
