@@ -8,7 +8,7 @@ import forge
 import front
 import wire
 from device import FAILED, QUEUED
-from steps import new_device, outcome, publish, read_afresh, stop_all
+from steps import new_device, outcome, publish, read_afresh, sealings, stop_all
 
 ADOPTION = 10
 
@@ -22,20 +22,6 @@ async def attacker_relays(w, count):
 
 def relinked(link, **changes):
     return dataclasses.replace(wire.Link.parse(link), **changes).text()
-
-
-def sealings(w, text):
-    """For each envelope with that text: the control events before its epoch, and the relays that acknowledged it."""
-    events, held = wire.read(w.hoard, w.link, w.identities())
-    fold = wire.Fold(events)
-    return [
-        (
-            {events[i].kind for i in fold.past[inside["epoch"]]},
-            {l["relay"] for l in w.record if l["kind"] == "ack" and l["id"] == name},
-        )
-        for name, inside in held.items()
-        if inside.get("text") == text
-    ]
 
 
 async def three_victims(w):

@@ -56,6 +56,20 @@ def newest_rotation(w):
     return next(event for event in reversed(w.hoard) if address in feeds.addresses(event))
 
 
+def sealings(w, text):
+    """For each envelope with that text: the control events before its epoch, and the relays that acknowledged it."""
+    events, held = wire.read(w.hoard, w.link, w.identities())
+    fold = wire.Fold(events)
+    return [
+        (
+            {events[i].kind for i in fold.past[inside["epoch"]]},
+            {l["relay"] for l in w.record if l["kind"] == "ack" and l["id"] == name},
+        )
+        for name, inside in held.items()
+        if inside.get("text") == text
+    ]
+
+
 async def page(device):
     """The app's newest page of #general, fetched from the relays."""
     found = (
