@@ -21,6 +21,10 @@ What the quorum gave was the knowledge that no saved event was missed. That cann
 Former relays are in the same pool as the listed ones, so streams and searches reach them with no new code. `Net` leaves them out of every count.
 The rest is `crates/client/src/former_relays.rs`.
 
+A newcomer has no log to compare the relays' with, so a link now names its maker's newest rotation, and the newcomer sends nothing without it. We considered naming only the
+rotation's height, which a void rotation cannot leave unreachable. But after a move the two sides can have different rotations of one height. A newcomer whose link names a rotation
+that no relay has must open another link. Members are only warned, since links are not signed.
+
 ## What failed
 
 The first version brought over a rotation from the cut-off side without its key piece. A member who then came by a new link had the ban but no key, which the test with cut-off relays showed.

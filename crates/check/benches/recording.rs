@@ -50,6 +50,7 @@ fn script(rng: &mut ChaCha8Rng) -> Script {
             control: ControlKey(crypto::Secret([0; 32])),
             owner: accounts[0].key,
             staff: Vec::new(),
+            epoch: None,
             relays: Vec::new(),
         },
         start_unix_ms: 0,

@@ -121,7 +121,14 @@ fn judged(events: &[Arc<ControlEvent>], clients: Vec<Vec<Belief>>) -> Report {
         (events[0].community(), ControlKey(Secret([0; 32])), key(0).public());
     let stage = Stage::new(Script {
         seed: 0,
-        address: Address { community, control, owner, staff: Vec::new(), relays: Vec::new() },
+        address: Address {
+            community,
+            control,
+            owner,
+            staff: Vec::new(),
+            epoch: None,
+            relays: Vec::new(),
+        },
         start_unix_ms: 0,
         duration: SECOND,
         end: SECOND,

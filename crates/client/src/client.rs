@@ -49,6 +49,8 @@ pub struct Client {
     pub(crate) steward: Steward,
     pub(crate) replication: Replication,
     pub(crate) rescue: Option<Rescue>,
+    /// The rotation named by the last link that was opened while this client ran.
+    pub(crate) opened_link: Option<folkmoot_protocol::ids::EventId>,
     pub(crate) tasks: u64,
     pub(crate) last_written_ms: u64,
     /// The scopes whose keys we listen for.
@@ -358,6 +360,9 @@ impl Client {
         self.take_in_news();
         self.core.net.drive(&mut self.core.io);
         let was_settled = self.core.settled;
+        if let Some(epoch) = self.awaited_epoch().filter(|_| was_settled) {
+            self.catch_up.hear_of(&mut self.core, epoch);
+        }
         self.catch_up.drive(&mut self.core, &mut self.signer.log);
         self.listen_to_staff();
 
@@ -421,6 +426,8 @@ impl Client {
             Some(Hold::CatchingUp)
         } else if !core.is_member() {
             Some(Hold::NotAdmitted)
+        } else if self.awaited_epoch().is_some() {
+            Some(Hold::BehindLink)
         } else {
             self.epochs.hold(core, Scope::Community)
         }
@@ -466,6 +473,7 @@ impl Client {
             awaiting_lockout: authority.awaiting_lockout(),
             rotation_reach: self.replication.reach.status(&self.core),
             held_up_by: self.catch_up.blamed(),
+            behind_link: self.opened_link.is_some_and(|epoch| !authority.is_placed(epoch)),
             unsaved: self.unsaved(),
             given_up: self.outbox.given_up.count(),
             set_aside: self.staff.set_aside_count(),

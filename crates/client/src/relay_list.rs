@@ -120,6 +120,23 @@ impl Client {
         core.io.emit(Event::Finished { task, result });
     }
 
+    /// Takes note of the rotation that a newly opened link names. A newcomer who is still waiting for its first link's
+    /// rotation waits for this one instead. Links are not signed, so a member only looks for it.
+    pub fn open_link(&mut self, now: Now, epoch: Option<EventId>) {
+        self.advance(now);
+        match self.awaited_epoch() {
+            Some(_) => self.core.address.epoch = epoch,
+            None => self.opened_link = epoch,
+        }
+        epoch.into_iter().for_each(|epoch| self.catch_up.hear_of(&mut self.core, epoch));
+        (self.reported, self.core.net.stirred) = (None, true);
+    }
+
+    /// The rotation that the link which we started from names, until we have it.
+    pub(crate) fn awaited_epoch(&self) -> Option<EventId> {
+        self.core.address.epoch.filter(|&epoch| !self.core.authority.is_placed(epoch))
+    }
+
     /// Takes in the log of another client of this community, which has caught up with the relays that this log lists.
     /// This is how a member finds a community that has left every relay that the member knew.
     pub fn import_log(&mut self, now: Now, log: &Authority) {

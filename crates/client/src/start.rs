@@ -73,6 +73,7 @@ impl Client {
             control,
             owner: owner.public(),
             staff: Vec::new(),
+            epoch: None,
             relays: relays.clone(),
         };
         let mut client = Self::new(io, setup, address, Saved::empty(community).log);
@@ -206,6 +207,7 @@ impl Client {
             staff: Default::default(),
             replication: Default::default(),
             rescue: None,
+            opened_link: None,
             tasks: 0,
             last_written_ms: 0,
             key_scopes: None,

@@ -93,7 +93,7 @@ impl View {
         Self { authority, keyring, me: core.key(), relays: core.address.relays.clone() }
     }
 
-    /// `address` with the present relays and senior staff.
+    /// `address` with the present relays, senior staff and rotation.
     pub(crate) fn address(&self, address: &Address) -> Address {
         let staff = self
             .authority
@@ -103,7 +103,11 @@ impl View {
             .take(STAFF_IN_LINKS)
             .map(|(key, _)| key)
             .collect();
-        Address { staff, relays: self.relays(), ..address.clone() }
+        // A newcomer who has yet to find its link's rotation must go on waiting for it after a restart.
+        let awaited = address.epoch.filter(|&epoch| !self.authority.is_placed(epoch));
+        let current = self.authority.epoch(Scope::Community);
+        let epoch = awaited.or(current.filter(|&epoch| epoch != address.community.genesis()));
+        Address { staff, relays: self.relays(), epoch, ..address.clone() }
     }
 
     pub fn authority(&self) -> &Arc<Authority> {

@@ -9,7 +9,7 @@ use crate::codec::{Codec, DecodeError, Reader};
 use crate::codec_struct;
 use crate::control::Action;
 use crate::crypto::{self, Secret, SecretKey};
-use crate::ids::{CommunityId, InviteId, MemberKey, PublicKey};
+use crate::ids::{CommunityId, EventId, InviteId, MemberKey, PublicKey};
 use crate::limits::MAX_RELAYS;
 use crate::wire::ControlKey;
 
@@ -66,9 +66,11 @@ pub struct Address {
     pub staff: Vec<MemberKey>,
     /// In a link, only places to look for the log. The relays that count are those that the owner lists there.
     pub relays: Vec<String>,
+    /// The newest rotation that the link's maker held, if there was one. Relays that lack it are showing an old log.
+    pub epoch: Option<EventId>,
 }
 
-codec_struct!(Address { community, control, owner, staff, relays });
+codec_struct!(Address { community, control, owner, staff, relays, epoch });
 
 impl Codec for ControlKey {
     fn encode(&self, out: &mut Vec<u8>) {

@@ -61,6 +61,7 @@ fn main() -> Result<()> {
         control,
         owner,
         staff: Vec::new(),
+        epoch: None,
         relays: Vec::new(),
     };
     let (mut store, _) = Sqlite::open(folder.path(), identity.key(), &address, move |_| {

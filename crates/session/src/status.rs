@@ -29,6 +29,7 @@ pub const COPY_UNFINISHED: &str = "the community has moved, but not all of its h
 
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.
 pub fn out_of_date(status: &Status) -> Option<String> {
-    (!status.caught_up || matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp)))
-        .then(|| format!("{}, so what is known here may be out of date", obstacle(status)))
+    (!status.caught_up
+        || matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp | Hold::BehindLink)))
+    .then(|| format!("{}, so what is known here may be out of date", obstacle(status)))
 }

@@ -76,6 +76,10 @@ awaitingLockout: number,
  */
 keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>, 
 /**
+ * A link that the member has opened names a key that has not been found.
+ */
+behindLink: boolean, 
+/**
  * Staff actions from an earlier run that will never be signed. `queuedWork` says why.
  */
 setAside: number, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
@@ -102,7 +106,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "slowMode";
+export type HoldKind = "offline" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "slowMode";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 

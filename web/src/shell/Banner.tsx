@@ -69,6 +69,12 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
         "You don’t have the newest key yet.",
         `Your app has asked for it, and any moderator’s app that is online will answer. New messages appear then.${blame} ${KEPT}`,
       );
+    case "behindLink":
+      return waiting(
+        KeyRound,
+        "The relays are behind your link.",
+        `It names a key that they have not shown. If this lasts, open a newer link. ${KEPT}`,
+      );
     case "awaitingRotation":
       return waiting(
         KeyRound,
@@ -76,6 +82,15 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
         `Someone was removed or lost a role, and a moderator’s app has to change the key.${blame} ${KEPT}`,
       );
   }
+}
+
+function behindLink({ behindLink }: Community): Notice | undefined {
+  if (behindLink)
+    return waiting(
+      ShieldAlert,
+      "The link that you opened names a key that no relay has shown.",
+      "Either the link is false, or the relays are hiding a change of key.",
+    );
 }
 
 function setAside({ setAside }: Community): Notice | undefined {
@@ -95,6 +110,7 @@ export function Banner() {
       )
     : (standing(community) ??
       (held ? holding(community) : undefined) ??
+      behindLink(community) ??
       setAside(community) ??
       (community.lockedDown
         ? waiting(ShieldAlert, "Locked down.", "For now only staff can post, and newcomers need approval.")

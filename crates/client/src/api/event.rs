@@ -105,6 +105,10 @@ pub enum Hold {
     NoKey,
     #[error("waiting for staff to change the key")]
     AwaitingRotation,
+    #[error(
+        "the relays have not shown the key that your link names; if this lasts, open a newer link"
+    )]
+    BehindLink,
     #[error("waiting for slow mode")]
     SlowMode,
 }

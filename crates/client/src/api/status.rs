@@ -21,6 +21,8 @@ pub struct Status {
     pub rotation_reach: BTreeMap<Scope, Reach>,
     /// Staff whose events are holding sends up.
     pub held_up_by: Vec<MemberKey>,
+    /// A link that the member has opened names a rotation that has not been found. It holds nothing up.
+    pub behind_link: bool,
     /// Messages and staff work not yet saved.
     pub unsaved: usize,
     /// Messages that will not be sent, and that the member has yet to dismiss.

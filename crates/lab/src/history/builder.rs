@@ -154,6 +154,7 @@ impl<'a> HistoryBuilder<'a> {
             control,
             owner: owner.public(),
             staff: Vec::new(),
+            epoch: None,
             relays: plan.relay_urls.clone(),
         };
         let accounts = (0..plan.members.len() as MemberNo).into_par_iter().map(|number| {

@@ -53,7 +53,14 @@ impl World {
             Draft { community: None, under: None, parents: Vec::new(), at: NOW_S, action };
         let genesis = Arc::new(genesis.sign(&owner).unwrap());
         let (community, owner) = (genesis.community(), owner.public());
-        let address = Address { community, control, owner, staff: Vec::new(), relays: Vec::new() };
+        let address = Address {
+            community,
+            control,
+            owner,
+            staff: Vec::new(),
+            epoch: None,
+            relays: Vec::new(),
+        };
         let invite = Invite { address: address.clone(), secret: [1; 16], name: String::new() };
         let (mut log, mut keys) = (Authority::new(community), Keyring::default());
         log.insert(genesis).unwrap();

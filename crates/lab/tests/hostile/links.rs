@@ -100,3 +100,53 @@ fn a_link_with_another_control_key_is_refused() {
     moot.address = genuine;
     assert_refused_as_forged(&mut moot, forged);
 }
+
+fn is_saved(moot: &Moot) -> bool {
+    let saved =
+        |event: &Event| matches!(event, Event::Outbox { progress: Progress::Saved { .. }, .. });
+    moot.members[YUL].events.iter().any(saved)
+}
+
+/// Every relay loses a ban and its rotation, after the owner has made a link. Gives that link, and one from before.
+fn links_ahead_of_the_relays() -> (Moot, Address, Address) {
+    let mut moot = Moot::on(3, true);
+    let earlier = moot.members[OWNER].client.address();
+    moot.discarding = vec![0, 1, 2];
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(3);
+    moot.members.iter_mut().for_each(|member| member.running = false);
+    moot.discarding.clear();
+    let link = moot.members[OWNER].client.address();
+    (moot, link, earlier)
+}
+
+#[test]
+fn a_new_device_sends_nothing_until_it_has_the_rotation_that_its_link_names() {
+    for opens_another in [false, true] {
+        let (mut moot, link, earlier) = links_ahead_of_the_relays();
+        open_on_new_device(&mut moot, link.clone());
+        moot.wait(5);
+        moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("secret") });
+        moot.wait(60);
+        assert!(!is_saved(&moot));
+        assert_eq!(moot.members[YUL].client.address().epoch, link.epoch, "it would be forgotten");
+        let now = moot.now();
+        match opens_another {
+            true => moot.members[YUL].client.open_link(now, earlier.epoch),
+            false => moot.wake(OWNER),
+        }
+        moot.wait(60);
+        assert!(is_saved(&moot), "opens another: {opens_another}");
+    }
+}
+
+#[test]
+fn a_member_who_cannot_find_a_links_rotation_is_warned_and_carries_on() {
+    let (mut moot, link, _) = links_ahead_of_the_relays();
+    moot.wake(YUL);
+    let now = moot.now();
+    moot.members[YUL].client.open_link(now, link.epoch);
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("hello") });
+    moot.wait(10);
+    assert!(is_saved(&moot) && moot.members[YUL].client.status().behind_link);
+}

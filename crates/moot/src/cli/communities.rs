@@ -109,6 +109,12 @@ fn list(options: &Options, home: &Home) -> Result<()> {
 
 async fn welcome(session: &Session<'_>, verb: &str, advice: &str) -> Result<()> {
     let community = &session.community;
+    if session.until(session.patience(), |status| !status.behind_link).await?.is_none() {
+        note(
+            "warning: that link names a key that no relay has shown. \
+             Either the link is false, or the relays are hiding a change of key",
+        );
+    }
     let (name, address) = (community.view().await?.name(), community.address().await?);
     session.options.show(
         json!({ "id": community.id(), "name": name, "member": community.me(), "address": address.to_string() }),

@@ -1,5 +1,6 @@
 //! What links can and cannot do.
 
+use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::invite::{Address, Invite};
 
 use crate::harness::{Kind, Member, World};
@@ -51,4 +52,23 @@ fn a_forged_link_is_refused_and_does_not_spoil_the_real_one() {
     ana.ok(["join", &format!("Come and join us: {link}.")]);
     ana.fails(["join", &forged], "has been altered");
     ana.say("still here");
+}
+
+#[test]
+fn a_link_to_a_key_that_no_relay_has_holds_a_new_device_and_only_warns_a_member() {
+    let world = World::on(Kind::Ours, 3);
+    let [ana] = world.admit(["ana"]);
+    let real = ana.field(["address"], "address");
+    let ahead = Address { epoch: Some(EventId([7; 32])), ..real.parse().unwrap() }.to_string();
+
+    let warned = ana.start(["recover", &ahead, "--timeout", "5"]).exits(0);
+    assert!(warned.errors().contains("no relay has shown"));
+    ana.say("from a member");
+
+    let phone = ana.second_device("phone");
+    phone.ok(["recover", &ahead, "--timeout", "5"]);
+    assert!(phone.queue("from a new device").contains("open a newer link"));
+    phone.ok(["recover", &real]);
+    phone.say("and again");
+    assert_eq!(ana.read(), ["from a member", "from a new device", "and again"]);
 }

@@ -59,7 +59,13 @@ fn envelope(sealing: &Sealing) -> Envelope {
 
 fn invite() -> Invite {
     let (owner, relays) = (key(1).public(), vec!["wss://relay.example".into()]);
-    let address =
-        Address { community: COMMUNITY, control: control(), owner, staff: vec![], relays };
+    let address = Address {
+        community: COMMUNITY,
+        control: control(),
+        owner,
+        staff: vec![],
+        relays,
+        epoch: None,
+    };
     Invite { address, secret: [11; 16], name: "Tidewater".into() }
 }

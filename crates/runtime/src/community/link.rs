@@ -31,6 +31,8 @@ impl Community {
         {
             return Err(LinkError::Forged.into());
         }
+        let epoch = link.epoch;
+        self.0.handle.call(move |client, now| client.open_link(now, epoch)).await?;
         let in_use = view.relays();
         if link.relays.iter().all(|url| in_use.contains(url)) {
             return Ok(());

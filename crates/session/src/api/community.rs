@@ -30,6 +30,8 @@ pub struct Community {
     /// Set for staff while too few relays have confirmed the current key for a lockout to be certain.
     pub key_unconfirmed: Option<KeyReach>,
     pub held_up_by: Vec<Person>,
+    /// A link that the member has opened names a key that has not been found.
+    pub behind_link: bool,
     /// Staff actions from an earlier run that will never be signed. `queuedWork` says why.
     pub set_aside: usize,
     pub locked_down: bool,
@@ -88,6 +90,7 @@ pub enum HoldKind {
     NotAdmitted,
     NoKey,
     AwaitingRotation,
+    BehindLink,
     SlowMode,
 }
 

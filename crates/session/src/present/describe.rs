@@ -153,6 +153,7 @@ pub fn hold(hold: Hold) -> api::Hold {
         Hold::NotAdmitted => api::HoldKind::NotAdmitted,
         Hold::NoKey => api::HoldKind::NoKey,
         Hold::AwaitingRotation => api::HoldKind::AwaitingRotation,
+        Hold::BehindLink => api::HoldKind::BehindLink,
         Hold::SlowMode => api::HoldKind::SlowMode,
     };
     api::Hold { kind, reason: hold.to_string() }

@@ -58,6 +58,7 @@ pub fn summary(describer: &Describer, status: Status, local: Local) -> api::Comm
             relays,
         }),
         held_up_by: status.held_up_by.into_iter().map(|key| describer.person(key)).collect(),
+        behind_link: status.behind_link,
         set_aside: status.set_aside,
         locked_down: number(Field::Lockdown) > 0,
         timed_out_until: names::account(view, me).timed_out_until.map(to_ms),
