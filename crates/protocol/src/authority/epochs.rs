@@ -129,14 +129,19 @@ pub struct Audience<'a> {
     pub(crate) rotation: EventId,
     pub(crate) scope: Scope,
     past: &'a EventSet,
-    terms: Terms,
-    /// How verdicts in that fold differ from the present ones.
-    changes: Changes,
+    present: &'a Terms,
+    /// The terms in that fold, and how its verdicts differ from the present ones. They take longer to work out the older the
+    /// rotation is, and a steward asks about hundreds of epochs for each newcomer, so it is done only if needed.
+    as_of: OnceLock<(Terms, Changes)>,
 }
 
 impl Audience<'_> {
+    fn as_of(&self) -> &(Terms, Changes) {
+        self.as_of.get_or_init(|| self.present.as_of(self.graph, self.past))
+    }
+
     fn view(&self) -> View<'_> {
-        View { graph: self.graph, terms: &self.terms, within: Some(self.past) }
+        View { graph: self.graph, terms: &self.as_of().0, within: Some(self.past) }
     }
 
     pub fn contains(&self, key: MemberKey) -> bool {
@@ -145,15 +150,21 @@ impl Audience<'_> {
 
     /// If so, this epoch's key must never be delivered to `key`, even once it is a member again.
     pub fn left_out_by_removal(&self, key: MemberKey) -> bool {
-        let account = self.view().account(self.scope, key);
-        !account.member && !account.removals.is_empty()
+        let is_removal = |slot| {
+            matches!(self.graph[slot].event.action(), Action::Kick { .. } | Action::Ban { .. })
+        };
+        self.graph.mentions_anywhere(key).any(is_removal) && {
+            let account = self.view().account(self.scope, key);
+            !account.member && !account.removals.is_empty()
+        }
     }
 
     /// The accounts named by events that the rotator judged otherwise than we do. Nobody else can be both in the
     /// audience and under a standing removal in the rotation's past.
     fn disputed(&self) -> BTreeSet<MemberKey> {
-        let named = self.changes.flipped.iter().flat_map(|slot| self.graph[slot].accounts().1);
-        named.chain(self.changes.terms.keys().copied()).collect()
+        let (_, changes) = self.as_of();
+        let named = changes.flipped.iter().flat_map(|slot| self.graph[slot].accounts().1);
+        named.chain(changes.terms.keys().copied()).collect()
     }
 }
 
@@ -251,8 +262,8 @@ impl Authority {
     pub fn audience(&self, rotation: EventId) -> Option<Audience<'_>> {
         let node = self.graph.node(rotation)?;
         let scope = rotated_scope(&node.event)?;
-        let (terms, changes) = self.terms.as_of(&self.graph, &node.past);
-        Some(Audience { graph: &self.graph, rotation, scope, past: &node.past, terms, changes })
+        let (present, as_of) = (&self.terms, OnceLock::new());
+        Some(Audience { graph: &self.graph, rotation, scope, past: &node.past, present, as_of })
     }
 
     /// Whether a placed rotation is authorised, or was in the fold of its own past and has been voided since.
