@@ -29,7 +29,7 @@ pub struct Envelope {
 }
 
 /// Shows that whoever holds a write key allows an envelope's author to write under it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriteProof {
     /// A feed whose filter names exactly one write key leaves it out. The reader puts it back before it computes the id.
     pub key: Option<Key>,

@@ -51,7 +51,7 @@ impl NostrId {
 }
 
 /// A BIP-340 signature. It is kept as two halves because serde has no arrays of 64.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature([[u8; 32]; 2]);
 
 impl Signature {

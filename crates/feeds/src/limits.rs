@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Priority;
+
 /// Feeds that one connection may have open.
 pub const MAX_FEEDS: usize = 256;
 
@@ -25,6 +27,13 @@ pub const MAX_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A feed that is this far behind, beyond its interval, skips to the present.
 pub const SKIP_AFTER: Duration = Duration::from_secs(2);
+
+/// The same for live chat. What is skipped waits until the overload is over, so a mild one is better ridden out in order.
+pub const CHAT_SKIP_AFTER: Duration = Duration::from_secs(8);
+
+pub fn skip_after(priority: Priority) -> Duration {
+    if priority == Priority::Chat { CHAT_SKIP_AFTER } else { SKIP_AFTER }
+}
 
 /// An envelope dated this long before its arrival was copied from another relay, so most readers already have it.
 pub const REFILLED_AFTER: Duration = Duration::from_secs(60);

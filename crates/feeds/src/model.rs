@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use crate::limits::{CLOSES_AFTER, REFILLED_AFTER, SKIP_AFTER};
+use crate::limits::{CLOSES_AFTER, REFILLED_AFTER, skip_after};
 use crate::{
     Cursor, DateCursor, Envelope, Filter, Form, Incarnation, Position, Priority, Range, Reply,
     Request, ShortId, Start, WriteKey,
@@ -211,8 +211,18 @@ impl Relay {
 
     /// The records of a client's most urgent turn. A relay with a fast line calls this until there are none.
     pub fn poll(&mut self, client: usize, now: Duration) -> Option<(Priority, Vec<Reply>)> {
+        self.poll_among(client, &Priority::ALL, now)
+    }
+
+    /// The same, of these priorities alone. A relay with a full line gives live chat and history their turns apart.
+    pub fn poll_among(
+        &mut self,
+        client: usize,
+        priorities: &[Priority],
+        now: Duration,
+    ) -> Option<(Priority, Vec<Reply>)> {
         let client = self.clients.get_mut(&client)?;
-        for priority in Priority::ALL {
+        for &priority in priorities {
             if let Some(answer) = client.answers.get_mut(&priority).and_then(VecDeque::pop_front) {
                 return Some((priority, vec![answer]));
             }
@@ -243,7 +253,7 @@ impl Feed {
             self.offset = log.end;
             return None;
         };
-        if first.arrived + self.interval + SKIP_AFTER < now {
+        if first.arrived + self.interval + skip_after(self.priority) < now {
             self.offset = log.end;
             return Some(vec![Reply::Skipped { feed, offset: log.end }]);
         }

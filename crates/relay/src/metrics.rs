@@ -62,6 +62,8 @@ metrics! {
     counter feed_requests "Fetches, lists and syncs taken on."
     counter feed_refusals "Feeds, fetches, lists and syncs refused."
     counter feed_skips "Times that a feed skipped, and left its reader a gap to list."
+    counter listing_visits "Entries of the index that were read for lists. Starting on an address counts as 32."
+    counter feed_loads "Envelopes that were looked for on the disk, for a fetch or a list."
     counter feed_lookups "Addresses and write keys whose past was read from the disk."
     counter commits "Groups of events synced to disk."
     counter commit_microseconds "Time spent committing."

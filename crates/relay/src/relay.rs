@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::config::Config;
 use crate::error::{Error, Refusal};
-use crate::feeds::{Clock, Log};
+use crate::feeds::{ByMemory, Clock, Loaded, Log, Pages};
 use crate::intake::Pending;
 use crate::line::Line;
 use crate::listener::{Clients, Listener};
@@ -30,6 +30,8 @@ pub struct Shared {
     pub pending: Pending,
     pub memory: Memory,
     pub log: RwLock<Log>,
+    pub pages: Pages,
+    pub loaded: Loaded,
     pub incarnations: Incarnations,
     pub clock: Clock,
     /// Why no event can be stored for now.
@@ -75,6 +77,8 @@ impl Relay {
             pending,
             memory,
             log: RwLock::new(log),
+            pages: Pages::default(),
+            loaded: ByMemory::cache(),
             incarnations,
             clock,
             storage_trouble: RwLock::default(),

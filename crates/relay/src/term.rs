@@ -3,6 +3,7 @@
 //! An event has a few terms and a filter lists some, so the stored index, the index of
 //! subscriptions and matching itself need not tell authors from kinds from tags.
 
+use folkmoot_feeds::Address;
 use sha2::{Digest, Sha256};
 
 use crate::event::ShortId;
@@ -50,6 +51,11 @@ impl Term {
 
     pub fn kind(kind: u16) -> Self {
         Self::new(Field::KIND, &kind.to_be_bytes())
+    }
+
+    /// The term of an envelope's address tag.
+    pub fn address(address: Address) -> Self {
+        Self::new(Field(b'z'), address.to_tag().as_bytes())
     }
 
     pub fn short_id(id: &ShortId) -> Self {

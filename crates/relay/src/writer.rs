@@ -306,7 +306,10 @@ impl<'a> Writer<'a> {
             txn.remove(Event::from_stored(&json).ok_or(Error::Damaged)?)?;
             count += 1;
         }
-        txn.commit()?.iter().for_each(|removed| self.shared.memory.forget(removed));
+        for removed in txn.commit()? {
+            self.shared.memory.forget(&removed);
+            self.shared.loaded.remove(&folkmoot_feeds::NostrId(removed.position.id).short());
+        }
         self.expired_before = reached;
         self.shared.metrics.expired_events.add(count);
         Ok(())

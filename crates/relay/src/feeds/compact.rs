@@ -1,19 +1,24 @@
 //! Envelopes in the binary form of the extension. Each is encoded once, and copied for every reader.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::vec::Drain;
 
 use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
 use folkmoot_feeds::{
-    Address, Envelope, Form, Key, NostrId, Reply, ShortId, Signature, encode, encode_event,
+    Address, Envelope, Form, Key, NostrId, Reply, ShortId, Signature, WriteProof, encode,
+    encode_event,
 };
+use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
 use super::Millis;
 use crate::error::Refusal;
 use crate::event::Position;
 use crate::limits::LARGE_EVENT_BYTES;
+
+/// About 4 MB.
+const KEPT_PROOFS: usize = 16_384;
 
 /// An optional field that is left out.
 const ABSENT: u8 = 0;
@@ -71,7 +76,7 @@ impl Compact {
                 let what = "addresses with a write key";
                 return Err(Refusal::TooMany(what, MAX_ADDRESSES_WITH_WRITE_KEY));
             }
-            if !proof.allows(envelope.author) {
+            if !is_valid(proof, envelope.author) {
                 return Err(Refusal::WrongWriteProof);
             }
         }
@@ -108,6 +113,14 @@ impl Compact {
     pub fn memory(&self) -> usize {
         size_of::<Self>() + self.encoded.len() + size_of_val(&*self.addresses)
     }
+}
+
+/// A member uses one proof for a whole epoch, and checking it costs as much as all else that is done for an event.
+fn is_valid(proof: &WriteProof, author: Key) -> bool {
+    static VALID: LazyLock<Cache<(Key, WriteProof), ()>> =
+        LazyLock::new(|| Cache::new(KEPT_PROOFS));
+    let check = || proof.allows(author).then_some(()).ok_or(());
+    VALID.get_or_insert_with(&(author, *proof), check).is_ok()
 }
 
 fn parse(json: &[u8]) -> Option<(NostrId, Envelope)> {

@@ -3,14 +3,37 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use folkmoot_feeds::{Cursor, Form, Range, Reply, ShortId};
+use folkmoot_feeds::{Cursor, Form, Reply, ShortId};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 
 use super::page::Page;
-use super::{Compact, Records, Selector, Summary};
+use super::{Compact, Records, Summary};
 use crate::error::Error;
 use crate::event::{Position, part_of};
 use crate::limits::LOAD_BYTES;
 use crate::relay::Shared;
+
+const LOADED_BYTES: u64 = 16 << 20;
+const USUAL_LOADED_BYTES: u64 = 2 << 10;
+
+/// Envelopes that were read from the disk lately. A crowd that returns asks for the same packs.
+pub type Loaded = Cache<ShortId, Arc<Compact>, ByMemory>;
+
+#[derive(Debug, Clone, Copy)]
+pub struct ByMemory;
+
+impl ByMemory {
+    pub fn cache() -> Loaded {
+        Cache::with_weighter((LOADED_BYTES / USUAL_LOADED_BYTES) as usize, LOADED_BYTES, Self)
+    }
+}
+
+impl Weighter<ShortId, Arc<Compact>> for ByMemory {
+    fn weight(&self, _: &ShortId, envelope: &Arc<Compact>) -> u64 {
+        envelope.memory() as u64
+    }
+}
 
 #[derive(Debug)]
 enum Item {
@@ -47,9 +70,8 @@ impl Job {
         Self { number, form, page: None, items, rest: None }
     }
 
-    pub fn list(number: u32, form: Form, selector: Selector, range: Range, limit: usize) -> Self {
-        let page = Some(Box::new(Page::new(selector, range, limit)));
-        Self { number, form, page, items: VecDeque::new(), rest: None }
+    pub fn list(number: u32, form: Form, page: Page) -> Self {
+        Self { number, form, page: Some(Box::new(page)), items: VecDeque::new(), rest: None }
     }
 
     pub fn memory(&self) -> usize {
@@ -69,7 +91,7 @@ impl Job {
         if let Some(page) = &mut self.page
             && page.selector.conditions.pasts().all(|past| past.is_known())
         {
-            page.search_memory(&log);
+            page.search_memory(shared, &log);
         }
         if !self.take_page() {
             return Needs::Disk;
@@ -83,14 +105,16 @@ impl Job {
                     records.id(self.number, *id);
                     None
                 }
-                Item::Loaded(envelope) => Some(envelope),
-                Item::Wanted(id, _) => match log.find(id) {
-                    None => return Needs::Disk,
-                    found => found.filter(|envelope| !envelope.ephemeral),
-                },
+                Item::Loaded(envelope) => Some(envelope.clone()),
+                Item::Wanted(id, _) => {
+                    match log.find(id).cloned().or_else(|| shared.loaded.get(id)) {
+                        None => return Needs::Disk,
+                        found => found.filter(|envelope| !envelope.ephemeral),
+                    }
+                }
             };
             if let Some(envelope) = whole {
-                records.event(self.number, envelope, true, self.form.signatures);
+                records.event(self.number, &envelope, true, self.form.signatures);
             }
             shared.metrics.stored_results.add(1);
             self.items.pop_front();
@@ -116,8 +140,8 @@ impl Job {
     pub fn read_disk(&mut self, shared: &Shared) -> Result<(), Error> {
         if let Some(page) = &mut self.page {
             page.selector.conditions.pasts().try_for_each(|past| past.look_up(shared))?;
-            page.search_memory(&shared.log.read());
-            page.search_disk(&*shared.store.tables()?)?;
+            page.search_memory(shared, &shared.log.read());
+            page.search_disk(shared)?;
         }
         if !self.take_page() {
             return Ok(());
@@ -147,11 +171,16 @@ fn load(
     if let Some(envelope) = shared.log.read().find(id).filter(|envelope| !envelope.ephemeral) {
         return Ok(Some(envelope.clone()));
     }
+    if let Some(envelope) = shared.loaded.get(id) {
+        return Ok(Some(envelope));
+    }
+    shared.metrics.feed_loads.add(1);
     let tables = shared.store.tables()?;
     let position = match position {
         Some(position) => Some(position),
         None => tables.position_of(id)?,
     };
     let json = position.map(|position| tables.json(&position)).transpose()?.flatten();
-    Ok(json.and_then(|json| Compact::from_stored(&json)).map(Arc::new))
+    let envelope = json.and_then(|json| Compact::from_stored(&json)).map(Arc::new);
+    Ok(envelope.inspect(|envelope| shared.loaded.insert(*id, envelope.clone())))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::binary_heap::PeekMut;
 use std::collections::hash_map::Entry as Slot;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
@@ -226,6 +226,22 @@ impl Log {
     /// The offset of the first envelope in memory that arrived at `time` or later.
     pub fn offset_at(&self, time: Millis) -> u64 {
         self.floor + self.entries.partition_point(|entry| entry.arrival.at < time) as u64
+    }
+
+    /// Up to `most` of the matches within `offsets`, in order, from the addresses that have the fewest.
+    pub fn quietest(&self, selector: &Selector, offsets: Range<u64>, most: usize) -> Vec<&Entry> {
+        let posting_lists = selector.posting_keys().filter_map(|key| self.posting_lists.get(&key));
+        let mut parts: Vec<_> = posting_lists
+            .map(|list| {
+                list.range(count_below(list, offsets.start)..count_below(list, offsets.end))
+            })
+            .filter(|part| (1..=most).contains(&part.len()))
+            .collect();
+        parts.sort_by_key(ExactSizeIterator::len);
+        let chosen: BTreeSet<_> = parts.into_iter().flatten().take(most).collect();
+        (chosen.into_iter().map(|&offset| self.entry(offset)))
+            .filter(|entry| selector.accepts(&entry.envelope.summary, entry.arrival))
+            .collect()
     }
 
     /// The matches in memory within `offsets`. It merges the posting lists lazily, so taking a few costs little however many there are.

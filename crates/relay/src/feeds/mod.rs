@@ -7,12 +7,14 @@ mod compact;
 mod job;
 mod log;
 mod page;
+mod pages;
 mod past;
 mod selector;
 
 pub use self::compact::{Arrival, Compact, Excerpt, Records, Summary};
-pub use self::job::{Job, Needs};
+pub use self::job::{ByMemory, Job, Loaded, Needs};
 pub use self::log::{Clock, Direction, Entry, Log, Millis};
-pub use self::page::SortKey;
+pub use self::page::{Page, SortKey};
+pub use self::pages::{Pages, Question};
 pub use self::past::{Past, Topic};
 pub use self::selector::{Conditions, Selector};

@@ -2,18 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Instant;
 
 use folkmoot_feeds::{Cursor, DateCursor, Range, ShortId};
 
-use super::{Arrival, Direction, Log, Selector, Summary};
+use super::pages::KeptPage;
+use super::{Arrival, Direction, Log, Millis, Question, Selector, Summary};
 use crate::error::Error;
 use crate::limits::SLICE_ENTRIES;
-use crate::store::Tables;
+use crate::relay::Shared;
+use crate::term::Term;
 
 /// Starting on an address takes about as long as visiting this many entries.
 const SEEK_COST: usize = 32;
 /// However many addresses share a page's work, each may visit this many entries.
 const LEAST_VISITS: usize = 64;
+/// A page that took this many visits is kept for others.
+const WORTH_KEEPING: usize = 256;
 
 /// An envelope's place in one of the two orders of a list. Earlier places compare as less.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,10 +70,16 @@ pub struct Page {
     cut: bool,
     found: BTreeMap<SortKey, Summary>,
     stage: Stage,
+    question: Question,
+    /// The log's head and the time when memory was searched.
+    as_of: u64,
+    read_at: Millis,
+    /// Entries visited so far.
+    work: usize,
 }
 
 impl Page {
-    pub fn new(selector: Selector, range: Range, limit: usize) -> Self {
+    pub fn new(question: Question, selector: Selector, range: Range, limit: usize) -> Self {
         let (start, end) = match range {
             Range::Offsets { from, to } => {
                 (Bound::Excluded(SortKey::offset(to)), SortKey::offset(from))
@@ -82,7 +93,19 @@ impl Page {
             }
         };
         let (found, stage) = (BTreeMap::new(), Stage::Memory);
-        Self { selector, limit, start, end, cut: false, found, stage }
+        Self {
+            selector,
+            limit,
+            start,
+            end,
+            cut: false,
+            found,
+            stage,
+            question,
+            as_of: 0,
+            read_at: 0,
+            work: 0,
+        }
     }
 
     pub fn memory(&self) -> usize {
@@ -113,10 +136,11 @@ impl Page {
     }
 
     /// Takes what is in memory, once. This comes before the disk, because envelopes move from here to there.
-    pub fn search_memory(&mut self, log: &Log) {
+    pub fn search_memory(&mut self, shared: &Shared, log: &Log) {
         if self.stage != Stage::Memory {
             return;
         }
+        (self.as_of, self.read_at) = (log.head(), shared.clock.at(Instant::now()));
         self.stage = Stage::Disk { walked_addresses: 0 };
         let by_offset = match (self.start, self.end) {
             (Bound::Excluded(SortKey::Offset { inverted: to }), SortKey::Offset { inverted }) => {
@@ -124,7 +148,16 @@ impl Page {
             }
             _ => None,
         };
-        let offsets = by_offset.clone().unwrap_or(log.unsettled());
+        let kept = shared.pages.get(self.question, self.read_at);
+        let kept = kept.filter(|kept| kept.as_of >= log.floor());
+        let mut offsets = by_offset.clone().unwrap_or(log.unsettled());
+        if let Some(kept) = &kept {
+            offsets.start = by_offset.as_ref().map_or(0, |all| all.start).max(kept.as_of);
+            self.found.extend(kept.found.iter().copied());
+            kept.cut.into_iter().for_each(|last| self.cut_at(last));
+            self.read_at = kept.read_at;
+            self.stage = Stage::Disk { walked_addresses: self.selector.addresses.len() };
+        }
         let stored = log.matches(&self.selector, offsets, Direction::NewestFirst);
         let stored = stored.filter(|entry| !entry.envelope.ephemeral);
         let most = if by_offset.is_some() { self.limit + 1 } else { usize::MAX };
@@ -137,6 +170,17 @@ impl Page {
         if let Some(offsets) = by_offset {
             self.start = Bound::Excluded(SortKey::offset(offsets.end.min(log.floor())));
         }
+        // Otherwise each reader would go through all that has come to these addresses since the disk was read.
+        if kept.is_some_and(|kept| kept.as_of + WORTH_KEEPING as u64 <= self.as_of) {
+            self.keep(shared);
+        }
+    }
+
+    fn keep(&self, shared: &Shared) {
+        let Self { question, read_at, as_of, .. } = *self;
+        let found = self.found.iter().map(|(&key, &envelope)| (key, envelope)).collect();
+        let cut = self.cut.then_some(self.end);
+        shared.pages.put(KeptPage { question, read_at, as_of, found, cut });
     }
 
     pub fn is_complete(&self) -> bool {
@@ -145,7 +189,11 @@ impl Page {
     }
 
     /// Walks some more of the addresses.
-    pub fn search_disk(&mut self, tables: &Tables) -> Result<(), Error> {
+    pub fn search_disk(&mut self, shared: &Shared) -> Result<(), Error> {
+        if self.is_complete() {
+            return Ok(());
+        }
+        let tables = shared.store.tables()?;
         let most_visits = (SLICE_ENTRIES / self.selector.addresses.len()).max(LEAST_VISITS);
         let mut work = 0;
         while let Stage::Disk { walked_addresses } = self.stage
@@ -153,6 +201,13 @@ impl Page {
             && work < SLICE_ENTRIES
         {
             let address = self.selector.addresses[walked_addresses];
+            self.stage = Stage::Disk { walked_addresses: walked_addresses + 1 };
+            // A search for the log asks at hundreds of addresses, and most of them have nothing yet.
+            if !shared.memory.horizon.reaches(Term::address(address), *self.selector.dates.start())
+            {
+                work += 1;
+                continue;
+            }
             work += SEEK_COST;
             for (visit, posting) in (1..).zip(tables.listing(address, self.start, self.end)) {
                 let (arrival, envelope) = posting?;
@@ -169,7 +224,11 @@ impl Page {
                     break;
                 }
             }
-            self.stage = Stage::Disk { walked_addresses: walked_addresses + 1 };
+        }
+        self.work += work;
+        shared.metrics.listing_visits.add(work);
+        if self.is_complete() && self.work >= WORTH_KEEPING {
+            self.keep(shared);
         }
         Ok(())
     }

@@ -163,8 +163,7 @@ impl Reader {
     }
 
     fn note(&mut self, number: u32, got: impl IntoIterator<Item = Got>) {
-        let ends_run =
-            |reply: &Reply| matches!(reply, Reply::Reached { feed, .. } if *feed == number);
+        let ends_run = |reply: &Reply| matches!(reply, Reply::Reached { feed, .. } | Reply::Skipped { feed, .. } if *feed == number);
         assert!(!self.positions.contains_key(&number) || self.unread.iter().any(ends_run));
         self.got.entry(number).or_default().extend(got);
     }

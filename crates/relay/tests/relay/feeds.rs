@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use folkmoot_feeds::limits::{
-    CLOSES_AFTER, MAX_FEEDS, MAX_FETCH, MAX_FILTER_VALUES, MAX_REQUESTS, SKIP_AFTER,
+    CHAT_SKIP_AFTER, CLOSES_AFTER, MAX_FEEDS, MAX_FETCH, MAX_FILTER_VALUES, MAX_REQUESTS,
 };
 use folkmoot_feeds::{
     Address, Envelope, Filter, Form, Priority, Range, Reply, Request, Start, WriteKey,
@@ -113,7 +113,7 @@ fn a_reader_that_stops_reading_skips_to_the_present_and_can_list_the_gap() {
     reader.open(open(1, WHOLE, Start::Beginning, at(0)));
     let sent = large(0, 200);
     publish(&fixture.url(), &sent);
-    std::thread::sleep(SKIP_AFTER + Duration::from_millis(100));
+    std::thread::sleep(CHAT_SKIP_AFTER + Duration::from_millis(100));
 
     let mut got = reader.read(1);
     assert_eq!(got.pop(), Some(Got::Skipped(200)));
@@ -125,6 +125,33 @@ fn a_reader_that_stops_reading_skips_to_the_present_and_can_list_the_gap() {
     assert_eq!(reader.read(1), whole(&next));
     assert_eq!(fixture.metric("slow_readers_total"), 0);
     wait_until("the skip is counted", || fixture.metric("feed_skips_total") == 1);
+}
+
+#[test]
+fn a_skip_spares_what_came_to_quiet_addresses() {
+    let fixture = Fixture::new();
+    let mut reader = fixture.reader();
+    reader.open(open(1, WHOLE, Start::Beginning, Filter::at([address(0), address(1)])));
+    let quiet = Draft::at(1).times(2);
+    publish(&fixture.url(), &[large(0, 200), quiet.clone()].concat());
+    std::thread::sleep(CHAT_SKIP_AFTER + Duration::from_millis(100));
+    let got = reader.read(1);
+    assert_eq!(got[got.len() - 3..], [whole(&quiet), vec![Got::Skipped(202)]].concat());
+}
+
+#[test]
+fn a_message_does_not_overtake_a_control_event_that_waits_for_its_tick() {
+    let fixture = Fixture::new();
+    let mut reader = fixture.reader();
+    reader.open(open_as(1, Priority::Control, 10_000, at(0)));
+    reader.open(open_as(2, Priority::Chat, 0, at(1)));
+    // The first is not held, since the feed was quiet.
+    let control = Draft::at(0).times(2);
+    publish(&fixture.url(), &control[..1]);
+    reader.until(|reply| matches!(reply, Reply::Reached { feed: 1, .. }).then_some(()));
+    publish(&fixture.url(), &[control[1].clone(), Draft::at(1).sign()]);
+    reader.until(|reply| matches!(reply, Reply::Event { number: 2, .. }).then_some(()));
+    assert_eq!(reader.take(1), whole(&control));
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod feeds_fuzz;
 mod fuzz;
 mod limits;
 mod line;
+mod listing_cost;
 mod live;
 mod memory;
 mod nips;

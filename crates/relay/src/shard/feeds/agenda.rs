@@ -99,6 +99,15 @@ impl Agenda {
         })
     }
 
+    /// The feeds of `priority`, and the more urgent ones, wait no longer for their intervals.
+    pub fn hurry(&mut self, priority: Priority) {
+        for turn in self.turns.iter_mut().filter(|turn| turn.priority <= priority) {
+            if let Waiting::Until(due) = &mut turn.waiting {
+                *due = 0;
+            }
+        }
+    }
+
     pub fn set_alarm(&mut self, at: Millis, connection: ConnectionKey, ticks: &mut Ticks) {
         if at < self.alarm {
             self.alarm = at;

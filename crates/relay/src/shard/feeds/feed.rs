@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
-use folkmoot_feeds::limits::SKIP_AFTER;
+use folkmoot_feeds::limits::skip_after;
 use folkmoot_feeds::{Form, Reply};
 use parking_lot::RwLock;
 
 use super::ticks::FeedMode;
-use crate::feeds::{Direction, Log, Millis, Past, Records, Selector, Topic};
+use crate::feeds::{Direction, Entry, Log, Millis, Past, Records, Selector, Topic};
 use crate::shard::ConnectionKey;
 
 /// A feed that has to skip what is no longer in memory still sends what arrived this recently.
 const STILL_SENT_MS: Millis = 1_000;
+
+/// A reader who is too slow for a busy address is still sent this many envelopes from the quiet ones.
+const SPARED_BY_A_SKIP: usize = 16;
 
 /// A feed with more addresses or write keys than this skips without asking whether anything older matches.
 const MOST_PASTS: usize = 64;
@@ -76,7 +79,7 @@ impl Feed {
             self.skip(recent, "it is no longer in memory", records, tally);
         }
 
-        let patience = self.mode.interval + SKIP_AFTER.as_millis() as Millis;
+        let patience = self.mode.interval + skip_after(self.mode.priority).as_millis() as Millis;
         let mut matches =
             log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst).peekable();
         let Some(waiting_since) = matches.peek().map(|oldest| oldest.arrival.at) else {
@@ -85,26 +88,35 @@ impl Feed {
         };
         if now > waiting_since.max(self.opened_at) + patience {
             drop(matches);
+            for entry in log.quietest(&self.selector, self.offset..log.head(), SPARED_BY_A_SKIP) {
+                self.write(entry, room, records, tally);
+            }
             self.skip(log.head(), "the reader is too slow", records, tally);
             return true;
         }
 
-        let with_key = self.selector.conditions.write_keys().len() != 1;
         while let Some(entry) = matches.next_if(|_| records.len() < room) {
-            let envelope = &entry.envelope;
-            if envelope.ephemeral || (envelope.summary.goes_whole(self.form) && !entry.refilled) {
-                let with_signature = envelope.ephemeral || self.form.signatures;
-                records.event(self.number, envelope, with_key, with_signature);
-                tally.envelopes += 1;
-            } else {
-                records.id(self.number, envelope.summary.id.short());
-                tally.ids += 1;
-            }
+            self.write(entry, room, records, tally);
         }
         self.offset = matches.peek().map_or(log.head(), |next| next.arrival.offset);
         self.mode.last_sent_at = now;
         records.reply(&Reply::Reached { feed: self.number, offset: self.offset });
         self.offset == log.head()
+    }
+
+    fn write(&self, entry: &Entry, room: usize, records: &mut Records, tally: &mut Tally) {
+        let envelope = &entry.envelope;
+        let fits = records.len() < room;
+        if fits && (envelope.ephemeral || envelope.summary.goes_whole(self.form) && !entry.refilled)
+        {
+            let with_key = self.selector.conditions.write_keys().len() != 1;
+            let with_signature = envelope.ephemeral || self.form.signatures;
+            records.event(self.number, envelope, with_key, with_signature);
+            tally.envelopes += 1;
+        } else if !envelope.ephemeral {
+            records.id(self.number, envelope.summary.id.short());
+            tally.ids += 1;
+        }
     }
 
     fn skip(&mut self, offset: u64, why: &str, records: &mut Records, tally: &mut Tally) {

@@ -108,6 +108,12 @@ impl Shard<'_> {
         let Feeds { index, ticks, records, tally, .. } = &mut self.feeds;
         let now = self.shared.clock.at(self.now);
         let mut wants_disk = false;
+        // A write costs more than what it carries, and a message must not overtake its author's ban.
+        if room > 0
+            && let Some(first) = agenda.next(index, class, now)
+        {
+            agenda.hurry(agenda.turns[first].priority);
+        }
         while records.len() < room
             && let Some(place) = agenda.next(index, class, now)
         {

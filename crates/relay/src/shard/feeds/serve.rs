@@ -13,7 +13,7 @@ use super::agenda::{Agenda, Turn, Waiting, Work};
 use super::feed::Feed;
 use super::ticks::FeedMode;
 use crate::error::Refusal;
-use crate::feeds::{Conditions, Job, Millis, Selector};
+use crate::feeds::{Conditions, Job, Millis, Page, Question, Selector};
 use crate::shard::{ConnectionKey, Shard};
 
 /// An OPEN record, apart from its start.
@@ -98,7 +98,9 @@ impl Shard<'_> {
                 let outcome = Selector::check(&filter).and_then(|()| {
                     let conditions = Arc::new(Conditions::new(&filter, &shared.log));
                     let selector = Selector::new(&filter, conditions);
-                    let job = Box::new(Job::list(request, form, selector, range, limit as usize));
+                    let question = Question::new(&filter, range, limit as usize);
+                    let page = Page::new(question, selector, range, limit as usize);
+                    let job = Box::new(Job::list(request, form, page));
                     self.accept(key, priority, Work::Request(request, job))
                 });
                 (request, outcome)
@@ -135,11 +137,7 @@ impl Shard<'_> {
         priority: Priority,
     ) -> Result<(), Refusal> {
         self.accept(key, priority, Work::Sync { request, offset: self.feeds.head })?;
-        for turn in self.agenda(key).turns.iter_mut().filter(|turn| turn.priority <= priority) {
-            if let Waiting::Until(due) = &mut turn.waiting {
-                *due = 0;
-            }
-        }
+        self.agenda(key).hurry(priority);
         Ok(())
     }
 

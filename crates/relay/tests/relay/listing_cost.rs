@@ -1,0 +1,75 @@
+//! What a crowd's lists cost the disk.
+
+use folkmoot_feeds::{Filter, Form, Key, Range};
+use folkmoot_relay::Limits;
+
+use crate::Fixture;
+use crate::client::{now, wait_until};
+use crate::feed_client::{Draft, at, ids, json, keys, publish, whole};
+
+const BY_DATE: Range = Range::Dates { after: None };
+const VISITS: &str = "listing_visits_total";
+
+#[test]
+fn readers_who_ask_the_same_share_one_walk_and_still_get_what_has_come_since() {
+    let fixture = Fixture::with(Limits::UNTHROTTLED);
+    let by_owner = |age: u64| Draft { author: 1, created_at: now() - age, ..Draft::at(0) }.sign();
+    let (old, newest, between) = (by_owner(30), by_owner(10), by_owner(20));
+    publish(&fixture.url(), std::slice::from_ref(&old));
+    let others: Vec<_> = Draft::at(0).times(1_000).iter().map(json).collect();
+    fixture.connect().publish_all(&others);
+    let filter = Filter { authors: [Key::from(&keys(1))].into(), ..at(0) };
+
+    let mut reader = fixture.reader();
+    (0..20).for_each(|_| assert_eq!(reader.list(Form::IDS, BY_DATE, &filter), ids([&old])));
+    // A page is kept for only a few seconds, which a busy machine may use up.
+    assert!((1_000..10_000).contains(&fixture.metric(VISITS)), "{}", fixture.metric(VISITS));
+
+    assert_eq!(reader.pages(Form::IDS, 1, BY_DATE, &filter).concat(), ids([&old]));
+    publish(&fixture.url(), &[newest.clone(), between.clone()]);
+    let all = ids([&newest, &between, &old]);
+    assert_eq!(reader.list(Form::IDS, BY_DATE, &filter), all);
+    assert_eq!(reader.pages(Form::IDS, 1, BY_DATE, &filter).concat(), all);
+}
+
+#[test]
+fn a_kept_page_is_not_used_once_the_log_has_dropped_what_came_after_it() {
+    let fixture = Fixture::with(Limits { feed_memory_bytes: 10_000, ..Limits::UNTHROTTLED });
+    let others = || Draft::at(0).times(300).iter().map(json).collect::<Vec<_>>();
+    let filter = Filter { authors: [Key::from(&keys(1))].into(), ..at(0) };
+    fixture.connect().publish_all(&others());
+    assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), []);
+
+    let by_owner = Draft { author: 1, ..Draft::at(0) }.sign();
+    publish(&fixture.url(), std::slice::from_ref(&by_owner));
+    fixture.connect().publish_all(&others());
+    assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids([&by_owner]));
+}
+
+#[test]
+fn an_envelope_that_many_fetch_is_read_from_the_disk_once() {
+    let fixture = Fixture::new();
+    let pack = [Draft { bytes: 20_000, ..Draft::at(0) }.sign()];
+    publish(&fixture.url(), &pack);
+    let fixture = Fixture::open(fixture.stop(), Limits::UNTHROTTLED);
+    (0..5).for_each(|_| {
+        assert_eq!(fixture.reader().fetch(vec![pack[0].id().short()], true), whole(&pack))
+    });
+    assert_eq!(fixture.metric("feed_loads_total"), 1);
+}
+
+#[test]
+fn addresses_that_have_nothing_are_not_looked_for_on_the_disk() {
+    let fixture = Fixture::new();
+    let only = Draft::at(7).sign();
+    publish(&fixture.url(), std::slice::from_ref(&only));
+    // The relay first has to learn which addresses it has stored. Each filter differs, so that no kept page answers it.
+    let mut since = 0;
+    wait_until("a list of empty addresses is cheap", || {
+        since += 1;
+        let filter = Filter { since, ..Filter::at((0..200).map(crate::feed_client::address)) };
+        let before = fixture.metric(VISITS);
+        assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids([&only]));
+        fixture.metric(VISITS) - before < 400
+    });
+}
