@@ -18,7 +18,7 @@ impl Allowance {
 }
 
 /// How much of an allowance has been used.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Budget {
     /// When everything charged so far will have been paid off.
     paid_at: Duration,

@@ -27,12 +27,14 @@ pub struct Config {
     pub large_bytes: u32,
     /// An id is late after the primary's interval, this, and half a round trip.
     pub late_after: Duration,
-    /// Another relay is asked for an id after this and a round trip. Most queries allow this much for each id in a fetch.
+    /// Another relay is asked for an id after this and a round trip.
     pub ask_elsewhere_after: Duration,
     /// An id that has been late for this long is fetched at the priority of gaps, so that new chat goes first.
     pub stale_after: Duration,
     /// The primary is replaced once this many more envelopes came late under it than under some other relay.
     pub primary_margin: u32,
+    /// The least time between such changes. When all relays are late, each change only adds to their load.
+    pub primary_change: Backoff,
     /// Envelopes in a relay's first fetch. Few, so that a relay which stalls holds up few.
     pub fetch_size: usize,
     /// A fetch doubles in size while its answers have at most this many bytes, and take at most a round trip and this long.
@@ -85,6 +87,7 @@ impl Default for Config {
             ask_elsewhere_after: ms(250),
             stale_after: secs(2),
             primary_margin: 32,
+            primary_change: Backoff { first: ms(500), longest: secs(30) },
             fetch_size: 4,
             fetch_bytes: 24 << 10,
             prompt_within: ms(100),

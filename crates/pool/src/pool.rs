@@ -325,7 +325,7 @@ impl Pool {
         self.select(Relay::has_feeds)
     }
 
-    /// The median over the relays in reach.
+    /// A typical one, which a minority of the relays cannot stretch.
     pub fn round_trip(&self) -> Duration {
         self.context.round_trip
     }
@@ -390,9 +390,10 @@ impl Pool {
         }
         let mut round_trips: Vec<_> = self.relays.values().filter_map(Relay::round_trip).collect();
         round_trips.sort_unstable();
-        self.context.round_trip =
-            round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        self.reading.primary.choose(self.with_feeds(), &self.context);
+        // Liars may be most of the relays in reach, so as many as could be lying are left out, slowest first.
+        let rank = round_trips.len().saturating_sub(1 + self.relays.len() / 2);
+        self.context.round_trip = round_trips.get(rank).copied().unwrap_or_default();
+        self.reading.primary.choose(self.with_feeds(), &mut self.context);
         self.choose_spare_relays();
 
         // The first relay in turn gets the fetch for an id that several have named, so the first is a random one.

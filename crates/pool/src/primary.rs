@@ -6,6 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use tracing::debug;
 
+use crate::budget::Retry;
 use crate::context::Context;
 use crate::{RelayId, RelaySet};
 
@@ -14,6 +15,8 @@ pub struct Primary {
     current: Option<RelayId>,
     /// From when the current one has had our request for whole envelopes.
     responsible_from: Duration,
+    /// When it may next be replaced for being late.
+    change: Retry,
     scores: [Score; RelayId::COUNT],
     /// The part of each score that stands for lost connections.
     penalties: [u32; RelayId::COUNT],
@@ -30,7 +33,13 @@ struct Score {
 impl Primary {
     pub fn new(rng: &mut impl Rng) -> Self {
         let scores = std::array::from_fn(|_| Score { late: 0, tie_break: rng.random() });
-        Self { current: None, responsible_from: Duration::ZERO, scores, penalties: [0; _] }
+        Self {
+            current: None,
+            responsible_from: Duration::ZERO,
+            change: Retry::default(),
+            scores,
+            penalties: [0; _],
+        }
     }
 
     pub fn current(&self) -> Option<RelayId> {
@@ -60,7 +69,7 @@ impl Primary {
     }
 
     /// `candidates` are the connected relays that have feeds.
-    pub fn choose(&mut self, candidates: RelaySet, context: &Context) {
+    pub fn choose(&mut self, candidates: RelaySet, context: &mut Context) {
         let margin = context.config.primary_margin;
         if let Some(lost) = self.current.take_if(|current| !candidates.contains(*current)) {
             // Otherwise a relay could stay the favourite by hanging up before it is found out.
@@ -71,11 +80,20 @@ impl Primary {
         let score = |relay: RelayId| self.scores[relay.index()];
         let Some(best) = candidates.iter().min_by_key(|&relay| score(relay)) else { return };
         // While no relay is known to be worse, the order of connecting must not decide, or the nearest would get everyone.
-        let stays = |current: RelayId| {
-            current == best || (1..margin).contains(&(score(current).late - score(best).late))
+        let lead = self.current.map(|current| score(current).late - score(best).late);
+        let is_replaced = match lead {
+            None | Some(0) => self.current != Some(best),
+            Some(lead) => lead >= margin && self.change.at <= context.now,
         };
-        if !self.current.is_some_and(stays) {
+        if is_replaced {
             let late = self.current.map(|current| score(current).late);
+            if lead > Some(0) {
+                let backoff = context.config.primary_change;
+                if self.change.at + 2 * backoff.longest < context.now {
+                    self.change = Retry::default();
+                }
+                self.change.failed(backoff, context.now, &mut context.rng);
+            }
             debug!(from = ?self.current, ?late, to = ?best, "changing the primary relay");
             self.current = Some(best);
             self.responsible_from =

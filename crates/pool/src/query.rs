@@ -3,7 +3,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use folkmoot_feeds::limits::MAX_PAGE;
 use folkmoot_feeds::{Cursor, DateCursor, Filter, Form, Priority, Range, Request, ShortId};
@@ -13,7 +12,7 @@ use crate::budget::Retry;
 use crate::connection::{Channel, Purpose};
 use crate::context::{Context, Timer};
 use crate::stock::LAST_ID;
-use crate::wants::{Want, Wants};
+use crate::wants::{Haste, Want, Wants};
 use crate::{Event, RelayId, RelaySet};
 
 /// A relay's part fails at this many refusals in a row.
@@ -205,15 +204,15 @@ impl Running {
             return context.timers.set(Timer::Resume, part.retry.at);
         }
         // Queries bring packs, which take a while each. Only a rotation is worth downloading twice to save that time.
-        let is_patient = priority != Priority::Rotation;
-        let each = if is_patient { context.config.ask_elsewhere_after } else { Duration::ZERO };
+        let haste = if priority == Priority::Rotation { Haste::Urgent } else { Haste::Thrifty };
+        part.wants.starts_small = priority == Priority::Control;
         if priority == Priority::History {
             part.wants.doublings = channel.history_doublings;
         }
-        part.wants.ask_new(each, &mut self.arrivals, context);
+        part.wants.ask_new(&mut self.arrivals, context);
         let next_page = next_page.filter(|_| part.wants.len() < context.config.max_wants / 2);
         if part.wants.fetch().is_none() && next_page.is_none() {
-            part.wants.ask_again(each, &mut self.arrivals, context);
+            part.wants.ask_again(haste, &mut self.arrivals, context);
         }
         let signatures = matches!(retrieval, Retrieval::Authentic | Retrieval::FromEach);
         if let Some(ids) = part.wants.fetch() {

@@ -19,6 +19,19 @@ pub struct Want {
     pub offsets: Range<u64>,
 }
 
+/// A relay is given this many times as long to answer as another has just taken, before that other is asked too.
+const SLOWER_THAN_ANOTHER: u32 = 3;
+/// A slower answer than this was an outage, and says nothing of what the next will take.
+const LONGEST_USUAL_ANSWER: Duration = Duration::from_secs(2);
+
+/// Whether an envelope is worth downloading twice, to have it sooner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Haste {
+    Urgent,
+    /// When every relay is slow, a second copy would only add to the load.
+    Thrifty,
+}
+
 #[derive(Debug, Default)]
 pub struct Wants {
     /// In the order in which they were named.
@@ -27,6 +40,10 @@ pub struct Wants {
     /// In this relay's unanswered fetch.
     asked: Vec<Want>,
     asked_at: Duration,
+    /// How long this relay took to answer the last one.
+    took: Duration,
+    /// The envelopes may be large, so the first fetch is of one, and the relays share the work evenly.
+    pub starts_small: bool,
     /// How often the size of a fetch has doubled.
     pub doublings: u32,
     /// [`Arrivals::releases`] when we last looked for ids that another relay failed to serve.
@@ -59,8 +76,7 @@ impl Wants {
     }
 
     /// Adds to the next fetch the ids that are due, and that no relay has been asked for.
-    /// The relay has `each` longer to deliver an id for each one that is ahead of it in a fetch of the first size.
-    pub fn ask_new(&mut self, each: Duration, arrivals: &mut Arrivals, context: &mut Context) {
+    pub fn ask_new(&mut self, arrivals: &mut Arrivals, context: &mut Context) {
         while self.asked_elsewhere.pop_front_if(|want| arrivals.has(&want.id)).is_some() {}
         if std::mem::replace(&mut self.releases, arrivals.releases()) != self.releases {
             let (released, asked) =
@@ -80,25 +96,32 @@ impl Wants {
             } else if arrivals.asked(&want.id).is_some() {
                 self.asked_elsewhere.push_back(want);
             } else {
-                self.ask(want, each, arrivals, context);
+                self.ask(want, arrivals, context);
             }
         }
     }
 
     fn fetch_size(&self, context: &Context) -> usize {
-        context.config.fetch_size << self.doublings
+        match self.doublings.checked_sub(self.starts_small.into()) {
+            Some(doublings) => context.config.fetch_size << doublings,
+            None => 1,
+        }
     }
 
-    fn ask(&mut self, want: Want, each: Duration, arrivals: &mut Arrivals, context: &Context) {
-        // A larger fetch is of smaller envelopes, and gets no more time in all.
-        arrivals.ask(want.id, context.now + each * (self.asked.len() as u32 >> self.doublings));
+    fn ask(&mut self, want: Want, arrivals: &mut Arrivals, context: &Context) {
+        arrivals.ask(want.id, context.now);
         self.asked_at = context.now;
         self.asked.push(want);
     }
 
     /// Adds to the next fetch the ids that another relay has had long enough to deliver.
-    pub fn ask_again(&mut self, each: Duration, arrivals: &mut Arrivals, context: &mut Context) {
-        let patience = context.patience();
+    pub fn ask_again(&mut self, haste: Haste, arrivals: &mut Arrivals, context: &mut Context) {
+        let patience = match haste {
+            Haste::Urgent => context.patience(),
+            Haste::Thrifty => {
+                context.patience().max(self.took.min(LONGEST_USUAL_ANSWER) * SLOWER_THAN_ANOTHER)
+            }
+        };
         while self.asked.len() < self.fetch_size(context)
             && let Some(want) = self.asked_elsewhere.pop_front()
         {
@@ -110,7 +133,7 @@ impl Wants {
                 context.timers.set(Timer::AskElsewhere, due);
                 return self.asked_elsewhere.push_front(want);
             }
-            self.ask(want, each, arrivals, context);
+            self.ask(want, arrivals, context);
         }
     }
 
@@ -131,12 +154,14 @@ impl Wants {
         context: &Context,
     ) -> usize {
         let was_full = self.asked.len() == self.fetch_size(context);
-        let was_prompt = context.now
-            <= self.asked_at + context.round_trip + context.config.prompt_within
+        self.took = context.now - self.asked_at;
+        let was_prompt = self.took <= context.round_trip + context.config.prompt_within
             || priority == Priority::History;
         let unserved = self.asked.drain(..).filter(|want| arrivals.release(&want.id)).count();
-        if unserved > 0 || !was_prompt || bytes > 2 * context.config.fetch_bytes {
+        if unserved > 0 || !was_prompt {
             self.doublings = 0;
+        } else if bytes > 2 * context.config.fetch_bytes || self.fetch_size(context) == 1 {
+            self.doublings = self.starts_small.into();
         } else if was_full
             && bytes <= context.config.fetch_bytes
             && self.fetch_size(context) * 2 <= MAX_FETCH

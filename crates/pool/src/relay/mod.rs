@@ -270,6 +270,13 @@ impl Relay {
         let State::Open(open) = &mut self.state else { return };
         let channel = &mut open.channel;
         self.publisher.flush(channel, context);
+        // Only the relay can put junk among control events, so those streams have one budget between them.
+        let control = |(each, stream): (_, &Stream)| stream.class.is_synced().then_some(each);
+        let all = self.subscriptions.values_mut().zip(reading.streams.values());
+        let mut budgets: Vec<_> = all.filter_map(control).map(Subscription::junk).collect();
+        let most_used = budgets.iter().map(|budget| **budget).max().unwrap_or_default();
+        budgets.iter_mut().for_each(|budget| **budget = most_used);
+
         let whole = is_primary || !channel.has_feeds();
         // Someone is waiting for a query, so it goes before chat's gaps. But it takes turns with the streams that a sync
         // waits for, or junk that it has to wade through would stop every send.

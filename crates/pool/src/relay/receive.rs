@@ -259,7 +259,9 @@ impl Receiver<'_> {
                     && stream.primary_owes(envelope.content.len(), &context.config);
                 let is_late =
                     |&announced: &_| was_owed && announced + stream.grace(context) < context.now;
-                let late_for = missing.announced.filter(is_late);
+                // When every relay is behind, the primary's late copy still comes first, and a change would only lose its queue.
+                let was_overtaken = self.reading.primary.current() != Some(self.relay);
+                let late_for = missing.announced.filter(is_late).filter(|_| was_overtaken);
                 let late_for =
                     late_for.and_then(|announced| self.reading.primary.count_late(announced));
                 let receipt = Receipt { source, relay: self.relay, id: nostr_id, bytes, late_for };

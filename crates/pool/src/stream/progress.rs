@@ -153,8 +153,9 @@ impl Progress {
         Some(Page { offsets, filter, limit: gap.wanted.min(size), after: gap.after })
     }
 
-    /// The relay listed `count` envelopes of `page` by date, and may have more after `rest`.
-    pub fn listed_by_date(&mut self, page: &Page, rest: Option<DateCursor>, count: u32) {
+    /// The relay listed `count` envelopes of `page` by date, and may have more after `rest`. Returns the same as [`Self::listed`].
+    pub fn listed_by_date(&mut self, page: &Page, rest: Option<DateCursor>, count: u32) -> bool {
+        let mut ran_out = false;
         self.gaps.retain_mut(|gap| {
             if (&gap.offsets, &gap.filter, gap.after) != (&page.offsets, &page.filter, page.after)
                 || gap.wanted == 0
@@ -162,8 +163,10 @@ impl Progress {
                 return true;
             }
             (gap.wanted, gap.after) = (gap.wanted.saturating_sub(count), rest);
+            ran_out |= gap.wanted == 0 && rest.is_some();
             rest.is_some()
         });
+        ran_out
     }
 
     /// The relay listed `count` envelopes of `page`, down to the offset `rest`. Gaps may have changed since it was asked.

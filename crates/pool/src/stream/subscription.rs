@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use folkmoot_feeds::limits::CHAT_SKIP_AFTER;
 use folkmoot_feeds::{Cursor, Filter, Form, Position, Range, Request, ShortId, Start};
 use tracing::debug;
 
@@ -11,7 +12,7 @@ use crate::arrivals::{Arrivals, Known};
 use crate::budget::{Budget, Retry};
 use crate::connection::{Channel, Purpose};
 use crate::context::{Context, Timer};
-use crate::wants::{Want, Wants};
+use crate::wants::{Haste, Want, Wants};
 use crate::{Allowance, Event, Now, RelayId};
 
 /// Charged when junk pauses a feed of rotations. Every relay sends those whole, so each reopening brings a window of the junk
@@ -22,7 +23,7 @@ const REOPENING_BYTES: usize = 16 << 10;
 const EMPTY_ANSWER_BYTES: usize = 128;
 
 /// A resumed feed has replayed the absence by this time, or has skipped the rest.
-const REPLAY_TIME: Duration = Duration::from_secs(5);
+const REPLAY_TIME: Duration = CHAT_SKIP_AFTER.saturating_add(Duration::from_secs(3));
 
 /// The two queues of missing ids, which may have different priorities.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -163,6 +164,10 @@ impl Subscription {
             .for_each(|progress| progress.relist(since, &stream.backlog.on(self.relay)));
     }
 
+    pub fn junk(&mut self) -> &mut Budget {
+        &mut self.junk
+    }
+
     pub fn charge_junk(&mut self, bytes: usize, stream: &Stream, context: &Context) {
         self.junk.charge(bytes, stream.junk, context.now);
     }
@@ -272,12 +277,14 @@ impl Subscription {
         let wants = self.wants(queue);
         // A ban must not wait behind a flood. But chat that was asked for elsewhere is probably just slow, and asking
         // for it twice would waste a full line.
+        let is_news = stream.class.is_urgent() && queue == Queue::Late;
+        let haste = if is_news { Haste::Urgent } else { Haste::Thrifty };
         if stream.class.is_urgent() {
-            wants.ask_again(Duration::ZERO, arrivals, context);
+            wants.ask_again(haste, arrivals, context);
         }
-        wants.ask_new(Duration::ZERO, arrivals, context);
+        wants.ask_new(arrivals, context);
         if wants.fetch().is_none() && page.is_none() {
-            wants.ask_again(Duration::ZERO, arrivals, context);
+            wants.ask_again(haste, arrivals, context);
         }
         if let Some(ids) = wants.fetch() {
             let signatures = stream.class.is_urgent();
@@ -410,9 +417,11 @@ impl Subscription {
             self.charge_junk(EMPTY_ANSWER_BYTES, stream, context);
         }
         let Some(progress) = &mut self.progress else { return };
-        if by_date {
-            progress.listed_by_date(page, rest_date, count);
-        } else if progress.listed(page, rest, count) {
+        let ran_out = match by_date {
+            true => progress.listed_by_date(page, rest_date, count) && !stream.class.is_urgent(),
+            false => progress.listed(page, rest, count),
+        };
+        if ran_out {
             if stream.class.is_urgent() {
                 progress.reopen(0..u64::MAX, &stream.backlog.on(self.relay));
             }
@@ -466,7 +475,8 @@ impl Subscription {
 }
 
 /// With no position, the newest control events are the newest by date. The order of arrival will not do: a refill copies the
-/// oldest last, and anyone can replay old envelopes to a relay that lacks them.
+/// oldest last, and anyone can replay old envelopes to a relay that lacks them. A gap that only a date bounds is listed by date
+/// too. By offset, the relay would go through all that a channel ever had to find the last minute's messages.
 fn is_by_date(page: &Page, stream: &Stream) -> bool {
-    stream.class.is_urgent() && page.offsets.start == 0
+    page.offsets.start == 0 && (stream.class.is_urgent() || page.filter.since > 0)
 }

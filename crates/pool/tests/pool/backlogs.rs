@@ -1,7 +1,7 @@
 //! How soon a reader gets through a lot that it lacks.
 
-use folkmoot_feeds::{Envelope, Filter, Reply};
-use folkmoot_pool::{Class, Retrieval};
+use folkmoot_feeds::{Envelope, Filter, Priority, Reply};
+use folkmoot_pool::{Class, Depth, Query, RelaySet, Retrieval};
 
 use crate::queries::ask;
 use crate::world::*;
@@ -74,4 +74,24 @@ fn a_slow_line_does_not_keep_fetches_of_history_small() {
     world.run(secs(10));
     assert_eq!(world.reader().deliveries, 600);
     assert!(world.relays[0].requests - before < 25, "{}", world.relays[0].requests - before);
+}
+
+#[test]
+fn packs_are_downloaded_once_when_every_relay_is_slow() {
+    const PACKS: usize = 12;
+    const PACK_BYTES: usize = 60_000;
+    let mut world = World::new(8, 1);
+    for _ in 0..PACKS {
+        let mut pack = world.envelope(CONTROL);
+        pack.content.resize(PACK_BYTES, 0);
+        world.put(&pack, 0..8);
+    }
+    world.relays.iter_mut().for_each(|relay| relay.bytes_per_second = Some(25_000));
+    let (filter, depth) = (Filter::at([CONTROL]), Depth::newest(u32::MAX));
+    let (priority, relays, retrieval) = (Priority::Control, RelaySet::ALL, Retrieval::Once);
+    world.pool().query(Query { filter, priority, relays, depth, retrieval }).unwrap();
+    world.run(secs(6));
+    assert_eq!(world.reader().deliveries, PACKS);
+    world.run(secs(20));
+    assert!(world.reader().bytes < (PACKS + 1) * PACK_BYTES, "{}", world.reader().bytes);
 }

@@ -374,3 +374,28 @@ fn each_relay_that_passes_on_known_junk_pays_for_it() {
     let bytes = world.reader().bytes;
     assert!(world.pool().listening(CHAT).is_empty(), "{bytes}");
 }
+
+#[test]
+fn junk_in_one_tier_of_staff_uses_up_the_budget_of_all() {
+    let mut world = World::new(1, 1);
+    world.pool().listen(SENIORS, control_by(&[1])).unwrap();
+    world.pool().listen(JUNIORS, control_by(&[2])).unwrap();
+    world.run(secs(1));
+    let mut junk = by(&mut world, 1, 2 * JUNK_ALLOWANCE.burst_bytes as usize);
+    junk.content[0] = JUNK;
+    world.put(&junk, [0]);
+    world.run(secs(1));
+    assert!(world.pool().listening(JUNIORS).is_empty());
+}
+
+#[test]
+fn liars_who_are_most_of_the_relays_in_reach_cannot_stretch_our_waits() {
+    let mut world = World::new(8, 1);
+    world.relays[5..].iter_mut().for_each(|relay| relay.up = false);
+    world.relays[..3].iter_mut().for_each(|relay| relay.bytes_per_second = Some(0));
+    world.run(secs(10));
+    world.relays[..3].iter_mut().for_each(|relay| relay.bytes_per_second = None);
+    world.run(secs(1));
+    assert!(world.pool().status()[0].round_trip > Some(secs(9)));
+    assert!(world.pool().round_trip() < ms(100));
+}

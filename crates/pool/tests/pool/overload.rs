@@ -142,3 +142,28 @@ fn a_burst_beyond_the_lines_drains_at_their_speed_and_holds_up_no_rotation() {
         first_copies as f64 / (CAPACITY * READERS) as f64 / (drained - burst_began).as_secs_f64();
     assert!(useful > 0.75, "{useful}");
 }
+
+#[test]
+fn when_every_primary_is_late_the_changes_grow_rare() {
+    let mut world = World::chatting(8);
+    let (mut changes, mut primary) = (0, world.primary());
+    for _ in 0..600 {
+        // Whichever relay is the primary lacks the messages.
+        (0..10).for_each(|_| _ = world.say_on((0..8).filter(|&relay| relay != primary)));
+        world.run(ms(100));
+        changes += usize::from(std::mem::replace(&mut primary, world.primary()) != primary);
+    }
+    assert!((3..12).contains(&changes), "{changes}");
+}
+
+#[test]
+fn a_primary_that_is_behind_is_kept_while_no_other_relay_delivers_sooner() {
+    let mut world = World::chatting(4);
+    let primary = world.primary();
+    world.relays.iter_mut().for_each(|relay| relay.stalls = true);
+    world.relays[primary].bytes_per_second = Some(50 * MESSAGE_BYTES);
+    let said = talk(&mut world, 60, secs(5));
+    world.run(secs(5));
+    assert!(said.iter().all(|(id, _)| world.has(id)));
+    assert_eq!((world.primary(), world.pool().status()[primary].late), (primary, 0));
+}

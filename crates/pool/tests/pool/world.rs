@@ -89,6 +89,8 @@ pub struct Relay {
     pub offered: Vec<(Duration, NostrId)>,
     pub requests: usize,
     credit: isize,
+    /// What the last turn on its line had paid. A share that was idle starts from there.
+    line_time: usize,
 }
 
 struct Link {
@@ -97,9 +99,8 @@ struct Link {
     connection: Connection,
     open: bool,
     unanswered: BTreeMap<u32, Priority>,
-    /// A turn that waits for room on the relay's line, and what this connection has paid for earlier ones.
-    next_turn: Option<(Priority, Vec<Reply>)>,
-    paid: usize,
+    /// What it has paid for its turns on the relay's line: for live chat and what is more urgent, and for the rest.
+    paid: [usize; 2],
 }
 
 enum Packet {
@@ -130,6 +131,7 @@ impl World {
             offered: Vec::new(),
             requests: 0,
             credit: 0,
+            line_time: 0,
         };
         let relays = (0..relays).map(relay).collect();
         let (links, packets) = Default::default();
@@ -371,24 +373,19 @@ impl World {
         let per_tick = relay.bytes_per_second.map(|rate| rate * TICK.as_millis() as usize / 1000);
         relay.credit = per_tick.map_or(isize::MAX, |bytes| relay.credit.min(0) + bytes as isize);
         let charge = |priority| if priority > Priority::Chat { LOW_PRIORITY_CHARGE } else { 1 };
-        let mut turns = BTreeSet::new();
-        let clients: Vec<_> = relay.model.clients().collect();
-        let least_paid = clients
-            .iter()
-            .filter(|&&link| self.links[link].next_turn.is_some())
-            .map(|&link| self.links[link].paid)
-            .min();
-        let queue = |link: &mut Link, number, model: &mut model::Relay, turns: &mut BTreeSet<_>| {
-            link.paid = link.paid.max(least_paid.unwrap_or(0));
-            link.next_turn = link.next_turn.take().or_else(|| model.poll(number, self.now));
-            turns.extend(link.next_turn.as_ref().map(|_| (link.paid, number)));
+        let (urgent, bulk) = Priority::ALL.split_at(Priority::Chat as usize + 1);
+        // OPENED has the first priority, and must come before any record of its feed.
+        let bulk = &[&urgent[..1], bulk].concat();
+        let shares = relay.model.clients().flat_map(|number| [(0, number), (1, number)]);
+        let paid = |(class, number): (usize, usize)| {
+            (self.links[number].paid[class].max(relay.line_time), class, number)
         };
-        clients.into_iter().for_each(|number| {
-            queue(&mut self.links[number], number, &mut relay.model, &mut turns)
-        });
-        while let Some((_, number)) = turns.pop_first().filter(|_| relay.credit > 0) {
+        let mut turns: BTreeSet<_> = shares.map(paid).collect();
+        while let Some((paid, class, number)) = turns.pop_first().filter(|_| relay.credit > 0) {
+            let turn = relay.model.poll_among(number, [urgent, bulk][class], self.now);
+            let Some((priority, replies)) = turn else { continue };
             let link = &mut self.links[number];
-            let (priority, replies) = link.next_turn.take().unwrap();
+            relay.line_time = paid;
             let mut message = Vec::new();
             for reply in replies.into_iter().flat_map(&mut relay.tamper) {
                 if let Reply::End { request, .. } | Reply::Refused { number: request, .. } = reply {
@@ -397,13 +394,13 @@ impl World {
                 encode(&reply, &mut message);
             }
             relay.credit -= message.len() as isize;
-            link.paid += message.len() * charge(priority);
+            link.paid[class] = paid + message.len() * charge(priority);
             self.packets.push_back((
                 self.now + ONE_WAY,
                 number,
                 Packet::Down(Frame::Binary(message)),
             ));
-            queue(link, number, &mut relay.model, &mut turns);
+            turns.insert((link.paid[class], class, number));
         }
     }
 
@@ -434,8 +431,7 @@ impl World {
                         connection,
                         open: true,
                         unanswered,
-                        next_turn: None,
-                        paid: 0,
+                        paid: [0; 2],
                     });
                 }
                 Output::Disconnect(connection) => self.close(find(connection).unwrap()),
