@@ -132,3 +132,27 @@ async fn the_relays_limits_and_clock_come_with_the_connection() {
     assert!((1_798_761_600_000..1_798_761_660_000).contains(&info.unix_ms.unwrap()));
     assert_eq!(connect("not HTTP at all\r\n\r\n", drop).await.1, RelayInfo::default());
 }
+
+/// Without feeds a relay has to send everything whole, which is the last thing that an overloaded one needs.
+#[tokio::test]
+async fn a_relay_that_is_slow_to_connect_is_not_taken_for_one_without_feeds() {
+    const DOCUMENT: &str = "HTTP/1.1 200 OK\r\n\r\n{\"supported_extensions\":[\"feeds\"]}";
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("ws://{}", listener.local_addr().unwrap());
+    let server = thread::spawn(move || {
+        thread::sleep(std::time::Duration::from_secs(4));
+        for mut stream in listener.incoming().take(2).map(Result::unwrap) {
+            let mut request = [0; 1024];
+            stream.peek(&mut request).unwrap();
+            if String::from_utf8_lossy(&request).contains("application/nostr+json") {
+                assert!(stream.read(&mut request).unwrap() > 0);
+                stream.write_all(DOCUMENT.as_bytes()).unwrap();
+            } else {
+                tungstenite::accept(stream).unwrap();
+            }
+        }
+    });
+    let (_, info) = WebSockets::default().connect(&url).await.unwrap();
+    assert!(info.features.feeds);
+    server.join().unwrap();
+}

@@ -1,5 +1,6 @@
 //! Reaching a relay: TCP, TLS, the WebSocket handshake, and beside it the relay's NIP-11 document.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::SystemTime;
 use std::{fmt, io};
@@ -7,7 +8,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 use foldhash::HashMap;
 use folkmoot_client::RelayInfo;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Either, select};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderName};
@@ -81,10 +82,19 @@ impl Connector for WebSockets {
             let url = url.map_err(io::Error::other)?;
             let inquiry = sockets.inquiry(&url);
             let answer = inquiry.answer.get_or_try_init(|| sockets.inquire(&url));
-            let answer = async { Ok(timeout(RELAY_INFO_PATIENCE, answer).await) };
-            let (socket, answer) =
-                tokio::try_join!(sockets.handshake(&url), answer).map_err(io::Error::other)?;
-            let Ok(Ok((info, at))) = answer else { return Ok((socket, RelayInfo::default())) };
+            // The patience starts with the handshake's end, since whatever slowed that slows the document too.
+            let (socket, answer) = match select(pin!(sockets.handshake(&url)), pin!(answer)).await {
+                Either::Left((socket, answer)) => {
+                    (socket.map_err(io::Error::other)?, timeout(RELAY_INFO_PATIENCE, answer).await)
+                }
+                Either::Right((answer, socket)) => {
+                    (socket.await.map_err(io::Error::other)?, Ok(answer))
+                }
+            };
+            let Ok(Ok((info, at))) = answer else {
+                tracing::debug!(relay = url.host(), "going on without a NIP-11 document");
+                return Ok((socket, RelayInfo::default()));
+            };
             let unix_ms = info.unix_ms.map(|then| then + at.elapsed().as_millis() as u64);
             Ok((socket, RelayInfo { unix_ms, ..*info }))
         })
