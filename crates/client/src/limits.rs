@@ -33,10 +33,10 @@ pub const LYING_RELAYS: usize = 3;
 pub const RANK_TIERS: u8 = 8;
 /// How long relays may gather control events. Each goes to every member, so in a ban wave their writes would cost more than all
 /// the chat. The first event after a quiet spell never waits, and nor does any before a send. Staff who heard of each
-/// other's events late would fork the log more. A reader must stop showing a banned author within a second. Its intervals
-/// are multiples of those of chat, so that they share its writes.
+/// other's events late would fork the log more. A reader must stop showing a banned author within a second, and the first of
+/// seven announcements comes well within that. Our relay also sends whatever is waiting along with each write of chat.
 pub const STAFF_CONTROL: Batch = Batch { whole: ms(20), ids: ms(250) };
-pub const READER_CONTROL: Batch = Batch { whole: ms(100), ids: ms(500) };
+pub const READER_CONTROL: Batch = Batch { whole: ms(100), ids: ms(1_500) };
 pub const IDLE_CONTROL: Batch = Batch { whole: ms(500), ids: secs(3) };
 /// The longest that a change of staff waits for the relays to be synced after the last one.
 pub const STAFF_CHANGE_WAIT: Duration = secs(2);
@@ -44,6 +44,8 @@ pub const STAFF_CHANGE_WAIT: Duration = secs(2);
 /// ones are found through their parents.
 pub const NEWEST_CONTROL: u32 = 16;
 pub const NEWEST_ROTATIONS: u32 = 2;
+/// The most bytes of a tier's events that are taken again although we hold them.
+pub const NEWEST_CONTROL_BYTES: usize = 12 << 10;
 /// Messages fetched after an absence. Beyond this the gap is reported, and left to history.
 pub const CHAT_BACKLOG: u32 = 100_000;
 /// Mentions fetched on starting.
@@ -51,8 +53,8 @@ pub const MENTIONS_BACKLOG: u32 = 500;
 /// Junk from one relay among rotations, and the same among keys, where anyone can write. Over eight relays the two come to
 /// 1 KB a second.
 pub const STRANGERS_JUNK: Allowance = Allowance { bytes_per_second: 64, burst_bytes: 16 << 10 };
-/// Junk from one relay among the control events of one tier, which only that relay can be to blame for.
-pub const CONTROL_JUNK: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 256 << 10 };
+/// Junk from one relay among the control events of all the tiers, which only that relay can be to blame for.
+pub const CONTROL_JUNK: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 96 << 10 };
 /// The same among chat and requests. Anyone who knows their addresses can write there, and a pause would delay everyone's.
 pub const OPEN_JUNK: Allowance = Allowance { bytes_per_second: 64 << 10, burst_bytes: 8 << 20 };
 /// Channels followed at once, and former addresses listened at besides. Together they fit one filter.

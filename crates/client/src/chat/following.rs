@@ -197,13 +197,10 @@ impl Following {
         for address in in_scope.filter(|address| moved && address.state == State::Current) {
             address.state = State::former(core);
         }
-        for (first_used, secret) in core.keyring.addresses(&authority, scope) {
+        for (_, secret) in core.keyring.addresses(&authority, scope) {
             if known.insert(secret.0) || (moved && secret == current) {
-                // The rotator's date may be wrong.
-                let made = authority.event(first_used).map_or(0, |rotation| rotation.at());
-                let made = made.min(core.io.unix_s()).saturating_sub(UNCORRECTED_SLACK_S);
                 for (target, since) in self.targets(scope) {
-                    self.add(core, target, (&secret, secret == current), since.max(made));
+                    self.add(core, target, (&secret, secret == current), since);
                 }
             }
         }
