@@ -20,7 +20,7 @@ pub struct Bytes {
     /// unless the run measures how the relays' lines are used.
     pub chat: u64,
     pub chat_frames: u64,
-    /// Records of ids, but for those of the control log, and the positions on feeds of chat.
+    /// Records of ids, but for those of the control log, keys and requests, and the positions on feeds of chat.
     pub announcements: u64,
     /// Messages, not bytes.
     pub shown: u64,
@@ -50,7 +50,7 @@ pub struct Traffic {
     /// Telling chat from the rest costs a hash a frame.
     sorts: bool,
     control_address: Address,
-    /// The feeds and lists of the control log, by relay and number.
+    /// The feeds and lists of the control log, keys and requests, by relay and number.
     control_numbers: HashSet<(usize, u32)>,
     /// The feeds of chat, by relay and number.
     chat_feeds: HashSet<(usize, u32)>,
@@ -89,11 +89,14 @@ impl Traffic {
                     _ => self.chat_feeds.remove(&(relay, feed)),
                 };
             }
-            if let Request::Open { feed: number, filter, .. }
-            | Request::List { request: number, filter, .. } = request
+            if let Request::Open { feed: number, priority, filter, .. }
+            | Request::List { request: number, priority, filter, .. } = request
             {
-                match !filter.authors.is_empty() || filter.addresses.contains(&self.control_address)
-                {
+                let is_for_keys_or_staff = matches!(
+                    priority,
+                    Priority::Rotation | Priority::Control | Priority::Admission
+                );
+                match is_for_keys_or_staff || filter.addresses.contains(&self.control_address) {
                     true => self.control_numbers.insert((relay, number)),
                     false => self.control_numbers.remove(&(relay, number)),
                 };
