@@ -3,7 +3,7 @@
 //! Every byte is accounted for. What an open feed or an unanswered request explains is useful, or else it is charged to that
 //! stream's budget for junk. The rest is waste, and a relay that sends too much of it is disconnected.
 
-use folkmoot_feeds::limits::{MAX_PAGE, REFILLED_AFTER};
+use folkmoot_feeds::limits::{MAX_FETCH, MAX_PAGE, REFILLED_AFTER};
 use folkmoot_feeds::{Cursor, Envelope, Reply, ShortId, decode};
 use tracing::{debug, trace};
 
@@ -191,8 +191,15 @@ impl Receiver<'_> {
         }
         match pending.purpose.source() {
             Source::Stream(id) => {
-                let queue = pending.purpose.queue().unwrap_or(Queue::Gap);
-                self.stream_event(id, envelope, bytes, Route::Request(queue))
+                let queue = pending.purpose.queue();
+                // We asked for it before its author left the filter, so the relay is not to blame.
+                if let Some((queue, stream)) = queue.zip(self.reading.streams.get(&id))
+                    && !self.subscriptions.get_mut(&id).is_some_and(|each| each.is_fetching(queue))
+                    && !stream.filter.matches(&envelope)
+                {
+                    return pending.count as usize <= MAX_FETCH;
+                }
+                self.stream_event(id, envelope, bytes, Route::Request(queue.unwrap_or(Queue::Gap)))
             }
             source @ Source::Query(id) => {
                 let Some(running) = self.reading.queries.get_mut(&id) else { return false };

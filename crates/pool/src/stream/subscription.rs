@@ -301,6 +301,11 @@ impl Subscription {
         }
     }
 
+    /// False also if the ids of an unanswered fetch have been forgotten since it was sent.
+    pub fn is_fetching(&mut self, queue: Queue) -> bool {
+        self.wants(queue).fetch().is_some()
+    }
+
     fn wants(&mut self, queue: Queue) -> &mut Wants {
         match queue {
             Queue::Late => &mut self.late,

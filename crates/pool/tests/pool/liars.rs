@@ -399,3 +399,19 @@ fn liars_who_are_most_of_the_relays_in_reach_cannot_stretch_our_waits() {
     assert!(world.pool().status()[0].round_trip > Some(secs(9)));
     assert!(world.pool().round_trip() < ms(100));
 }
+
+#[test]
+fn a_relay_is_not_blamed_for_what_we_fetched_before_its_author_was_shut_out() {
+    let mut world = World::new(1, 1);
+    for _ in 0..4 {
+        let large = by(&mut world, 2, JUNK_ALLOWANCE.burst_bytes as usize);
+        world.put(&large, [0]);
+    }
+    world.pool().listen(JUNIORS, control_by(&[2, 3])).unwrap();
+    world.relays[0].bytes_per_second = Some(JUNK_ALLOWANCE.burst_bytes as usize);
+    world.run(secs(1));
+    world.pool().listen(JUNIORS, control_by(&[3])).unwrap();
+    world.run(secs(6));
+    assert!(!world.reader().saw(|event| matches!(event, Event::Flooded { .. })));
+    assert_eq!(world.pool().caught_up(JUNIORS).len(), 1);
+}
