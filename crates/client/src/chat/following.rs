@@ -56,9 +56,14 @@ enum State {
     Current,
     /// A former address for which the filter has no room yet.
     Queued,
-    /// A former address, and the relays that have been read there since its senders had time to move.
+    /// A former address.
     Former {
+        left_at: Duration,
+        /// The relays that have answered since then.
+        reached: RelaySet,
+        /// When their senders have had time to move.
         moved_by: Duration,
+        /// The relays that have been read there since that time.
         read: RelaySet,
     },
 }
@@ -258,7 +263,14 @@ impl Following {
         let (chat, mentions) = (core.net.hearing(Topic::Chat), core.net.hearing(Topic::Mentions));
         let (mut former, mut abandoned) = (0, false);
         self.addresses.retain(|_, address| {
-            let State::Former { moved_by, read } = &mut address.state else { return true };
+            let State::Former { left_at, reached, moved_by, read } = &mut address.state else {
+                return true;
+            };
+            // Senders who reach only relays that were cut off from us may not have heard of the rotation until now.
+            let in_reach = *reached | core.net.read_since(*left_at);
+            if std::mem::replace(reached, in_reach) != in_reach {
+                (*moved_by, *read) = (core.io.now + FORMER_ADDRESS_WAIT, RelaySet::default());
+            }
             if core.io.due(*moved_by) {
                 // A connection may have been dead for a while, so the relay must have answered a sync since.
                 let hearing = if address.target.topic() == Topic::Chat { chat } else { mentions };
@@ -339,6 +351,7 @@ impl State {
     fn former(core: &mut Core) -> Self {
         let moved_by = core.io.now + FORMER_ADDRESS_WAIT;
         core.io.wake_at(moved_by);
-        Self::Former { moved_by, read: RelaySet::default() }
+        let none = RelaySet::default();
+        Self::Former { left_at: core.io.now, reached: none, moved_by, read: none }
     }
 }

@@ -70,6 +70,21 @@ fn an_address_that_is_left_before_a_connection_is_known_to_be_dead_is_still_read
     assert_eq!(moot.shown(YUL), ["late"]);
 }
 
+/// With a small quorum, those who reached only these relays hear of the rotation no sooner than the relays come back.
+#[test]
+fn senders_behind_relays_that_were_out_of_reach_get_their_time_to_move_as_well() {
+    let mut moot = Moot::on(8, true);
+    let (content, sealed, address) = moot.seal(XAN, "late", moot.now().unix_ms);
+    let down: Vec<_> = (0..3).map(|relay| moot.stop_relay(relay)).collect();
+    rotate(&mut moot, 1);
+    moot.wait(90);
+    moot.relays.splice(..3, down);
+    moot.wait(9);
+    moot.publish(XAN, |publisher, _| publisher.message(&content, &sealed, &address));
+    moot.wait(60);
+    assert_eq!(moot.shown(YUL), ["late"]);
+}
+
 /// A page of Yul's history, and how many envelopes it reports as locked.
 fn page(moot: &mut Moot) -> (Vec<String>, usize) {
     moot.members[YUL].events.clear();
