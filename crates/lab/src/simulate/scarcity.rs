@@ -24,6 +24,10 @@ const FRAME_COSTS: [Time; 2] = [SECOND / 1000, SECOND / 200];
 
 const MOST_VOLLEYS: usize = 8;
 
+/// On a relay without feeds junk may cost time, and must only hide nothing for good. A distant one that gives five events
+/// at a time takes seconds for one volley, so the last fetch of history gets this much longer.
+const PAGING_PAST_JUNK: Time = 60 * SECOND;
+
 /// The events that a relay takes from one connection.
 #[derive(Debug, Clone, Copy)]
 pub struct RateLimit {
@@ -55,9 +59,15 @@ impl Plot {
         };
         // Junk does most harm just after something has been published, which it can bury.
         let moments = Vec::from_iter(self.scenes.iter().map(|(at, _)| *at).filter(|&at| at >= 0));
-        for _ in 0..rng.random_range(0..=MOST_VOLLEYS) {
+        let volleys = rng.random_range(0..=MOST_VOLLEYS);
+        for _ in 0..volleys {
             let at = moments[rng.random_range(0..moments.len())] + rng.random_range(0..SECOND);
             self.scenes.push((at.min(self.healed), Scene::Junk(Junk::random(rng))));
+        }
+        if volleys > 0 && self.relays.iter().any(|relay| !relay.feeds) {
+            let last_scenes = self.scenes.iter_mut().filter(|(at, _)| *at == self.end);
+            last_scenes.for_each(|(at, _)| *at += PAGING_PAST_JUNK);
+            self.end += PAGING_PAST_JUNK;
         }
         self
     }
