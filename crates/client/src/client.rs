@@ -63,8 +63,15 @@ pub struct Client {
 }
 
 /// As much of the status as says whether it has changed.
-pub(crate) type Summary =
-    (Membership, Option<Hold>, Option<folkmoot_protocol::ids::EventId>, usize, u64, [bool; 3]);
+pub(crate) type Summary = (
+    Membership,
+    Option<Hold>,
+    Option<folkmoot_protocol::ids::EventId>,
+    usize,
+    u64,
+    [bool; 3],
+    Option<JunkFlood>,
+);
 
 impl Client {
     pub fn handle_connected(&mut self, now: Now, connection: Connection, info: RelayInfo) {
@@ -112,6 +119,7 @@ impl Client {
                 Purpose::Chat | Purpose::History => {
                     self.reader.receive(core, &mut self.catch_up, &incoming)
                 }
+                Purpose::Copies => self.reader.history_guard.receive_list(core, &incoming.event),
                 Purpose::Unread => self.unread.receive(core, &incoming.event),
                 Purpose::Proof(event) => {
                     if holding::shows(core, &incoming.event, event) {
@@ -140,16 +148,22 @@ impl Client {
         if is_junk(core, incoming, payload.as_deref()) {
             core.net.report_junk(incoming);
         }
+        if incoming.purpose == Purpose::Control
+            && incoming.topic.is_none()
+            && !was_sought(core, &self.pieces, incoming, payload.as_deref())
+        {
+            core.net.report_searched_junk(incoming, &core.io);
+            log.note_junk(core, publisher);
+        }
         if let Some(DecodedPayload::Event(control)) = payload.as_deref()
             && matches!(control.action(), Action::Rotate { .. })
         {
             holding::note_original(core, event, control);
         }
         match (incoming.purpose, payload.as_deref()) {
-            (Purpose::Requests, Some(payload)) => {
+            (Purpose::Requests, payload) => {
                 self.steward.receive(core, &mut self.catch_up, incoming, payload)
             }
-            (Purpose::Requests, None) => {}
             (_, Some(DecodedPayload::Event(_) | DecodedPayload::Pack { .. })) => {
                 payload.iter().cloned().for_each(|payload| {
                     log.receive(core, ReceivedPayload { id, publisher, payload })
@@ -317,6 +331,7 @@ impl Client {
                 .chain(core.address.staff.iter().copied().filter(|_| !core.settled));
             let staff = core.authority.staff().into_iter().map(|(key, _)| key).skip(1);
             core.authors = named.chain(staff).take(FILTER_AUTHORS).collect();
+            core.net.set_staff(core.authors.clone());
         }
     }
 
@@ -376,6 +391,7 @@ impl Client {
         }
         self.following.drive(core, &mut self.epochs);
         self.reader.drive(core, &mut self.catch_up, &mut self.epochs);
+        self.reader.live_guard.drive(core, &self.following);
         self.history.drive(core, &self.catch_up, &mut self.reader, &mut self.epochs);
         self.unread.drive(core, &self.following);
 
@@ -460,8 +476,10 @@ impl Client {
             self.unsaved(),
             self.steward.join_requests_version(),
             flags,
+            self.reader.live_guard.flood.status(&self.core),
         ));
-        if std::mem::replace(&mut self.reported, summary) != summary {
+        if self.reported != summary {
+            self.reported = summary;
             self.core.io.emit(Event::Status);
         }
     }
@@ -475,6 +493,7 @@ impl Client {
             epoch: authority.epoch(Scope::Community),
             awaiting_lockout: authority.awaiting_lockout(),
             rotation_reach: self.replication.reach.status(&self.core),
+            flood: self.reader.live_guard.flood.status(&self.core),
             held_up_by: self.catch_up.blamed(),
             behind_link: self.opened_link.is_some_and(|epoch| !authority.is_placed(epoch)),
             unsaved: self.unsaved(),
@@ -540,6 +559,26 @@ fn is_junk(core: &Core, incoming: &Incoming, payload: Option<&DecodedPayload>) -
             let is_new = matches!(payload, Some(DecodedPayload::Event(event)) if !core.authority.holds(event.id()));
             !is_new && incoming.event.authenticate().is_err()
         }
-        Some(Topic::Requests | Topic::Chat | Topic::Mentions) | None => false,
+        _ => false,
+    }
+}
+
+/// Whether an envelope that a search has brought may be what it was for. Until we have read the log, we cannot tell who is staff.
+fn was_sought(
+    core: &Core,
+    pieces: &PieceStore,
+    incoming: &Incoming,
+    payload: Option<&DecodedPayload>,
+) -> bool {
+    match payload {
+        None => false,
+        Some(_) if !core.informed || rules::is_staff(&core.authority, incoming.event.pubkey) => {
+            true
+        }
+        Some(DecodedPayload::Piece(piece)) => pieces.is_needed(&piece.name()),
+        Some(DecodedPayload::Event(event)) => {
+            core.authority.waiting_for().any(|id| id == event.id())
+        }
+        Some(_) => false,
     }
 }

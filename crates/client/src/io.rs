@@ -145,6 +145,11 @@ impl<K: Eq + std::hash::Hash, V> Recent<K, V> {
         self.new.get(key).or_else(|| self.old.get(key))
     }
 
+    /// In no order, and some of them twice.
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.new.keys().chain(self.old.keys())
+    }
+
     pub fn insert(&mut self, key: K, value: V) {
         if self.new.len() >= self.size {
             std::mem::swap(&mut self.new, &mut self.old);

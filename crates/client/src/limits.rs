@@ -50,12 +50,15 @@ pub const NEWEST_CONTROL_BYTES: usize = 12 << 10;
 pub const CHAT_BACKLOG: u32 = 100_000;
 /// Mentions fetched on starting.
 pub const MENTIONS_BACKLOG: u32 = 500;
-/// Junk from one relay among rotations, and the same among keys, where anyone can write. Over eight relays the two come to
-/// 1 KB a second.
-pub const STRANGERS_JUNK: Allowance = Allowance { bytes_per_second: 64, burst_bytes: 16 << 10 };
+/// Junk from one relay among rotations, and the same among keys and among late writes, where outsiders can write. Over eight
+/// relays the three come to 768 bytes a second, which leaves room for searches and history.
+pub const STRANGERS_JUNK: Allowance = Allowance { bytes_per_second: 32, burst_bytes: 16 << 10 };
+pub const LATE_JUNK: Allowance = Allowance { burst_bytes: 4 << 10, ..STRANGERS_JUNK };
+/// Junk from one relay in searches for control events and keys by any author.
+pub const SEARCHED_JUNK: Allowance = Allowance { bytes_per_second: 8, burst_bytes: 16 << 10 };
 /// Junk from one relay among the control events of all the tiers, which only that relay can be to blame for.
 pub const CONTROL_JUNK: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 96 << 10 };
-/// The same among chat and requests. Anyone who knows their addresses can write there, and a pause would delay everyone's.
+/// The same among chat and requests, for what only the pool counts, such as repeats. A pause would delay everyone's.
 pub const OPEN_JUNK: Allowance = Allowance { bytes_per_second: 64 << 10, burst_bytes: 8 << 20 };
 /// Channels followed at once, and former addresses listened at besides. Together they fit one filter.
 pub const FOLLOWED_CHANNELS: usize = 3_000;
@@ -87,6 +90,39 @@ pub const UNCORRECTED_SLACK_S: u64 = 300;
 pub const LAGGING_S: u64 = 35;
 /// One that is this late for its own timer has not been running, and cannot tell which relays were slow meanwhile.
 pub const ABSENCE: Duration = ms(250);
+
+// Junk in chat and among requests.
+
+/// Bytes of junk after which a reader names write keys in its filters. Until then a rotation changes none of them.
+pub const JUNK_NOTICED: usize = 64 << 10;
+/// Junk from one relay among chat that is in time, which only members can write. It is more than a busy reader's repeats.
+pub const MEMBERS_JUNK: Allowance =
+    Allowance { bytes_per_second: 64 << 10, burst_bytes: 128 << 10 };
+/// The same during a flood. Over eight relays it is half a megabit a second.
+pub const FLOODED_JUNK: Allowance = Allowance { bytes_per_second: 8 << 10, burst_bytes: 16 << 10 };
+/// The same among the messages of staff and recent speakers, where it is a relay's lie or gets its writer left out.
+pub const SPEAKERS_JUNK: Allowance = Allowance { burst_bytes: 64 << 10, ..FLOODED_JUNK };
+/// Junk from all the relays together that counts as a flood, if it comes from more of them than can lie.
+pub const FLOOD_BEGINS: Allowance = Allowance { bytes_per_second: 4 << 10, burst_bytes: 32 << 10 };
+/// A flood is over after this long without such junk.
+pub const FLOOD_ENDS: Duration = secs(60);
+/// Recent speakers who are read first during a flood, at least. With the staff they fit one filter.
+pub const SPEAKERS: usize = 300;
+/// How often that filter takes in new speakers. It also reaches back this far.
+pub const SPEAKERS_REFRESH: Duration = secs(5);
+/// Bytes of one removed account's messages, and of all of theirs together, that are taken for what they really said.
+pub const REMOVED_AUTHOR_BYTES: usize = 64 << 10;
+pub const REMOVED_AUTHORS_BYTES: usize = 4 << 20;
+/// Replaced write keys of one scope that a reader listens under. It is more epochs than a day of raids takes.
+pub const REPLACED_WRITE_KEYS: usize = 256;
+/// Junk in history under write keys that may have closed, and the same from one relay under keys that had not.
+pub const HISTORY_JUNK: Allowance = Allowance { bytes_per_second: 16, burst_bytes: 64 << 10 };
+/// Envelopes that one list of copies names. A page of history reads about two lists.
+pub const COPIES_PER_LIST: usize = 64;
+/// Junk from one relay among requests: 12 KB a second over eight, to which requests and ids add up to 4.
+pub const REQUESTS_JUNK: Allowance = Allowance { bytes_per_second: 1_536, burst_bytes: 16 << 10 };
+/// The newest epochs under whose write keys requests are read first, once junk has turned up.
+pub const REQUEST_EPOCHS: usize = 16;
 
 // Sending.
 

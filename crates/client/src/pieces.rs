@@ -75,6 +75,10 @@ impl PieceStore {
         self.cache.piece(name).is_some()
     }
 
+    pub fn is_needed(&self, name: &PieceName) -> bool {
+        self.needs.contains_key(name)
+    }
+
     /// Asks for a piece, and says whether every relay has already been asked in vain.
     pub fn need(&mut self, core: &mut Core, name: PieceName) -> bool {
         self.last_used = Some(core.io.now);

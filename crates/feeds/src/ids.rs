@@ -68,7 +68,7 @@ impl Signature {
         Self::new(secp256k1::SECP256K1.sign_schnorr_no_aux_rand(&message, keys).serialize())
     }
 
-    pub(crate) fn is_by(&self, key: Key, digest: [u8; 32]) -> bool {
+    pub fn is_by(&self, key: Key, digest: [u8; 32]) -> bool {
         let verify = || {
             let signature = secp256k1::schnorr::Signature::from_slice(self.as_bytes())?;
             let key = secp256k1::XOnlyPublicKey::from_slice(&key.0)?;

@@ -29,6 +29,11 @@ impl Budget {
         self.paid_at = self.paid_at.max(now) + allowance.time_for(bytes);
     }
 
+    /// Forgives whatever is owed beyond the burst.
+    pub fn limit_debt(&mut self, allowance: Allowance, now: Duration) {
+        self.paid_at = self.paid_at.min(now + allowance.time_for(allowance.burst_bytes as usize));
+    }
+
     /// From this time on, what is owed is within the burst.
     pub fn available_at(&self, allowance: Allowance) -> Duration {
         self.paid_at.saturating_sub(allowance.time_for(allowance.burst_bytes as usize))

@@ -151,6 +151,10 @@ impl Pool {
         Ok(())
     }
 
+    pub fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.reading.streams.get(&id)
+    }
+
     pub fn unlisten(&mut self, id: StreamId) {
         self.reading.revision += 1;
         self.reading.streams.remove(&id);
@@ -216,6 +220,19 @@ impl Pool {
         let id = QueryId(self.serial);
         self.reading.queries.insert(id, Running::new(id, query, &mut self.context));
         Ok(id)
+    }
+
+    /// A query that lists nothing, and fetches these ids from whichever relays with feeds have them.
+    pub fn fetch(&mut self, query: Query, ids: &[ShortId]) -> Result<QueryId, UsageError> {
+        let relays = query.relays & self.with_feeds();
+        let id = self.query(Query { relays, ..query })?;
+        self.reading.queries.entry(id).and_modify(|query| query.want(ids, &self.context));
+        Ok(id)
+    }
+
+    /// Changes which relays a query reads. One that is left out and later put back goes on from where it stopped.
+    pub fn set_query_relays(&mut self, id: QueryId, relays: RelaySet) {
+        self.reading.queries.entry(id).and_modify(|running| running.query.relays = relays);
     }
 
     /// `None` once it has been cancelled.

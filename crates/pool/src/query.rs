@@ -87,6 +87,8 @@ pub struct Running {
     pub query: Query,
     pub arrivals: Arrivals,
     pub paused: bool,
+    /// Whether the relays are asked for ids, or the caller gave them.
+    is_listed: bool,
     parts: BTreeMap<RelayId, Part>,
 }
 
@@ -142,7 +144,14 @@ impl Part {
 
 impl Running {
     pub fn new(id: QueryId, query: Query, context: &mut Context) -> Self {
-        Self { id, query, arrivals: Arrivals::new(context), paused: false, parts: BTreeMap::new() }
+        Self {
+            id,
+            query,
+            arrivals: Arrivals::new(context),
+            paused: false,
+            is_listed: true,
+            parts: BTreeMap::new(),
+        }
     }
 
     pub fn status(&self) -> QueryStatus {
@@ -161,6 +170,17 @@ impl Running {
         }
     }
 
+    /// Takes every relay to have listed these ids and no others.
+    pub fn want(&mut self, ids: &[ShortId], context: &Context) {
+        self.is_listed = false;
+        for relay in self.query.relays.iter() {
+            let mut part = Part { listing: Listing::Exhausted, ..Part::default() };
+            ids.iter()
+                .for_each(|&id| part.wants.push(Want { id, due: context.now, offsets: 0..0 }));
+            self.parts.insert(relay, part);
+        }
+    }
+
     pub fn deepen(&mut self, depth: Depth) {
         self.query.depth = depth;
         for part in self.parts.values_mut() {
@@ -175,7 +195,8 @@ impl Running {
         if let Some(part) = self.parts.get_mut(&relay)
             && matches!(part.state, State::Reading | State::Flawed)
         {
-            *part = Part { has_matches: part.has_matches, ..Part::default() };
+            let state = if self.is_listed { State::Reading } else { State::Failed };
+            *part = Part { state, has_matches: part.has_matches, ..Part::default() };
         }
     }
 

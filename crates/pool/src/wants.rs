@@ -46,6 +46,8 @@ pub struct Wants {
     pub starts_small: bool,
     /// How often the size of a fetch has doubled.
     pub doublings: u32,
+    /// Every fetch is of one.
+    pub one_at_a_time: bool,
     /// [`Arrivals::releases`] when we last looked for ids that another relay failed to serve.
     releases: u64,
 }
@@ -103,8 +105,8 @@ impl Wants {
 
     fn fetch_size(&self, context: &Context) -> usize {
         match self.doublings.checked_sub(self.starts_small.into()) {
-            Some(doublings) => context.config.fetch_size << doublings,
-            None => 1,
+            Some(doublings) if !self.one_at_a_time => context.config.fetch_size << doublings,
+            _ => 1,
         }
     }
 

@@ -80,6 +80,10 @@ keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>,
  */
 behindLink: boolean, 
 /**
+ * Set while a member floods a followed channel with junk. It lists those who have signed any, which may be nobody.
+ */
+floodedBy: Array<Person> | null, 
+/**
  * Staff actions from an earlier run that will never be signed. `queuedWork` says why.
  */
 setAside: number, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 

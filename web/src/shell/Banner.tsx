@@ -93,6 +93,16 @@ function behindLink({ behindLink }: Community): Notice | undefined {
     );
 }
 
+function flooded({ floodedBy, me }: Community): Notice | undefined {
+  if (!floodedBy) return;
+  const effect = "Messages from staff and recent speakers arrive as usual, and others may be late.";
+  const names = floodedBy.map(({ name, key }) => `${name} (${short(key)})`).join(", ");
+  const advice = names
+    ? `It is signed by ${names}, and a ban stops it.`
+    : "It names nobody. To stop it, remove recent joiners with the raid tools.";
+  return trouble(ShieldAlert, "A member is flooding this channel with junk.", me.rank > 0 ? `${effect} ${advice}` : effect);
+}
+
 function setAside({ setAside }: Community): Notice | undefined {
   if (setAside > 0)
     return waiting(ScrollText, "An action that you queued earlier was set aside.", "The audit log says why.");
@@ -111,6 +121,7 @@ export function Banner() {
     : (standing(community) ??
       (held ? holding(community) : undefined) ??
       behindLink(community) ??
+      flooded(community) ??
       setAside(community) ??
       (community.lockedDown
         ? waiting(ShieldAlert, "Locked down.", "For now only staff can post, and newcomers need approval.")

@@ -23,6 +23,7 @@ pub struct Status {
     pub held_up_by: Vec<MemberKey>,
     /// A link that the member has opened names a rotation that has not been found. It holds nothing up.
     pub behind_link: bool,
+    pub flood: Option<JunkFlood>,
     /// Messages and staff work not yet saved.
     pub unsaved: usize,
     /// Messages that will not be sent, and that the member has yet to dismiss.
@@ -135,4 +136,11 @@ pub struct Applicant {
     /// The invite has expired, and only the applicant's own date says that they asked in time.
     pub invite_expired: bool,
     pub was_kicked: bool,
+}
+
+/// A member is filling a followed channel with junk. Staff and recent speakers are read as usual, and others late.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct JunkFlood {
+    /// Members who have signed some of it. The rest names nobody, but only a removal that includes its writer stops it.
+    pub signed_by: Vec<MemberKey>,
 }

@@ -141,6 +141,12 @@ impl Following {
         self.heard.until().filter(|_| running && !queued).map(|second| second * 1000)
     }
 
+    /// The addresses that we listen at, in order, each with the Unix second from which it is owed.
+    pub fn owed(&self) -> impl Iterator<Item = (Tag, u64)> {
+        let listening = self.addresses.iter().filter(|(_, address)| address.state != State::Queued);
+        listening.map(|(&tag, address)| (tag, address.since))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.channels.is_empty()
     }

@@ -6,12 +6,13 @@ use std::time::Duration;
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::wire::Tag;
 
+use super::history_search::PageSearch;
 use super::{Reader, missing_keys, void_epochs};
 use crate::catch_up::CatchUp;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
-use crate::net::{Found, Purpose, RelaySet, Search, SearchId};
+use crate::net::{Found, RelaySet};
 use crate::{Event, Outcome, Refusal, Task};
 
 #[derive(Debug)]
@@ -44,7 +45,7 @@ struct TopUp {
 #[derive(Debug, Clone, Copy)]
 enum Stage {
     Asked,
-    Searching(SearchId),
+    Searching(PageSearch),
     /// Waiting for the keys of what was found, since this many envelopes were locked.
     Opening {
         found: Found,
@@ -113,17 +114,22 @@ impl Page {
         !matches!(self.stage, Stage::Asked)
     }
 
-    fn search(&mut self, core: &mut Core) {
+    fn search(&mut self, core: &mut Core, reader: &mut Reader) {
         // It may be on the very relay that was last out of reach.
         core.net.summon_absent(&core.io);
         (self.tries, self.top_up) = (self.tries + 1, None);
-        self.search_for(core, self.count);
+        self.search_for(core, reader, self.count);
     }
 
-    fn search_for(&mut self, core: &mut Core, envelopes: usize) {
-        let search = Search::new(Purpose::History, self.tags.clone());
-        let search = search.until(self.searched_until()).page(envelopes);
-        self.stage = Stage::Searching(core.net.search(search, &core.io));
+    fn search_for(&mut self, core: &mut Core, reader: &mut Reader, envelopes: usize) {
+        let (place, until) = ((self.channel.scope(), &self.tags[..]), self.searched_until());
+        self.stage = Stage::Searching(PageSearch::start(
+            core,
+            &mut reader.history_guard,
+            place,
+            until,
+            envelopes,
+        ));
     }
 
     fn searched_until(&self) -> Option<u64> {
@@ -147,7 +153,7 @@ impl Page {
         &mut self,
         core: &mut Core,
         catch_up: &CatchUp,
-        reader: &Reader,
+        reader: &mut Reader,
         epochs: &mut Epochs,
     ) -> Option<Result<Outcome, Refusal>> {
         if !self.has_begun() {
@@ -159,10 +165,10 @@ impl Page {
             if core.net.read_since(self.woken).len() < core.net.majority() {
                 core.net.sync(&core.io);
             }
-            self.search(core);
+            self.search(core, reader);
         }
-        if let Stage::Searching(search) = self.stage {
-            let found = core.net.finished(search)?;
+        if let Stage::Searching(search) = &mut self.stage {
+            let found = search.finished(core, reader, (self.channel.scope(), &self.tags))?;
             let in_vain = found.answered.is_empty() || core.net.was_cut_short(&found, &core.io);
             if in_vain && self.tries < HISTORY_TRIES {
                 // It begins again once some relay has been read, or an outage would use up every try at once.
@@ -197,7 +203,7 @@ impl Page {
         {
             if self.tries <= HISTORY_TRIES {
                 self.tags = tags;
-                self.search(core);
+                self.search(core, reader);
                 return None;
             }
             unheard = RelaySet::ALL;
@@ -208,7 +214,7 @@ impl Page {
             && let envelopes @ 1.. = self.shortfall(reader, until, now_locked)
         {
             self.top_up = Some(TopUp { until, number, unanswered });
-            self.search_for(core, envelopes);
+            self.search_for(core, reader, envelopes);
             return None;
         }
         Some(Ok(self.outcome(core, reader, (next, unanswered), now_locked)))

@@ -1,9 +1,13 @@
 //! Messages: following channels, reading, history and the outbox.
 
+mod flood;
 mod following;
 mod given_up;
 mod heard;
 mod history;
+mod history_search;
+mod junk;
+mod live_guard;
 mod lost;
 mod missing_keys;
 mod outbox;
@@ -12,6 +16,7 @@ mod reader;
 mod restrictions;
 mod unread;
 mod void_epochs;
+pub mod write_keys;
 mod writer;
 
 pub use following::Following;

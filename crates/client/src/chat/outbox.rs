@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
+use folkmoot_feeds::limits::CLOSES_AFTER;
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 use folkmoot_protocol::message::{Content, EpochRef, KeyRef, Message, Sealing, epoch_ref};
 use folkmoot_protocol::wire::NostrId;
@@ -81,7 +82,7 @@ struct Flight {
     envelope: NostrId,
     sealed: Duration,
     expires: Duration,
-    /// How many relays acknowledged it while its date still said when it arrived.
+    /// How many relays acknowledged it while its date still said when it arrived, and before its write key can have closed.
     prompt_acks: usize,
 }
 
@@ -368,7 +369,12 @@ impl Outbox {
                 self.window = Some(1);
             }
             let stale = flight.is_stale(core, epochs);
-            if core.io.now <= flight.sealed + CHAT_LIFETIME * 2 {
+            // A relay can have had the next rotation since the sync that we sealed on, and readers may not take late writes.
+            let is_replaced = || {
+                current_key(core, flight.intent.content.channel.scope()) != Some(flight.message.key)
+            };
+            let age = core.io.now - flight.sealed;
+            if age <= CLOSES_AFTER - FRESH || (age <= CHAT_LIFETIME * 2 && !is_replaced()) {
                 flight.prompt_acks = acks;
             }
             if stale || core.io.due(flight.sealed + CHAT_LIFETIME) {

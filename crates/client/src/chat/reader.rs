@@ -10,6 +10,9 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, PublicKey, Scope};
 use folkmoot_protocol::message::{Body, Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::{NostrId, ShortId, Tag};
 
+use super::history_search::{HistoryGuard, Origin};
+use super::junk::{Junk, RemovedAuthors};
+use super::live_guard::LiveGuard;
 use super::lost::Lost;
 use super::missing_keys;
 use super::overlap::Overlap;
@@ -40,12 +43,9 @@ struct Locked {
     date: u64,
     content: Vec<u8>,
     way: Way,
-}
-
-impl Locked {
-    fn is_history_at(&self, addresses: &[Tag]) -> bool {
-        self.way == Way::History && self.address.is_some_and(|at| addresses.contains(&at))
-    }
+    origin: Origin,
+    /// Nothing spoke for it when it came, so it has been counted as junk.
+    is_counted: bool,
 }
 
 #[derive(Debug)]
@@ -83,7 +83,7 @@ pub struct Reader {
     /// The genuine messages that history has turned out to have in each second, once for each envelope.
     pub history_seconds: BTreeMap<(ChannelId, u64), Vec<MessageId>>,
     /// The envelopes of the pages in progress, so that a page which is begun again shows nothing twice.
-    history_ids: BTreeSet<ShortId>,
+    pub(super) history_ids: BTreeSet<ShortId>,
     pub(super) overlap: Overlap,
     /// Messages whose authors' admissions have not arrived.
     strangers: VecDeque<Held>,
@@ -98,6 +98,9 @@ pub struct Reader {
     unknown_key: (Option<Duration>, u32),
     /// Envelopes that were no use since addresses last moved.
     pub junk: u64,
+    removed_authors: RemovedAuthors,
+    pub live_guard: LiveGuard,
+    pub history_guard: HistoryGuard,
 }
 
 impl Reader {
@@ -122,6 +125,9 @@ impl Reader {
             known_head: None,
             unknown_key: (None, 0),
             junk: 0,
+            removed_authors: RemovedAuthors::default(),
+            live_guard: LiveGuard::default(),
+            history_guard: HistoryGuard::default(),
         }
     }
 
@@ -138,19 +144,26 @@ impl Reader {
             self.history_ids.insert(event.id.short());
         }
         let Ok(key) = KeyRef::of(&event.content, &core.address.control) else {
-            core.net.excuse(incoming);
+            self.reject(core, incoming, Junk::Rubbish);
             return self.junk += 1;
         };
         // Until we have read the log, we cannot tell who has been silenced.
         if core.informed && (self.keys.contains_key(&key) || self.find_key(core, key).is_ok()) {
             let opened = self.open(core, key, event.id, event.pubkey, &event.content);
-            if opened.is_none() {
-                core.net.excuse(incoming);
+            if let Some(junk) = self.removed_authors.judge(core, opened.as_deref(), event.size()) {
+                self.reject(core, incoming, junk);
             }
             return self.take(core, catch_up, opened, way);
         }
-        core.net.excuse(incoming);
+        let is_counted = core.informed && !is_plausible(core, key, incoming);
+        if is_counted {
+            self.reject(core, incoming, Junk::Rubbish)
+        } else {
+            core.net.excuse(incoming)
+        }
         let envelope = Locked {
+            origin: self.history_guard.origin(incoming),
+            is_counted,
             id: event.id,
             publisher: event.pubkey,
             date: event.created_at,
@@ -173,6 +186,27 @@ impl Reader {
         self.locked_bytes += envelope.content.len();
         self.locked.entry((key.community, key.channel)).or_default().push_back(envelope);
         self.make_room(core);
+    }
+
+    /// Counts junk toward narrowing the filter that let it through.
+    fn reject(&mut self, core: &mut Core, incoming: &Incoming, junk: Junk) {
+        if incoming.purpose == Purpose::History {
+            self.history_guard.note_junk(core, self.history_guard.origin(incoming), junk);
+        } else if !self.live_guard.note_junk(core, incoming, junk) && junk == Junk::Rubbish {
+            core.net.excuse(incoming);
+        }
+    }
+
+    /// The same for an envelope that was locked, once we know what it was or stop waiting to.
+    fn settle(&mut self, core: &mut Core, envelope: &Locked, junk: Option<Junk>) {
+        match (junk, envelope.is_counted, envelope.way) {
+            (Some(junk), false, Way::History) => {
+                self.history_guard.note_junk(core, envelope.origin, junk)
+            }
+            (Some(_), false, _) => self.live_guard.note_bytes(core, envelope.origin.bytes),
+            (None, true, Way::Live | Way::Backlog) => self.live_guard.pardon(envelope.origin.bytes),
+            _ => {}
+        }
     }
 
     /// Drops envelopes under keys that name no rotation first, since anyone can make those.
@@ -212,6 +246,7 @@ impl Reader {
                 keys.iter().take(HELD.1 / 2).for_each(|(.., key)| _ = self.dropped.remove(key));
                 self.lost.awaiting_key(core);
             }
+            envelopes.iter().for_each(|envelope| self.settle(core, envelope, Some(Junk::Removed)));
         }
     }
 
@@ -329,6 +364,9 @@ impl Reader {
         if held.way == Way::History && hidden.is_none() && self.overlap.repeats(message) {
             return;
         }
+        if held.way != Way::History && hidden.is_none() {
+            self.live_guard.flood.note_message(&message.content);
+        }
         let at_ms = message.sent_ms.min(now + CLOCK_TOLERANCE_MS);
         core.io.emit(Event::Message(Arrival {
             message: held.message,
@@ -423,6 +461,12 @@ impl Reader {
                             envelope.publisher,
                             &envelope.content,
                         );
+                        let junk = self.removed_authors.judge(
+                            core,
+                            opened.as_deref(),
+                            envelope.origin.bytes,
+                        );
+                        self.settle(core, &envelope, junk);
                         self.take(core, catch_up, opened, envelope.way);
                     }
                 }
@@ -431,11 +475,18 @@ impl Reader {
         }
     }
 
+    /// Whether a locked envelope belongs to a page of history at `addresses`, and has not been given up as junk.
+    fn is_awaited(&self, envelope: &Locked, addresses: &[Tag]) -> bool {
+        envelope.way == Way::History
+            && envelope.address.is_some_and(|at| addresses.contains(&at))
+            && !(envelope.is_counted && self.history_guard.has_narrowed_since(envelope.origin))
+    }
+
     /// How many envelopes of history at `addresses` we have not opened, and whether we may yet.
     pub fn locked_history(&self, core: &Core, epochs: &Epochs, addresses: &[Tag]) -> (usize, bool) {
         let (mut count, mut coming) = (0, !core.informed);
         for (&(community, channel), envelopes) in &self.locked {
-            let history = envelopes.iter().filter(|each| each.is_history_at(addresses)).count();
+            let history = envelopes.iter().filter(|each| self.is_awaited(each, addresses)).count();
             let named = core.scopes.iter().flat_map(|&scope| {
                 [Some(community), channel].map(|named| find_epoch(core, scope, named?))
             });
@@ -454,7 +505,7 @@ impl Reader {
         };
         self.overflowed_known
             || self.locked.iter().any(|(&(community, channel), envelopes)| {
-                envelopes.iter().any(|each| each.is_history_at(addresses))
+                envelopes.iter().any(|each| self.is_awaited(each, addresses))
                     && may_have(Scope::Community, community)
                     && channel.is_none_or(|named| may_have(scope, named))
             })
@@ -473,6 +524,24 @@ impl Reader {
         self.history_ids.clear();
         self.overlap.forget_found();
     }
+}
+
+/// Whether an envelope that we cannot open yet may be a message. A live one must be under the current epoch, and any must
+/// have its epoch's write key, if we know that.
+fn is_plausible(core: &Core, key: KeyRef, incoming: &Incoming) -> bool {
+    let Some(community) = find_epoch(core, Scope::Community, key.community) else { return false };
+    let in_scope = |&scope| {
+        Some((scope, key.channel.map_or(Some(community), |named| find_epoch(core, scope, named))?))
+    };
+    core.scopes.iter().find_map(in_scope).is_some_and(|(scope, epoch)| {
+        let is_current = core.authority.epoch(scope) == Some(epoch);
+        match core.keyring.write_key(epoch) {
+            Some(write_key) => {
+                incoming.event.write_key() == Some(write_key) && (is_current || !incoming.live)
+            }
+            None => is_current,
+        }
+    })
 }
 
 fn find_epoch(core: &Core, scope: Scope, named: EpochRef) -> Option<EventId> {

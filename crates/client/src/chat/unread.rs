@@ -3,14 +3,14 @@
 //! One relay is asked for the newest few events of all the watched channels together. Each channel that shows up is
 //! settled and left out of the next question, so a busy channel costs one event and not its traffic.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::{Received, Tag};
 
-use super::Following;
+use super::{Following, write_keys};
 use crate::Event;
 use crate::core::Core;
 use crate::limits::*;
@@ -104,7 +104,13 @@ impl Unread {
             .min()
             .map_or(0, |ms| ms / 1000);
         let since = oldest_read.max(self.looked_until());
+        let scopes: BTreeSet<_> = self.open.values().map(|channel| channel.scope()).collect();
+        let keys = scopes.into_iter().flat_map(|scope| {
+            let keys = write_keys::of(core, scope).take(REPLACED_WRITE_KEYS).enumerate();
+            keys.filter(|(place, key)| *place == 0 || key.was_used_since(since))
+        });
         let search = Search::new(Purpose::Unread, self.open.keys().copied().collect())
+            .under(keys.map(|(_, key)| (key.key, key.closing)).collect())
             .since(since)
             .sample(UNREAD_SAMPLE);
         let open = core.net.open();

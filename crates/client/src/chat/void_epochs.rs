@@ -29,7 +29,7 @@ pub fn may_hide_messages(core: &Core, scope: Scope, seconds: RangeInclusive<u64>
         let first = void.at().min(ending.at()).max(grant.at()).saturating_sub(margin);
         let last = replacements
             .entry(ending.id())
-            .or_insert_with(|| first_rotation_after(authority, ending.id()))
+            .or_insert_with(|| first_rotation_after(authority, ending.id()).map(|first| first.at()))
             .map_or(u64::MAX, |at| at.saturating_add(margin));
         first <= *seconds.end() && *seconds.start() <= last && SignedHeader::of(void).is_ok()
     })
@@ -52,11 +52,19 @@ fn ended_term<'a>(
     }
 }
 
-/// The date of the first rotation that follows `ending`. Whoever adopts that one knows what the ending made void.
-fn first_rotation_after(authority: &Authority, ending: EventId) -> Option<u64> {
+/// The first rotation that follows `ending`. Whoever adopts that one knows what the ending made void.
+fn first_rotation_after(authority: &Authority, ending: EventId) -> Option<&ControlEvent> {
     let mut rotations = authority.rotations(Scope::Community);
     let first = rotations.find(|rotation| {
         rotation.verdict.counts() && authority.in_past(ending, rotation.event.id())
     });
-    first.map(|rotation| rotation.event.at())
+    first.map(|rotation| &**rotation.event)
+}
+
+/// The first rotation whose maker knew that `void` was void.
+pub fn replacement<'a>(
+    authority: &'a Authority,
+    void: &'a ControlEvent,
+) -> Option<&'a ControlEvent> {
+    first_rotation_after(authority, ended_term(authority, void)?.1.id())
 }

@@ -23,10 +23,13 @@ pub use self::publish::Rejection;
 use self::search::Searches;
 pub use self::search::{Found, Search, SearchId};
 use self::streams::Streams;
-pub use self::streams::{Owed, Topic};
+pub use self::streams::{Guard, Owed, Pressure, Topic};
 use crate::io::Io;
 use crate::limits::*;
 use crate::{Connection, Output, RelayInfo, RelayList, RelayStatus};
+
+/// The write keys that a filter names. With none, it takes envelopes under any key or none.
+pub type WriteKeys = BTreeMap<folkmoot_feeds::Key, folkmoot_feeds::WriteKey>;
 
 /// What an envelope was asked for, which decides the part of the client that gets it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub enum Purpose {
     Requests,
     Chat,
     History,
+    /// A refill's lists of the history that it copied.
+    Copies,
     /// Signs of life in channels that are not followed.
     Unread,
     /// Envelopes on their way to a relay that lacks them.
@@ -169,6 +174,10 @@ impl Net {
     /// The same with the former ones.
     pub fn reachable(&self) -> RelaySet {
         self.pool.connected()
+    }
+
+    pub fn with_feeds(&self) -> RelaySet {
+        self.pool.with_feeds()
     }
 
     fn select(&self, test: impl Fn(&Relay) -> bool) -> RelaySet {

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::{Filter, Priority, ShortId};
-use folkmoot_pool::{Depth, Pool, Query, QueryId, QueryStatus, RelaySet, Retrieval, Source};
+use folkmoot_pool::{
+    Budget, Depth, Pool, Query, QueryId, QueryStatus, RelayId, RelaySet, Retrieval, Source,
+};
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::Tag;
-use tracing::warn;
+use tracing::{debug, warn};
 
-use super::{Incoming, Net, Purpose};
+use super::{Incoming, Net, Purpose, WriteKeys};
 use crate::io::Io;
 use crate::limits::*;
 
@@ -25,6 +27,9 @@ pub struct Search {
     priority: Priority,
     addresses: Vec<Tag>,
     authors: Vec<MemberKey>,
+    write_keys: WriteKeys,
+    /// If set, these are fetched and nothing is listed.
+    ids: Option<Vec<ShortId>>,
     since: u64,
     until: Option<u64>,
     count: u32,
@@ -46,6 +51,7 @@ impl Search {
             Purpose::Proof(_) => (Priority::Control, Retrieval::FromEach),
             Purpose::Copy(_) => (Priority::Refill, Retrieval::Authentic),
             Purpose::PassOn => (Priority::Rotation, Retrieval::Authentic),
+            Purpose::Copies => (Priority::History, Retrieval::Authentic),
             Purpose::Unread => (Priority::History, Retrieval::Whole),
             Purpose::Requests | Purpose::Chat | Purpose::History => {
                 (Priority::History, Retrieval::Once)
@@ -56,6 +62,8 @@ impl Search {
             priority,
             addresses,
             authors: Vec::new(),
+            write_keys: WriteKeys::new(),
+            ids: None,
             since: 0,
             until: None,
             count: u32::MAX,
@@ -73,6 +81,15 @@ impl Search {
 
     pub fn by(self, authors: Vec<MemberKey>) -> Self {
         Self { authors, ..self }
+    }
+
+    pub fn under(self, write_keys: WriteKeys) -> Self {
+        Self { write_keys, ..self }
+    }
+
+    /// Only relays with feeds can be asked for this.
+    pub fn of(self, ids: Vec<ShortId>) -> Self {
+        Self { ids: Some(ids), ..self }
     }
 
     pub fn since(self, since: u64) -> Self {
@@ -95,6 +112,26 @@ impl Search {
 
     pub fn on(self, relays: RelaySet) -> Self {
         Self { relays, ..self }
+    }
+
+    fn is_open_to_strangers(&self) -> bool {
+        self.purpose == Purpose::Control && self.authors.is_empty()
+    }
+
+    /// Together they match all that is wanted, and each is small enough for any relay.
+    fn filters(&self) -> Vec<Filter> {
+        let keys = Vec::from_iter(self.write_keys.clone());
+        let (mut filters, none) = (Vec::new(), keys.is_empty().then_some(&keys[..]));
+        for keys in keys.chunks(FILTER_AUTHORS).chain(none) {
+            filters.extend(self.addresses.chunks(FILTER_ADDRESSES).map(|slice| Filter {
+                authors: self.authors.iter().map(|&key| key.into()).collect(),
+                write_keys: keys.iter().copied().collect(),
+                since: self.since,
+                until: self.until,
+                ..Filter::at(slice.iter().map(|&tag| tag.into()))
+            }));
+        }
+        filters
     }
 
     /// Has a proof download nothing, and look for one of these envelopes, if there are any.
@@ -147,6 +184,10 @@ pub struct Searches {
     running: BTreeMap<SearchId, Running>,
     ended: BTreeMap<SearchId, Found>,
     count: u64,
+    /// Junk that each relay has sent for searches of control events and keys by any author.
+    junk: BTreeMap<RelayId, Budget>,
+    /// The authors that such searches keep to while more relays than can lie have sent too much.
+    staff: Vec<MemberKey>,
 }
 
 impl Searches {
@@ -166,6 +207,7 @@ impl Searches {
         let all = std::mem::take(&mut self.running).into_values();
         all.flat_map(|running| running.queries).for_each(|query| pool.cancel(query));
         self.ended.clear();
+        self.junk.clear();
     }
 }
 
@@ -273,27 +315,58 @@ impl Running {
 }
 
 impl Net {
-    pub fn search(&mut self, search: Search, io: &Io) -> SearchId {
+    fn queries(&mut self, search: &Search) -> Vec<QueryId> {
         let mut queries = Vec::new();
-        for slice in search.addresses.chunks(FILTER_ADDRESSES) {
-            let filter = Filter {
-                authors: search.authors.iter().map(|&key| key.into()).collect(),
-                since: search.since,
-                until: search.until,
-                ..Filter::at(slice.iter().map(|&tag| tag.into()))
+        for filter in search.filters() {
+            let Search { priority, relays, retrieval, count, .. } = *search;
+            let query = Query { filter, priority, relays, depth: Depth::newest(count), retrieval };
+            let begun = match &search.ids {
+                Some(ids) => self.pool.fetch(query, ids),
+                None => self.pool.query(query),
             };
-            let Search { priority, relays, retrieval, count, .. } = search;
-            match self.pool.query(Query {
-                filter,
-                priority,
-                relays,
-                depth: Depth::newest(count),
-                retrieval,
-            }) {
+            match begun {
                 Ok(query) => queries.push(query),
                 Err(error) => warn!(%error, purpose = ?search.purpose, "cannot search"),
             }
         }
+        queries
+    }
+
+    /// Whose envelopes to ask for when anyone's would be mostly junk.
+    pub fn set_staff(&mut self, staff: Vec<MemberKey>) {
+        self.searches.staff = staff;
+    }
+
+    /// Counts an envelope that was of no use against the relay that sent it, if anyone could have written it.
+    pub fn report_searched_junk(&mut self, incoming: &Incoming, io: &Io) {
+        if let Source::Query(query) = incoming.receipt.source
+            && self.searches.of(query).is_some_and(|running| running.search.is_open_to_strangers())
+        {
+            let budget = self.searches.junk.entry(incoming.receipt.relay).or_default();
+            budget.charge(incoming.event.size(), SEARCHED_JUNK, io.now);
+            self.stirred = true;
+        }
+    }
+
+    /// Has the searches that strangers have buried in junk begin again, for the staff's envelopes alone.
+    fn narrow_searches(&mut self, io: &Io) {
+        let spent =
+            self.searches.junk.values().filter(|junk| junk.available_at(SEARCHED_JUNK) > io.now);
+        if spent.count() <= self.most_liars() || self.searches.staff.is_empty() {
+            return;
+        }
+        let is_open = |_: &SearchId, running: &mut Running| running.search.is_open_to_strangers();
+        for (id, mut running) in Vec::from_iter(self.searches.running.extract_if(.., is_open)) {
+            debug!(?id, "a search keeps to the staff's envelopes, because of junk");
+            running.queries.iter().for_each(|&query| self.pool.cancel(query));
+            running.search.authors.clone_from(&self.searches.staff);
+            (running.queries, running.majority_at) = (self.queries(&running.search), None);
+            self.searches.running.insert(id, running);
+        }
+    }
+
+    pub fn search(&mut self, search: Search, io: &Io) -> SearchId {
+        let queries = self.queries(&search);
         self.searches.count += 1;
         let id = SearchId(self.searches.count);
         let (began, progress, given_up) = (io.now, io.now, RelaySet::default());
@@ -345,6 +418,13 @@ impl Net {
         found.or_else(|| self.searches.ended.get(&id).copied())
     }
 
+    /// Has a search that is under way read only these relays, and wait for no others.
+    pub fn keep_to(&mut self, id: SearchId, relays: RelaySet) {
+        let Some(running) = self.searches.running.get_mut(&id) else { return };
+        self.stirred |= std::mem::replace(&mut running.search.relays, relays) != relays;
+        running.queries.iter().for_each(|&query| self.pool.set_query_relays(query, relays));
+    }
+
     pub fn cancel(&mut self, id: SearchId) {
         self.searches.ended.remove(&id);
         let running = self.searches.running.remove(&id).into_iter();
@@ -365,6 +445,7 @@ impl Net {
 
     pub(super) fn drive_searches(&mut self, io: &mut Io) {
         self.probe_for_stalled_pages(io);
+        self.narrow_searches(io);
         let in_reach = self.in_reach();
         let mut ended = Vec::new();
         for (&id, running) in &mut self.searches.running {

@@ -6,17 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkmoot_feeds::Filter;
+use folkmoot_feeds::{Filter, Key};
 use folkmoot_pool::{Backlog, Batch, Class, RelayId, RelaySet, Stream, StreamId};
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{ControlKey, Place, Received, ShortId, Tag};
 use tracing::warn;
 
-use super::{Net, Purpose, Search};
+use super::{Net, Purpose, Search, WriteKeys};
 use crate::io::Io;
 use crate::limits::*;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
     /// From anyone, so that a member can pass a rotation on.
     Rotations,
@@ -28,18 +28,29 @@ pub enum Topic {
     Mentions,
     /// For staff, the control events of those whose terms have ended. They are void, but the audit log offers to repeat them.
     FormerStaff,
+    /// Once junk has turned up, what was written in the followed channels under a write key that had closed.
+    LateChat,
+    /// While a member floods the followed channels, the messages of staff and of recent speakers.
+    Speakers,
+    /// Once junk has turned up among requests, those under write keys that have brought none, and the stewards' presence.
+    KeyedRequests,
+    Presence,
     /// The control events of one tier of rank. The most senior is 0.
     Control(u8),
 }
 
 impl Topic {
-    const FIXED: [Self; 6] = [
+    const FIXED: [Self; 10] = [
         Self::Rotations,
         Self::Keys,
         Self::Requests,
         Self::Chat,
         Self::Mentions,
         Self::FormerStaff,
+        Self::LateChat,
+        Self::Speakers,
+        Self::KeyedRequests,
+        Self::Presence,
     ];
 
     fn id(self) -> StreamId {
@@ -58,25 +69,58 @@ impl Topic {
     pub(super) fn purpose(self) -> Purpose {
         match self {
             Self::Rotations | Self::Keys | Self::Control(_) | Self::FormerStaff => Purpose::Control,
-            Self::Requests => Purpose::Requests,
-            Self::Chat | Self::Mentions => Purpose::Chat,
+            Self::Requests | Self::KeyedRequests | Self::Presence => Purpose::Requests,
+            Self::Chat | Self::Mentions | Self::LateChat | Self::Speakers => Purpose::Chat,
         }
     }
 
-    fn stream(self, filter: Filter, backlog: Backlog, control: Batch) -> Stream {
+    fn stream(self, filter: Filter, backlog: Backlog, control: Batch, guard: &Guard) -> Stream {
         let (class, most, junk) = match self {
             Self::Rotations => (Class::Rotations, NEWEST_ROTATIONS, STRANGERS_JUNK),
             // What was pushed while we were away is fetched by name, if it is needed.
             Self::Keys => (Class::Keys, 0, STRANGERS_JUNK),
             Self::FormerStaff => (Class::Requests, NEWEST_CONTROL, CONTROL_JUNK),
             Self::Control(_) => (Class::Control, NEWEST_CONTROL, CONTROL_JUNK),
-            Self::Requests => (Class::Requests, REQUESTS_BACKLOG, OPEN_JUNK),
+            Self::Requests | Self::KeyedRequests | Self::Presence => {
+                (Class::Requests, REQUESTS_BACKLOG, OPEN_JUNK)
+            }
+            Self::LateChat => (Class::Doubtful, CHAT_BACKLOG, LATE_JUNK),
+            Self::Speakers => (Class::SignedChat, CHAT_BACKLOG, SPEAKERS_JUNK),
             Self::Chat => (Class::Chat, CHAT_BACKLOG, OPEN_JUNK),
             Self::Mentions => (Class::Chat, MENTIONS_BACKLOG, OPEN_JUNK),
+        };
+        let (class, junk) = match (guard.pressure, class) {
+            (Pressure::None, _) => (class, junk),
+            (Pressure::Junk, _) => (class, MEMBERS_JUNK),
+            (Pressure::Flood, Class::Requests) => (Class::Doubtful, REQUESTS_JUNK),
+            (Pressure::Flood, _) => (Class::Doubtful, FLOODED_JUNK),
+        };
+        let Guard { write_keys, authors, .. } = guard.clone();
+        let filter = match self {
+            Self::Control(_) | Self::FormerStaff => filter,
+            _ => Filter { write_keys, authors, ..filter },
         };
         let batch = matches!(self, Self::Control(_)).then_some(control);
         Stream { filter: filter.into(), class, backlog: Backlog { most, ..backlog }, junk, batch }
     }
+}
+
+/// How a stream is kept clear of junk. The default takes everything at its addresses.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Guard {
+    pub write_keys: WriteKeys,
+    pub authors: BTreeSet<Key>,
+    pub pressure: Pressure,
+}
+
+/// How much junk a stream has had, which decides how it is read and how much more each relay may send.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Pressure {
+    #[default]
+    None,
+    Junk,
+    /// So much that other streams carry what matters most, and this one is read last.
+    Flood,
 }
 
 /// The Unix second from which the envelopes at an address are wanted.
@@ -103,6 +147,7 @@ pub struct Streams {
     held_until: Vec<u64>,
     staff_changed: Option<Duration>,
     control_batch: Batch,
+    guards: BTreeMap<Topic, Guard>,
     chat_addresses: BTreeSet<Tag>,
     /// The Unix second from which each address of chat or mentions is owed, by any relay.
     owed: BTreeMap<Tag, (Topic, u64)>,
@@ -124,6 +169,7 @@ impl Streams {
             held_until: Vec::new(),
             staff_changed: None,
             control_batch: IDLE_CONTROL,
+            guards: BTreeMap::new(),
             chat_addresses: BTreeSet::new(),
             owed: BTreeMap::new(),
             too_old: Vec::new(),
@@ -141,12 +187,37 @@ impl Streams {
 impl Net {
     fn set_stream(&mut self, topic: Topic, filter: Filter, backlog: Backlog) {
         if filter.addresses.is_empty() {
-            self.pool.unlisten(topic.id());
-        } else if let Err(error) =
-            self.pool.listen(topic.id(), topic.stream(filter, backlog, self.streams.control_batch))
-        {
+            return self.pool.unlisten(topic.id());
+        }
+        let guard = self.streams.guards.entry(topic).or_default();
+        let stream = topic.stream(filter, backlog, self.streams.control_batch, guard);
+        if let Err(error) = self.pool.listen(topic.id(), stream) {
             warn!(?topic, %error, "cannot listen");
         }
+    }
+
+    /// It lasts through changes of the stream's addresses.
+    pub fn guard(&mut self, topic: Topic, guard: Guard) {
+        if self.streams.guards.insert(topic, guard.clone()) != Some(guard)
+            && let Some(stream) = self.pool.stream(topic.id())
+        {
+            self.set_stream(topic, Filter::clone(&stream.filter), stream.backlog.clone());
+        }
+    }
+
+    /// Has `topic` listen at the addresses of other streams, but from no earlier than `since`. With none, it stops.
+    pub fn listen_beside(&mut self, topic: Topic, others: &[Topic], guard: Guard, since: u64) {
+        let streams = others.iter().filter_map(|other| self.pool.stream(other.id()));
+        let owed = streams.flat_map(|stream| &stream.backlog.since);
+        let since = owed.map(|(&address, &owed)| (address, owed.max(since))).collect();
+        let backlog = Backlog { since, ..Backlog::default() };
+        self.streams.guards.insert(topic, guard);
+        self.set_stream(topic, Filter::at(backlog.since.keys().copied()), backlog);
+    }
+
+    /// The relays that have sent all that we want of a stream, which may be nothing.
+    pub fn read_to_the_end(&self, topic: Topic) -> RelaySet {
+        self.pool.stream(topic.id()).map_or(self.all(), |_| self.hearing(topic))
     }
 
     pub(super) fn listen_to_rotations(&mut self) {

@@ -132,6 +132,10 @@ impl JoinRequests {
         }
     }
 
+    pub fn is_leaving(&self, member: MemberKey) -> bool {
+        self.leaves.contains_key(&member)
+    }
+
     pub fn can_approve(&self, core: &Core, member: MemberKey) -> bool {
         self.joins.get(&member).and_then(|join| judge(core, member, join)).is_some()
     }

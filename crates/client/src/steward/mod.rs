@@ -11,6 +11,7 @@ mod join_requests;
 mod key_delivery;
 mod precompute;
 mod presence;
+mod request_guard;
 mod rotation;
 mod schedule;
 mod stranded;
@@ -19,8 +20,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, Field, Permissions};
-use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
-use folkmoot_protocol::request::{Ask, RequestKey};
+use folkmoot_protocol::ids::{EventId, InviteId, MemberKey, Scope};
+use folkmoot_protocol::request::{Ask, Request, RequestKey};
 use folkmoot_protocol::wire::Place;
 
 use self::citations::Citations;
@@ -29,6 +30,7 @@ use self::housekeeping::Housekeeping;
 use self::join_requests::JoinRequests;
 use self::key_delivery::KeyDelivery;
 use self::presence::Presence;
+use self::request_guard::RequestGuard;
 use self::rotation::Rotator;
 use self::stranded::Stranded;
 use crate::catch_up::CatchUp;
@@ -39,7 +41,7 @@ use crate::net::{Incoming, Purpose, Search, Topic};
 use crate::payload::DecodedPayload;
 use crate::pieces::PieceStore;
 use crate::staff::Signer;
-use crate::{Applicant, Refusal, Setting, rules};
+use crate::{Applicant, Refusal, Setting, invites, rules};
 
 /// The other parts of the client that a steward works with.
 #[derive(Debug)]
@@ -59,6 +61,7 @@ pub struct Steward {
     unattended: bool,
     is_staff: bool,
     request_key: Option<RequestKey>,
+    request_guard: RequestGuard,
     presence: Presence,
     join_requests: JoinRequests,
     key_delivery: KeyDelivery,
@@ -75,6 +78,7 @@ impl Steward {
             unattended,
             is_staff: false,
             request_key: None,
+            request_guard: RequestGuard::default(),
             presence: Presence::new(core),
             join_requests: JoinRequests::default(),
             key_delivery: KeyDelivery::default(),
@@ -110,7 +114,7 @@ impl Steward {
     pub fn is_busy(&self, core: &Core) -> bool {
         let reading_requests = self.request_key.is_some()
             && core.settled
-            && core.net.hearing(Topic::Requests).len() < core.quorum;
+            && core.net.hearing(self.request_guard.topic()).len() < core.quorum;
         reading_requests
             || self.rotators.values().any(Rotator::is_busy)
             || self.key_delivery.is_busy()
@@ -145,7 +149,8 @@ impl Steward {
     }
 
     fn has_read_requests(&self, core: &Core) -> bool {
-        self.request_key.is_none() || core.net.hearing(Topic::Requests).len() >= core.quorum
+        self.request_key.is_none()
+            || core.net.hearing(self.request_guard.topic()).len() >= core.quorum
     }
 
     /// The edits that decline the requests of `members`. `None` while the requests are still being read.
@@ -184,22 +189,50 @@ impl Steward {
         core: &mut Core,
         catch_up: &mut CatchUp,
         incoming: &Incoming,
-        payload: &DecodedPayload,
+        payload: Option<&DecodedPayload>,
     ) {
         core.net.stirred = true;
-        let request = match (payload, &self.request_key) {
-            (&DecodedPayload::Presence { device, claim_ms }, _) => {
-                return self.presence.receive(core, incoming, device, claim_ms);
+        let is_useful = match (payload, &self.request_key) {
+            (Some(&DecodedPayload::Presence { device, claim_ms }), _) => {
+                self.presence.receive(core, incoming, device, claim_ms)
             }
-            (DecodedPayload::Request(sealed), Some(request_key)) => {
-                request_key.open(core.address.community, sealed).ok()
-            }
-            _ => None,
+            (Some(DecodedPayload::Request(sealed)), Some(request_key)) => request_key
+                .open(core.address.community, sealed)
+                .is_ok_and(|request| self.receive_request(core, catch_up, incoming, request)),
+            // We read it again once we have the key.
+            (Some(DecodedPayload::Request(_)), None) => true,
+            _ => false,
         };
-        let (Some(request), Some(request_key)) = (request, &self.request_key) else { return };
+        if !is_useful && self.is_staff {
+            self.request_guard.note_junk(core, incoming);
+        }
+    }
+
+    /// Returns whether an honest client may have sent it. One from the backlog may have been answered long ago.
+    fn receive_request(
+        &mut self,
+        core: &mut Core,
+        catch_up: &mut CatchUp,
+        incoming: &Incoming,
+        request: Request,
+    ) -> bool {
+        let Some(request_key) = &self.request_key else { return true };
+        let Request { member, at, .. } = request;
         match request.ask {
-            Ask::Join { .. } | Ask::Leave => self.join_requests.receive(core, request_key, request),
-            _ if !self.join_requests.is_new(core, &request) => {}
+            Ask::Join { ref invite, .. } => {
+                let (key, now) = (invite.key, core.io.unix_s());
+                let joining = invites::joining(&core.authority, member, InviteId::of(key), at, now);
+                self.join_requests.receive(core, request_key, request);
+                return incoming.event.write_key() == Some(key)
+                    && (joining.is_waiting() || !incoming.live);
+            }
+            Ask::Leave => {
+                let is_new = !self.join_requests.is_leaving(member)
+                    && core.authority.is_member(Scope::Community, member);
+                self.join_requests.receive(core, request_key, request);
+                return is_new || !incoming.live;
+            }
+            _ if !self.join_requests.is_new(core, &request) => return !incoming.live,
             Ask::Keys { epochs, rubbish } => {
                 for (&scope, rotator) in self.rotators.iter_mut().filter(|_| rubbish) {
                     if core.authority.epoch(scope).is_some_and(|current| epochs.contains(&current))
@@ -223,6 +256,7 @@ impl Steward {
                 }
             }
         }
+        true
     }
 
     pub fn drive(&mut self, core: &mut Core, mut tools: Tools<'_>) {
@@ -235,7 +269,8 @@ impl Steward {
         if !self.is_staff {
             return;
         }
-        self.presence.drive(core, self.unattended);
+        self.request_guard.drive(core);
+        self.presence.drive(core, self.request_guard.topic(), self.unattended);
         self.citations.drive(core, tools.signer);
         let may_rotate = |core: &Core, scope| {
             rules::may(&core.authority, core.key(), rotation::permissions(scope))
@@ -290,6 +325,7 @@ impl Steward {
             self.citations.abandon(core);
             self.copies.abandon(core);
             *self = Self::new(core, self.unattended);
+            RequestGuard::stop(core);
             core.net.listen(Topic::Requests, BTreeMap::new());
         }
         if is_staff && self.request_key.is_none() {

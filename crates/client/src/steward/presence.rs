@@ -104,25 +104,26 @@ impl Presence {
         self.claims.retain(|other, _| other.0 != signer);
     }
 
+    /// Returns whether it is from staff.
     pub fn receive(
         &mut self,
         core: &mut Core,
         incoming: &Incoming,
         device: [u8; 8],
         claim_ms: u32,
-    ) {
+    ) -> bool {
         let other = (incoming.event.pubkey, device);
         let recent = incoming.event.created_at.saturating_add(RESUME_SLACK_S) >= core.io.unix_s();
         let believed = recent
             && rules::is_staff(&core.authority, other.0)
             && incoming.event.authenticate().is_ok();
         if !believed || other == (core.key(), self.device) {
-            return;
+            return believed;
         }
         if device == ROLL_CALL {
             // A steward has just come online, and would otherwise think itself the first in line.
             self.announce_at = self.announce_at.min(self.announced + PRESENCE / 8);
-            return;
+            return true;
         }
         let devices = self
             .others
@@ -138,6 +139,7 @@ impl Presence {
         } else if devices < DEVICES {
             self.others.insert(other, core.io.now);
         }
+        true
     }
 
     /// Asks the others to leave the next rotation to us.
@@ -149,7 +151,8 @@ impl Presence {
         say(core, self.device, time.min(ROTATING_CLAIM.1).as_millis() as u32);
     }
 
-    pub fn drive(&mut self, core: &mut Core, unattended: bool) {
+    /// `requests` is the stream that shows whether we are listening at the request address.
+    pub fn drive(&mut self, core: &mut Core, requests: Topic, unattended: bool) {
         self.others.retain(|_, heard| !core.io.due(*heard + PRESENCE * 3));
         self.claims.retain(|_, until| !core.io.due(*until));
         if !core.settled {
@@ -158,7 +161,7 @@ impl Presence {
         }
         let since = match self.listening_since {
             Some(since) => since,
-            None if core.net.subscribed(Topic::Requests).len() >= core.quorum => {
+            None if core.net.subscribed(requests).len() >= core.quorum => {
                 say(core, ROLL_CALL, 0);
                 *self.listening_since.insert(core.io.now)
             }

@@ -20,6 +20,7 @@ use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{ControlKey, Payload, Received};
 
 pub use cast::{Facts, lie};
+pub use forge::rubbish;
 pub use lie::{Lie, Trick};
 use replay_buffer::ReplayBuffer;
 pub use session::{Session, To};

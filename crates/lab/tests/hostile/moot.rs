@@ -36,6 +36,9 @@ pub const TICK: Duration = Duration::from_millis(20);
 /// How often a relay pushes live events, if it does so on a tick.
 const PUSH_TICK_MS: u64 = 100;
 
+/// What a relay writes ahead of a member's line.
+const WINDOW_BYTES: usize = 32 << 10;
+
 /// The link over which hostile envelopes arrive. Nobody hears its answers.
 const ATTACKER: usize = usize::MAX - 1;
 
@@ -50,6 +53,8 @@ pub struct Member {
     pub received_bytes: usize,
     /// How long frames take to reach it.
     pub lag: Duration,
+    /// The bytes a second that its line carries, if that is limited. Each relay then keeps to a window.
+    pub line: Option<u32>,
     on_the_way: VecDeque<(Duration, Connection, Frame)>,
 }
 
@@ -182,6 +187,7 @@ impl Moot {
             running: true,
             received_bytes: 0,
             lag: Duration::ZERO,
+            line: None,
             on_the_way: VecDeque::new(),
         });
     }
@@ -452,11 +458,19 @@ impl Moot {
         }
     }
 
+    fn has_window(&self, link: usize) -> bool {
+        let Link { member, connection, .. } = self.links[link];
+        let frames = self.members[member].on_the_way.iter().filter(|(_, on, _)| *on == connection);
+        self.members[member].line.is_none()
+            || frames.map(|(.., frame)| frame.size()).sum::<usize>() < WINDOW_BYTES
+    }
+
     /// Sends the records that are due on a link. Those for a member who is not running wait at the relay.
     fn serve_feeds(&mut self, link: usize) {
         let (now, Link { member, relay, .. }) = (self.unix(), &self.links[link]);
         let (member, relay) = (*member, *relay);
         while self.members[member].running
+            && self.has_window(link)
             && let Some(Some(server)) = self.relays.get_mut(relay)
             && let Some(replies) = server.poll(now, link)
         {
@@ -487,7 +501,11 @@ impl Moot {
         let Link { member, connection, relay, .. } = self.links[link];
         let (now, member) = (self.now(), &mut self.members[member]);
         member.received_bytes += frame.size();
-        match member.lag + self.relay_lag.get(&relay).copied().unwrap_or_default() {
+        let queued = member.line.map_or(Duration::ZERO, |rate| {
+            let free_at = member.on_the_way.back().map_or(now.elapsed, |(due, ..)| *due);
+            free_at.saturating_sub(now.elapsed) + Duration::from_secs(frame.size() as u64) / rate
+        });
+        match queued + member.lag + self.relay_lag.get(&relay).copied().unwrap_or_default() {
             Duration::ZERO => hand_over(&mut member.client, now, connection, &frame),
             lag => {
                 let due = now.elapsed + lag;

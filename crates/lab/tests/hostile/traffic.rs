@@ -23,6 +23,10 @@ impl Lies {
         condition
     }
 
+    pub fn count(&self) -> usize {
+        self.0.get()
+    }
+
     #[track_caller]
     pub fn assert_told(&self) {
         assert!(self.0.get() > 0, "the lie matched nothing");

@@ -4,7 +4,7 @@ use std::future::pending;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use folkmoot_client::{Channel, Membership};
+use folkmoot_client::{Channel, JunkFlood, Membership};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::history::{Doubt, Request, Stretch};
 use folkmoot_session::names;
@@ -192,6 +192,7 @@ async fn follow(session: &Session<'_>, channel: &Channel, limit: Option<usize>) 
             && !post.deleted
             && post.is_news()
     };
+    let mut flood = None;
     while let Some(update) = updates.next().await {
         match update {
             Update::Posted { post, .. } if post.serial <= serial => {}
@@ -224,6 +225,24 @@ async fn follow(session: &Session<'_>, channel: &Channel, limit: Option<usize>) 
                 ) {
                     bail!("{}", standing(&status));
                 }
+                if let Some(JunkFlood { signed_by }) = &status.flood
+                    && status.flood != flood
+                {
+                    let view = community.view().await?;
+                    let signers: Vec<_> =
+                        signed_by.iter().map(|key| names::describe(&view, *key)).collect();
+                    let source = match signers.is_empty() {
+                        true => {
+                            "It names nobody, so staff may have to remove recent joiners".into()
+                        }
+                        false => format!("It is signed by {}", signers.join(", ")),
+                    };
+                    note(format_args!(
+                        "A member is flooding #{} with junk, and new speakers may be shown late. {source}.",
+                        channel.name
+                    ));
+                }
+                flood = status.flood;
             }
             Update::Following(_) => {
                 note(format_args!("Following #{}. Ctrl-C stops.", channel.name))

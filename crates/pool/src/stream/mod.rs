@@ -51,8 +51,12 @@ pub enum Class {
     /// Control events. A sync waits for these streams, and for no others.
     Control,
     Chat,
-    /// Requests to the staff.
+    /// The same with signatures, so that junk can be blamed on its author.
+    SignedChat,
+    /// Requests to the staff, also with signatures.
     Requests,
+    /// What is likely to be junk. Every relay only announces it, so it takes no more of the line than its fetches do.
+    Doubtful,
 }
 
 /// How much of what we did not get live is wanted.
@@ -97,13 +101,17 @@ impl Class {
         matches!(self, Self::Rotations | Self::Keys | Self::Control)
     }
 
+    fn has_signatures(self) -> bool {
+        self != Self::Chat
+    }
+
     /// The priority of fetching what is late, or what is in a gap.
     fn priority(self, queue: Queue) -> Priority {
         match (self, queue) {
             (Self::Rotations | Self::Keys, _) => Priority::Rotation,
             (Self::Control, _) => Priority::Control,
-            (Self::Chat, Queue::Late) => Priority::LateChat,
-            (Self::Chat, Queue::Gap) => Priority::History,
+            (Self::Chat | Self::SignedChat, Queue::Late) => Priority::LateChat,
+            (Self::Chat | Self::SignedChat, Queue::Gap) | (Self::Doubtful, _) => Priority::History,
             (Self::Requests, _) => Priority::Admission,
         }
     }
@@ -118,18 +126,22 @@ impl Stream {
             (Class::Keys, false) => (Priority::Rotation, config.control_ids_interval),
             (Class::Control, true) => (Priority::Control, config.whole_interval),
             (Class::Control, false) => (Priority::Control, config.control_ids_interval),
-            (Class::Chat, true) => (Priority::Chat, config.whole_interval),
-            (Class::Chat, false) => (Priority::ChatIds, config.chat_ids_interval),
+            (Class::Chat | Class::SignedChat, true) => (Priority::Chat, config.whole_interval),
+            (Class::Chat | Class::SignedChat, false) => {
+                (Priority::ChatIds, config.chat_ids_interval)
+            }
             (Class::Requests, true) => (Priority::Admission, config.whole_interval),
             (Class::Requests, false) => (Priority::Admission, config.chat_ids_interval),
+            (Class::Doubtful, _) => (Priority::History, config.chat_ids_interval),
         };
         let whole_below = match (self.class, whole) {
             (Class::Keys | Class::Control, true) => u32::MAX,
+            (Class::Doubtful, _) => 0,
             (Class::Rotations, _) | (_, true) => config.large_bytes,
             (_, false) => 0,
         };
         let batch = self.batch.map(|batch| if whole { batch.whole } else { batch.ids });
-        let form = Form { whole_below, signatures: self.class.is_urgent() };
+        let form = Form { whole_below, signatures: self.class.has_signatures() };
         Mode { priority, form, interval: batch.unwrap_or(interval).min(MAX_INTERVAL) }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use folkmoot_feeds::limits::CHAT_SKIP_AFTER;
 use folkmoot_feeds::{Cursor, Filter, Form, Position, Range, Request, ShortId, Start};
+use rand::Rng;
 use tracing::debug;
 
 use super::{Mode, Page, Progress, Stream, StreamId, covers};
@@ -60,6 +61,8 @@ pub struct Subscription {
     late: Wants,
     gap: Wants,
     junk: Budget,
+    /// Missing ids that have been named since there were last none. If junk then pauses the feed, they are charged too.
+    unproven_ids: usize,
     /// The feed has opened or skipped since we last reported that it had caught up.
     behind: bool,
     retry: Retry,
@@ -77,6 +80,7 @@ impl Subscription {
             late: Wants::default(),
             gap: Wants::default(),
             junk: Budget::default(),
+            unproven_ids: 0,
             behind: true,
             retry: Retry::default(),
             resumed: None,
@@ -191,6 +195,9 @@ impl Subscription {
             self.charge_junk(missing * size_of::<ShortId>(), stream, context);
             self.forget_wants(stream, arrivals);
         }
+        if self.late.len() + self.gap.len() == 0 {
+            self.unproven_ids = 0;
+        }
         if self.behind && self.is_caught_up(stream, arrivals) {
             self.behind = false;
             context.events.push_back(Event::CaughtUp { stream: self.stream, relay: self.relay });
@@ -200,8 +207,14 @@ impl Subscription {
             let feed = channel.feed_number(self.stream);
             channel.send(Request::Close { feed }, context);
             self.feed = Feed::Closed;
+            let ids = std::mem::take(&mut self.unproven_ids);
+            self.charge_junk(ids * size_of::<ShortId>(), stream, context);
             if stream.class == crate::Class::Rotations {
                 self.charge_junk(REOPENING_BYTES, stream, context);
+            } else if stream.class == crate::Class::Doubtful {
+                // A flood pauses every relay at once. They must not all resume at once too.
+                let extra = context.rng.random_range(0..=stream.junk.burst_bytes);
+                self.charge_junk(extra as usize, stream, context);
             }
             context.events.push_back(Event::Flooded { stream: self.stream, relay: self.relay });
         }
@@ -275,6 +288,8 @@ impl Subscription {
         let progress = self.progress.as_ref().filter(|_| has_room);
         let page = progress.and_then(|progress| progress.next_page(context.config.page_size));
         let wants = self.wants(queue);
+        // Junk may be as large as relays allow, and all the relays share our line.
+        wants.one_at_a_time = stream.class == crate::Class::Doubtful;
         // A ban must not wait behind a flood. But chat that was asked for elsewhere is probably just slow, and asking
         // for it twice would waste a full line.
         let is_news = stream.class.is_urgent() && queue == Queue::Late;
@@ -287,7 +302,7 @@ impl Subscription {
             wants.ask_again(haste, arrivals, context);
         }
         if let Some(ids) = wants.fetch() {
-            let signatures = stream.class.is_urgent();
+            let signatures = stream.class.has_signatures();
             let fetch = |request| Request::Fetch { request, priority, signatures, ids };
             channel.ask(priority, Purpose::StreamFetch(self.stream, queue), fetch, context);
         } else if let Some(page) = page {
@@ -304,6 +319,11 @@ impl Subscription {
     /// False also if the ids of an unanswered fetch have been forgotten since it was sent.
     pub fn is_fetching(&mut self, queue: Queue) -> bool {
         self.wants(queue).fetch().is_some()
+    }
+
+    fn want(&mut self, queue: Queue, want: Want) {
+        self.unproven_ids += 1;
+        self.wants(queue).push(want);
     }
 
     fn wants(&mut self, queue: Queue) -> &mut Wants {
@@ -380,7 +400,9 @@ impl Subscription {
         let due = context.now + stream.grace(context);
         for &id in ids {
             match arrivals.name(id, self.relay, Some(context.now)) {
-                Known::Missing(_) => self.late.push(Want { id, due, offsets: offsets.clone() }),
+                Known::Missing(_) => {
+                    self.want(Queue::Late, Want { id, due, offsets: offsets.clone() })
+                }
                 Known::Arrived => {}
                 Known::Repeated => self.charge_junk(size_of::<ShortId>(), stream, context),
             }
@@ -413,7 +435,9 @@ impl Subscription {
         let (due, offsets) = (context.now, rest..page.offsets.end);
         for &id in ids {
             match arrivals.name(id, self.relay, None) {
-                Known::Missing(_) => self.gap.push(Want { id, due, offsets: offsets.clone() }),
+                Known::Missing(_) => {
+                    self.want(Queue::Gap, Want { id, due, offsets: offsets.clone() })
+                }
                 Known::Arrived => {}
                 Known::Repeated => self.charge_junk(size_of::<ShortId>(), stream, context),
             }

@@ -1,6 +1,7 @@
 //! The keys that one member holds in one community.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use super::path::{self, Held, Path};
 use super::{Dealer, EpochSecret, PieceName, Pieces, Prefix, SignedHeader, TextKey};
@@ -9,7 +10,7 @@ use crate::codec::{Codec, DecodeError, Reader};
 use crate::codec_enum;
 use crate::control::ControlEvent;
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{EventId, MemberKey, Scope};
+use crate::ids::{EventId, MemberKey, PublicKey, Scope};
 
 /// How far an attempt to open an epoch got.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,6 +47,8 @@ pub(super) struct Known {
     pub text_key: TextKey,
     /// Absent where we only followed a link.
     secret: Option<EpochSecret>,
+    /// Derived when first needed. Most readers never need it.
+    write_key: OnceLock<PublicKey>,
 }
 
 impl Keyring {
@@ -104,6 +107,12 @@ impl Keyring {
         self.epochs.get(&epoch).map(|known| &known.text_key)
     }
 
+    /// The public half of an epoch's write key.
+    pub fn write_key(&self, epoch: EventId) -> Option<PublicKey> {
+        let Known { text_key, write_key, .. } = self.epochs.get(&epoch)?;
+        Some(*write_key.get_or_init(|| text_key.write_key().public()))
+    }
+
     /// The chat key of the public channels in the community's `epoch`, or of a private channel in its `private` one.
     pub fn chat_key(&self, epoch: EventId, private: Option<EventId>) -> Option<Secret> {
         let community = self.secret(epoch)?;
@@ -137,7 +146,7 @@ impl Keyring {
         text_key: TextKey,
         secret: Option<EpochSecret>,
     ) {
-        self.epochs.insert(epoch, Known { text_key, secret });
+        self.epochs.insert(epoch, Known { text_key, secret, write_key: OnceLock::new() });
     }
 
     /// What has changed since the last call. Each record replaces any earlier one with the same key.

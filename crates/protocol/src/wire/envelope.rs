@@ -155,9 +155,21 @@ impl Received {
         Ok(Self::new(id, envelope))
     }
 
+    /// About what it took to download.
+    pub fn size(&self) -> usize {
+        const KEYS_AND_SIGNATURES_BYTES: usize = 200;
+        KEYS_AND_SIGNATURES_BYTES + size_of_val(&self.addresses[..]) + self.content.len()
+    }
+
     /// The write key that it claims. Only [`Self::authenticate`] checks the proof.
     pub fn write_key(&self) -> Option<PublicKey> {
         self.rest.write_key().map(|key| PublicKey(key.0))
+    }
+
+    /// Whether `pubkey` really published it. `id` covers all the rest, the write key included.
+    pub fn is_signed(&self) -> bool {
+        let is_right = |signature: feeds::Signature| signature.is_by(self.rest.author, self.id.0);
+        self.rest.signature.is_some_and(is_right)
     }
 
     /// Checks the Nostr signature, which makes the event fit to pass on and shows that `pubkey` published it.

@@ -32,6 +32,8 @@ pub struct Community {
     pub held_up_by: Vec<Person>,
     /// A link that the member has opened names a key that has not been found.
     pub behind_link: bool,
+    /// Set while a member floods a followed channel with junk. It lists those who have signed any, which may be nobody.
+    pub flooded_by: Option<Vec<Person>>,
     /// Staff actions from an earlier run that will never be signed. `queuedWork` says why.
     pub set_aside: usize,
     pub locked_down: bool,

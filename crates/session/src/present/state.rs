@@ -59,6 +59,9 @@ pub fn summary(describer: &Describer, status: Status, local: Local) -> api::Comm
         }),
         held_up_by: status.held_up_by.into_iter().map(|key| describer.person(key)).collect(),
         behind_link: status.behind_link,
+        flooded_by: status
+            .flood
+            .map(|flood| flood.signed_by.into_iter().map(|key| describer.person(key)).collect()),
         set_aside: status.set_aside,
         locked_down: number(Field::Lockdown) > 0,
         timed_out_until: names::account(view, me).timed_out_until.map(to_ms),

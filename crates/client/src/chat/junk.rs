@@ -1,0 +1,41 @@
+//! Telling junk from chat.
+
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::message::Message;
+
+use crate::core::Core;
+use crate::io::Map;
+use crate::limits::*;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Junk {
+    /// It does not open, or its author was never a member. So it names nobody whom staff could remove.
+    Rubbish,
+    /// It is by someone who was removed, and we have had plenty of theirs. It may still be something that they really said.
+    Removed,
+}
+
+/// How much has come from accounts that were removed. A little is ordinary history, or the end of a raid.
+#[derive(Debug, Default)]
+pub struct RemovedAuthors {
+    bytes: Map<MemberKey, usize>,
+    total: usize,
+}
+
+impl RemovedAuthors {
+    /// `opened` is what an envelope of so many bytes held.
+    pub fn judge(&mut self, core: &Core, opened: Option<&Message>, bytes: usize) -> Option<Junk> {
+        let Some(message) = opened else { return Some(Junk::Rubbish) };
+        let (scope, author) = (message.content.channel.scope(), message.content.author);
+        if core.authority.is_member(scope, author) {
+            return None;
+        } else if core.authority.removals(scope, author).is_empty() {
+            return Some(Junk::Rubbish);
+        } else if self.total > REMOVED_AUTHORS_BYTES {
+            return Some(Junk::Removed);
+        }
+        let theirs = self.bytes.entry(author).or_default();
+        (*theirs, self.total) = (*theirs + bytes, self.total + bytes);
+        (*theirs > REMOVED_AUTHOR_BYTES).then_some(Junk::Removed)
+    }
+}

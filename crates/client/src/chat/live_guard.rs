@@ -1,0 +1,201 @@
+//! Keeping outsiders' junk out of the followed channels and the mentions.
+//!
+//! A reader starts by taking everything at its addresses, so that a rotation costs it no new feeds. Once junk has turned up, it
+//! takes only what was written in time under a write key that it knows. That lasts for the rest of its run, because widening a
+//! filter means listing again all that it matches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_feeds::limits::MAX_FILTER_VALUES;
+use folkmoot_feeds::{Key, WriteKey};
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::wire::Tag;
+use tracing::debug;
+
+use super::Following;
+use super::flood::Flood;
+use super::junk::Junk;
+use super::write_keys::{self, EpochKey};
+use crate::Event;
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Guard, Incoming, Pressure, RelaySet, Topic, WriteKeys};
+
+/// A replaced key that we still listen under.
+#[derive(Debug)]
+struct Replaced {
+    /// By then it has closed on every relay that got its rotation when we did.
+    closed_by: Duration,
+    /// The relays that have been read since.
+    read: RelaySet,
+}
+
+#[derive(Debug, Default)]
+pub struct LiveGuard {
+    junk_bytes: usize,
+    narrowed: Option<Narrowed>,
+    pub flood: Flood,
+}
+
+#[derive(Debug, Default)]
+struct Narrowed {
+    /// What the streams were last given.
+    owed: Vec<(Tag, u64)>,
+    pressure: Pressure,
+    replaced: BTreeMap<Key, Replaced>,
+    /// Replaced keys under which everything has been read. A wiped relay would let their holders write again.
+    retired: BTreeSet<Key>,
+    late: Late,
+}
+
+/// How the reading of late writes stands.
+#[derive(Debug, Default, PartialEq, Eq)]
+enum Late {
+    #[default]
+    Nothing,
+    /// They wait until what was in time has been read.
+    Waiting {
+        keys: WriteKeys,
+        since: u64,
+    },
+    Reading,
+}
+
+impl LiveGuard {
+    /// Returns whether it was charged to the relay that sent it.
+    pub fn note_junk(&mut self, core: &mut Core, incoming: &Incoming, junk: Junk) -> bool {
+        match (&self.narrowed, incoming.topic, junk) {
+            (None, ..) => {
+                self.note_bytes(core, incoming.event.size());
+                return false;
+            }
+            (_, Some(Topic::LateChat), _) => {}
+            (_, _, Junk::Rubbish) => self.flood.note_junk(core, incoming),
+            // What a removed account wrote in time is owed to us like the rest.
+            (_, _, Junk::Removed) => return false,
+        }
+        core.net.report_junk(incoming);
+        true
+    }
+
+    pub fn note_bytes(&mut self, core: &mut Core, bytes: usize) {
+        self.junk_bytes = self.junk_bytes.saturating_add(bytes);
+        core.net.stirred |= self.narrowed.is_none() && self.junk_bytes > JUNK_NOTICED;
+    }
+
+    /// An envelope that we took for junk has opened after all. It had overtaken its rotation.
+    pub fn pardon(&mut self, bytes: usize) {
+        self.junk_bytes = self.junk_bytes.saturating_sub(bytes);
+    }
+
+    pub fn drive(&mut self, core: &mut Core, following: &Following) {
+        if self.narrowed.is_none() && self.junk_bytes <= JUNK_NOTICED {
+            return;
+        }
+        let is_first = self.narrowed.is_none();
+        let narrowed = self.narrowed.get_or_insert_with(|| {
+            debug!("junk has turned up in chat, so the filters name write keys from now on");
+            Narrowed::default()
+        });
+        let moved = !following.owed().eq(narrowed.owed.iter().copied());
+        let pressure = self.flood.drive(core, moved);
+        let rotated = core.news.has(|action| matches!(action, Action::Rotate { .. }));
+        let retired = narrowed.retire(core);
+        if is_first
+            || moved
+            || rotated
+            || core.news.keys
+            || retired
+            || narrowed.pressure != pressure
+        {
+            narrowed.pressure = pressure;
+            narrowed.listen(core, following);
+        }
+        narrowed.read_late_writes(core);
+    }
+}
+
+impl Narrowed {
+    fn listen(&mut self, core: &mut Core, following: &Following) {
+        let before = std::mem::replace(&mut self.owed, following.owed().collect());
+        let added = self.owed.iter().filter(|owed| before.binary_search(owed).is_err());
+        let added_since = added.map(|&(_, since)| since).min();
+        let is_owed = |key: &EpochKey| added_since.is_some_and(|since| key.was_used_since(since));
+        let room = MAX_FILTER_VALUES.saturating_sub(self.owed.len()).min(FILTER_AUTHORS);
+        let (mut write_keys, mut left_out) = (WriteKeys::new(), false);
+        let mut replaced = std::mem::take(&mut self.replaced);
+        let closed_by = core.io.now + FORMER_ADDRESS_WAIT;
+        for &scope in &core.scopes {
+            for (place, key) in write_keys::of(core, scope).enumerate() {
+                // The newest stays even while we lack its successor, since a filter without keys would take anything.
+                if key.closing == WriteKey::Open || place == 0 {
+                    self.retired.remove(&key.key);
+                } else if place > REPLACED_WRITE_KEYS
+                    || write_keys.len() + core.scopes.len() >= room
+                {
+                    left_out |= is_owed(&key);
+                    break;
+                } else if self.retired.contains(&key.key) && !is_owed(&key) {
+                    continue;
+                } else {
+                    let fresh = Replaced { closed_by, read: RelaySet::default() };
+                    let known = replaced.remove(&key.key).filter(|_| !is_owed(&key));
+                    self.replaced.insert(key.key, known.unwrap_or(fresh));
+                }
+                write_keys.insert(key.key, key.closing);
+            }
+        }
+        core.io.wake_at(closed_by);
+        if left_out {
+            core.io.emit(Event::Gap { until: core.io.unix_s() });
+        }
+        let guard = Guard { write_keys, pressure: self.pressure, ..Guard::default() };
+        core.net.guard(Topic::Chat, guard.clone());
+        core.net.guard(Topic::Mentions, guard);
+        let keys: WriteKeys = self.replaced.keys().map(|&key| (key, WriteKey::Open)).collect();
+        if keys.is_empty() {
+            core.net.listen_beside(Topic::LateChat, &[], Guard::default(), 0);
+            self.late = Late::Nothing;
+        } else {
+            let heard = following.heard.until().unwrap_or(0).saturating_sub(RESUME_SLACK_S);
+            let since =
+                if let Late::Waiting { since, .. } = self.late { since.min(heard) } else { heard };
+            self.late = Late::Waiting { keys, since };
+        }
+    }
+
+    fn read_late_writes(&mut self, core: &mut Core) {
+        if let Late::Waiting { keys, since } = &mut self.late
+            && core.net.read_to_the_end(Topic::Chat).len() >= core.quorum
+        {
+            let guard = Guard { write_keys: std::mem::take(keys), ..Guard::default() };
+            core.net.listen_beside(Topic::LateChat, &[Topic::Chat], guard, *since);
+            self.late = Late::Reading;
+        }
+    }
+
+    /// Lets go of the keys under which every relay has been read, and says whether there were any.
+    fn retire(&mut self, core: &mut Core) -> bool {
+        if !self.replaced.values().fold(false, |any, key| any | core.io.due(key.closed_by)) {
+            return false;
+        }
+        let ended =
+            core.net.read_to_the_end(Topic::Chat) & core.net.read_to_the_end(Topic::Mentions);
+        let (before, mut abandoned) = (self.replaced.len(), false);
+        let done = self.replaced.extract_if(.., |_, Replaced { closed_by, read }| {
+            // A connection may have been dead for a while, so the relay must have answered a sync since.
+            *read = *read | (ended & core.net.read_since(*closed_by));
+            let unread = (core.net.all() - *read).len();
+            let is_given_up =
+                core.io.due(*closed_by + FORMER_ADDRESS_PATIENCE) && read.len() >= core.quorum;
+            abandoned |= is_given_up && unread >= core.saved_acks();
+            unread == 0 || is_given_up
+        });
+        self.retired.extend(done.map(|(key, _)| key));
+        if abandoned {
+            core.io.emit(Event::Gap { until: core.io.unix_s() });
+        }
+        self.replaced.len() < before
+    }
+}

@@ -1,0 +1,270 @@
+//! What a stranger or a locked-out account can do with junk: cost a member 1 KB a second, and hide nothing.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use folkmoot_client::{Command, Event, StaffCommand};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::{Envelope, KIND, Received, Tag};
+
+use crate::flooder::*;
+use crate::moot::*;
+use crate::traffic::*;
+
+const MOST_EXTRA_A_SECOND: usize = 1_024;
+
+/// What a reader may download once, by which it notices a flood.
+const MOST_AT_FIRST: usize = 1_000_000;
+
+/// All that Yul listens to, as any relay can see.
+fn addresses_of_yul(moot: &Moot) -> Vec<Tag> {
+    let feeds = moot
+        .requests(0, YUL)
+        .filter(|asked| matches!(asked, Asked::Record(folkmoot_feeds::Request::Open { .. })));
+    let addresses: BTreeSet<_> = feeds.flat_map(|feed| &feed.filter().unwrap().addresses).collect();
+    addresses.into_iter().map(|address| Tag(address.0)).collect()
+}
+
+fn say(moot: &mut Moot, text: &str) {
+    moot.command(ANN, Command::Send { channel: moot.general(), body: Body::text(text) });
+}
+
+/// Bans Xan, waits until his write key has closed, and gives it.
+fn lock_xan_out(moot: &mut Moot) -> SecretKey {
+    let write_key = moot.seal(XAN, "", 0).2.write_key;
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(17);
+    moot.members[XAN].running = false;
+    write_key
+}
+
+fn costs_little_and_hides_nothing(moot: &mut Moot, write_key: Option<SecretKey>) {
+    let usual = calm(moot, 60, YUL);
+    let flooder = Flooder::at(moot, addresses_of_yul(moot), write_key);
+    let at_first = flooder.flood(moot, 15, YUL);
+    assert!(at_first < MOST_AT_FIRST, "{at_first} bytes at first");
+    let extra = flooder.flood(moot, 60, YUL).saturating_sub(usual) / 60;
+    assert!(extra <= MOST_EXTRA_A_SECOND, "{extra} bytes a second");
+
+    say(moot, "during");
+    let mentions = vec![moot.key(YUL)];
+    let mention = Body::Post { text: "a mention".into(), reply_to: None, mentions };
+    flooder.flood(moot, 1, YUL);
+    assert_eq!(moot.shown(YUL), ["during"]);
+    moot.command(OWNER, Command::Staff(StaffCommand::Rotate(Scope::Community)));
+    flooder.flood(moot, 3, YUL);
+    assert!(moot.members[YUL].client.view().keyring().secret(moot.epoch()).is_some());
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.command(ANN, Command::Send { channel: moot.general(), body: mention });
+    flooder.flood(moot, 1, YUL);
+    assert_eq!(moot.shown(YUL), ["during", "a mention"]);
+    assert_eq!(moot.members[YUL].client.status().flood, None);
+}
+
+#[test]
+fn a_stranger_floods_every_address_that_a_member_reads() {
+    costs_little_and_hides_nothing(&mut Moot::on(8, true), None);
+}
+
+#[test]
+fn a_banned_account_floods_them_under_its_write_key() {
+    let mut moot = Moot::on(8, true);
+    let write_key = lock_xan_out(&mut moot);
+    costs_little_and_hides_nothing(&mut moot, Some(write_key));
+}
+
+#[test]
+fn a_reader_who_names_write_keys_misses_nothing_across_rotations_and_absences() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let address = general_address(&mut moot);
+        let flooder = Flooder::at(&mut moot, vec![address], None);
+        flooder.flood(&mut moot, 10, YUL);
+        assert!(moot.requests(0, YUL).any(|asked| match asked.filter() {
+            Some(filter) => !filter.write_keys.is_empty(),
+            None => asked.text().contains("#w"),
+        }));
+        let texts: Vec<_> = (0..12).map(|number| number.to_string()).collect();
+        for (number, text) in texts.iter().enumerate() {
+            match number {
+                4 => {
+                    moot.members[YUL].running = false;
+                    moot.sever(YUL);
+                }
+                10 => moot.wake(YUL),
+                _ => {}
+            }
+            say(&mut moot, text);
+            moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+            flooder.flood(&mut moot, 20, YUL);
+        }
+        assert_eq!(
+            BTreeSet::from_iter(moot.shown(YUL)),
+            texts.iter().map(String::as_str).collect()
+        );
+    }
+}
+
+#[test]
+fn a_message_that_was_written_late_is_still_read() {
+    let mut moot = Moot::on(3, true);
+    let address = general_address(&mut moot);
+    Flooder::at(&mut moot, vec![address], None).flood(&mut moot, 10, YUL);
+    let (content, sealed, destination) = moot.seal(ANN, "late", moot.now().unix_ms);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(20);
+    moot.publish(ANN, |publisher, _| publisher.message(&content, &sealed, &destination));
+    moot.wait(2);
+    assert_eq!(moot.shown(YUL), ["late"]);
+}
+
+#[test]
+fn a_message_that_is_acknowledged_after_its_key_may_have_closed_is_sealed_again() {
+    let mut moot = Moot::on(8, true);
+    // The first sealing times out after 5 s, so the second is given 10 s.
+    moot.swallowing = (0..8).collect();
+    say(&mut moot, "slow");
+    moot.wait(4);
+    moot.swallowing.clear();
+    let oks = Rc::new(RefCell::new(Vec::new()));
+    let held = oks.clone();
+    moot.tamper = Box::new(move |passing| {
+        if passing.member == ANN && passing.relay >= 3 && passing.frame.is_ok() {
+            held.borrow_mut().push((passing.relay, passing.frame));
+            return Vec::new();
+        }
+        vec![passing.frame]
+    });
+    moot.wait(2);
+    assert_eq!(moot.shown(YUL), ["slow"]);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(6);
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    oks.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, ANN, frame));
+    moot.wait(5);
+    let new_key = Some(moot.seal(ANN, "", 0).2.write_key.public());
+    let stored =
+        moot.relays[7].as_ref().unwrap().events().map(|json| Received::parse(json).unwrap());
+    assert_eq!(stored.filter(|event| event.write_key() == new_key).count(), 1);
+}
+
+/// Ann posts under several epochs while Yul follows nothing. Gives the texts and their dates.
+fn with_history(moot: &mut Moot) -> (BTreeSet<String>, Vec<u64>) {
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    let (mut texts, mut dates) = (BTreeSet::new(), Vec::new());
+    for epoch in 0..3 {
+        for second in 0..4 {
+            for number in 0..20 {
+                let text = format!("{epoch} {second} {number}");
+                moot.post(ANN, &text, moot.now().unix_ms);
+                texts.insert(text);
+            }
+            dates.push(moot.unix_s());
+            moot.wait(1);
+        }
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    }
+    (texts, dates)
+}
+
+/// Publishes 5 MB of junk in the seconds of the messages.
+fn bury(moot: &mut Moot, write_key: Option<SecretKey>, dates: &[u64]) {
+    let address = general_address(moot);
+    let flooder = Flooder::at(moot, vec![address], write_key);
+    for &date in dates.iter().cycle().take(2_500) {
+        flooder.strike_as_of(moot, date);
+    }
+}
+
+fn shown_to_yul(moot: &Moot) -> BTreeSet<String> {
+    moot.shown(YUL).into_iter().map(str::to_owned).collect()
+}
+
+#[test]
+fn junk_in_history_costs_little_and_hides_nothing() {
+    for is_banned in [false, true] {
+        let mut moot = Moot::on(8, true);
+        let (texts, dates) = with_history(&mut moot);
+        let write_key = Some(lock_xan_out(&mut moot)).filter(|_| is_banned);
+        [ANN, MEG].into_iter().for_each(|member| moot.members[member].running = false);
+        bury(&mut moot, write_key, &dates);
+        let bytes = read_history(&mut moot);
+        assert_eq!(shown_to_yul(&moot), texts);
+        assert!(bytes < MOST_AT_FIRST, "{bytes} bytes");
+    }
+}
+
+#[test]
+fn junk_that_copies_a_write_key_hides_no_history_on_stock_relays() {
+    let mut moot = Moot::on(3, false);
+    let (texts, dates) = with_history(&mut moot);
+    // Those relays check no proof, so a stranger can do as much as a member.
+    let write_key = moot.seal(XAN, "", 0).2.write_key;
+    bury(&mut moot, Some(write_key), &dates);
+    read_history(&mut moot);
+    assert_eq!(shown_to_yul(&moot), texts);
+}
+
+#[test]
+fn junk_does_not_mark_a_channel_unread() {
+    let mut moot = Moot::on(3, true);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.command(YUL, Command::WatchUnread(vec![(moot.general(), moot.now().unix_ms)]));
+    let is_unread = |moot: &Moot| {
+        moot.members[YUL].events.iter().any(|event| matches!(event, Event::Unread(_)))
+    };
+    let address = general_address(&mut moot);
+    Flooder::at(&mut moot, vec![address], None).flood(&mut moot, 25, YUL);
+    assert!(!is_unread(&moot));
+    say(&mut moot, "news");
+    moot.wait(12);
+    assert!(is_unread(&moot));
+}
+
+/// Starts Yul on a new device, and gives the bytes that she downloads until she has read the history.
+fn start_afresh(moot: &mut Moot) -> usize {
+    let before = moot.members[YUL].received_bytes;
+    moot.members[YUL].log.clear();
+    moot.members[YUL].events.clear();
+    moot.restart(YUL);
+    moot.wait(5);
+    // The keys of history are then fetched by a run that has yet to see any junk.
+    moot.restart_with_records(YUL);
+    moot.wait(5);
+    assert_eq!(moot.members[YUL].client.status().hold, None);
+    read_history(moot);
+    moot.members[YUL].received_bytes - before
+}
+
+#[test]
+fn heaps_of_junk_at_every_address_that_was_ever_used_cost_a_new_device_little() {
+    let mut moot = Moot::on(8, true);
+    let (texts, _) = with_history(&mut moot);
+    lock_xan_out(&mut moot);
+    (0..20).for_each(|_| _ = moot.invite());
+    let usual = start_afresh(&mut moot);
+    (OWNER..=YUL).for_each(|member| moot.members[member].running = false);
+    let stored = moot.relays[0].as_ref().unwrap().events();
+    let addresses: BTreeSet<_> =
+        stored.flat_map(|json| Received::parse(json).unwrap().addresses).collect();
+    let key = SecretKey::random(&mut moot.rng);
+    for group in Vec::from_iter(addresses).chunks(16) {
+        for number in 0..600_u16 {
+            let junk = Envelope::new(
+                &key,
+                KIND,
+                moot.unix_s(),
+                group,
+                &number.to_be_bytes().repeat(1_000),
+            );
+            moot.publish(XAN, |_, _| junk);
+        }
+    }
+    moot.wait(60);
+    let extra = start_afresh(&mut moot).saturating_sub(usual);
+    assert_eq!(shown_to_yul(&moot), texts);
+    assert!(extra < MOST_AT_FIRST, "{extra} bytes more");
+}
