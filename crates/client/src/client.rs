@@ -426,7 +426,7 @@ impl Client {
         core.net.stirred |= core.news.in_fold();
         self.signer.drive(core);
         self.pieces.drive(core);
-        self.replication.drive(core, self.steward.place_in_line(core));
+        self.replication.drive(core, &mut self.epochs, self.steward.place_in_line(core));
         self.follow_relay_list();
         if self.core.io.is_paused() && !self.core.news.in_fold() {
             self.core.net.flush(&mut self.core.io);

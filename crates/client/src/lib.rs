@@ -25,6 +25,7 @@ mod payload;
 mod pieces;
 mod record;
 mod refill;
+mod refill_chat;
 mod relay_list;
 mod replication;
 mod rotation_reach;

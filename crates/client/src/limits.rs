@@ -119,6 +119,10 @@ pub const REPLACED_WRITE_KEYS: usize = 256;
 pub const HISTORY_JUNK: Allowance = Allowance { bytes_per_second: 16, burst_bytes: 64 << 10 };
 /// Envelopes that one list of copies names. A page of history reads about two lists.
 pub const COPIES_PER_LIST: usize = 64;
+/// Bytes of one removed account's messages that a refill lists. It copies the rest without vouching for them.
+pub const REMOVED_AUTHOR_LISTED: usize = 512 << 10;
+/// How long a refill waits for the keys of earlier epochs, by which it tells chat from junk.
+pub const REFILL_KEY_WAIT: Duration = secs(30);
 /// Junk from one relay among requests: 12 KB a second over eight, to which requests and ids add up to 4.
 pub const REQUESTS_JUNK: Allowance = Allowance { bytes_per_second: 1_536, burst_bytes: 16 << 10 };
 /// The newest epochs under whose write keys requests are read first, once junk has turned up.

@@ -4,18 +4,21 @@
 //! long as its relay needs, and a slow relay holds up no other.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::{Action, Field};
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::wire::{Envelope, Place, Received, Tag};
+use folkmoot_protocol::wire::{Envelope, Place, Received};
 use tracing::debug;
 
 use crate::core::Core;
+use crate::epochs::Epochs;
 use crate::limits::*;
 use crate::net::{Found, Purpose, Rejection, RelayId, RelaySet, Search, SearchId};
 use crate::pass_on::envelope_from_disk;
 use crate::payload::DecodedPayload;
+use crate::refill_chat::{self, ChatCopies};
 use crate::rules;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,6 +43,8 @@ pub enum Ending {
 #[derive(Debug, Clone, Copy)]
 enum Stage {
     Log(SearchId),
+    /// Waiting until this time, at most, for the keys that open the chat.
+    Keys(Duration),
     Chat(SearchId),
     /// Everything has been fetched, and the relay has yet to take the last of it.
     Draining,
@@ -53,6 +58,7 @@ struct Refill {
     stage: Stage,
     /// How it will end, if nothing more goes wrong.
     ending: Ending,
+    chat: ChatCopies,
 }
 
 #[derive(Debug, Default)]
@@ -84,7 +90,16 @@ impl Refills {
             let search = Search::new(Purpose::Copy(relay), addresses).by(core.authors.clone());
             let count = if extent == Extent::Recent { REFILL_BEHIND } else { u32::MAX };
             let stage = Stage::Log(core.net.search(search.sample(count).on(sources), &core.io));
-            self.running.insert(relay, Refill { extent, sources, stage, ending: Ending::Full });
+            self.running.insert(
+                relay,
+                Refill {
+                    extent,
+                    sources,
+                    stage,
+                    ending: Ending::Full,
+                    chat: ChatCopies::default(),
+                },
+            );
         }
     }
 
@@ -98,24 +113,29 @@ impl Refills {
 
     /// Passes an envelope on as it is, so that it keeps its id and nobody downloads it twice.
     pub fn copy(&mut self, core: &mut Core, relay: RelayId, event: &Received) {
-        let ours = match self.running.get(&relay).map(|refill| refill.stage) {
-            Some(Stage::Log(_)) => core.address.control.open(&event.content).is_ok(),
-            Some(Stage::Chat(_)) => true,
-            Some(Stage::Draining) | None => false,
-        };
-        if let Some(envelope) = event.authenticate().ok().filter(|_| ours) {
-            core.net.post_copy(envelope, relay, &core.io);
+        match self.running.get_mut(&relay) {
+            Some(Refill { stage: Stage::Log(_), .. }) if is_of_the_log(core, event) => event
+                .authenticate()
+                .into_iter()
+                .for_each(|copy| core.net.post_copy(copy, relay, &core.io)),
+            Some(Refill { stage: Stage::Chat(_), chat, .. }) => chat.copy(core, relay, event),
+            _ => {}
         }
     }
 
     /// Returns the refills that have ended.
-    pub fn drive(&mut self, core: &mut Core) -> Vec<(RelayId, Extent, Ending)> {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        epochs: &mut Epochs,
+    ) -> Vec<(RelayId, Extent, Ending)> {
         for rejection in core.net.take_rejections() {
             self.rejected(core, rejection);
         }
         let mut ended = Vec::new();
         for relay in self.relays().iter() {
             self.advance(core, relay);
+            self.begin_chat(core, epochs, relay);
             let Refill { extent, stage, ending, .. } = self.running[&relay];
             let patience =
                 if extent == Extent::Requested { REQUESTED_COPY_PATIENCE } else { COPY_PATIENCE };
@@ -145,6 +165,16 @@ impl Refills {
         }
     }
 
+    fn begin_chat(&mut self, core: &mut Core, epochs: &mut Epochs, relay: RelayId) {
+        if let Some(refill) = self.running.get_mut(&relay)
+            && let Stage::Keys(until) = refill.stage
+            && (!refill_chat::want_keys(core, epochs) || core.io.due(until))
+        {
+            let search = refill_chat::search(core, relay).on(refill.sources);
+            refill.stage = Stage::Chat(core.net.search(search, &core.io));
+        }
+    }
+
     /// Goes on to the next stage, if the search of this one has ended.
     fn advance(&mut self, core: &mut Core, relay: RelayId) {
         let Some(refill) = self.running.get_mut(&relay) else { return };
@@ -160,13 +190,13 @@ impl Refills {
         }
         let was_log =
             matches!(std::mem::replace(&mut refill.stage, Stage::Draining), Stage::Log(_));
+        refill.chat.finish(core, relay);
         if !was_log || refill.extent == Extent::Recent {
             return;
         }
         // Sources that all still owe an answer cannot be asked for more. The refill is cut short anyway.
         if !(none_served && failed.is_empty()) {
-            let search = Search::new(Purpose::Copy(relay), chat_addresses(core));
-            refill.stage = Stage::Chat(core.net.search(search.on(refill.sources), &core.io));
+            refill.stage = Stage::Keys(core.io.now + REFILL_KEY_WAIT);
         }
         // No other relay can be counted on to have had it all, so the log also goes from our own disk.
         if (holders & core.net.all()).len() < core.saved_acks() {
@@ -178,6 +208,15 @@ impl Refills {
             }
         }
     }
+}
+
+/// Anyone who has had an invite can seal a payload, so that alone does not make it worth copying.
+fn is_of_the_log(core: &Core, event: &Received) -> bool {
+    let Some(payload) = DecodedPayload::open(&event.content, &core.address) else { return false };
+    let admissions = core.authority.admissions(Scope::Community, event.pubkey);
+    let was_staff = admissions.iter().any(|each| matches!(each.action(), Action::Grant { .. }));
+    rules::is_staff(&core.authority, event.pubkey)
+        || (was_staff && payload.ids().all(|id| core.authority.is_placed(id)))
 }
 
 /// An event that only a refill copies, so that a relay without it has lost everything. Until the first rotation, members
@@ -218,22 +257,6 @@ fn log_from_disk(core: &mut Core) -> Vec<Envelope> {
 fn head_envelope(core: &mut Core, id: EventId) -> Option<Envelope> {
     let head = core.authority.heads().find(|&head| head == id)?;
     envelope_from_disk(core, head)
-}
-
-/// Every address that a channel we are in has ever had.
-fn chat_addresses(core: &Core) -> Vec<Tag> {
-    let mut tags = Vec::new();
-    for &scope in &core.scopes {
-        for (_, secret) in core.keyring.addresses(&core.authority, scope).iter().rev() {
-            tags.extend(core.authority.editions().filter_map(|(field, ..)| match field {
-                Field::ChannelName(channel) if channel.scope() == scope => {
-                    Some(Tag::channel(secret, channel))
-                }
-                _ => None,
-            }));
-        }
-    }
-    tags
 }
 
 /// Puts a copied payload in an envelope of today, for a relay that takes no old dates. It goes only where it will be

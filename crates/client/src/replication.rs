@@ -9,6 +9,7 @@ use std::time::Duration;
 use folkmoot_protocol::ids::{EventId, Scope};
 
 use crate::core::Core;
+use crate::epochs::Epochs;
 use crate::former_relays::{LeftBehind, Offers};
 use crate::holding::Look;
 use crate::limits::*;
@@ -112,7 +113,7 @@ impl Replication {
     }
 
     /// `place_in_line` is set for a steward.
-    pub fn drive(&mut self, core: &mut Core, place_in_line: Option<u32>) {
+    pub fn drive(&mut self, core: &mut Core, epochs: &mut Epochs, place_in_line: Option<u32>) {
         if self.proofs.len() != core.net.count() {
             self.proofs = core.net.all().iter().map(|relay| (relay, Proof::default())).collect();
             self.records = core.net.all().iter().map(|relay| (relay, Record::default())).collect();
@@ -134,7 +135,7 @@ impl Replication {
         if let Some(turn) = place_in_line.filter(|&turn| turn < 2 && self.requested.is_none()) {
             self.check_relays(core, epoch, turn);
         }
-        for (relay, extent, ending) in self.refills.drive(core) {
+        for (relay, extent, ending) in self.refills.drive(core, epochs) {
             if !core.net.all().contains(relay) {
                 continue;
             }

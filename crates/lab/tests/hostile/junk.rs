@@ -1,6 +1,6 @@
 //! What a stranger or a locked-out account can do with junk: cost a member 1 KB a second, and hide nothing.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -8,7 +8,8 @@ use folkmoot_client::{Command, Event, StaffCommand};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
-use folkmoot_protocol::wire::{Envelope, KIND, Received, Tag};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place, Received, Tag};
 
 use crate::flooder::*;
 use crate::moot::*;
@@ -267,4 +268,111 @@ fn heaps_of_junk_at_every_address_that_was_ever_used_cost_a_new_device_little() 
     let extra = start_afresh(&mut moot).saturating_sub(usual);
     assert_eq!(shown_to_yul(&moot), texts);
     assert!(extra < MOST_AT_FIRST, "{extra} bytes more");
+}
+
+fn wipe(moot: &mut Moot, relay: usize) {
+    let mut server = moot.stop_relay(relay);
+    server.as_mut().unwrap().wipe();
+    moot.relays[relay] = server;
+}
+
+#[test]
+fn a_refill_copies_no_junk() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let (texts, _) = with_history(&mut moot);
+        let (address, write_key) = (general_address(&mut moot), moot.seal(XAN, "", 0).2.write_key);
+        let flooders =
+            [None, Some(write_key)].map(|key| Flooder::at(&mut moot, vec![address], key));
+        flooders.iter().for_each(|flooder| (0..10).for_each(|_| flooder.strike(&mut moot)));
+        let (key, pack) = (flooders[0].key.clone(), Payload::Piece([7; 100].into()));
+        moot.publish(XAN, |publisher, rng| {
+            Publisher { key: &key, ..publisher }.payload(&pack, &[Place::Archive], rng)
+        });
+        // A steward on a new device has no key but the current one.
+        moot.restart(OWNER);
+        wipe(&mut moot, 2);
+        moot.wait(60);
+        let stored =
+            moot.relays[2].as_ref().unwrap().events().map(|json| Received::parse(json).unwrap());
+        let stored: Vec<_> = stored.collect();
+        let is_junk =
+            |event: &&Received| flooders.iter().any(|flooder| flooder.key.public() == event.pubkey);
+        assert_eq!(stored.iter().filter(is_junk).count(), 0);
+        assert_eq!(
+            stored.iter().filter(|event| event.pubkey == moot.key(ANN)).count(),
+            texts.len()
+        );
+    }
+}
+
+/// Relay 0 is wiped and refilled, and the others then lose the chat. `meanwhile` is done just after the wipe.
+fn refill_the_only_holder(moot: &mut Moot, meanwhile: impl FnOnce(&mut Moot)) {
+    // The chat is to come more than 15 s after the rotations that close its keys, as it does in any large refill.
+    let is_slow = Rc::new(Cell::new(true));
+    let (slow, held) = (is_slow.clone(), Rc::new(RefCell::new(Vec::new())));
+    let (holding, address) = (held.clone(), general_address(moot));
+    moot.tamper = Box::new(move |passing| {
+        if slow.get() && passing.member == OWNER && lists(passing.cause, address) {
+            holding.borrow_mut().push((passing.relay, passing.frame));
+            return Vec::new();
+        }
+        vec![passing.frame]
+    });
+    wipe(moot, 0);
+    meanwhile(moot);
+    while held.borrow().is_empty() {
+        moot.tick();
+    }
+    moot.wait(17);
+    is_slow.set(false);
+    held.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, OWNER, frame));
+    moot.wait(10);
+    moot.members[OWNER].running = false;
+    for relay in 1..moot.relays.len() {
+        let stored = moot.relays[relay].as_ref().unwrap().events();
+        let kept: Vec<_> = stored
+            .filter(|json| !json.contains("\"proof\""))
+            .map(|json| format!("[\"EVENT\",{json}]"))
+            .collect();
+        wipe(moot, relay);
+        kept.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    moot.wait(20);
+}
+
+#[test]
+fn refilled_history_is_read_under_junk_although_its_keys_had_closed() {
+    for floods_before_closing in [false, true] {
+        let mut moot = Moot::on(3, true);
+        let (texts, dates) = with_history(&mut moot);
+        let write_key = lock_xan_out(&mut moot);
+        refill_the_only_holder(&mut moot, |moot| {
+            if floods_before_closing {
+                let others: Vec<_> = moot.relays.drain(1..).collect();
+                bury(moot, Some(write_key.clone()), &dates);
+                moot.relays.extend(others);
+            }
+        });
+        bury(&mut moot, Some(write_key), &dates);
+        let bytes = read_history(&mut moot);
+        assert_eq!(shown_to_yul(&moot), texts);
+        assert!(bytes < MOST_AT_FIRST, "{bytes} bytes");
+    }
+}
+
+#[test]
+fn a_banned_account_costs_a_follower_as_little_on_a_refilled_relay() {
+    let mut moot = Moot::on(8, true);
+    let write_key = lock_xan_out(&mut moot);
+    let usual = calm(&mut moot, 60, YUL);
+    let addresses = addresses_of_yul(&moot);
+    let flooder = Flooder::at(&mut moot, addresses, Some(write_key));
+    flooder.flood(&mut moot, 75, YUL);
+    wipe(&mut moot, 0);
+    let extra = flooder.flood(&mut moot, 60, YUL).saturating_sub(usual) / 60;
+    assert!(extra <= MOST_EXTRA_A_SECOND, "{extra} bytes a second");
+    say(&mut moot, "after");
+    flooder.flood(&mut moot, 1, YUL);
+    assert_eq!(moot.shown(YUL), ["after"]);
 }

@@ -1,0 +1,150 @@
+//! Which envelopes of chat a refill copies, and the lists by which it vouches for them.
+//!
+//! A copy reaches its relay after its write key has closed. A reader who has met junk takes only what was written in time,
+//! and what a steward has listed.
+
+use std::collections::BTreeMap;
+
+use folkmoot_feeds::WriteKey;
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::message::{Decrypted, KeyRef};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{Payload, Place, Received, ShortId, Tag};
+use tracing::trace;
+
+use crate::chat::write_keys;
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::io::Map;
+use crate::limits::*;
+use crate::net::{Purpose, RelayId, Search};
+use crate::rules;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Junk,
+    /// It may be a message, but we cannot say that it is.
+    Unproven,
+    Message,
+}
+
+#[derive(Debug)]
+struct List {
+    ids: Vec<ShortId>,
+    oldest: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct ChatCopies {
+    lists: BTreeMap<Tag, List>,
+    /// The bytes so far of each author who is no longer on the roster.
+    removed_authors: Map<MemberKey, usize>,
+}
+
+impl ChatCopies {
+    pub fn copy(&mut self, core: &mut Core, relay: RelayId, event: &Received) {
+        let verdict = self.judge(core, event).unwrap_or(Verdict::Junk);
+        let fit = (verdict != Verdict::Junk).then(|| event.authenticate().ok()).flatten();
+        let (Some(envelope), Some(&address)) = (fit, event.addresses.first()) else {
+            return trace!(envelope = %event.id, "a refill leaves junk behind");
+        };
+        core.net.post_copy(envelope, relay, &core.io);
+        if verdict == Verdict::Message {
+            let list =
+                self.lists.entry(address).or_insert(List { ids: Vec::new(), oldest: u64::MAX });
+            list.ids.push(event.id.short());
+            list.oldest = list.oldest.min(event.created_at);
+            if list.ids.len() >= COPIES_PER_LIST {
+                self.lists
+                    .remove(&address)
+                    .into_iter()
+                    .for_each(|list| list.post(core, relay, address));
+            }
+        }
+    }
+
+    /// Publishes the lists that are not full.
+    pub fn finish(&mut self, core: &mut Core, relay: RelayId) {
+        let lists = std::mem::take(&mut self.lists).into_iter();
+        lists.for_each(|(address, list)| list.post(core, relay, address));
+    }
+
+    /// `None` is junk too.
+    fn judge(&mut self, core: &Core, event: &Received) -> Option<Verdict> {
+        let (authority, key) =
+            (&core.authority, KeyRef::of(&event.content, &core.address.control).ok()?);
+        let community = authority.rotation_starting_with(Scope::Community, &key.community)?;
+        let (scope, epoch) = match key.channel {
+            None => (Scope::Community, community),
+            Some(named) => core.scopes.iter().find_map(|&scope| {
+                Some((scope, authority.rotation_starting_with(scope, &named)?))
+            })?,
+        };
+        let Some(secret) = core.keyring.chat_key(community, key.channel.map(|_| epoch)) else {
+            // Leaving it behind could lose history that others can read.
+            let is_plausible = match core.keyring.write_key(epoch) {
+                Some(write_key) => event.write_key() == Some(write_key),
+                None => authority.verdict(epoch)?.counts(),
+            };
+            return is_plausible.then_some(Verdict::Unproven);
+        };
+        let decrypted = Decrypted::open(&event.content, (key, &secret)).ok()?;
+        let content = decrypted.verify(core.address.community, event.pubkey).ok()?.content;
+        if content.channel.scope() != scope {
+            return None;
+        } else if authority.is_member(scope, content.author) {
+            return Some(Verdict::Message);
+        }
+        authority.removals(scope, content.author).first()?;
+        // They can still sign any number of messages with old dates.
+        let bytes = self.removed_authors.entry(content.author).or_default();
+        *bytes += event.size();
+        Some(if *bytes <= REMOVED_AUTHOR_LISTED { Verdict::Message } else { Verdict::Unproven })
+    }
+}
+
+impl List {
+    fn post(self, core: &mut Core, relay: RelayId, address: Tag) {
+        if rules::is_staff(&core.authority, core.key()) {
+            let (publisher, rng) = core.as_staff();
+            let publisher = Publisher { date: self.oldest, ..publisher };
+            let envelope =
+                publisher.payload(&Payload::Copies(self.ids), &[Place::Copies(address)], rng);
+            core.net.post_copy(envelope, relay, &core.io);
+        }
+    }
+}
+
+/// Sets about the keys that the chat may be under, and says whether any is still to be expected.
+pub fn want_keys(core: &mut Core, epochs: &mut Epochs) -> bool {
+    let rotations = core.scopes.iter().flat_map(|&scope| core.authority.rotations(scope));
+    let counting = rotations.filter(|rotation| rotation.verdict.counts());
+    let all: Vec<EventId> = counting.map(|rotation| rotation.event.id()).collect();
+    let mut is_coming = false;
+    for epoch in all {
+        is_coming |= epochs.want(core, epoch).is_some() && epochs.is_coming(core, epoch);
+    }
+    is_coming
+}
+
+/// For every address that a channel we are in has ever had. It leaves out strangers, if we know every write key.
+pub fn search(core: &Core, relay: RelayId) -> Search {
+    let mut tags = Vec::new();
+    for &scope in &core.scopes {
+        for (_, secret) in core.keyring.addresses(&core.authority, scope).iter().rev() {
+            tags.extend(core.authority.editions().filter_map(|(field, ..)| match field {
+                Field::ChannelName(channel) if channel.scope() == scope => {
+                    Some(Tag::channel(secret, channel))
+                }
+                _ => None,
+            }));
+        }
+    }
+    let scopes = core.scopes.iter().copied();
+    let knows_all =
+        scopes.clone().all(|scope| core.keyring.unlinked(&core.authority, scope).is_empty());
+    let keys = scopes.filter(|_| knows_all).flat_map(|scope| write_keys::of(core, scope));
+    Search::new(Purpose::Copy(relay), tags)
+        .under(keys.map(|key| (key.key, WriteKey::Open)).collect())
+}
