@@ -100,7 +100,7 @@ function flooded({ floodedBy, me }: Community): Notice | undefined {
   const advice = names
     ? `It is signed by ${names}, and a ban stops it.`
     : "It names nobody. To stop it, remove recent joiners with the raid tools.";
-  return trouble(ShieldAlert, "A member is flooding this channel with junk.", me.rank > 0 ? `${effect} ${advice}` : effect);
+  return trouble(ShieldAlert, "A member is flooding the chat with junk.", me.rank > 0 ? `${effect} ${advice}` : effect);
 }
 
 function setAside({ setAside }: Community): Notice | undefined {

@@ -29,6 +29,8 @@ struct Replaced {
     closed_by: Duration,
     /// The relays that have been read since.
     read: RelaySet,
+    /// We were not listening while it was in use, so a refill's copies may be all that is left of its messages.
+    is_backlog: bool,
 }
 
 #[derive(Debug, Default)]
@@ -126,6 +128,8 @@ impl Narrowed {
         let (mut write_keys, mut left_out) = (WriteKeys::new(), false);
         let mut replaced = std::mem::take(&mut self.replaced);
         let closed_by = core.io.now + FORMER_ADDRESS_WAIT;
+        let heard = following.heard.until().unwrap_or(0).saturating_sub(RESUME_SLACK_S);
+        let is_backlog = heard + STALE_S < core.io.unix_s();
         for &scope in &core.scopes {
             for (place, key) in write_keys::of(core, scope).enumerate() {
                 // The newest stays even while we lack its successor, since a filter without keys would take anything.
@@ -139,7 +143,7 @@ impl Narrowed {
                 } else if self.retired.contains(&key.key) && !is_owed(&key) {
                     continue;
                 } else {
-                    let fresh = Replaced { closed_by, read: RelaySet::default() };
+                    let fresh = Replaced { closed_by, read: RelaySet::default(), is_backlog };
                     let known = replaced.remove(&key.key).filter(|_| !is_owed(&key));
                     self.replaced.insert(key.key, known.unwrap_or(fresh));
                 }
@@ -158,7 +162,6 @@ impl Narrowed {
             core.net.listen_beside(Topic::LateChat, &[], Guard::default(), 0);
             self.late = Late::Nothing;
         } else {
-            let heard = following.heard.until().unwrap_or(0).saturating_sub(RESUME_SLACK_S);
             let since =
                 if let Late::Waiting { since, .. } = self.late { since.min(heard) } else { heard };
             self.late = Late::Waiting { keys, since };
@@ -182,15 +185,18 @@ impl Narrowed {
         }
         let ended =
             core.net.read_to_the_end(Topic::Chat) & core.net.read_to_the_end(Topic::Mentions);
+        let late_unread = core.net.open() - core.net.read_to_the_end(Topic::LateChat);
         let (before, mut abandoned) = (self.replaced.len(), false);
-        let done = self.replaced.extract_if(.., |_, Replaced { closed_by, read }| {
+        let done = self.replaced.extract_if(.., |_, Replaced { closed_by, read, is_backlog }| {
             // A connection may have been dead for a while, so the relay must have answered a sync since.
             *read = *read | (ended & core.net.read_since(*closed_by));
             let unread = (core.net.all() - *read).len();
             let is_given_up =
                 core.io.due(*closed_by + FORMER_ADDRESS_PATIENCE) && read.len() >= core.quorum;
             abandoned |= is_given_up && unread >= core.saved_acks();
-            unread == 0 || is_given_up
+            let is_done = unread == 0 || is_given_up;
+            abandoned |= is_done && *is_backlog && !late_unread.is_empty();
+            is_done
         });
         self.retired.extend(done.map(|(key, _)| key));
         if abandoned {

@@ -376,3 +376,18 @@ fn a_banned_account_costs_a_follower_as_little_on_a_refilled_relay() {
     flooder.flood(&mut moot, 1, YUL);
     assert_eq!(moot.shown(YUL), ["after"]);
 }
+
+#[test]
+fn a_returning_follower_reports_a_gap_if_junk_buries_the_refilled_copies() {
+    let mut moot = Moot::on(3, true);
+    let since_ms = Some(moot.now().unix_ms);
+    let (texts, dates) = with_history(&mut moot);
+    let write_key = lock_xan_out(&mut moot);
+    refill_the_only_holder(&mut moot, |_| {});
+    bury(&mut moot, Some(write_key), &dates);
+    moot.wait(60);
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+    moot.wait(75);
+    assert_ne!(shown_to_yul(&moot), texts);
+    assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Gap { .. })));
+}

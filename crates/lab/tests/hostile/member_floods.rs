@@ -15,8 +15,6 @@ use crate::traffic::*;
 /// Two megabits a second.
 const LINE: u32 = 250_000;
 const JUNK_BYTES: usize = 2_000;
-/// Twice what that line carries.
-const JUNK_EACH_TICK: usize = 2 * LINE as usize / JUNK_BYTES / TICKS_A_SECOND;
 
 fn say(moot: &mut Moot, member: usize, text: &str) {
     moot.command(member, Command::Send { channel: moot.general(), body: Body::text(text) });
@@ -41,9 +39,11 @@ fn set_up() -> (Moot, Flooder, [usize; 2]) {
     (moot, flooder, others)
 }
 
+/// At twice what the line carries.
 fn flood_a_second(moot: &mut Moot, flooder: &Flooder) {
-    for _ in 0..TICKS_A_SECOND {
-        (0..JUNK_EACH_TICK).for_each(|_| flooder.strike(moot));
+    let by_tick = |tick: usize| (2 * LINE as usize * tick / TICKS_A_SECOND).div_ceil(flooder.bytes);
+    for tick in 0..TICKS_A_SECOND {
+        (by_tick(tick)..by_tick(tick + 1)).for_each(|_| flooder.strike(moot));
         moot.tick();
     }
 }
@@ -74,6 +74,17 @@ fn staff_and_recent_speakers_are_read_within_a_second_and_staff_are_told() {
     moot.wait(240);
     assert!(moot.shown(YUL).contains(&"first words"));
     assert_eq!(flood_seen_by(&moot, MEG), None);
+}
+
+/// The first fetches from eight relays are under way before the reader knows, and large junk makes them last seconds.
+#[test]
+fn large_junk_delays_them_only_in_the_first_five_seconds() {
+    for bytes in [4_000, 40_000] {
+        let (mut moot, flooder, [speaker, _]) = set_up();
+        let flooder = Flooder { bytes, ..flooder };
+        (0..4).for_each(|_| flood_a_second(&mut moot, &flooder));
+        are_read_within_a_second(&mut moot, &flooder, [ANN, speaker]);
+    }
 }
 
 #[test]

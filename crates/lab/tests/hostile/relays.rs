@@ -512,17 +512,19 @@ fn a_liar_cannot_pour_more_into_a_refill_than_it_was_asked_for() {
 #[test]
 fn a_steward_does_not_put_its_own_key_on_what_others_published() {
     let mut moot = Moot::new();
-    let genesis = moot.fold(XAN).genesis().unwrap().clone();
-    moot.publish(XAN, |publisher, rng| publisher.control(&genesis, 0, rng));
+    // A refill leaves behind what was published by someone who was never staff.
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    let genesis = moot.fold(MEG).genesis().unwrap().clone();
+    moot.publish(MEG, |publisher, rng| publisher.control(&genesis, 0, rng));
     moot.wait(200);
-    let xan = moot.key(XAN).to_string();
-    moot.tamper = Box::new(move |passing| match passing.cause.text().contains(&xan) {
+    let meg = moot.key(MEG).to_string();
+    moot.tamper = Box::new(move |passing| match passing.cause.text().contains(&meg) {
         true => vec![too_old(&passing.frame)],
         false => vec![passing.frame],
     });
     let stored = refill(&mut moot);
     let stored: Vec<_> = stored.iter().map(|json| Received::parse(json).unwrap()).collect();
-    let replay = stored.iter().find(|event| event.pubkey == moot.key(XAN)).unwrap();
+    let replay = stored.iter().find(|event| event.pubkey == moot.key(MEG)).unwrap();
     let mut copies = stored.iter().filter(|event| event.content == replay.content);
     assert_eq!(copies.clone().count(), 2);
     assert!(copies.all(|copy| copy.pubkey != moot.key(OWNER)));

@@ -1,0 +1,76 @@
+# Keeping junk out with write keys
+
+## The problem, and how we knew
+
+Anyone who knows an address can publish there, and a relay knows them all. An independent review flooded every address that a member reads, and the member
+downloaded 36 KB a second more. Junk left at every address ever used took a new device from 72 KB to 3.0 MB. A refill copied 100 junk events of 100. And a member could
+flood a channel with junk that named nobody. The relay could already filter on [write keys](../docs/feeds.md#write-keys), but the client did not use them.
+
+## When to name the keys
+
+| Option | Cost | |
+| --- | --- | --- |
+| Always | At each rotation every member replaces its chat and mention feeds on eight relays, twice, and lists a gap on each. A second feed must look for late writes | Not built |
+| Once junk has turned up, and back again when it stops | Widening a filter lists everything that it matches again, and fetches the old junk first | Not built |
+| Once junk has turned up, for the rest of the run | A one-off download of junk. Each message carries its 32-byte key, which a feed with one key would leave out | Chosen |
+
+These were compared by reasoning, not measured. Rotations are already the worst moments for the p99, and the third option adds nothing to them in a community that nobody floods.
+During a ban wave the first would name two keys most of the time, and so lose its saving too. The price is that a message grows by 96 bytes for its readers: 64 of proof and 32 of key.
+
+History works the same way, in three steps: no keys, all keys, and then only what was in time.
+
+## What closes a key
+
+It is the event address of the replacing rotation. The relay closes a key 15 s after the first envelope at that address, so an address that members could derive
+beforehand would let any of them stop the chat. Only the rotation's signer knows its id in advance.
+
+## Replays
+
+A member could flood with other people's real messages in new envelopes. Telling those from news by their ids needs a set that a long history overflows, and checking
+that the envelope key is the author's takes a curve operation for each message. Instead the author's signature now covers the envelope's key. That costs no bytes and no extra check.
+
+## Refills
+
+| Option | |
+| --- | --- |
+| Put each copy in a new envelope under the current key | No code in the reader, but the copies have new ids, so every reader downloads history once more for each refill |
+| Close the keys at the end of the refill instead | Whoever floods during the refill is then in time |
+| Copy unchanged, and publish lists of the ids | Chosen. Readers look at the lists only after junk has turned up |
+
+A list has the date of its oldest message. With the newest, a page that starts in the middle of a list would never find it.
+
+## A member's flood
+
+The test floods at twice a 2 Mbit line, with eight relays that each keep 32 KB in flight. What failed on the way:
+
+- A second feed for staff and recent speakers was not enough. The main feed's fetches doubled in size on all eight relays together, which put 260 KB on the line at once, and messages came over a
+  second late. A flooded stream now fetches one envelope at a time, and its burst went from 128 KB to 16.
+- A flooder who was a recent speaker got into that second feed, and filled the line before the first signature had been checked. A key that is on the newest junk from more relays than can lie is now left
+  out at once. Its member is still named only on a signature.
+
+One message a second was then sent for 40 s. With junk of 400, 2,000 and 10,000 bytes none took over a second. With 4,000 the second one did, and with 40,000 the third and fourth, because an id does not say how large its
+envelope is, and the first fetches are under way before the reader knows. That remains.
+
+The alarm needs junk from more relays than can lie. Otherwise one relay could put every reader on the slower path.
+
+## Results
+
+From the black box, on eight real relays, with 10 KB a second of junk at each address that the member reads:
+
+| Plot | In the first 15 s | Then | A new device, against calm |
+| --- | --- | --- | --- |
+| `stranger_floods` | 372 KB | 0 B/s | 369 KB against 33 |
+| `banned_floods` | 422 KB | 0 B/s | 672 KB against 36 |
+| `banned_floods_refilled` | 419 KB | 9 B/s | 814 KB against 38 |
+| `stranger_heaps` | | | 718 KB against 62 |
+
+The steady figures are for 20 s in which the flooded streams were paused. Their budgets allow 768 B/s in the long run, in lumps.
+
+## Wrong guesses
+
+- We took a budget for a rate. `banned_floods` first measured 1,206 B/s against budgets of 768, most likely because all eight relays were paused together and so resumed together. Pauses now differ at random.
+- Ids were free. A flooded request stream cost 18 KB a second against a budget of 16, and the ids that it announced were not counted. They are now charged when junk pauses the feed.
+- We expected chat to be the only open door. `stranger_heaps` still cost 1.8 MB, because a run that has met no junk yet fetches key pieces from any author, and a search had no budget. Such a search now
+  begins again for the staff's envelopes alone.
+- Messages by removed accounts cannot simply count as junk, because ordinary history is full of them. Each removed author gets 64 KB first.
+- A reader that was late for a rotation took the new epoch's messages for junk and tightened its budgets, which slowed fetching them again. The tighter budget now waits for junk under a known key.
