@@ -22,7 +22,7 @@ use crate::{JunkFlood, rules};
 pub struct Flood {
     speakers: Recent<(Scope, MemberKey), ()>,
     junk: Budget,
-    /// The last junk from each relay that was over that budget.
+    /// The last junk from each listed relay that was over that budget.
     sources: BTreeMap<RelayId, Sighting>,
     /// Members who have signed junk.
     culprits: BTreeSet<MemberKey>,
@@ -63,7 +63,9 @@ impl Flood {
 
     pub fn note_junk(&mut self, core: &mut Core, incoming: &Incoming) {
         self.junk.charge(incoming.event.size(), FLOOD_BEGINS, core.io.now);
-        if self.junk.available_at(FLOOD_BEGINS) > core.io.now {
+        if self.junk.available_at(FLOOD_BEGINS) > core.io.now
+            && core.net.all().contains(incoming.receipt.relay)
+        {
             // Only the time since the last junk says when a flood is over, so nothing is owed beyond the budget.
             self.junk.limit_debt(FLOOD_BEGINS, core.io.now);
             let sighting = Sighting { at: core.io.now, envelope_key: incoming.event.pubkey };

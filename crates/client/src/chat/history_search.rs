@@ -88,7 +88,7 @@ impl HistoryGuard {
         let spent = |budget: &Budget| budget.available_at(HISTORY_JUNK) > core.io.now;
         let flooded = self.in_time.iter().filter(|(_, budget)| spent(budget));
         let flooded: RelaySet = flooded.map(|(&relay, _)| relay).collect();
-        let is_majority = (core.net.open() - flooded).len() <= flooded.len();
+        let is_majority = (core.net.open() - flooded).len() <= (flooded & core.net.all()).len();
         if is_majority { RelaySet::ALL } else { RelaySet::ALL - flooded }
     }
 

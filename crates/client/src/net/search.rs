@@ -340,6 +340,7 @@ impl Net {
     /// Counts an envelope that was of no use against the relay that sent it, if anyone could have written it.
     pub fn report_searched_junk(&mut self, incoming: &Incoming, io: &Io) {
         if let Source::Query(query) = incoming.receipt.source
+            && self.listed.contains(incoming.receipt.relay)
             && self.searches.of(query).is_some_and(|running| running.search.is_open_to_strangers())
         {
             let budget = self.searches.junk.entry(incoming.receipt.relay).or_default();
