@@ -73,4 +73,5 @@ The steady figures are for 20 s in which the flooded streams were paused. Their 
 - We expected chat to be the only open door. `stranger_heaps` still cost 1.8 MB, because a run that has met no junk yet fetches key pieces from any author, and a search had no budget. Such a search now
   begins again for the staff's envelopes alone.
 - Messages by removed accounts cannot simply count as junk, because ordinary history is full of them. Each removed author gets 64 KB first.
+- Taking the newest 256 keys in the order of the fold let a demoted moderator push the current key out of the filter, with a longer chain of void rotations. Counting epochs now come first.
 - A reader that was late for a rotation took the new epoch's messages for junk and tightened its budgets, which slowed fetching them again. The tighter budget now waits for junk under a known key.

@@ -115,6 +115,8 @@ pub const REMOVED_AUTHOR_BYTES: usize = 64 << 10;
 pub const REMOVED_AUTHORS_BYTES: usize = 4 << 20;
 /// Replaced write keys of one scope that a reader listens under. It is more epochs than a day of raids takes.
 pub const REPLACED_WRITE_KEYS: usize = 256;
+/// Void epochs of one scope whose write keys a reader names. Senders seal their messages again when an epoch turns out void.
+pub const VOID_WRITE_KEYS: usize = 32;
 /// Junk in history under write keys that may have closed, and the same from one relay under keys that had not.
 pub const HISTORY_JUNK: Allowance = Allowance { bytes_per_second: 16, burst_bytes: 64 << 10 };
 /// Envelopes that one list of copies names. A page of history reads about two lists.

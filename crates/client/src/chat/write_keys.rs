@@ -7,7 +7,7 @@ use folkmoot_protocol::wire::Place;
 
 use super::void_epochs;
 use crate::core::Core;
-use crate::limits::UNCORRECTED_SLACK_S;
+use crate::limits::{UNCORRECTED_SLACK_S, VOID_WRITE_KEYS};
 
 #[derive(Debug, Clone, Copy)]
 pub struct EpochKey {
@@ -25,15 +25,22 @@ impl EpochKey {
     }
 }
 
-/// Those that we know, the newest first.
+/// Those that we know: of the counting epochs from the newest back, and then of some void ones. Former staff can make any number
+/// of those, at any height, so they must not come first.
 pub fn of(core: &Core, scope: Scope) -> impl Iterator<Item = EpochKey> {
-    let mut next_counting: Option<&ControlEvent> = None;
-    core.authority.rotations(scope).rev().filter_map(move |rotation| {
-        let counts = rotation.verdict.counts();
-        let next = if counts { next_counting.replace(rotation.event) } else { None };
-        let key = core.keyring.write_key(rotation.event.id())?.into();
-        let closer =
-            if counts { next } else { void_epochs::replacement(&core.authority, rotation.event) };
+    let rotations = move |counts: bool| {
+        let all = core.authority.rotations(scope).rev();
+        all.filter(move |rotation| rotation.verdict.counts() == counts)
+            .map(|rotation| &**rotation.event)
+    };
+    let counting =
+        rotations(true).scan(None, |next, rotation| Some((rotation, next.replace(rotation))));
+    let void = rotations(false)
+        .filter(|void| core.keyring.text_key(void.id()).is_some())
+        .take(VOID_WRITE_KEYS);
+    let void = void.map(|void| (void, void_epochs::replacement(&core.authority, void)));
+    counting.chain(void).filter_map(|(rotation, closer)| {
+        let key = core.keyring.write_key(rotation.id())?.into();
         let closed_by = |closer: &ControlEvent| core.at(Place::Event(closer.id())).into();
         let closing = closer.map(closed_by).map_or(WriteKey::Open, WriteKey::ClosedBy);
         Some(EpochKey { key, closing, replaced_at: closer.map(|closer| closer.at()) })

@@ -391,3 +391,31 @@ fn a_returning_follower_reports_a_gap_if_junk_buries_the_refilled_copies() {
     assert_ne!(shown_to_yul(&moot), texts);
     assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Gap { .. })));
 }
+
+#[test]
+fn a_long_chain_of_void_rotations_does_not_push_the_current_key_out_of_the_filter() {
+    let mut moot = Moot::on(3, true);
+    let address = general_address(&mut moot);
+    let flooder = Flooder::at(&mut moot, vec![address], None);
+    flooder.flood(&mut moot, 10, YUL);
+    let frame = |json| format!("[\"EVENT\",{json}]");
+    let before: Vec<_> = moot.relays[0].as_ref().unwrap().events().map(frame).collect();
+    // Only Yul sees Meg's rotations.
+    [OWNER, ANN, XAN].into_iter().for_each(|member| moot.members[member].running = false);
+    (0..300).for_each(|_| _ = moot.order(MEG, StaffCommand::Rotate(Scope::Community)));
+    [MEG, YUL].into_iter().for_each(|member| moot.members[member].running = false);
+    for relay in 0..3 {
+        wipe(&mut moot, relay);
+        before.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    [OWNER, ANN].into_iter().for_each(|member| moot.wake(member));
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.wait(5);
+    moot.members[OWNER].running = false;
+    moot.wake(YUL);
+    moot.wait(60);
+    assert_eq!(moot.fold(YUL).epoch(Scope::Community), Some(moot.epoch()));
+    say(&mut moot, "under the owner's key");
+    flooder.flood(&mut moot, 1, YUL);
+    assert_eq!(moot.shown(YUL), ["under the owner's key"]);
+}
