@@ -388,6 +388,14 @@ impl CatchUp {
             self.unresolved_heads_due = core.io.now + UNRESOLVED_HEAD_WAIT;
             // Anyone can name an id and fill its address with junk, so only a few envelopes are taken.
             let count = 2 * unresolved_heads.len() as u32;
+            // What a member has carried across a partition is in that member's own envelopes.
+            if core.has_small_quorum()
+                && !core.authors.is_empty()
+                && rules::is_staff(&core.authority, core.key())
+            {
+                let from_anyone = by_id(core, unresolved_heads.clone()).sample(count);
+                core.net.search_unattended(from_anyone, &core.io);
+            }
             let search = by_id(core, unresolved_heads).by(core.authors.clone()).sample(count);
             self.unresolved_head_search = Some(core.net.search(search, &core.io));
         }

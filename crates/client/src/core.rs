@@ -109,6 +109,11 @@ impl Core {
         self.net.set_quorum(self.quorum, &mut self.io);
     }
 
+    /// Whether two quorums can have no relay in common, so that both sides of a partition go on under their own keys.
+    pub fn has_small_quorum(&self) -> bool {
+        self.quorum < self.net.majority()
+    }
+
     /// Whether a quorum of relays has shown all the control events that it had at `time`.
     pub fn has_read_since(&self, time: Duration) -> bool {
         self.net.vouching_since(time).len() >= self.quorum

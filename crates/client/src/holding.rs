@@ -45,9 +45,14 @@ impl Look {
         if doubtful.is_empty() {
             return Some(found);
         }
-        let search = search(core, self.event, doubtful).by(copiers(core, self.event));
+        let search = search(core, self.event, doubtful).by(copiers(core));
         (self.search, self.originals) = (core.net.search(search, &core.io), Some(found));
         None
+    }
+
+    /// The relays among the `holders` that had no envelope by the signer, and only someone else's copy.
+    pub fn copies_among(&self, holders: RelaySet) -> RelaySet {
+        self.originals.map_or(RelaySet::default(), |originals| holders - originals.holders)
     }
 
     pub fn cancel(self, core: &mut Core) {
@@ -60,12 +65,10 @@ fn search(core: &Core, event: EventId, relays: RelaySet) -> Search {
     search.sample(PROOF_SAMPLE).on(relays)
 }
 
-/// Whose copies will do, or nobody for anyone's. A stranger's copy of a rotation or a grant is not on the control streams, and junk
-/// can bury it. So staff, who are told whether a ban has taken effect, see to it that each relay has one from staff.
-fn copiers(core: &Core, event: EventId) -> Vec<MemberKey> {
-    let is_strict = core.authority.event(event).is_some_and(|event| {
-        matches!(event.action(), Action::Rotate { .. } | Action::Grant { .. })
-    }) && rules::is_staff(&core.authority, core.key());
+/// Whose copies will do, or nobody for anyone's. A stranger's copy is not on the control streams, junk can bury it, and a
+/// reader who has seen junk asks only for the staff's. So staff see to it that each relay has one from staff.
+fn copiers(core: &Core) -> Vec<MemberKey> {
+    let is_strict = rules::is_staff(&core.authority, core.key());
     let staff = || rules::rank_tiers(&core.authority).into_iter().flatten();
     if is_strict { staff().take(FILTER_AUTHORS).collect() } else { Vec::new() }
 }

@@ -214,6 +214,8 @@ pub const ASK_AGAIN: (Duration, Duration) = (secs(3), secs(300));
 pub const STUCK: Duration = secs(5);
 /// How many it shows.
 pub const SHOWN_WHEN_STUCK: usize = 8;
+/// Under a small send quorum, how many it also shows from each branch of a fork.
+pub const SHOWN_OF_A_BRANCH: usize = 64;
 /// Bytes of envelopes waiting for a key, and messages waiting for their author's admission or pardon.
 pub const HELD: (usize, usize) = (8 << 20, 4_096);
 /// Of those messages, the length above which one is long, and the most bytes that it may find ahead of it.

@@ -1,5 +1,6 @@
 //! Joining and leaving, and showing the stewards when we are stuck.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
@@ -8,6 +9,7 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{InviteId, Scope};
 use folkmoot_protocol::invite::Invite;
+use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Endorsement};
 
 use crate::core::Core;
@@ -193,13 +195,29 @@ fn show_newest(core: &mut Core) {
     let epoch = authority.epoch(Scope::Community);
     let matters = |action: &Action| !matches!(action, Action::Admit { .. } | Action::Edit { .. });
     let newest = authority.events().rev().take(PACK_AT.0).filter(|event| matters(event.action()));
-    let newest: Vec<_> = newest
+    let mut newest: Vec<_> = newest
         .filter(|event| epoch.is_none_or(|epoch| !authority.in_past(event.id(), epoch)))
         .take(SHOWN_WHEN_STUCK)
         .collect();
+    // We may have come from the other side of a partition, and then these relays lack one branch of the fork, whole.
+    let fork = epoch.filter(|_| core.has_small_quorum());
+    if let Some((epoch, rival)) = fork.and_then(|at| Some((at, rules::rival(&authority, at)?))) {
+        let leads_to = |event, tip| event == tip || authority.in_past(event, tip);
+        newest.retain(|event| !leads_to(event.id(), epoch) && !leads_to(event.id(), rival));
+        for (tip, other) in [(epoch, rival), (rival, epoch)] {
+            let recent = authority.events().rev().take(PACK_AT.0);
+            let branch =
+                recent.filter(|each| leads_to(each.id(), tip) && !leads_to(each.id(), other));
+            newest.extend(branch.take(SHOWN_OF_A_BRANCH));
+        }
+        newest.sort_by_key(|event| Reverse(authority.offset(event.id())));
+    }
     for event in &newest {
         let envelope = core.anonymously(|publisher, rng| publisher.control_quietly(event, rng));
         core.post(Priority::Control, envelope);
     }
-    core.ask(Ask::Stuck { events: newest.iter().map(|event| event.id()).collect() });
+    let ids: Vec<_> = newest.iter().map(|event| event.id()).collect();
+    for events in ids.chunks(MAX_PARENTS).chain(ids.is_empty().then_some(&[][..])) {
+        core.ask(Ask::Stuck { events: events.into() });
+    }
 }

@@ -182,6 +182,14 @@ pub fn held_until(authority: &Authority, tiers: &[Vec<MemberKey>], now: u64) -> 
     tiers.iter().map(|tier| until(tier).unwrap_or(0)).collect()
 }
 
+/// The newest counting rotation of the community that was signed without knowing of `epoch`, and that it did not know of.
+pub fn rival(authority: &Authority, epoch: EventId) -> Option<EventId> {
+    let counting = authority.rotations(Scope::Community).filter(|each| each.verdict.counts());
+    counting.map(|each| each.event.id()).rfind(|&other| {
+        other != epoch && !authority.in_past(other, epoch) && !authority.in_past(epoch, other)
+    })
+}
+
 /// Those who once had a term and now have none, the most recently appointed first.
 pub fn former_staff(authority: &Authority) -> impl Iterator<Item = MemberKey> {
     let appointed = authority.events().rev().filter_map(|event| match event.action() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_feeds::limits::CLOSES_AFTER;
+use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{ChannelId, MessageId, Scope};
 use folkmoot_protocol::message::{Content, EpochRef, KeyRef, Message, Sealing, epoch_ref};
 use folkmoot_protocol::wire::NostrId;
@@ -241,7 +242,8 @@ impl Outbox {
         outside: Option<Refusal>,
     ) {
         self.watch_lingering(core, epochs);
-        if std::mem::take(&mut self.recall) || core.news.revised {
+        let rotated = core.news.has(|action| matches!(action, Action::Rotate { .. }));
+        if std::mem::take(&mut self.recall) || rotated {
             self.recall(core);
         }
         if self.queued.is_empty() && core.net.read().len() > core.net.most_liars() {
@@ -316,6 +318,9 @@ impl Outbox {
     }
 
     /// Some readers never fetch a rotation that turned out void, so what was said under it is said again.
+    ///
+    /// So is what was said just before we heard of a rival rotation, under a small quorum. We may have crossed a partition,
+    /// and sent it on the word of the relays behind us to readers who cannot get its key.
     fn recall(&mut self, core: &mut Core) {
         let is_void = |scope, named: Option<EpochRef>| {
             let mut rotations = core.authority.rotations(scope).rev();
@@ -325,8 +330,14 @@ impl Outbox {
                     .is_some_and(|rotation| !rotation.verdict.counts())
             })
         };
-        let (void, sound): (VecDeque<_>, _) = self.saved.drain(..).partition(|(_, message)| {
-            is_void(Scope::Community, Some(message.key.community))
+        let has_rival = |named: EpochRef| {
+            let epoch = core.authority.rotation_starting_with(Scope::Community, &named);
+            core.has_small_quorum()
+                && epoch.is_some_and(|epoch| rules::rival(&core.authority, epoch).is_some())
+        };
+        let (void, sound): (VecDeque<_>, _) = self.saved.drain(..).partition(|(at, message)| {
+            (core.io.now <= *at + FRESH && has_rival(message.key.community))
+                || is_void(Scope::Community, Some(message.key.community))
                 || is_void(message.content.channel.scope(), message.key.channel)
         });
         self.saved = sound;
@@ -404,7 +415,8 @@ impl Outbox {
                 while self.saved.pop_front_if(|(at, _)| *at + RECALL < core.io.now).is_some() {}
                 self.saved.push_back((core.io.now, flight.message.clone()));
                 let scope = flight.intent.content.channel.scope();
-                self.recall |= current_key(core, scope) != Some(flight.message.key);
+                self.recall |= current_key(core, scope) != Some(flight.message.key)
+                    || epochs.hold(core, Scope::Community).is_some();
                 core.net.stirred |= self.recall;
                 if acks < relays && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
                     self.lingering.push(flight);

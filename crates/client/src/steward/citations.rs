@@ -39,7 +39,7 @@ impl Citations {
         }
         if let Some(look) = &mut self.checking {
             let Some(found) = look.finished(core) else { return };
-            let id = look.event;
+            let (id, copies) = (look.event, look.copies_among(found.holders));
             self.checking = None;
             let is_saved = found.holders.len() >= core.net.majority();
             if !is_saved && (found.answered - found.holders).is_empty() {
@@ -51,6 +51,12 @@ impl Citations {
             {
                 publish_again(core, &event, None, Priority::Control);
                 self.note(&event, core.io.now);
+            } else if is_saved
+                && (found.holders - copies).len() < core.net.majority()
+                && let Some(event) = core.authority.event(id)
+            {
+                // Its signer did not reach these relays, so its past may not have either.
+                self.note(event, core.io.now);
             }
         }
         if core.settled && self.unchecked.front().is_some_and(|&(_, due)| core.io.due(due)) {

@@ -3,6 +3,7 @@
 mod backlog;
 mod banned_raiders;
 mod batches;
+mod changing_sides;
 mod churn;
 mod citations;
 mod control_floods;
