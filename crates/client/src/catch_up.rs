@@ -117,7 +117,8 @@ impl CatchUp {
         }
     }
 
-    pub fn drive(&mut self, core: &mut Core, log: &mut Log) {
+    /// The pasts of events by `ignored` staff are not waited for.
+    pub fn drive(&mut self, core: &mut Core, log: &mut Log, ignored: &BTreeSet<MemberKey>) {
         let reached = core.on_listed_relays && core.net.read().len() >= core.quorum;
         if !reached && core.settled {
             core.settled = false;
@@ -126,7 +127,7 @@ impl CatchUp {
         if !core.settled {
             log.notice_waiting_junk(core);
         }
-        let gap = self.survey(core, log);
+        let gap = self.survey(core, log, ignored);
         if !gap {
             if let Some(pass) = self.pass.take() {
                 core.net.cancel(pass.search);
@@ -173,7 +174,7 @@ impl CatchUp {
     }
 
     /// Looks at what is waiting, and says whether any of it is worth searching for.
-    fn survey(&mut self, core: &mut Core, log: &Log) -> bool {
+    fn survey(&mut self, core: &mut Core, log: &Log, ignored: &BTreeSet<MemberKey>) -> bool {
         self.held_up_by.clear();
         let authority = &core.authority;
         if authority.waiting().next().is_none() {
@@ -184,8 +185,8 @@ impl CatchUp {
         let old = self.whole_at.is_none_or(|time| core.io.due(time + GAP_HOLDS));
         let mut by_staff = BTreeSet::new();
         // Once we are caught up, anyone we do not know as staff is not staff.
-        for event in authority.waiting().filter(|event| rules::is_staff(authority, event.signer()))
-        {
+        let matters = |signer| rules::is_staff(authority, signer) && !ignored.contains(&signer);
+        for event in authority.waiting().filter(|event| matters(event.signer())) {
             by_staff.insert(event.signer());
             let holds = old || matches!(event.action(), Action::Rotate { .. });
             if holds

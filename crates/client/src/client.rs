@@ -336,9 +336,8 @@ impl Client {
     }
 
     /// Listens to the present staff. While we catch up they may change hundreds of times, so then it waits.
-    fn listen_to_staff(&mut self) {
+    fn listen_to_staff(&mut self, ignored: &BTreeSet<MemberKey>) {
         let core = &mut self.core;
-        let ignored = self.staff.ignored_staff(core);
         let version = Some((core.authority.staff_version(), ignored.clone()));
         core.net.set_control_batch(match self.steward.is_staff() {
             true => STAFF_CONTROL,
@@ -381,8 +380,9 @@ impl Client {
         if let Some(epoch) = self.awaited_epoch().filter(|_| was_settled) {
             self.catch_up.hear_of(&mut self.core, epoch);
         }
-        self.catch_up.drive(&mut self.core, &mut self.signer.log);
-        self.listen_to_staff();
+        let ignored = self.staff.ignored_staff(&self.core);
+        self.catch_up.drive(&mut self.core, &mut self.signer.log, &ignored);
+        self.listen_to_staff(&ignored);
 
         let core = &mut self.core;
         self.epochs.drive(core, &mut self.pieces);

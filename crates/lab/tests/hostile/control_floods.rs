@@ -9,9 +9,12 @@ const FLOODER: usize = 3;
 const SPEAKER: usize = 5;
 const ACCOUNTS: usize = 11;
 
-/// Together they take a reader's line about 20 s.
-const EVENTS: Time = 200;
+/// Together they take a reader's line about 30 s.
+const EVENTS: Time = 250;
 const READER_KBIT: u32 = 4_000;
+
+/// Long enough for relays to skip some of it, so that readers hold events whose pasts they lack.
+const FLOOD_LASTS: Time = 4 * SECOND;
 
 /// From the command until the last member has the ban, or the last message under the old key if that is later.
 /// The second alone would not do, since a flood holds everyone's messages too.
@@ -22,8 +25,8 @@ fn lockout_s(behaviour: InsiderBehaviour) -> f64 {
     plot.scarcity.member_kbit = (0..ACCOUNTS).map(line).collect();
     plot.treachery =
         Some(Treachery { insider: FLOODER, behaviour, victims: Vec::new(), harm: 0..0 });
-    (0..EVENTS).for_each(|n| plot.deed(SECOND + n * SECOND / EVENTS, FLOODER, Deed::Strike));
-    plot.deed(3 * SECOND, ADMIN, Deed::Ban(vec![FLOODER]));
+    (0..EVENTS).for_each(|n| plot.deed(SECOND + n * FLOOD_LASTS / EVENTS, FLOODER, Deed::Strike));
+    plot.deed(2 * SECOND + FLOOD_LASTS, ADMIN, Deed::Ban(vec![FLOODER]));
     (0..100).for_each(|n| plot.send(n * SECOND / 2, SPEAKER, 0, 20));
 
     let (tape, played) = play(1, plot).unwrap();
