@@ -107,8 +107,6 @@ async def costs_little_and_hides_nothing(w, write_secrets, meanwhile=None):
 
 async def write_secrets_of_the_banned(w):
     """Bans m2, and waits until its write keys are closed. Returns the secrets of those."""
-    await w.owner.act("rotate")
-    await sleep(2)
     events, _ = wire.read(w.hoard, w.link, w.identities())
     genesis = next(e for e in events.values() if e.kind == "genesis")
     epochs = [e for e in events.values() if e.kind in ("genesis", "rotate")]
@@ -125,11 +123,13 @@ async def stranger_floods(w):
 
 async def banned_floods(w):
     """A banned member floods them under the write keys that it had."""
+    await w.owner.act("rotate")
     return await costs_little_and_hides_nothing(w, await write_secrets_of_the_banned(w))
 
 
 async def banned_floods_refilled(w):
     """The same, and a relay loses its disk and is refilled. There the flood comes before the rotation that closes it."""
+    await w.owner.act("rotate")
     secrets = await write_secrets_of_the_banned(w)
     rotation = {"ids": [newest_rotation(w)["id"]]}
 
@@ -171,3 +171,38 @@ async def stranger_heaps(w):
     print("the banned member reads:", banned := [post["text"] for post in (await w.devices["m2"].read("general"))[1]])
     whole = sent[0] == 0 and newcomer[:2] == (0, ["before", "after", "I am back"]) and banned == ["before"]
     return whole and max(returner, newcomer[2]) - calm_start <= MOST_AT_FIRST
+
+
+async def closed_early(w):
+    """A rotation reaches only a liar, who uses its address to close the current write key, and passes it on much later.
+
+    What was said meanwhile is late on every relay. A banned member's junk under that key must not hide it.
+    """
+
+    async def everywhere(events):
+        for proxy in w.fronts:
+            assert await publish(proxy.backend, events) == len(events), "the relays must accept these"
+
+    texts = ["in time", "saved on all eight"]
+    await stop_all(device for device in w.devices.values() if device.who not in ("olive", "m3"))
+    await send_and_save(w, w.devices["m3"], texts[0])
+    channel = feeds.addresses(w.hoard[-1])
+    for proxy in w.fronts:
+        proxy.lie(["ignore_rotations"])
+    w.task(w.owner.act("rotate"))
+    assert await w.until(lambda: newest_rotation(w), PATIENCE), "the owner must sign a rotation"
+    await w.owner.stop()
+    for proxy in w.fronts:
+        proxy.lie([])
+    rotation = newest_rotation(w)
+    await everywhere([forge.junk(feeds.addresses(rotation))])
+    await sleep(WRITE_KEY_CLOSES)
+    await send_and_save(w, w.devices["m3"], texts[1])
+    await sleep(1)
+    await w.devices["m3"].stop(signal.SIGTERM)
+    await everywhere([rotation])
+    await w.owner.start()
+    first_key, *_ = await write_secrets_of_the_banned(w)
+    await everywhere([forge.junk(channel, JUNK_BYTES, first_key) for _ in range(HEAP)])
+    print("a new device (exit code, posts, bytes):", found := await newcomer_reads(w, "m5"))
+    return found[:2] == (0, texts)

@@ -52,8 +52,7 @@ async def send_and_save(w, device, text):
 
 def newest_rotation(w):
     """The envelope of the rotation that was published last."""
-    address = wire.address(wire.Link.parse(w.link).control_key, wire.ROTATIONS)
-    return next(event for event in reversed(w.hoard) if address in feeds.addresses(event))
+    return next(filter(w.is_rotation, reversed(w.hoard)), None)
 
 
 def sealings(w, text):

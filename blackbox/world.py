@@ -17,6 +17,7 @@ from asyncio import sleep
 
 import feeds
 import front
+import wire
 from device import CHANNELS, Device
 
 STAFF = {"olive": 100, "ada": 50, "abe": 50, "mia": 10, "moe": 10, "max": 10}
@@ -94,6 +95,9 @@ class World:
             for liar in self.liars:
                 for link in list(self.fronts[liar].links):
                     link.overhear(event)
+
+    def is_rotation(self, event):
+        return wire.address(wire.Link.parse(self.link).control_key, wire.ROTATIONS) in feeds.addresses(event)
 
     async def start_relay(self, i):
         self.relays[i] = await self.spawn(
