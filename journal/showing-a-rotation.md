@@ -59,8 +59,9 @@ Five of the seven tests in `hostile/orphans.rs` fail without these changes. The 
 ### The signer's grant
 
 We first left one case as an admitted limit: a member who was away when the signer was appointed takes the rotation for a stranger's. An independent review then made it leak in three
-runs of three, with no junk, and with the ban reported as a lockout. Two honest relays had only to miss the grant. Staff now track the signer's grants as they track the rotation, and a
+runs of three, with no junk, and with the ban reported as a lockout. Two honest relays had only to miss the grant. Clients now track the signer's grants as they track the rotation, and a
 relay counts only once it has shown or acknowledged them all. Requiring the grants in every member's proof would have added a round trip to every start.
+Our first fix did this for staff alone. The review then showed that a plain member's client still reported a lockout, and did not pass the grant on.
 
 The same review planted the rotation on those relays itself, so that nobody passed anything on. The sender was safe but stayed held, even with a steward online. A steward's check now
 looks for the newest event that is not a rotation.

@@ -1,7 +1,7 @@
 //! Which relays hold the current rotations, and which must be offered them again.
 //!
 //! A rotation locks somebody out only once every sender is sure to learn of it. So a client keeps asking the relays that
-//! have not shown it, for as long as the rotation is current. Staff do the same for the grants that its signer acts under,
+//! have not shown it, for as long as the rotation is current. It does the same for the grants that its signer acts under,
 //! because a sender who lacks those takes the rotation for a stranger's.
 
 use std::collections::BTreeMap;
@@ -118,8 +118,7 @@ impl RotationReach {
                 check,
                 checks: 0,
             };
-            let length = if is_staff(core) { usize::MAX } else { 1 };
-            let chain = with_grants(&core.authority, rotation).take(length);
+            let chain = with_grants(&core.authority, rotation);
             self.0.insert(scope, chain.map(track).collect());
         }
     }

@@ -228,3 +228,28 @@ fn a_steward_refills_a_relay_that_was_given_the_rotation_alone_by_someone_else()
     yul_returns(&mut moot);
     assert_eq!(sealed_under(&moot, YUL), [rotation]);
 }
+
+/// The rotation is already on the relays that missed its signer's appointment, so only the grant is left to pass on.
+#[test]
+fn a_plain_member_passes_the_rotators_grant_on_too() {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[OWNER, XAN, ANN]);
+    moot.order(OWNER, StaffCommand::Demote(moot.key(ANN)));
+    moot.members[YUL].running = true;
+    moot.wait(5);
+    moot.members[YUL].running = false;
+    moot.discarding = LIARS.collect();
+    let missed = stop(&mut moot, MISSED);
+    let (to, rank, permissions) = (moot.key(XAN), Rank::ADMIN, Permissions::ADMIN);
+    moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    let before = moot.epoch();
+    moot.order(XAN, StaffCommand::Rotate(Scope::Community));
+    only_run(&mut moot, &[]);
+    start(&mut moot, missed);
+    let rotation = moot.epoch();
+    copy_to_missed(&mut moot, rotation);
+    moot.restart_with_records(ANN);
+    moot.wait(20);
+    yul_returns(&mut moot);
+    assert!(!sealed_under(&moot, YUL).contains(&before));
+}
