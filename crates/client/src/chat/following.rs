@@ -11,11 +11,12 @@ use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::wire::Tag;
 
+use super::former::{Former, Reading};
 use super::heard::Heard;
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
-use crate::net::{Owed, RelaySet, Topic};
+use crate::net::{Owed, Topic};
 use crate::record::Key;
 use crate::{Event, Refusal};
 
@@ -56,16 +57,7 @@ enum State {
     Current,
     /// A former address for which the filter has no room yet.
     Queued,
-    /// A former address.
-    Former {
-        left_at: Duration,
-        /// The relays that have answered since then.
-        reached: RelaySet,
-        /// When their senders have had time to move.
-        moved_by: Duration,
-        /// The relays that have been read there since that time.
-        read: RelaySet,
-    },
+    Former(Former),
 }
 
 /// The address secrets of one scope.
@@ -206,7 +198,7 @@ impl Following {
         let in_scope =
             self.addresses.values_mut().filter(|address| address.target.scope() == scope);
         for address in in_scope.filter(|address| moved && address.state == State::Current) {
-            address.state = State::former(core);
+            address.state = State::Former(Former::new(core));
         }
         for (_, secret) in core.keyring.addresses(&authority, scope) {
             if known.insert(secret.0) || (moved && secret == current) {
@@ -269,29 +261,12 @@ impl Following {
         let (chat, mentions) = (core.net.hearing(Topic::Chat), core.net.hearing(Topic::Mentions));
         let (mut former, mut abandoned) = (0, false);
         self.addresses.retain(|_, address| {
-            let State::Former { left_at, reached, moved_by, read } = &mut address.state else {
-                return true;
-            };
-            // Senders who reach only relays that were cut off from us may not have heard of the rotation until now.
-            let in_reach = *reached | core.net.read_since(*left_at);
-            if std::mem::replace(reached, in_reach) != in_reach {
-                (*moved_by, *read) = (core.io.now + FORMER_ADDRESS_WAIT, RelaySet::default());
-            }
-            if core.io.due(*moved_by) {
-                // A connection may have been dead for a while, so the relay must have answered a sync since.
-                let hearing = if address.target.topic() == Topic::Chat { chat } else { mentions };
-                *read = *read | (hearing & core.net.read_since(*moved_by));
-                if *read == core.net.all() {
-                    return false;
-                } else if core.io.due(*moved_by + FORMER_ADDRESS_PATIENCE)
-                    && read.len() >= core.quorum
-                {
-                    abandoned |= (core.net.all() - *read).len() >= core.saved_acks();
-                    return false;
-                }
-            }
-            former += 1;
-            true
+            let State::Former(state) = &mut address.state else { return true };
+            let hearing = if address.target.topic() == Topic::Chat { chat } else { mentions };
+            let reading = state.advance(core, hearing);
+            abandoned |= reading == Reading::Abandoned;
+            former += usize::from(reading == Reading::Unfinished);
+            reading == Reading::Unfinished
         });
         if abandoned {
             core.io.emit(Event::Gap { until: core.io.unix_s() });
@@ -299,7 +274,7 @@ impl Following {
         let queued = self.addresses.values_mut().filter(|address| address.state == State::Queued);
         queued
             .take(FORMER_ADDRESSES.saturating_sub(former))
-            .for_each(|address| address.state = State::former(core));
+            .for_each(|address| address.state = State::Former(Former::new(core)));
     }
 
     fn listen(&mut self, core: &mut Core) {
@@ -351,13 +326,4 @@ impl Following {
 /// A quorum need not include any of the few relays that saved a message. This many must.
 fn enough_relays(core: &Core) -> usize {
     (core.net.count() + 1).saturating_sub(core.saved_acks()).max(core.quorum)
-}
-
-impl State {
-    fn former(core: &mut Core) -> Self {
-        let moved_by = core.io.now + FORMER_ADDRESS_WAIT;
-        core.io.wake_at(moved_by);
-        let none = RelaySet::default();
-        Self::Former { left_at: core.io.now, reached: none, moved_by, read: none }
-    }
 }

@@ -5,7 +5,6 @@
 //! filter means listing again all that it matches.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use folkmoot_feeds::limits::MAX_FILTER_VALUES;
 use folkmoot_feeds::{Key, WriteKey};
@@ -15,20 +14,18 @@ use tracing::debug;
 
 use super::Following;
 use super::flood::Flood;
+use super::former::{Former, Reading};
 use super::junk::Junk;
 use super::write_keys::{self, EpochKey};
 use crate::Event;
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Guard, Incoming, Pressure, RelaySet, Topic, WriteKeys};
+use crate::net::{Guard, Incoming, Pressure, Topic, WriteKeys};
 
 /// A replaced key that we still listen under.
 #[derive(Debug)]
 struct Replaced {
-    /// By then it has closed on every relay that got its rotation when we did.
-    closed_by: Duration,
-    /// The relays that have been read since.
-    read: RelaySet,
+    former: Former,
     /// We were not listening while it was in use, so a refill's copies may be all that is left of its messages.
     is_backlog: bool,
 }
@@ -127,7 +124,7 @@ impl Narrowed {
         let room = MAX_FILTER_VALUES.saturating_sub(self.owed.len()).min(FILTER_AUTHORS);
         let (mut write_keys, mut left_out) = (WriteKeys::new(), false);
         let mut replaced = std::mem::take(&mut self.replaced);
-        let closed_by = core.io.now + FORMER_ADDRESS_WAIT;
+        let former = Former::new(core);
         let heard = following.heard.until().unwrap_or(0).saturating_sub(RESUME_SLACK_S);
         let is_backlog = heard + STALE_S < core.io.unix_s();
         for &scope in &core.scopes {
@@ -143,14 +140,13 @@ impl Narrowed {
                 } else if self.retired.contains(&key.key) && !is_owed(&key) {
                     continue;
                 } else {
-                    let fresh = Replaced { closed_by, read: RelaySet::default(), is_backlog };
+                    let fresh = Replaced { former, is_backlog };
                     let known = replaced.remove(&key.key).filter(|_| !is_owed(&key));
                     self.replaced.insert(key.key, known.unwrap_or(fresh));
                 }
                 write_keys.insert(key.key, key.closing);
             }
         }
-        core.io.wake_at(closed_by);
         if left_out {
             core.io.emit(Event::Gap { until: core.io.unix_s() });
         }
@@ -180,26 +176,21 @@ impl Narrowed {
 
     /// Lets go of the keys under which every relay has been read, and says whether there were any.
     fn retire(&mut self, core: &mut Core) -> bool {
-        if !self.replaced.values().fold(false, |any, key| any | core.io.due(key.closed_by)) {
+        if self.replaced.is_empty() {
             return false;
         }
-        let ended =
-            core.net.read_to_the_end(Topic::Chat) & core.net.read_to_the_end(Topic::Mentions);
-        let late_unread = core.net.open() - core.net.read_to_the_end(Topic::LateChat);
-        let (before, mut abandoned) = (self.replaced.len(), false);
-        let done = self.replaced.extract_if(.., |_, Replaced { closed_by, read, is_backlog }| {
-            // A connection may have been dead for a while, so the relay must have answered a sync since.
-            *read = *read | (ended & core.net.read_since(*closed_by));
-            let unread = (core.net.all() - *read).len();
-            let is_given_up =
-                core.io.due(*closed_by + FORMER_ADDRESS_PATIENCE) && read.len() >= core.quorum;
-            abandoned |= is_given_up && unread >= core.saved_acks();
-            let is_done = unread == 0 || is_given_up;
-            abandoned |= is_done && *is_backlog && !late_unread.is_empty();
-            is_done
+        let ended = |topic| core.net.read_to_the_end(topic);
+        let hearing = ended(Topic::Chat) & ended(Topic::Mentions);
+        let lacks_late_writes = !(core.net.open() - ended(Topic::LateChat)).is_empty();
+        let (before, mut has_gap) = (self.replaced.len(), false);
+        let done = self.replaced.extract_if(.., |_, Replaced { former, is_backlog }| {
+            let reading = former.advance(core, hearing);
+            has_gap |= reading == Reading::Abandoned
+                || (reading == Reading::Finished && *is_backlog && lacks_late_writes);
+            reading != Reading::Unfinished
         });
         self.retired.extend(done.map(|(key, _)| key));
-        if abandoned {
+        if has_gap {
             core.io.emit(Event::Gap { until: core.io.unix_s() });
         }
         self.replaced.len() < before

@@ -2,6 +2,7 @@
 
 mod flood;
 mod following;
+mod former;
 mod given_up;
 mod heard;
 mod history;

@@ -123,6 +123,22 @@ fn a_message_that_was_written_late_is_still_read() {
 }
 
 #[test]
+fn a_replaced_key_is_read_on_relays_that_get_its_rotation_late() {
+    let mut moot = Moot::on(8, true);
+    let address = general_address(&mut moot);
+    Flooder::at(&mut moot, vec![address], None).flood(&mut moot, 10, YUL);
+    let (content, sealed, destination) = moot.seal(ANN, "late", moot.now().unix_ms);
+    let down: Vec<_> = (0..3).map(|relay| moot.stop_relay(relay)).collect();
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(90);
+    moot.relays.splice(..3, down);
+    moot.wait(9);
+    moot.publish(ANN, |publisher, _| publisher.message(&content, &sealed, &destination));
+    moot.wait(2);
+    assert_eq!(moot.shown(YUL), ["late"]);
+}
+
+#[test]
 fn a_message_that_is_acknowledged_after_its_key_may_have_closed_is_sealed_again() {
     let mut moot = Moot::on(8, true);
     // The first sealing times out after 5 s, so the second is given 10 s.

@@ -1,0 +1,60 @@
+//! When to stop listening at an address, or under a write key, that a rotation has replaced.
+
+use std::time::Duration;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::RelaySet;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Former {
+    left_at: Duration,
+    /// The relays that have answered since then.
+    reached: RelaySet,
+    /// When their senders have had time to move.
+    moved_by: Duration,
+    /// The relays that have been read there since that time.
+    read: RelaySet,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reading {
+    Unfinished,
+    Finished,
+    /// We have stopped waiting for so many relays that they may be all that saved some message.
+    Abandoned,
+}
+
+impl Former {
+    pub fn new(core: &mut Core) -> Self {
+        let (moved_by, none) = (core.io.now + FORMER_ADDRESS_WAIT, RelaySet::default());
+        core.io.wake_at(moved_by);
+        Self { left_at: core.io.now, reached: none, moved_by, read: none }
+    }
+
+    /// `hearing` are the relays from which we have all of its stream.
+    pub fn advance(&mut self, core: &mut Core, hearing: RelaySet) -> Reading {
+        // Senders who reach only relays that were cut off from us may not have heard of the rotation until now.
+        let in_reach = self.reached | core.net.read_since(self.left_at);
+        if std::mem::replace(&mut self.reached, in_reach) != in_reach {
+            (self.moved_by, self.read) = (core.io.now + FORMER_ADDRESS_WAIT, RelaySet::default());
+        }
+        if !core.io.due(self.moved_by) {
+            return Reading::Unfinished;
+        }
+        // A connection may have been dead for a while, so the relay must have answered a sync since.
+        self.read = self.read | (hearing & core.net.read_since(self.moved_by));
+        let unread = (core.net.all() - self.read).len();
+        if unread == 0 {
+            Reading::Finished
+        } else if !core.io.due(self.moved_by + FORMER_ADDRESS_PATIENCE)
+            || self.read.len() < core.quorum
+        {
+            Reading::Unfinished
+        } else if unread < core.saved_acks() {
+            Reading::Finished
+        } else {
+            Reading::Abandoned
+        }
+    }
+}
