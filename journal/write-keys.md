@@ -74,4 +74,6 @@ The steady figures are for 20 s in which the flooded streams were paused. Their 
   begins again for the staff's envelopes alone.
 - Messages by removed accounts cannot simply count as junk, because ordinary history is full of them. Each removed author gets 64 KB first.
 - Taking the newest 256 keys in the order of the fold let a demoted moderator push the current key out of the filter, with a longer chain of void rotations. Counting epochs now come first.
+- A flood first began at 4 KB a second. The scenario `member-floods`, whose junk in chat is only a few KB a second, then missed its p99 with 8 s on a very busy machine. We took the slower path for new speakers to be
+  part of the cause, since it cost them more than the junk did. A flood now begins at 48 KB a second.
 - A reader that was late for a rotation took the new epoch's messages for junk and tightened its budgets, which slowed fetching them again. The tighter budget now waits for junk under a known key.

@@ -102,8 +102,11 @@ pub const MEMBERS_JUNK: Allowance =
 pub const FLOODED_JUNK: Allowance = Allowance { bytes_per_second: 8 << 10, burst_bytes: 16 << 10 };
 /// The same among the messages of staff and recent speakers, where it is a relay's lie or gets its writer left out.
 pub const SPEAKERS_JUNK: Allowance = Allowance { burst_bytes: 64 << 10, ..FLOODED_JUNK };
-/// Junk from all the relays together that counts as a flood, if it comes from more of them than can lie.
-pub const FLOOD_BEGINS: Allowance = Allowance { bytes_per_second: 4 << 10, burst_bytes: 32 << 10 };
+/// Junk from all the relays together that counts as a flood, if it comes from more of them than can lie. Less is simply
+/// downloaded, since treating it as a flood would delay new speakers more than the junk does.
+pub const FLOOD_BEGINS: Allowance = Allowance { bytes_per_second: 48 << 10, burst_bytes: 32 << 10 };
+/// The same once it has begun, when far less of it is fetched.
+pub const FLOOD_GOES_ON: Allowance = Allowance { bytes_per_second: 4 << 10, ..FLOOD_BEGINS };
 /// A flood is over after this long without such junk.
 pub const FLOOD_ENDS: Duration = secs(60);
 /// Recent speakers who are read first during a flood, at least. With the staff they fit one filter.

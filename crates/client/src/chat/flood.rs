@@ -62,12 +62,13 @@ impl Flood {
     }
 
     pub fn note_junk(&mut self, core: &mut Core, incoming: &Incoming) {
-        self.junk.charge(incoming.event.size(), FLOOD_BEGINS, core.io.now);
-        if self.junk.available_at(FLOOD_BEGINS) > core.io.now
+        let allowance = if self.listening.is_some() { FLOOD_GOES_ON } else { FLOOD_BEGINS };
+        self.junk.charge(incoming.event.size(), allowance, core.io.now);
+        if self.junk.available_at(allowance) > core.io.now
             && core.net.all().contains(incoming.receipt.relay)
         {
             // Only the time since the last junk says when a flood is over, so nothing is owed beyond the budget.
-            self.junk.limit_debt(FLOOD_BEGINS, core.io.now);
+            self.junk.limit_debt(allowance, core.io.now);
             let sighting = Sighting { at: core.io.now, envelope_key: incoming.event.pubkey };
             core.net.stirred |= self.sources.insert(incoming.receipt.relay, sighting).is_none();
         }

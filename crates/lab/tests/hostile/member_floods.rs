@@ -6,6 +6,7 @@ use std::rc::Rc;
 use folkmoot_client::{Command, JunkFlood};
 use folkmoot_feeds::Reply;
 use folkmoot_protocol::message::{Body, envelope_tweak};
+use folkmoot_protocol::wire::{Envelope, KIND};
 use moot_lab::liar::rubbish;
 
 use crate::flooder::*;
@@ -134,4 +135,19 @@ fn lying_relays_cannot_raise_the_alarm_by_themselves() {
         assert_eq!(flood_seen_by(&moot, MEG), None);
     }
     lies.assert_told();
+}
+
+#[test]
+fn a_little_junk_is_not_treated_as_a_flood() {
+    let (mut moot, flooder, _) = set_up();
+    // Ten KB a second, to one relay at a time, so that it comes from them all.
+    for number in 0..200_u16 {
+        let Flooder { key, write_key, addresses, .. } = &flooder;
+        let content = number.to_be_bytes().repeat(JUNK_BYTES / 2);
+        let junk =
+            Envelope::under(write_key.as_ref(), key, KIND, moot.unix_s(), addresses, &content);
+        moot.publish_to(usize::from(number % 8), &junk.frame);
+        (0..TICKS_A_SECOND / 5).for_each(|_| moot.tick());
+        assert_eq!(flood_seen_by(&moot, MEG), None);
+    }
 }
