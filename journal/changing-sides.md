@@ -34,3 +34,8 @@ Both tests in `hostile/changing_sides.rs` fail without these changes.
 
 A reader stopped listening at a former address once 30 s had passed and every relay had been read. If some relays had been cut off, that was the moment of the heal, when their senders had
 not yet heard of the rotation. Seed 499 of `--compound --scarce` lost two messages so. The 30 s now start again when a relay first answers after the rotation.
+
+## What is still wrong
+
+After these changes `rift` passed on seed 910, and missed one delivery on seed 911. That message was due 35 ms before its sender moved, and its reader left before the heal.
+We think that it never reached the side on which it was due, in which case no client could have delivered it. That is not confirmed, and the checker still counts it.

@@ -52,3 +52,11 @@ Nothing needed changing.
 their last fetch of history in 20 s. The two that we traced were paging steadily through junk, five events at a time, on a distant relay without feeds. Junk may cost
 time there, so such runs now get 80 s. One lost messages at [a former address](changing-sides.md#a-former-address-was-left-too-soon). Seed 314 broke `no_stale_key` once,
 and passed after unrelated changes to the client before we had traced it.
+
+With those mended, three of 1,000 compound seeds failed. The first two have tests in `hostile/slow_starts.rs`.
+
+- **Seed 612 lost saved messages.** Three liars acknowledged them while the five honest relays took one event a second. After three more sealings the sender gave up.
+  A sealing no longer counts while a majority is limiting our rate.
+- **Seed 907** had a device sleep between asking to follow a channel and having read the log. The follow was dated by a clock that stops in sleep, and so began 16 s late.
+- **Seed 150** ended with one client lacking an event that was never saved, and that only a liar had shown to the others. A reader looks only once for a head that
+  messages name, which may be the cause. That is not confirmed.

@@ -34,6 +34,8 @@ enum Follow {
     /// our clock yet.
     Asked {
         at: Duration,
+        /// The same time by the device's own clock, which unlike the other goes on while it sleeps.
+        local_ms: u64,
         since: Option<u64>,
     },
     Starting {
@@ -116,7 +118,8 @@ impl Following {
             )));
         }
         let since = since_ms.map(|ms| (ms / 1000).saturating_sub(RESUME_SLACK_S));
-        self.channels.insert(channel, Follow::Asked { at: core.io.now, since });
+        let (at, local_ms) = (core.io.now, core.io.local_ms());
+        self.channels.insert(channel, Follow::Asked { at, local_ms, since });
         Ok(())
     }
 
@@ -229,13 +232,16 @@ impl Following {
 
     fn start(&mut self, core: &mut Core) {
         let asked = self.channels.iter().filter_map(|(&channel, follow)| match *follow {
-            Follow::Asked { at, since } if core.informed => Some((channel, at, since)),
+            Follow::Asked { at, local_ms, since } if core.informed => {
+                let by_clock = Duration::from_millis(core.io.local_ms().saturating_sub(local_ms));
+                Some((channel, by_clock.max(core.io.now - at), since))
+            }
             _ => None,
         });
         let mut secrets = BTreeMap::new();
-        for (channel, at, since) in asked.collect::<Vec<_>>() {
+        for (channel, waited, since) in asked.collect::<Vec<_>>() {
             // From a moment before it was asked for, since no two clocks agree on when that was.
-            let asked = core.io.unix_s().saturating_sub((core.io.now - at).as_secs() + 1);
+            let asked = core.io.unix_s().saturating_sub(waited.as_secs() + 1);
             let (resumes, since) = (since.is_some(), since.unwrap_or(asked));
             self.heard.start(core, channel, since, resumes);
             self.channels.insert(channel, Follow::Starting { since });

@@ -425,7 +425,9 @@ impl Outbox {
                 }
             } else {
                 core.net.withdraw(&flight.envelope);
-                let had_its_chance = core.net.read_since(flight.sealed).len() >= reach;
+                // Relays that ask us to slow down have not turned it down, and liars are too few to feign that.
+                let had_its_chance = core.net.read_since(flight.sealed).len() >= reach
+                    && !core.net.is_throttled_since(flight.sealed);
                 flight.intent.reseals += u32::from(saved && had_its_chance);
                 flight.intent.timeouts += u32::from(expired && !saved);
                 again.push(flight.intent);

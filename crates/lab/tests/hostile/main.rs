@@ -43,6 +43,7 @@ mod restarts;
 mod restrictions;
 mod returning;
 mod sending;
+mod slow_starts;
 mod small_quorum;
 mod staff;
 mod staff_keys;
