@@ -32,12 +32,12 @@ def addresses_read_by(w, device):
     return sorted({a for link in links for feed in link.feeds.open_feeds() for a in feed.filter.addresses})
 
 
-async def flood(w, device, write_secrets):
+async def flood(w, device, secrets):
     """Publishes on all eight relays, at whatever addresses the device reads, until it is cancelled."""
     addresses = set()
     while True:
         addresses.update(addresses_read_by(w, device))
-        junk = [forge.junk([a], JUNK_BYTES, w.noise.choice(write_secrets)) for a in addresses]
+        junk = [forge.junk([a], JUNK_BYTES, w.noise.choice(secrets)) for a in addresses]
         frames = [front.dump(["EVENT", event]) for event in junk]
         await asyncio.gather(sleep(JUNK_INTERVAL), *(offer(w, proxy.backend, frames) for proxy in w.fronts))
 
@@ -55,6 +55,11 @@ async def offer(w, url, frames):
     w.polluted += len(frames)
 
 
+async def everywhere(w, events):
+    for proxy in w.fronts:
+        assert await publish(proxy.backend, events) == len(events), "the relays must accept these"
+
+
 async def download(w, device, seconds):
     """The bytes a second that the device downloads."""
     began, before = w.now(), w.downloaded[device]
@@ -70,14 +75,14 @@ async def newcomer_reads(w, who):
     return code, [post["text"] for post in posts], w.downloaded[device.name]
 
 
-async def costs_little_and_hides_nothing(w, write_secrets, meanwhile=None):
+async def costs_little_and_hides_nothing(w, secrets, meanwhile=None):
     """Floods all that m1 reads. `meanwhile` happens once the flood is on, before the download is measured."""
     reader, texts = w.devices["m1"], ["before", "during", "after a rotation"]
     await send_and_save(w, w.devices["m3"], texts[0])
     await w.devices["m4"].stop(signal.SIGTERM)
     *_, calm_start = await newcomer_reads(w, "m5")
     calm = await download(w, "m1", CALM)
-    attack = w.task(flood(w, "m1", write_secrets))
+    attack = w.task(flood(w, "m1", secrets))
     at_first = (await download(w, "m1", NOTICING) - calm) * NOTICING
     if meanwhile:
         await meanwhile()
@@ -105,12 +110,17 @@ async def costs_little_and_hides_nothing(w, write_secrets, meanwhile=None):
     return adopted and whole and extra <= MOST_EXTRA and once <= MOST_AT_FIRST
 
 
-async def write_secrets_of_the_banned(w):
-    """Bans m2, and waits until its write keys are closed. Returns the secrets of those."""
+def write_secrets(w):
+    """The secrets of the write keys of all epochs so far, oldest first."""
     events, _ = wire.read(w.hoard, w.link, w.identities())
     genesis = next(e for e in events.values() if e.kind == "genesis")
     epochs = [e for e in events.values() if e.kind in ("genesis", "rotate")]
-    secrets = [wire.write_secret(wire.epoch_secret(epoch, genesis, w.identities())) for epoch in epochs]
+    return [wire.write_secret(wire.epoch_secret(epoch, genesis, w.identities())) for epoch in epochs]
+
+
+async def write_secrets_of_the_banned(w):
+    """Bans m2, and waits until its write keys are closed. Returns the secrets of those."""
+    secrets = write_secrets(w)
     assert (await w.owner.cli("ban", "m2", "--now"))[1]["locked_out"], "the account must be locked out"
     await sleep(WRITE_KEY_CLOSES)
     return secrets
@@ -160,8 +170,7 @@ async def stranger_heaps(w):
     addresses = sorted({address for event in w.hoard for address in feeds.addresses(event)})
     groups = [addresses[at : at + ADDRESSES_EACH] for at in range(0, len(addresses), ADDRESSES_EACH)]
     junk = [forge.junk(group, JUNK_BYTES) for group in groups for _ in range(HEAP)]
-    for proxy in w.fronts:
-        assert await publish(proxy.backend, junk) == len(junk), "the relays must accept the junk"
+    await everywhere(w, junk)
     print(f"junk: {len(junk) * JUNK_BYTES / 1e6:.1f} MB on each relay, at {len(addresses)} addresses")
 
     before = w.downloaded["m4"]
@@ -178,11 +187,6 @@ async def closed_early(w):
 
     What was said meanwhile is late on every relay. A banned member's junk under that key must not hide it.
     """
-
-    async def everywhere(events):
-        for proxy in w.fronts:
-            assert await publish(proxy.backend, events) == len(events), "the relays must accept these"
-
     texts = ["in time", "saved on all eight"]
     await stop_all(device for device in w.devices.values() if device.who not in ("olive", "m3"))
     await send_and_save(w, w.devices["m3"], texts[0])
@@ -195,14 +199,51 @@ async def closed_early(w):
     for proxy in w.fronts:
         proxy.lie([])
     rotation = newest_rotation(w)
-    await everywhere([forge.junk(feeds.addresses(rotation))])
+    await everywhere(w, [forge.junk(feeds.addresses(rotation))])
     await sleep(WRITE_KEY_CLOSES)
     await send_and_save(w, w.devices["m3"], texts[1])
     await sleep(1)
     await w.devices["m3"].stop(signal.SIGTERM)
-    await everywhere([rotation])
+    await everywhere(w, [rotation])
     await w.owner.start()
     first_key, *_ = await write_secrets_of_the_banned(w)
-    await everywhere([forge.junk(channel, JUNK_BYTES, first_key) for _ in range(HEAP)])
+    await everywhere(w, [forge.junk(channel, JUNK_BYTES, first_key) for _ in range(HEAP)])
     print("a new device (exit code, posts, bytes):", found := await newcomer_reads(w, "m5"))
     return found[:2] == (0, texts)
+
+
+async def heap_on_the_only_holders(w):
+    """A message is saved on three relays alone, which then miss a ban. So the banned member's junk is in time there."""
+    holders = range(3)
+    for i in range(3, 8):
+        w.fronts[i].lie(["discard"])
+    await send_and_save(w, w.devices["m3"], "on three relays")
+    channel, (key,) = feeds.addresses(w.hoard[-1]), write_secrets(w)
+    await stop_all(w.devices.values())
+    for i in range(3, 8):
+        w.fronts[i].lie([])
+    for i in holders:
+        w.relays[i].kill()
+    print("ban:", (await w.owner.cli("ban", "m2"))[1])
+    await sleep(WRITE_KEY_CLOSES)
+    await asyncio.gather(*map(w.start_relay, holders))
+    await everywhere(w, [forge.junk(channel, JUNK_BYTES, key) for _ in range(HEAP)])
+    print("a new device (exit code, posts, bytes):", found := await newcomer_reads(w, "m5"))
+    return found[1] == ["on three relays"]
+
+
+async def heap_in_one_second(w):
+    """No relay has feeds, and one second holds more than a page of junk that no filter can split.
+
+    That must not hide a message from an earlier second.
+    """
+    await send_and_save(w, w.devices["m3"], "earlier")
+    channel, (key,) = feeds.addresses(w.hoard[-1]), write_secrets(w)
+    await sleep(2)
+    await stop_all(w.devices.values())
+    for proxy in w.fronts:
+        proxy.stock = True
+    junk = [forge.junk(channel, JUNK_BYTES) for _ in range(HEAP)]
+    await everywhere(w, [front.signed(event, key, created_at=junk[0]["created_at"]) for event in junk])
+    print("a new device (exit code, posts, bytes):", found := await newcomer_reads(w, "m5"))
+    return found[1] == ["earlier"]

@@ -87,7 +87,7 @@ async def rotation_planted_on_member(w):
     return await ban_missed_by_two(w, w.devices["m3"], rotation_planted=True)
 
 
-async def rotation_planted_by_new_staff(w):
+async def rotation_planted_by_new_staff(w, online="m4"):
     """The same, but the two relays also miss the appointment of the moderator who bans. That moderator is online."""
     moderator = w.devices["m4"]
 
@@ -95,7 +95,12 @@ async def rotation_planted_by_new_staff(w):
         assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
         return await moderator.cli("ban", "m2")
 
-    return await ban_missed_by_two(w, moderator, rotation_planted=True, ban=appoint_and_ban)
+    return await ban_missed_by_two(w, w.devices[online], rotation_planted=True, ban=appoint_and_ban)
+
+
+async def grant_passed_on_by_member(w):
+    """The same, with only a plain member online."""
+    return await rotation_planted_by_new_staff(w, "m3")
 
 
 async def grant_missed_by_two(w):
