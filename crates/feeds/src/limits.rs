@@ -28,7 +28,7 @@ pub const MAX_INTERVAL: Duration = Duration::from_secs(10);
 /// A feed that is this far behind, beyond its interval, skips to the present.
 pub const SKIP_AFTER: Duration = Duration::from_secs(2);
 
-/// The same for live chat. What is skipped waits until the overload is over, so a mild one is better ridden out in order.
+/// The same for live chat, once its feed has caught up. What is skipped waits until the overload is over, so a mild one is better ridden out in order.
 pub const CHAT_SKIP_AFTER: Duration = Duration::from_secs(8);
 
 pub fn skip_after(priority: Priority) -> Duration {

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use folkmoot_feeds::limits::{
     CHAT_SKIP_AFTER, CLOSES_AFTER, MAX_FEEDS, MAX_FETCH, MAX_FILTER_VALUES, MAX_REQUESTS,
+    SKIP_AFTER,
 };
 use folkmoot_feeds::{
     Address, Envelope, Filter, Form, Priority, Range, Reply, Request, Start, WriteKey,
@@ -125,6 +126,16 @@ fn a_reader_that_stops_reading_skips_to_the_present_and_can_list_the_gap() {
     assert_eq!(reader.read(1), whole(&next));
     assert_eq!(fixture.metric("slow_readers_total"), 0);
     wait_until("the skip is counted", || fixture.metric("feed_skips_total") == 1);
+}
+
+#[test]
+fn a_reader_that_resumes_and_cannot_keep_up_is_skipped_sooner() {
+    let fixture = Fixture::new();
+    publish(&fixture.url(), &large(0, 200));
+    let mut reader = fixture.reader();
+    reader.open(open(1, WHOLE, Start::Beginning, at(0)));
+    std::thread::sleep(SKIP_AFTER + Duration::from_millis(100));
+    assert_eq!(reader.read(1).pop(), Some(Got::Skipped(200)));
 }
 
 #[test]

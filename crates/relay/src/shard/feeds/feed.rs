@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use folkmoot_feeds::limits::skip_after;
+use folkmoot_feeds::limits::{SKIP_AFTER, skip_after};
 use folkmoot_feeds::{Form, Reply};
 use parking_lot::RwLock;
 
@@ -28,7 +28,8 @@ pub struct Feed {
     pub selector: Selector,
     /// Every match below this has been sent or skipped.
     pub offset: u64,
-    pub opened_at: Millis,
+    /// Until the feed has first caught up.
+    pub opened_at: Option<Millis>,
     /// Until the feed is first read: pasts that between them cover every match. `None` if there would be too many.
     pub pasts: Option<Box<[Arc<Past>]>>,
 }
@@ -79,14 +80,16 @@ impl Feed {
             self.skip(recent, "it is no longer in memory", records, tally);
         }
 
-        let patience = self.mode.interval + skip_after(self.mode.priority).as_millis() as Millis;
+        // A reader who has just come back should see what is new before what it missed.
+        let patience = self.opened_at.map_or(skip_after(self.mode.priority), |_| SKIP_AFTER);
+        let patience = self.mode.interval + patience.as_millis() as Millis;
         let mut matches =
             log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst).peekable();
         let Some(waiting_since) = matches.peek().map(|oldest| oldest.arrival.at) else {
             self.offset = log.head();
             return true;
         };
-        if now > waiting_since.max(self.opened_at) + patience {
+        if now > waiting_since.max(self.opened_at.unwrap_or(0)) + patience {
             drop(matches);
             for entry in log.quietest(&self.selector, self.offset..log.head(), SPARED_BY_A_SKIP) {
                 self.write(entry, room, records, tally);

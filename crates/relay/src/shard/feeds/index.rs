@@ -120,6 +120,7 @@ impl Index {
 
     pub fn put_to_sleep(&mut self, key: FeedKey) {
         self.asleep.insert(key, ());
+        self.feeds[key].opened_at = None;
     }
 
     /// Wakes the sleeping feeds that `entry` matches, and moves each of them up to it.

@@ -12,7 +12,7 @@ mod ticks;
 
 use std::time::Instant;
 
-use folkmoot_feeds::Reply;
+use folkmoot_feeds::{Priority, Reply};
 
 pub use self::agenda::Agenda;
 use self::agenda::{NEVER, Turn, Waiting, Work};
@@ -108,11 +108,11 @@ impl Shard<'_> {
         let Feeds { index, ticks, records, tally, .. } = &mut self.feeds;
         let now = self.shared.clock.at(self.now);
         let mut wants_disk = false;
-        // A write costs more than what it carries, and a message must not overtake its author's ban.
+        // A write costs more than what it carries, a message must not overtake its author's ban, and a rotation needs its past.
         if room > 0
             && let Some(first) = agenda.next(index, class, now)
         {
-            agenda.hurry(agenda.turns[first].priority);
+            agenda.hurry(agenda.turns[first].priority.max(Priority::Control));
         }
         while records.len() < room
             && let Some(place) = agenda.next(index, class, now)

@@ -167,7 +167,7 @@ impl Shard<'_> {
             form,
             selector,
             offset,
-            opened_at: shared.clock.at(self.now),
+            opened_at: Some(shared.clock.at(self.now)),
             pasts: None,
         });
         let feed = &mut self.feeds.index.feeds[feed_key];
