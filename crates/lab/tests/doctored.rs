@@ -313,6 +313,24 @@ fn a_banned_account_still_heard() {
 }
 
 #[test]
+fn a_passive_member_may_have_a_ban_late_only_if_it_shows_nothing_meanwhile() {
+    // The first ban is at 10 s, and the next message at 13 s.
+    let silence_s = |passive, late_by| {
+        let mut tape = TAPE.clone();
+        tape.script.accounts[READER].passive = passive;
+        shift(&mut tape, late_by, |entry| {
+            entry.account == READER
+                && (10 * SECOND..11 * SECOND).contains(&entry.at)
+                && matches!(entry.what, Observation::Told(Event::Control(_)))
+        });
+        tape.entries.sort_by_key(|entry| entry.at);
+        serde_json::to_value(tape.judge()).unwrap()["figures"]["silence_p99_s"].as_f64().unwrap()
+    };
+    assert!(silence_s(false, 2 * SECOND) > 2.0 && silence_s(true, 2 * SECOND) < 1.0);
+    assert!(silence_s(true, 4 * SECOND) > 2.9 && silence_s(true, 11 * SECOND) > 11.0);
+}
+
+#[test]
 fn a_rotation_for_each_ban() {
     let mut plot = Plot::calm(8, 60 * SECOND);
     for (at, account) in [10 * SECOND, 20 * SECOND].into_iter().zip(BANNED) {

@@ -32,6 +32,9 @@ pub struct Knowledge {
     heads: Vec<Short>,
     /// Only those that change who has rank, who is out, or the key.
     folded: Vec<(Time, Arc<ControlEvent>)>,
+    last_shown: Option<Time>,
+    /// For each ban, when the client last showed any message before it folded that ban.
+    shown_before: HashMap<Short, Time>,
 }
 
 impl Knowledge {
@@ -49,10 +52,17 @@ impl Knowledge {
             Action::Ban { .. } | Action::Kick { left: false, .. } => (true, false),
             _ => (false, false),
         };
+        if let Some(at) = self.last_shown.filter(|_| matches!(event.action(), Action::Ban { .. })) {
+            self.shown_before.entry(short(&event.id().0)).or_insert(at);
+        }
         if kept {
             self.folded.push((now, event.clone()));
         }
         rekeys
+    }
+
+    pub fn shown(&mut self, now: Time) {
+        self.last_shown = Some(now);
     }
 
     pub fn heads(&self) -> &[Short] {
@@ -77,6 +87,10 @@ impl Knowledge {
     }
 
     /// Adds how long after the first client of its process this one had each ban.
+    ///
+    /// A passive member may take bans in batches, but must have them all before it shows anything. So its time is that of the
+    /// last message, by anyone, that it showed without the ban. If it showed none, and had the ban within the usual allowance,
+    /// it is left out.
     pub fn time_bans(
         &self,
         stage: &Stage,
@@ -89,9 +103,18 @@ impl Knowledge {
         let slice = Slice::of(stage, witness.account);
         for (&ban, &first) in &first.0 {
             if witness.presence.attending(first).is_some_and(|spell| spell.is_whole()) {
+                let mut had = own.0.get(&ban).copied();
+                if stage.account(witness.account).passive
+                    && had.is_some_and(|at| at <= first + GRACE)
+                {
+                    had = self.shown_before.get(&ban).copied().filter(|&at| at >= first);
+                    if had.is_none() {
+                        continue;
+                    }
+                }
                 let spread = record.bans.entry((ban, slice));
                 let spread = spread.or_insert_with(|| Spread { first, later: Default::default() });
-                spread.later.add(own.0.get(&ban).map(|&at| Code::of(at - first)), 1);
+                spread.later.add(had.map(|at| Code::of(at - first)), 1);
             }
         }
     }

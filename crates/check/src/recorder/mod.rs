@@ -131,6 +131,7 @@ impl Recorder {
     /// Each message as the member gets to see it: after the store has dropped repeats and what is hidden.
     pub fn shown(&mut self, now: Time, message: &Message) {
         self.traffic.bytes.shown += 1;
+        self.knowledge.shown(now);
         self.reading.shown(now, &self.stage, &message.content, &mut self.tally);
     }
 
