@@ -140,6 +140,10 @@ impl CatchUp {
             self.next_pass = core.io.now + if core.settled { grace(core) } else { Duration::ZERO };
         }
         if gap {
+            if self.passes == 0 {
+                // A rotation may have come meanwhile.
+                self.next_pass = self.next_pass.min(core.io.now + grace(core));
+            }
             self.search(core, log);
         }
         if !core.settled
@@ -330,8 +334,6 @@ impl CatchUp {
             }
             Phase::Parents => by_id(core, self.missing(core, log)),
         };
-        let is_rotation =
-            |event: &Arc<ControlEvent>| matches!(event.action(), Action::Rotate { .. });
         let is_urgent = core.settled && core.authority.waiting().any(is_rotation);
         let search = if is_urgent { search.at(Priority::Rotation) } else { search };
         self.pass = Some(Pass {
@@ -403,9 +405,18 @@ impl CatchUp {
     }
 }
 
-/// How long a missing parent has to arrive by itself.
+fn is_rotation(event: &Arc<ControlEvent>) -> bool {
+    matches!(event.action(), Action::Rotate { .. })
+}
+
+/// How long a missing parent has to arrive by itself. A rotation does not wait for an idle member's next batch.
 fn grace(core: &Core) -> Duration {
-    GAP_GRACE + core.net.control_interval() + 2 * core.net.round_trip()
+    let most = if core.authority.waiting().any(is_rotation) {
+        READER_CONTROL.whole
+    } else {
+        Duration::MAX
+    };
+    GAP_GRACE + core.net.control_interval().min(most) + 2 * core.net.round_trip()
 }
 
 fn by_id(core: &Core, ids: Vec<EventId>) -> Search {

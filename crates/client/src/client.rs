@@ -18,6 +18,7 @@ use crate::chat::{self, Following, History, Outbox, Reader, Unread};
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::holding;
+use crate::idle::Idle;
 use crate::limits::*;
 use crate::log::ReceivedPayload;
 use crate::membership::Standing;
@@ -41,6 +42,7 @@ pub struct Client {
     pub(crate) epochs: Epochs,
     pub(crate) standing: Standing,
     pub(crate) following: Following,
+    pub(crate) idle: Idle,
     pub(crate) reader: Reader,
     pub(crate) history: History,
     pub(crate) unread: Unread,
@@ -111,25 +113,37 @@ impl Client {
         self.receive();
     }
 
+    fn is_idle(&self) -> bool {
+        (self.idle.declared || self.following.is_idle()) && !self.steward.is_staff()
+    }
+
     /// Gives each envelope that has arrived to the part that asked for it.
     fn receive(&mut self) {
         while let Some(incoming) = self.core.net.poll_incoming(&self.core.io) {
-            let core = &mut self.core;
-            match incoming.purpose {
-                Purpose::Chat | Purpose::History => {
-                    self.reader.receive(core, &mut self.catch_up, &incoming)
-                }
-                Purpose::Copies => self.reader.history_guard.receive_list(core, &incoming.event),
-                Purpose::Unread => self.unread.receive(core, &incoming.event),
-                Purpose::Proof(event) => {
-                    if holding::shows(core, &incoming.event, event) {
-                        core.net.note_shown(&incoming);
-                    }
-                }
-                Purpose::Copy(relay) => self.replication.refills.copy(core, relay, &incoming.event),
-                Purpose::PassOn => self.replication.pass_on.receive(core, &incoming.event),
-                Purpose::Control | Purpose::Requests => self.receive_payload(&incoming),
+            if incoming.purpose == Purpose::Chat && self.core.settled && self.is_idle() {
+                self.idle.hold(&mut self.core, incoming);
+            } else {
+                self.dispatch(incoming);
             }
+        }
+    }
+
+    fn dispatch(&mut self, incoming: Incoming) {
+        let core = &mut self.core;
+        match incoming.purpose {
+            Purpose::Chat | Purpose::History => {
+                self.reader.receive(core, &mut self.catch_up, &incoming)
+            }
+            Purpose::Copies => self.reader.history_guard.receive_list(core, &incoming.event),
+            Purpose::Unread => self.unread.receive(core, &incoming.event),
+            Purpose::Proof(event) => {
+                if holding::shows(core, &incoming.event, event) {
+                    core.net.note_shown(&incoming);
+                }
+            }
+            Purpose::Copy(relay) => self.replication.refills.copy(core, relay, &incoming.event),
+            Purpose::PassOn => self.replication.pass_on.receive(core, &incoming.event),
+            Purpose::Control | Purpose::Requests => self.receive_payload(&incoming),
         }
     }
 
@@ -194,6 +208,7 @@ impl Client {
             }
             Command::Unfollow(channel) => self.following.unfollow(channel),
             Command::WatchUnread(channels) => self.unread.watch(channels),
+            Command::Idle(is_idle) => self.idle.declared = is_idle,
             Command::Typing => core.net.attend(&core.io),
             Command::Cancel(id) => self.outbox.cancel(core, id)?,
             Command::Dismiss(id) => self.outbox.given_up.dismiss(core, id),
@@ -337,11 +352,12 @@ impl Client {
 
     /// Listens to the present staff. While we catch up they may change hundreds of times, so then it waits.
     fn listen_to_staff(&mut self, ignored: &BTreeSet<MemberKey>) {
+        let is_idle = self.is_idle();
         let core = &mut self.core;
         let version = Some((core.authority.staff_version(), ignored.clone()));
         core.net.set_control_batch(match self.steward.is_staff() {
             true => STAFF_CONTROL,
-            false if self.following.is_idle() => IDLE_CONTROL,
+            false if is_idle => IDLE_CONTROL,
             false => READER_CONTROL,
         });
         let is_whole = !self.catch_up.is_searching(core);
@@ -374,6 +390,7 @@ impl Client {
         self.receive();
         self.core.net.stirred = false;
         self.core.io.reset_wake();
+        self.idle.release(&mut self.core).into_iter().for_each(|chat| self.dispatch(chat));
         self.take_in_news();
         self.core.net.drive(&mut self.core.io);
         let was_settled = self.core.settled;

@@ -13,6 +13,7 @@ mod epochs;
 mod first_answers;
 mod former_relays;
 mod holding;
+mod idle;
 mod invites;
 mod io;
 mod limits;

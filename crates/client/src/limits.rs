@@ -37,7 +37,10 @@ pub const RANK_TIERS: u8 = 8;
 /// seven announcements comes well within that. Our relay also sends whatever is waiting along with each write of chat.
 pub const STAFF_CONTROL: Batch = Batch { whole: ms(20), ids: ms(250) };
 pub const READER_CONTROL: Batch = Batch { whole: ms(100), ids: ms(1_500) };
-pub const IDLE_CONTROL: Batch = Batch { whole: ms(500), ids: secs(3) };
+/// One and a half writes a second from eight relays. An event that the primary withholds still comes within ten seconds.
+pub const IDLE_CONTROL: Batch = Batch { whole: secs(3), ids: secs(6) };
+/// The least time between the syncs that an idle member makes before it reads chat.
+pub const IDLE_SYNC_GAP: Duration = ms(200);
 /// The longest that a change of staff waits for the relays to be synced after the last one.
 pub const STAFF_CHANGE_WAIT: Duration = secs(2);
 /// The newest control events of each tier, and the newest rotations, that are taken from a relay after an absence. Older

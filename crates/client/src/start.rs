@@ -200,6 +200,7 @@ impl Client {
             epochs: Default::default(),
             standing: Standing::new(setup.identity),
             following: Default::default(),
+            idle: Default::default(),
             reader: Reader::new(),
             history: Default::default(),
             unread: Default::default(),

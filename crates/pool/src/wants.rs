@@ -66,6 +66,11 @@ impl Wants {
         all.filter(|want| !arrivals.has(&want.id))
     }
 
+    /// Whatever has been named so far is due by then.
+    pub fn hurry(&mut self, due: Duration) {
+        self.new.iter_mut().for_each(|want| want.due = want.due.min(due));
+    }
+
     /// Forgets the oldest that have arrived, and moves to `stale` those that were due before `cutoff`.
     pub fn age(&mut self, cutoff: Duration, stale: &mut Self, arrivals: &Arrivals) {
         for queue in [&mut self.new, &mut self.asked_elsewhere] {

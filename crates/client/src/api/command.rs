@@ -23,6 +23,9 @@ pub enum Command {
     /// Reports activity in these channels without following them: once each, for anything after its Unix millisecond.
     /// Replaces the last such list.
     WatchUnread(Vec<(ChannelId, u64)>),
+    /// Says whether the followed channels are all out of sight. If so, the client costs itself and the relays far less while
+    /// the staff are busy, and each message takes a round trip longer. A client that follows nothing is idle anyway.
+    Idle(bool),
     /// Says that a send is likely soon, so that the client checks with the relays beforehand.
     Typing,
     /// Gives [`Accepted::Message`].

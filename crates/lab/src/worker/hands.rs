@@ -86,6 +86,10 @@ impl Hands {
         answers.into_iter().try_for_each(|answer| self.expect(answer?))
     }
 
+    pub async fn set_idle(&self, is_idle: bool) -> Option<()> {
+        self.ask(Command::Idle(is_idle)).await.map(drop)
+    }
+
     pub async fn unfollow(&self, channel: ChannelNo) -> Option<()> {
         self.until(|posture| posture.membership == Membership::Member).await?;
         self.ask(Command::Unfollow(channel_id(channel))).await.map(drop)

@@ -193,7 +193,9 @@ impl Member {
             Deed::Follow { channels, backlog } => {
                 self.follows.extend(channels.clone());
                 if self.life.is_some() || step.is_some() {
+                    let is_idle = self.is_idle();
                     self.errand(step, async move |hands| {
+                        hands.set_idle(is_idle).await?;
                         hands.follow(channels.clone(), None).await?;
                         if backlog > 0 {
                             hands.fetch(channels, Some(backlog)).await
@@ -336,9 +338,18 @@ impl Member {
         Ok(())
     }
 
+    /// A passive member has the announcements in the background, and nothing on screen until a step opens a channel.
+    fn is_idle(&self) -> bool {
+        !self.worker.run.plan.members[self.number as usize].active && self.follows.len() <= 1
+    }
+
     fn follow_again(&mut self) {
         let (channels, since_ms) = (self.follows.clone(), self.followed_until_ms);
-        self.errand(None, async move |hands| hands.follow(channels, since_ms).await);
+        let is_idle = self.is_idle();
+        self.errand(None, async move |hands| {
+            hands.set_idle(is_idle).await?;
+            hands.follow(channels, since_ms).await
+        });
     }
 
     fn close(&mut self) -> anyhow::Result<()> {

@@ -15,6 +15,7 @@ mod fuzz;
 mod gaps;
 mod held_messages;
 mod holding;
+mod idle;
 mod invites;
 mod junk;
 mod late_reading;

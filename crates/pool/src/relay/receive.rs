@@ -154,6 +154,9 @@ impl Receiver<'_> {
                 self.open.channel.end(request).map(|pending| self.ended(pending, rest)).is_some()
             }
             Reply::Synced { request, offset } => {
+                let all = self.subscriptions.values_mut().zip(self.reading.streams.values());
+                let covered = all.filter(|(_, stream)| stream.class.is_synced());
+                covered.for_each(|(subscription, _)| subscription.synced(self.context));
                 self.open.sync.answered(request, offset, self.context.now)
             }
             Reply::Refused { number, reason } => self.refused(number, shorten(reason)),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_feeds::limits::CHAT_SKIP_AFTER;
 use folkmoot_feeds::{Cursor, Filter, Form, Position, Range, Request, ShortId, Start};
 use rand::Rng;
 use tracing::debug;
@@ -24,7 +23,7 @@ const REOPENING_BYTES: usize = 16 << 10;
 const EMPTY_ANSWER_BYTES: usize = 128;
 
 /// A resumed feed has replayed the absence by this time, or has skipped the rest.
-const REPLAY_TIME: Duration = CHAT_SKIP_AFTER.saturating_add(Duration::from_secs(3));
+const REPLAY_TIME: Duration = Duration::from_secs(5);
 
 /// The two queues of missing ids, which may have different priorities.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -373,6 +372,11 @@ impl Subscription {
         }
         (self.feed, self.behind) = (Feed::Open(asked), true);
         true
+    }
+
+    /// The relay has answered a sync. So has an honest primary, so what it was holding for its next batch is no excuse any more.
+    pub fn synced(&mut self, context: &Context) {
+        self.late.hurry(context.now + context.config.late_after + context.round_trip / 2);
     }
 
     pub fn reached(&mut self, offset: u64) {

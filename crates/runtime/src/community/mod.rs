@@ -134,7 +134,7 @@ impl Community {
 
     /// Gives the client any command, and waits until whatever it has to remember of it is on the disk.
     pub async fn command(&self, command: Command) -> Result<Accepted> {
-        if matches!(command, Command::Typing | Command::WatchUnread(_)) {
+        if matches!(command, Command::Typing | Command::Idle(_) | Command::WatchUnread(_)) {
             return self.submit(command, |accepted, _| accepted).await;
         }
         let (accepted, durable) =

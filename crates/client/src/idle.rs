@@ -1,0 +1,48 @@
+//! A member with nothing on screen takes control events in batches of a few seconds, since each write costs more than what it
+//! carries. A message that comes meanwhile waits until the relays have sent what they were holding, which may be its author's ban.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use crate::core::Core;
+use crate::limits::{IDLE_SYNC_GAP, SLOWER_RELAYS_WAIT};
+use crate::net::Incoming;
+
+#[derive(Debug, Default)]
+pub struct Idle {
+    /// See [`crate::Command::Idle`].
+    pub declared: bool,
+    /// Chat that came after the last sync was sent.
+    waiting: Vec<Incoming>,
+    /// Chat that the last sync covers, until it is answered.
+    covered: Vec<Incoming>,
+    synced: Option<Duration>,
+}
+
+impl Idle {
+    pub fn hold(&mut self, core: &mut Core, chat: Incoming) {
+        core.net.stirred |= self.waiting.is_empty();
+        self.waiting.push(chat);
+    }
+
+    /// Returns the chat that may now be read. Without a quorum it is read all the same, as an attentive member would.
+    pub fn release(&mut self, core: &mut Core) -> Vec<Incoming> {
+        let mut released = Vec::new();
+        if let Some(at) = self.synced.filter(|_| !self.covered.is_empty()) {
+            let answers = core.net.read_since(at).len();
+            if answers < core.quorum && !core.io.due(at + SLOWER_RELAYS_WAIT) {
+                return released;
+            }
+            debug!(answers, messages = self.covered.len(), "reading chat that came while idle");
+            released = std::mem::take(&mut self.covered);
+        }
+        if !self.waiting.is_empty() && self.synced.is_none_or(|at| core.io.due(at + IDLE_SYNC_GAP))
+        {
+            (self.covered, self.synced) = (std::mem::take(&mut self.waiting), Some(core.io.now));
+            core.net.sync(&core.io);
+            core.io.wake_at(core.io.now + SLOWER_RELAYS_WAIT);
+        }
+        released
+    }
+}

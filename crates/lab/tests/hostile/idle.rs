@@ -1,0 +1,86 @@
+//! A member with nothing on screen takes control events in batches, and must lose nothing by that.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use folkmoot_client::{Command, StaffCommand};
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{MemberKey, Scope};
+
+use crate::moot::*;
+use crate::traffic::*;
+
+fn idle_yul() -> Moot {
+    let mut moot = Moot::on(8, true);
+    moot.command(YUL, Command::Idle(true));
+    moot.wait(10);
+    moot
+}
+
+/// Bans `target` without the rotation that a running steward would add.
+fn forge_ban(moot: &mut Moot, target: MemberKey) {
+    let action = Action::Ban { targets: vec![target], reason: None, purge: false };
+    let draft = moot.draft(MEG, action);
+    moot.forge(MEG, draft);
+    (0..5).for_each(|_| moot.tick());
+}
+
+fn ban_a_stranger(moot: &mut Moot) {
+    let stranger = SecretKey::random(&mut moot.rng).public();
+    forge_ban(moot, stranger);
+}
+
+#[test]
+fn a_ban_wave_costs_an_idle_member_under_two_writes_a_second() {
+    let mut moot = idle_yul();
+    [OWNER, ANN, MEG].into_iter().for_each(|staff| moot.members[staff].running = false);
+    let writers = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = writers.clone();
+    moot.tamper = Box::new(move |passing| {
+        noted.borrow_mut().extend((passing.member == YUL).then_some(passing.relay));
+        vec![passing.frame]
+    });
+    let mut writes = 0;
+    for _ in 0..300 {
+        ban_a_stranger(&mut moot);
+        writes += writers.take().len();
+    }
+    assert!((10..2 * 30).contains(&writes), "{writes} in 30 s");
+}
+
+#[test]
+fn an_idle_member_shows_nothing_by_an_author_whose_ban_was_waiting_for_the_next_batch() {
+    for primary_lies in [false, true] {
+        let mut moot = idle_yul();
+        [OWNER, ANN, MEG].into_iter().for_each(|staff| moot.members[staff].running = false);
+        ban_a_stranger(&mut moot);
+        moot.discarding = Vec::from_iter(primary_lies.then(|| primary(&moot)));
+        let xan = moot.key(XAN);
+        forge_ban(&mut moot, xan);
+        moot.discarding.clear();
+        assert!(!moot.fold(YUL).is_banned(xan));
+        let now = moot.now().unix_ms;
+        moot.post(XAN, "banned", now);
+        moot.post(ANN, "not banned", now);
+        (0..25).for_each(|_| moot.tick());
+        assert_eq!(moot.shown(YUL), ["not banned"]);
+    }
+}
+
+#[test]
+fn an_idle_member_adopts_a_rotation_without_waiting_for_the_batch_with_its_past() {
+    let mut moot = idle_yul();
+    let before = moot.epoch();
+    for _ in 0..2 {
+        let target = SecretKey::random(&mut moot.rng).public();
+        let ban = StaffCommand::Ban { targets: vec![target], reason: String::new(), purge: false };
+        moot.command(OWNER, Command::Staff(ban));
+        moot.wait(1);
+    }
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    (0..20).for_each(|_| moot.tick());
+    assert_ne!(moot.epoch(), before);
+    assert_eq!(moot.fold(YUL).epoch(Scope::Community), Some(moot.epoch()));
+}
