@@ -64,7 +64,7 @@ From the black box, on eight real relays, with 10 KB a second of junk at each ad
 | `banned_floods_refilled` | 419 KB | 9 B/s | 814 KB against 38 |
 | `stranger_heaps` | | | 718 KB against 62 |
 
-The steady figures are for 20 s in which the flooded streams were paused. Their budgets allow 768 B/s in the long run, in lumps.
+The steady figures are for 20 s in which the flooded streams were paused. Their budgets allowed 768 B/s in the long run, in lumps. A later change of timing put 1,033 B/s into one minute of the test, so they now allow 576, and the test also measures five minutes.
 
 ## Wrong guesses
 

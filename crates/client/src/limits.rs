@@ -54,8 +54,8 @@ pub const CHAT_BACKLOG: u32 = 100_000;
 /// Mentions fetched on starting.
 pub const MENTIONS_BACKLOG: u32 = 500;
 /// Junk from one relay among rotations, and the same among keys and among late writes, where outsiders can write. Over eight
-/// relays the three come to 768 bytes a second, which leaves room for searches and history.
-pub const STRANGERS_JUNK: Allowance = Allowance { bytes_per_second: 32, burst_bytes: 16 << 10 };
+/// relays the three come to 576 bytes a second, which leaves room for searches and history.
+pub const STRANGERS_JUNK: Allowance = Allowance { bytes_per_second: 24, burst_bytes: 16 << 10 };
 pub const LATE_JUNK: Allowance = Allowance { burst_bytes: 4 << 10, ..STRANGERS_JUNK };
 /// Junk from one relay in searches for control events and keys by any author.
 pub const SEARCHED_JUNK: Allowance = Allowance { bytes_per_second: 8, burst_bytes: 16 << 10 };

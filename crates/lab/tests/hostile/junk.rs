@@ -49,6 +49,9 @@ fn costs_little_and_hides_nothing(moot: &mut Moot, write_key: Option<SecretKey>)
     assert!(at_first < MOST_AT_FIRST, "{at_first} bytes at first");
     let extra = flooder.flood(moot, 60, YUL).saturating_sub(usual) / 60;
     assert!(extra <= MOST_EXTRA_A_SECOND, "{extra} bytes a second");
+    // Paused streams resume in lumps, which one minute may miss.
+    let extra = flooder.flood(moot, 300, YUL).saturating_sub(5 * usual) / 300;
+    assert!(extra <= MOST_EXTRA_A_SECOND, "{extra} bytes a second in the long run");
 
     say(moot, "during");
     let mentions = vec![moot.key(YUL)];
