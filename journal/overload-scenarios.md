@@ -39,7 +39,11 @@ aside too. With 1,000 events on the virtual clock, the ban reached the members i
 The first regression test passed without the fix. It measured the lockout by the last message under the old key, and the flood held every message. It now also
 measures when members have the ban, which took 19 s and 33 s without the fix.
 
-A sitting moderator can still hold up everyone's messages with such a flood until a senior removes them. What stewards have cited by then stays in the log.
+A steward who had begun to pack the flood also sealed those packs after the ban had voided it, so everyone had to fetch it after all. It now abandons them. We looked for this because
+one run of `flood-log`, made before the last two mends, ended with an admin lacking an event. We have not shown that this was its cause.
+
+A sitting moderator can still hold up everyone's messages with such a flood until a senior removes them. What stewards have cited by then stays in the log, and comes before the ban.
+On the virtual clock, with a steward on an unlimited line who packed the flood as it came, the ban took 4 to 14 s to reach the members.
 
 ## The lab's fronts
 
@@ -60,3 +64,5 @@ With those mended, three of 1,000 compound seeds failed. The first two have test
 - **Seed 907** had a device sleep between asking to follow a channel and having read the log. The follow was dated by a clock that stops in sleep, and so began 16 s late.
 - **Seed 150** ended with one client lacking an event that was never saved, and that only a liar had shown to the others. A reader looks only once for a head that
   messages name, which may be the cause. That is not confirmed.
+
+After the first two were mended, the same 1,000 seeds passed. That does not show that the third is fixed, since any change to the client changes what a seed plays.

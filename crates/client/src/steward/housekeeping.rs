@@ -128,7 +128,10 @@ impl Housekeeping {
 
     fn pack(&mut self, core: &mut Core, tools: &mut Tools<'_>, turn: u32) {
         if let Some(packing) = &self.packing {
-            if packing.envelopes.iter().all(|id| core.net.acks(id) >= core.quorum) {
+            // To cite events that have since turned out void would make every member fetch them.
+            if packing.parents.iter().any(|&parent| core.authority.event_rank(parent).is_none()) {
+                self.abandon(core);
+            } else if packing.envelopes.iter().all(|id| core.net.acks(id) >= core.quorum) {
                 packing
                     .envelopes
                     .iter()

@@ -1,9 +1,12 @@
 //! A moderator who floods the control address cannot put off their own ban.
 
 use folkmoot_check::{SECOND, Time};
+use folkmoot_client::Event;
+use folkmoot_protocol::control::Action;
 use moot_lab::scenario::InsiderBehaviour;
-use moot_lab::simulate::{Deed, Plot, Treachery, play};
+use moot_lab::simulate::{Deed, Observation, Plot, Tape, Treachery, play};
 
+const OWNER: usize = 0;
 const ADMIN: usize = 1;
 const FLOODER: usize = 3;
 const SPEAKER: usize = 5;
@@ -16,13 +19,12 @@ const READER_KBIT: u32 = 4_000;
 /// Long enough for relays to skip some of it, so that readers hold events whose pasts they lack.
 const FLOOD_LASTS: Time = 4 * SECOND;
 
-/// From the command until the last member has the ban, or the last message under the old key if that is later.
-/// The second alone would not do, since a flood holds everyone's messages too.
-fn lockout_s(behaviour: InsiderBehaviour) -> f64 {
+fn flood_and_ban(behaviour: InsiderBehaviour, owner_kbit: u32) -> Tape {
     let mut plot = Plot::calm(5, 60 * SECOND);
     plot.delay = 10_000..20_000;
     let line = |account| (account != FLOODER).then_some(READER_KBIT);
     plot.scarcity.member_kbit = (0..ACCOUNTS).map(line).collect();
+    plot.scarcity.member_kbit[OWNER] = Some(owner_kbit);
     plot.treachery =
         Some(Treachery { insider: FLOODER, behaviour, victims: Vec::new(), harm: 0..0 });
     (0..EVENTS).for_each(|n| plot.deed(SECOND + n * FLOOD_LASTS / EVENTS, FLOODER, Deed::Strike));
@@ -31,7 +33,13 @@ fn lockout_s(behaviour: InsiderBehaviour) -> f64 {
 
     let (tape, played) = play(1, plot).unwrap();
     played.unwrap();
-    let report = tape.judge();
+    tape
+}
+
+/// From the command until the last member has the ban, or the last message under the old key if that is later.
+/// The second alone would not do, since a flood holds everyone's messages too.
+fn lockout_s(behaviour: InsiderBehaviour) -> f64 {
+    let report = flood_and_ban(behaviour, READER_KBIT).judge();
     assert_eq!(report.broken().count(), 0, "{report}");
     report.figures["lockout_max_s"].0.max(report.figures["silence_p99_s"].0)
 }
@@ -46,4 +54,30 @@ fn a_flood_of_junk_does_not_put_off_its_authors_lockout() {
 fn a_flood_of_events_that_count_does_not_either() {
     let took = lockout_s(InsiderBehaviour::FloodLog);
     assert!(took < 10.0, "{took} s");
+}
+
+/// A steward is still uploading packs of the flood when the ban voids it. To seal them would make everyone fetch it after all.
+#[test]
+fn a_steward_who_has_the_ban_does_not_cite_the_flood_that_it_voided() {
+    // On a faster line, the owner has read more of the flood than the ban cites.
+    for owner_kbit in [2, 3, 5].map(|times| times * READER_KBIT) {
+        let tape = flood_and_ban(InsiderBehaviour::FloodLog, owner_kbit);
+        let key = |account: usize| tape.script.accounts[account].key;
+        let entries = || tape.entries.iter().filter(|entry| entry.account == OWNER);
+        let log = entries().rev().find_map(|entry| match &entry.what {
+            Observation::Believes(log) => Some(log),
+            _ => None,
+        });
+        let folded = entries().filter_map(|entry| match &entry.what {
+            Observation::Told(Event::Control(event)) => Some(event),
+            _ => None,
+        });
+        let after_ban = folded.skip_while(|event| {
+            event.signer() != key(ADMIN) || !matches!(event.action(), Action::Ban { .. })
+        });
+        for event in after_ban.filter(|event| event.signer() == key(OWNER)) {
+            let is_void = |&parent| log.unwrap().event_rank(parent).is_none();
+            assert!(!event.parents().iter().any(is_void), "the owner signed {:?}", event.action());
+        }
+    }
 }
