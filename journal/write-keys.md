@@ -66,6 +66,9 @@ From the black box, on eight real relays, with 10 KB a second of junk at each ad
 
 The steady figures are for 20 s in which the flooded streams were paused. Their budgets allowed 768 B/s in the long run, in lumps. A later change of timing put 1,033 B/s into one minute of the test, so they now allow 576, and the test also measures five minutes.
 
+Three fault scenarios were played once each beside the last release, at the same time on a machine that was overloaded. All passed. The p99 was 778 ms against 459 in `member-floods`, 287 against 199 in
+`member-forges-and-replays`, and 496 against 291 in `relays-forge`. The newer build had other changes too, and we did not find which of them costs this. Builds without full optimisation missed the limit of 1 s there in most runs.
+
 ## Wrong guesses
 
 - We took a budget for a rate. `banned_floods` first measured 1,206 B/s against budgets of 768, most likely because all eight relays were paused together and so resumed together. Pauses now differ at random.
@@ -74,6 +77,6 @@ The steady figures are for 20 s in which the flooded streams were paused. Their 
   begins again for the staff's envelopes alone.
 - Messages by removed accounts cannot simply count as junk, because ordinary history is full of them. Each removed author gets 64 KB first.
 - Taking the newest 256 keys in the order of the fold let a demoted moderator push the current key out of the filter, with a longer chain of void rotations. Counting epochs now come first.
-- A flood first began at 4 KB a second. The scenario `member-floods`, whose junk in chat is only a few KB a second, then missed its p99 with 8 s on a very busy machine. We took the slower path for new speakers to be
+- A flood first began at 4 KB a second. The scenario `member-floods`, whose junk in chat is only a few KB a second, then broke `delivery` and missed its p99 with 8 s on a very busy machine. We took the slower path for new speakers to be
   part of the cause, since it cost them more than the junk did. A flood now begins at 48 KB a second.
 - A reader that was late for a rotation took the new epoch's messages for junk and tightened its budgets, which slowed fetching them again. The tighter budget now waits for junk under a known key.
