@@ -1,6 +1,5 @@
 """Plots in which some relays missed a removal, and must be given it. Each returns whether the promise held."""
 
-import asyncio
 import signal
 from asyncio import sleep
 
@@ -9,7 +8,7 @@ import forge
 import wire
 from check import ADOPTION
 from device import QUEUED
-from steps import PATIENCE, newest_rotation, publish, query, stop_all
+from steps import PATIENCE, newest_rotation, publish, query, two_honest_relays_down
 
 PASSING_ON = 25  # Seconds for which one device is online to pass a rotation on.
 
@@ -19,16 +18,10 @@ async def missed_by_two(w, online, remove, rotation_planted=False):
 
     Afterwards m1 reaches only those two and the liars. Returns the epoch that the removal made.
     """
-    honest = [i for i in range(8) if i not in w.liars]
-    missed, before = [w.fronts[i] for i in honest[:2]], len(w.hoard)
-    await stop_all(w.devices.values())
-    for i in w.liars:
-        w.fronts[i].lie(["discard"])
-    for i in honest[:2]:
-        w.relays[i].kill()
-    print("removal:", removal := (await remove())[1])
-    real = w.hoard[before:]
-    await asyncio.gather(*map(w.start_relay, honest[:2]))
+    before = len(w.hoard)
+    async with two_honest_relays_down(w) as honest:
+        print("removal:", removal := (await remove())[1])
+    missed, real = [w.fronts[i] for i in honest[:2]], w.hoard[before:]
     junk = [forge.junk(feeds.addresses(event)) for event in real]
     for proxy in missed:
         assert await publish(proxy.backend, junk) == len(junk), "the relays must accept the junk"
@@ -105,14 +98,8 @@ async def grant_passed_on_by_member(w):
 
 async def grant_missed_by_two(w):
     """Two honest relays miss only a moderator's appointment, which the liars hide. All five honest relays get her ban."""
-    honest = [i for i in range(8) if i not in w.liars]
-    await stop_all(w.devices.values())
-    for i in w.liars:
-        w.fronts[i].lie(["discard"])
-    for i in honest[:2]:
-        w.relays[i].kill()
-    assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
-    await asyncio.gather(*map(w.start_relay, honest[:2]))
+    async with two_honest_relays_down(w) as honest:
+        assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
     print("ban:", (await w.devices["m4"].cli("ban", "m2"))[1])
     await sleep(ADOPTION)
     w.cuts.update({("m1", i): "reset" for i in honest[2:]})

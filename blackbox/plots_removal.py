@@ -1,24 +1,17 @@
 """Plots in which a banned account got round its ban. Each returns whether the promise held."""
 
-import asyncio
 import shutil
 import signal
 import time
 from asyncio import sleep
 
-from steps import stop_all
+from steps import two_honest_relays_down
 
 
 async def stale_on_start(w):
     """Two honest relays are down for a ban. Later all eight are up, but the three that hold it are 100 ms slower."""
-    honest = [i for i in range(8) if i not in w.liars]
-    await stop_all(w.devices.values())
-    for i in w.liars:
-        w.fronts[i].lie(["discard"])
-    for i in honest[:2]:
-        w.relays[i].kill()
-    print("ban:", (await w.owner.cli("ban", "m2"))[:2])
-    await asyncio.gather(*map(w.start_relay, honest[:2]))
+    async with two_honest_relays_down(w) as honest:
+        print("ban:", (await w.owner.cli("ban", "m2"))[:2])
     for i in honest[2:]:
         w.fronts[i].latency = 0.1
     await sleep(20)

@@ -1,6 +1,7 @@
 """Steps that several plots share. Here and in the plots, `w` is the `world.World`."""
 
 import asyncio
+import contextlib
 import json
 import signal
 
@@ -118,3 +119,16 @@ async def first_page(url, address):
         records += feeds.decode(feeds.FROM_RELAY, await relay.receive())
     relay.close()
     return [name for record in records[:-1] for name in record.ids]
+
+
+@contextlib.asynccontextmanager
+async def two_honest_relays_down(w):
+    """Stops every device, and has the liars discard from now on. Gives the honest relays, of which the first two are down."""
+    honest = [i for i in range(8) if i not in w.liars]
+    await stop_all(w.devices.values())
+    for i in w.liars:
+        w.fronts[i].lie(["discard"])
+    for i in honest[:2]:
+        w.relays[i].kill()
+    yield honest
+    await asyncio.gather(*map(w.start_relay, honest[:2]))

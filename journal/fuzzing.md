@@ -15,7 +15,7 @@ new, and most damage stops at a signature or a ciphertext. But members and staff
 ## Results
 
 Each run took ten minutes on one core, with overflow checks and no sanitizer. Coverage is libFuzzer's count of edges, which includes
-dependencies and the target's own code. Second runs are on later code, at 6b86386 or 3e803e9, and start from the first run's corpus.
+dependencies and the target's own code. Second runs are on later code, at 6b86386, 3e803e9 or cbd0c56, and start from the first run's corpus.
 
 | Target | Inputs | Edges from seeds | Edges at the end | Second run: inputs | Edges |
 | --- | ---: | ---: | ---: | ---: | ---: |
@@ -38,13 +38,21 @@ dependencies and the target's own code. Second runs are on later code, at 6b8638
 | `relay_negentropy` | 130,425 | 1,608 (with a minute's corpus) | 1,753 | | |
 | `relay_socket` | 143,645 | 1,274 | 2,419 | | |
 | `relay_feeds` | 96,698 | 2,666 | 4,010 | | |
+| `relay_records` | 79,894 | 3,805 | 5,286 | | |
+| `pool_binary` | 2,493,976 | 3,830 | 4,612 | 1,686,425 | 4,667 |
+| `pool_text` | 1,054,321, and then it failed | 4,715 | 5,625 | 1,618,349 | 5,846 |
 
-**They found no fault in the product.** We had expected an encrypted key with a huge scrypt cost to exhaust memory, but the library refuses
-it. The only two failures were in the harness: libFuzzer's timer interrupted a read from the relay's socket. Those targets were fixed and run again.
+**They found one fault in the product.** In `pool_text`, one relay of two gave its first answer after 20 s. The pool took the upper median of
+the round trips, which was the liar's, and so waited over 10 s before it fetched a rotation that the honest relay had announced. Three liars could
+do the same to a client that reached only two honest relays. The pool now leaves out as many of the slowest relays as could be lying.
+The input that failed then passed, and so did a second run.
+
+We had expected an encrypted key with a huge scrypt cost to exhaust memory, but the library refuses
+it. The other two failures were in the harness: libFuzzer's timer interrupted a read from the relay's socket. Those targets were fixed and run again.
 
 ## Can they find anything?
 
-Since they found nothing, we planted faults behind the checks and started from the seeds alone.
+The first runs found nothing, so we planted faults behind the checks and started from the seeds alone.
 
 | Planted fault | Found by | After |
 | --- | --- | --- |
