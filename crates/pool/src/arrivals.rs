@@ -10,6 +10,9 @@ use rand::Rng;
 use crate::context::Context;
 use crate::{RelayId, RelaySet};
 
+/// Every relay names each id, all within a second or so. The newest are kept in tables small enough for the processor's cache.
+const CACHED_IDS: usize = 448;
+
 #[derive(Debug)]
 pub struct Arrivals {
     /// With the relays that have sent or announced each.
@@ -40,7 +43,10 @@ impl Arrivals {
         // Relays choose the ids, so they must not be able to predict the hashes.
         let hasher = FixedState::with_seed(context.rng.random());
         Self {
-            arrived: Recent::new(context.config.remembered_ids, hasher.clone()),
+            arrived: Recent {
+                older: Some(Recent::new(context.config.remembered_ids, hasher.clone()).into()),
+                ..Recent::new(CACHED_IDS, hasher.clone())
+            },
             missing: Recent::new(context.config.max_wants, hasher),
             releases: 0,
         }
@@ -87,7 +93,7 @@ impl Arrivals {
     pub fn receive(&mut self, id: ShortId, relay: RelayId) -> Known {
         self.again(&id, relay).unwrap_or_else(|| {
             let missing = self.missing.remove(&id).unwrap_or_default();
-            *self.arrived.entry(id) = relay.into();
+            self.arrived.insert(id, relay.into());
             Known::Missing(missing)
         })
     }
@@ -119,30 +125,55 @@ struct Recent<V> {
     new: HashMap<ShortId, V, FixedState>,
     old: HashMap<ShortId, V, FixedState>,
     size: usize,
+    /// Where the rest go, instead of being forgotten.
+    older: Option<Box<Self>>,
 }
 
 impl<V: Default> Recent<V> {
     fn new(size: usize, hasher: FixedState) -> Self {
-        Self { new: HashMap::with_hasher(hasher.clone()), old: HashMap::with_hasher(hasher), size }
+        Self {
+            new: HashMap::with_hasher(hasher.clone()),
+            old: HashMap::with_hasher(hasher),
+            size,
+            older: None,
+        }
     }
 
     fn get(&self, id: &ShortId) -> Option<&V> {
-        self.new.get(id).or_else(|| self.old.get(id))
+        self.new.get(id).or_else(|| self.old.get(id)).or_else(|| self.older.as_ref()?.get(id))
     }
 
     fn get_mut(&mut self, id: &ShortId) -> Option<&mut V> {
-        self.new.get_mut(id).or_else(|| self.old.get_mut(id))
+        let recent = self.new.get_mut(id).or_else(|| self.old.get_mut(id));
+        recent.or_else(|| self.older.as_mut()?.get_mut(id))
     }
 
     fn remove(&mut self, id: &ShortId) -> Option<V> {
-        self.new.remove(id).or_else(|| self.old.remove(id))
+        self.new
+            .remove(id)
+            .or_else(|| self.old.remove(id))
+            .or_else(|| self.older.as_mut()?.remove(id))
     }
 
     fn entry(&mut self, id: ShortId) -> &mut V {
+        self.make_room();
+        let mut earlier = || self.old.remove(&id).or_else(|| self.older.as_mut()?.remove(&id));
+        self.new.entry(id).or_insert_with(|| earlier().unwrap_or_default())
+    }
+
+    /// The id must not be here yet.
+    fn insert(&mut self, id: ShortId, value: V) {
+        self.make_room();
+        self.new.insert(id, value);
+    }
+
+    fn make_room(&mut self) {
         if self.new.len() >= self.size {
             std::mem::swap(&mut self.new, &mut self.old);
-            self.new.clear();
+            for (id, value) in self.new.drain() {
+                let Some(older) = &mut self.older else { break };
+                older.insert(id, value);
+            }
         }
-        self.new.entry(id).or_insert_with(|| self.old.remove(&id).unwrap_or_default())
     }
 }
