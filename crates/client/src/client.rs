@@ -12,6 +12,7 @@ use folkmoot_protocol::keys::routes;
 use folkmoot_protocol::limits::MAX_NAME_BYTES;
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::wire::Place;
+use rand::Rng;
 
 use crate::catch_up::CatchUp;
 use crate::chat::{self, Following, History, Outbox, Reader, Unread};
@@ -560,21 +561,21 @@ impl Client {
 }
 
 /// Whether an envelope from a stream should count against the budget of the relay that sent it.
-fn is_junk(core: &Core, incoming: &Incoming, payload: Option<&DecodedPayload>) -> bool {
+fn is_junk(core: &mut Core, incoming: &Incoming, payload: Option<&DecodedPayload>) -> bool {
+    let is_checked = incoming.event.content.len() >= ALWAYS_CHECKED_BYTES
+        || core.io.rng.random_ratio(1, FORGERY_CHECK_EVERY);
+    let is_forged = || is_checked && incoming.event.authenticate().is_err();
     match incoming.topic {
         // Anyone can write there, and a relay can write any key on an envelope. Until we have read the log, we cannot
         // tell who is staff.
         Some(Topic::Rotations | Topic::Keys | Topic::FormerStaff) => {
-            let is_by_staff = || {
-                rules::is_staff(&core.authority, incoming.event.pubkey)
-                    && incoming.event.authenticate().is_ok()
-            };
-            core.informed && !is_by_staff()
+            core.informed
+                && (!rules::is_staff(&core.authority, incoming.event.pubkey) || is_forged())
         }
         // Only staff can, so a stream must not pause for what they write. But a relay can forge their envelopes.
         Some(Topic::Control(_)) => {
             let is_new = matches!(payload, Some(DecodedPayload::Event(event)) if !core.authority.holds(event.id()));
-            !is_new && incoming.event.authenticate().is_err()
+            !is_new && is_forged()
         }
         _ => false,
     }

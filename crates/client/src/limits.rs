@@ -60,7 +60,11 @@ pub const LATE_JUNK: Allowance = Allowance { burst_bytes: 4 << 10, ..STRANGERS_J
 /// Junk from one relay in searches for control events and keys by any author.
 pub const SEARCHED_JUNK: Allowance = Allowance { bytes_per_second: 8, burst_bytes: 16 << 10 };
 /// Junk from one relay among the control events of all the tiers, which only that relay can be to blame for.
-pub const CONTROL_JUNK: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 96 << 10 };
+pub const CONTROL_JUNK: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 768 << 10 };
+/// A small envelope in the name of staff has its signature checked one time in this many. That only decides whether to count it
+/// against its relay, and a relay that forges enough to matter is caught all the same.
+pub const FORGERY_CHECK_EVERY: u32 = 8;
+pub const ALWAYS_CHECKED_BYTES: usize = 2 << 10;
 /// The same among chat and requests, for what only the pool counts, such as repeats. A pause would delay everyone's.
 pub const OPEN_JUNK: Allowance = Allowance { bytes_per_second: 64 << 10, burst_bytes: 8 << 20 };
 /// Channels followed at once, and former addresses listened at besides. Together they fit one filter.

@@ -55,6 +55,7 @@ impl Pool {
             unix_ms: 0,
             round_trip: Duration::ZERO,
             resumed: Duration::ZERO,
+            has_clean_majority: false,
             rng: ChaCha20Rng::from_seed(seed),
             timers: Timers::default(),
             events: VecDeque::new(),
@@ -412,6 +413,11 @@ impl Pool {
         self.context.round_trip = round_trips.get(rank).copied().unwrap_or_default();
         self.reading.primary.choose(self.with_feeds(), &mut self.context);
         self.choose_spare_relays();
+        let is_clean =
+            self.select(|relay| relay.is_clean(self.context.now)).len() > self.relays.len() / 2;
+        if std::mem::replace(&mut self.context.has_clean_majority, is_clean) != is_clean {
+            self.reading.revision += 1;
+        }
 
         // The first relay in turn gets the fetch for an id that several have named, so the first is a random one.
         let first = self.context.rng.random_range(0..self.relays.len().max(1));

@@ -201,7 +201,8 @@ impl Subscription {
             self.behind = false;
             context.events.push_back(Event::CaughtUp { stream: self.stream, relay: self.relay });
         }
-        if self.junk.available_at(stream.junk) > context.now && matches!(self.feed, Feed::Open(_)) {
+        let allowance = stream.allowance(context);
+        if self.junk.available_at(allowance) > context.now && matches!(self.feed, Feed::Open(_)) {
             debug!(stream = ?self.stream, relay = ?self.relay, "pausing a stream that has had too much junk");
             let feed = channel.feed_number(self.stream);
             channel.send(Request::Close { feed }, context);
@@ -217,7 +218,7 @@ impl Subscription {
             }
             context.events.push_back(Event::Flooded { stream: self.stream, relay: self.relay });
         }
-        let resume_at = self.junk.available_at(stream.junk).max(self.retry.at);
+        let resume_at = self.junk.available_at(allowance).max(self.retry.at);
         if resume_at <= context.now || matches!(self.feed, Feed::Open(_)) {
             self.open(stream, stream.mode(whole, &context.config), channel, context);
         }
@@ -233,7 +234,7 @@ impl Subscription {
             // Gaps may use only half of the budget, or old junk would keep the feed closed long after a flood.
             let half = Allowance { burst_bytes: stream.junk.burst_bytes / 2, ..stream.junk };
             // Where only the relay can write junk, it is no loss to close the feed, and a sync waits for the gaps.
-            let allowance = if stream.class.is_synced() { stream.junk } else { half };
+            let allowance = if stream.class.is_synced() { allowance } else { half };
             match self.junk.available_at(allowance) {
                 at if at > context.now => context.timers.set(Timer::Resume, at),
                 _ => self.request(Queue::Gap, stream, arrivals, channel, context),

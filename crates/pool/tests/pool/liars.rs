@@ -415,3 +415,19 @@ fn a_relay_is_not_blamed_for_what_we_fetched_before_its_author_was_shut_out() {
     assert!(!world.reader().saw(|event| matches!(event, Event::Flooded { .. })));
     assert_eq!(world.pool().caught_up(JUNIORS).len(), 1);
 }
+
+#[test]
+fn less_junk_among_control_events_is_taken_from_a_relay_that_we_can_do_without() {
+    for (liars, listening) in [(1, 2), (2, 3)] {
+        let mut world = World::new(3, 1);
+        world.pool().listen(SENIORS, control_by(&[1])).unwrap();
+        world.run(secs(1));
+        for relay in 0..liars {
+            let mut junk = by(&mut world, 1, JUNK_ALLOWANCE.burst_bytes as usize * 3 / 4);
+            junk.content[0] = JUNK;
+            world.put(&junk, [relay]);
+            world.run(secs(1));
+        }
+        assert_eq!(world.pool().listening(SENIORS).len(), listening);
+    }
+}
