@@ -285,12 +285,7 @@ impl Relay {
         budgets.iter_mut().for_each(|budget| **budget = most_used);
         if let Some(stream) = reading.streams.values().find(|stream| stream.class.is_synced()) {
             let spare = Allowance { burst_bytes: context.config.spare_junk_bytes, ..stream.junk };
-            if std::mem::replace(&mut self.clean_from, most_used.available_at(spare)) <= context.now
-                && self.clean_from > context.now
-            {
-                // The pool must count the clean relays again.
-                context.timers.set(Timer::Resume, context.now);
-            }
+            self.clean_from = most_used.available_at(spare);
         }
 
         let whole = is_primary || !channel.has_feeds();
