@@ -205,7 +205,11 @@ impl Receiver<'_> {
                 self.stream_event(id, envelope, bytes, Route::Request(queue.unwrap_or(Queue::Gap)))
             }
             source @ Source::Query(id) => {
-                let Some(running) = self.reading.queries.get_mut(&id) else { return false };
+                // We did ask for it. But one page is all that the relay need finish.
+                let Some(running) = self.reading.queries.get_mut(&id) else {
+                    self.open.channel.stock().into_iter().for_each(|stock| stock.abandon(number));
+                    return true;
+                };
                 let (id, retrieval) = (envelope.id(), running.query.retrieval);
                 let is_fit = || retrieval != Retrieval::Authentic || envelope.is_authentic();
                 if !running.query.filter.matches(&envelope) || !is_fit() {

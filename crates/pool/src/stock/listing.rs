@@ -1,5 +1,6 @@
 //! Paging backwards by date through a relay without feeds, with nothing skipped even when one second fills many pages.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 const ALL_BUCKETS: RangeInclusive<u8> = 0..=u8::MAX;
@@ -49,16 +50,32 @@ impl Listing {
         (limit > 0).then_some(Slice { since: self.since, until, buckets: None, limit })
     }
 
-    /// Takes in the answer to `slice`: how many events it held, and the date of the oldest.
-    pub fn answered(&mut self, slice: &Slice, count: usize, oldest: u64) {
+    /// Takes in the answer to `slice`: how many events it held, the date of the oldest, and their buckets.
+    pub fn answered(
+        &mut self,
+        slice: &Slice,
+        count: usize,
+        oldest: u64,
+        buckets_seen: &BTreeSet<u8>,
+    ) {
         let full = count >= slice.limit;
         if let Some((second, buckets)) = self.crowded.pop() {
             let (first, last) = buckets.into_inner();
             let middle = first.midpoint(last);
-            if full && first < last {
+            let only = buckets_seen
+                .first()
+                .filter(|only| buckets_seen.len() == 1 && (first..=last).contains(only));
+            if let Some(&only) = only.filter(|_| full) {
+                // Halving would bring the same page eight more times.
+                self.crowded.extend((first < only).then(|| (second, first..=only - 1)));
+                self.crowded.extend((only < last).then(|| (second, only + 1..=last)));
+                self.truncated = true;
+            } else if full && first < last {
                 self.crowded.extend([(second, first..=middle), (second, middle + 1..=last)]);
             }
             self.truncated |= full && first == last;
+            return;
+        } else if matches!(self.rest, Rest::Exhausted) {
             return;
         }
         self.wanted = self.wanted.saturating_sub(count);
@@ -81,6 +98,11 @@ impl Listing {
         }
     }
 
+    /// Nothing more is asked for, whatever the answer to the present slice.
+    pub fn abandon(&mut self) {
+        (self.rest, self.crowded) = (Rest::Exhausted, Vec::new());
+    }
+
     pub fn go_on_to_the_end(&mut self) {
         self.wanted = usize::MAX;
     }
@@ -88,8 +110,6 @@ impl Listing {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use proptest::prelude::*;
 
     use super::*;
@@ -105,7 +125,12 @@ mod tests {
                 .collect();
             found.sort_by_key(|&i| std::cmp::Reverse(events[i].0));
             found.truncate(slice.limit);
-            listing.answered(&slice, found.len(), found.last().map_or(0, |&i| events[i].0));
+            listing.answered(
+                &slice,
+                found.len(),
+                found.last().map_or(0, |&i| events[i].0),
+                &found.iter().map(|&i| events[i].1).collect(),
+            );
             seen.extend(found);
         }
         seen

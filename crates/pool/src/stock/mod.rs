@@ -10,7 +10,7 @@ mod held;
 mod listing;
 mod polling;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_feeds::{
@@ -95,6 +95,7 @@ struct List {
     slice: Option<Slice>,
     count: usize,
     oldest: u64,
+    buckets: BTreeSet<u8>,
 }
 
 impl Subscription {
@@ -170,8 +171,16 @@ impl Stock {
                 let (since, until) = dates(range, context.config.clock_slack);
                 let until = until.into_iter().chain(filter.until).min();
                 let listing = Listing::new(since.max(filter.since), until, limit.max(1) as usize);
-                let list =
-                    List { request, range, filter, listing, slice: None, count: 0, oldest: 0 };
+                let list = List {
+                    request,
+                    range,
+                    filter,
+                    listing,
+                    slice: None,
+                    count: 0,
+                    oldest: 0,
+                    buckets: BTreeSet::new(),
+                };
                 self.ask_for_slice(Box::new(list), context);
             }
             Request::Sync { request, .. } => {
@@ -259,6 +268,17 @@ impl Stock {
         }
     }
 
+    /// Ends a list with the page that is on its way.
+    pub fn abandon(&mut self, request: u32) {
+        for subscription in self.subscriptions.values_mut() {
+            if let Subscription::List(list) = subscription
+                && list.request == request
+            {
+                list.listing.abandon();
+            }
+        }
+    }
+
     fn event(&mut self, id: u64, json: &str) -> Option<Input> {
         let subscription = self.subscriptions.get_mut(&id)?;
         let (number, envelope) = (subscription.number(), Envelope::from_json(json).ok());
@@ -268,6 +288,7 @@ impl Stock {
             let date = envelope.as_ref().map(|(_, envelope)| envelope.created_at);
             let date = date.or_else(|| frames::claimed_date(json)).unwrap_or(u64::MAX);
             (list.count, list.oldest) = (list.count + 1, list.oldest.min(date));
+            list.buckets.extend(envelope.as_ref().map(|(_, envelope)| envelope.bucket));
         } else if let Subscription::Fetching { left, .. } = subscription {
             *left = left.checked_sub(1)?;
             self.count_fetched(number, json.len());
@@ -335,7 +356,12 @@ impl Stock {
 
     fn slice_ended(&mut self, mut list: Box<List>, context: &mut Context) -> Vec<Input> {
         if let Some(slice) = list.slice.take() {
-            list.listing.answered(&slice, list.count, list.oldest);
+            list.listing.answered(
+                &slice,
+                list.count,
+                list.oldest,
+                &std::mem::take(&mut list.buckets),
+            );
         }
         let slack_ms = context.config.clock_slack.as_millis() as u64;
         let offset = |second: u64| second.saturating_mul(1000).saturating_sub(slack_ms);

@@ -73,3 +73,21 @@ fn a_stock_relay_is_synced_only_after_its_backlog() {
     }
     assert!(world.has(&ban.id()));
 }
+
+#[test]
+fn a_query_that_is_cancelled_in_a_crowded_second_costs_one_page_and_no_connection() {
+    const JUNK_BYTES: usize = 2_000_000 / PAGE;
+    let mut world = World::stock(1);
+    for _ in 0..=PAGE {
+        let mut envelope = Envelope { bucket: 7, ..world.envelope(CHANNEL) };
+        envelope.content.resize(JUNK_BYTES, 0);
+        world.put(&envelope, [0]);
+    }
+    world.run(secs(1));
+    let query = ask(&mut world, u32::MAX, Retrieval::Once);
+    world.run(TICK);
+    world.pool().cancel(query);
+    world.run(secs(5));
+    assert!(!world.reader().saw(|event| matches!(event, Event::Disconnected(_))));
+    assert!((2_000_000..4_000_000).contains(&world.reader().bytes), "{}", world.reader().bytes);
+}
