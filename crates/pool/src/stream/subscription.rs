@@ -37,6 +37,8 @@ pub enum Queue {
 #[derive(Debug)]
 enum Feed {
     Closed,
+    /// Closed by us for its junk, on a connection that is still open.
+    Paused,
     Opening(Asked),
     Open(Asked),
 }
@@ -49,6 +51,7 @@ struct Asked {
     start: Start,
     /// The first request that was sent after it. Only that sync, or a later one, covers the feed.
     next_request: u32,
+    was_paused: bool,
 }
 
 #[derive(Debug)]
@@ -105,7 +108,7 @@ impl Subscription {
     }
 
     pub fn is_closed(&self) -> bool {
-        matches!(self.feed, Feed::Closed)
+        matches!(self.feed, Feed::Closed | Feed::Paused)
     }
 
     /// Whether the relay has confirmed a feed with the stream's present filter.
@@ -206,7 +209,7 @@ impl Subscription {
             debug!(stream = ?self.stream, relay = ?self.relay, "pausing a stream that has had too much junk");
             let feed = channel.feed_number(self.stream);
             channel.send(Request::Close { feed }, context);
-            self.feed = Feed::Closed;
+            self.feed = if channel.has_feeds() { Feed::Paused } else { Feed::Closed };
             let ids = std::mem::take(&mut self.unproven_ids);
             self.charge_junk(ids * size_of::<ShortId>(), stream, context);
             if stream.class == crate::Class::Rotations {
@@ -246,7 +249,8 @@ impl Subscription {
         let start = match (&self.feed, &self.progress) {
             (Feed::Opening(_), _) => return,
             (Feed::Open(asked), _) if asked.mode == mode && asked.filter == stream.filter => return,
-            (Feed::Open(_), _) => Start::Continue,
+            // After a pause that means the present. From its position, the relay would first send all the junk in between.
+            (Feed::Open(_) | Feed::Paused, _) => Start::Continue,
             // A stock relay resumes by date, and a ban that was copied to it meanwhile may have any date.
             (Feed::Closed, Some(_)) if stream.class.is_urgent() && !channel.has_feeds() => {
                 Start::Beginning
@@ -269,7 +273,8 @@ impl Subscription {
         };
         channel.send(request, context);
         let (filter, next_request) = (stream.filter.clone(), channel.next_number());
-        self.feed = Feed::Opening(Asked { filter, mode, start, next_request });
+        let was_paused = matches!(self.feed, Feed::Paused);
+        self.feed = Feed::Opening(Asked { filter, mode, start, next_request, was_paused });
     }
 
     fn request(
@@ -361,6 +366,9 @@ impl Subscription {
         }
         match &mut self.progress {
             Some(progress) => {
+                if asked.was_paused {
+                    progress.skipped(position.offset, &stream.backlog.on(self.relay));
+                }
                 progress.opened(asked.filter.clone(), position, &stream.backlog.on(self.relay))
             }
             None => {

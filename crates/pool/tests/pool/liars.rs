@@ -431,3 +431,21 @@ fn less_junk_among_control_events_is_taken_from_a_relay_that_we_can_do_without()
         assert_eq!(world.pool().listening(SENIORS).len(), listening);
     }
 }
+
+#[test]
+fn a_feed_that_was_paused_for_junk_opens_again_at_the_present_and_lists_the_rest() {
+    let mut world = World::chatting(1);
+    let mut junk = world.envelope(CHANNEL);
+    junk.content = vec![JUNK; JUNK_ALLOWANCE.burst_bytes as usize + 500];
+    world.put(&junk, [0]);
+    world.run(secs(1));
+    assert!(world.pool().listening(CHAT).is_empty());
+    let mut said = Vec::new();
+    while world.pool().listening(CHAT).is_empty() {
+        said.push(world.say());
+        world.run(ms(200));
+    }
+    assert!(world.reader().live_deliveries <= 2, "{}", world.reader().live_deliveries);
+    world.run(secs(600));
+    assert!(said.iter().all(|id| world.has(id)));
+}
