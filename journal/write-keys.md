@@ -22,7 +22,23 @@ History works the same way, in three steps: no keys, all keys, and then only wha
 ## What closes a key
 
 It is the event address of the replacing rotation. The relay closes a key 15 s after the first envelope at that address, so an address that members could derive
-beforehand would let any of them stop the chat. Only the rotation's signer knows its id in advance.
+beforehand would let any of them stop the chat. Only the rotation's signer knows its id in advance, until some relay is given it.
+
+## Messages that are late, or on a relay that is left out
+
+An independent review hid messages in two ways. In `closed_early` a liar keeps a rotation back and closes the key with its address, so honest messages are late. A banned account's junk then
+keeps readers to what is in time, and `moot read` exited 0 without the message. In `heap_on_the_only_holders` the three relays that hold a message miss a ban, so junk is in time there and history left them out.
+
+| Option | |
+| --- | --- |
+| Call every page that keeps to what is in time incomplete | Any banned account could make every read fail for good, and the message would stay hidden |
+| Read through the junk | The attacker chooses the cost |
+| Have a steward list the late messages | It needs a steward online, who reads through the junk |
+| Ask for the envelope keys of the present members | Chosen. Nobody else can sign with them, and it answers both attacks |
+
+Only the last was built. It needs a key for each member in each epoch, and one filter takes 900. Beyond that the page asks for the newest and says that it is incomplete, so a large community gets an
+honest answer and not always the message. Late messages by authors who have since been removed are still missed without a warning. In the second plot the message is read, but the command still
+exits 4, because the three relays were not read in full.
 
 ## Replays
 
@@ -71,6 +87,7 @@ Three fault scenarios were played once each beside the last release, at the same
 
 ## Wrong guesses
 
+- We thought that nobody could close a key before its rotation was public. The first relay to be given the rotation can.
 - We took a budget for a rate. `banned_floods` first measured 1,206 B/s against budgets of 768, most likely because all eight relays were paused together and so resumed together. Pauses now differ at random.
 - Ids were free. A flooded request stream cost 18 KB a second against a budget of 16, and the ids that it announced were not counted. They are now charged when junk pauses the feed.
 - We expected chat to be the only open door. `stranger_heaps` still cost 1.8 MB, because a run that has met no junk yet fetches key pieces from any author, and a search had no budget. Such a search now

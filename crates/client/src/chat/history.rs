@@ -30,6 +30,8 @@ struct Page {
     /// Since when we have been waiting for a key that may lead to more addresses.
     keyless_since: Option<Duration>,
     top_up: Option<TopUp>,
+    /// The relays on which junk kept the last search from looking for all that members wrote.
+    unsearched: RelaySet,
 }
 
 /// A search that goes on from where the last one ended.
@@ -73,6 +75,7 @@ impl History {
             woken: Duration::ZERO,
             keyless_since: None,
             top_up: None,
+            unsearched: RelaySet::default(),
         });
     }
 
@@ -168,7 +171,9 @@ impl Page {
             self.search(core, reader);
         }
         if let Stage::Searching(search) = &mut self.stage {
-            let found = search.finished(core, reader, (self.channel.scope(), &self.tags))?;
+            let place = (self.channel.scope(), &self.tags[..]);
+            let found = search.finished(core, reader, epochs, place)?;
+            self.unsearched = search.unsearched;
             let in_vain = found.answered.is_empty() || core.net.was_cut_short(&found, &core.io);
             if in_vain && self.tries < HISTORY_TRIES {
                 // It begins again once some relay has been read, or an outage would use up every try at once.
@@ -237,7 +242,8 @@ impl Page {
         });
         let believed =
             if next.is_some() { found.answered } else { found.answered - found.continuing };
-        let unanswered = core.net.count().saturating_sub((believed - unheard).len());
+        let unanswered =
+            core.net.count().saturating_sub((believed - unheard - self.unsearched).len());
         (next, unanswered.max(self.top_up.map_or(0, |top_up| top_up.unanswered)))
     }
 

@@ -2,18 +2,22 @@
 //!
 //! History spans many write keys, so a reader names none until junk turns up. Then it names them all, which keeps strangers out.
 //! If junk still comes, it takes only what was written in time, and what a steward has listed as copied by a refill.
+//! Then it asks for the envelope keys of the present members, whose messages may be late or on a relay that was left out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
 use folkmoot_pool::Budget;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{PublicKey, Scope};
 use folkmoot_protocol::wire::{Payload, Place, Received, ShortId, Tag};
 use tracing::debug;
 
 use super::junk::Junk;
+use super::member_keys::MemberKeys;
 use super::{Reader, write_keys};
 use crate::core::Core;
+use crate::epochs::Epochs;
 use crate::limits::*;
 use crate::net::{Found, Incoming, Purpose, RelayId, RelaySet, Search, SearchId};
 use crate::rules;
@@ -32,6 +36,7 @@ pub struct Origin {
     relay: RelayId,
     pub bytes: usize,
     writers: Writers,
+    has_member_key: bool,
 }
 
 /// What junk has cost history so far.
@@ -42,6 +47,9 @@ pub struct HistoryGuard {
     strangers_bytes: usize,
     late: Budget,
     in_time: BTreeMap<RelayId, Budget>,
+    /// The envelope keys last asked for in each scope, and the junk that each relay has sent under them.
+    member_keys: BTreeMap<Scope, BTreeSet<PublicKey>>,
+    under_member_keys: BTreeMap<RelayId, Budget>,
     /// What the lists of copies at each address have named.
     copied: BTreeMap<Tag, BTreeSet<ShortId>>,
 }
@@ -59,7 +67,14 @@ impl HistoryGuard {
 
     /// Where an envelope has come from, in case it turns out junk.
     pub fn origin(&self, incoming: &Incoming) -> Origin {
-        Origin { relay: incoming.receipt.relay, bytes: incoming.event.size(), writers: self.asked }
+        let event = &incoming.event;
+        let has_member_key = self.member_keys.values().any(|keys| keys.contains(&event.pubkey));
+        Origin {
+            relay: incoming.receipt.relay,
+            bytes: event.size(),
+            writers: self.asked,
+            has_member_key,
+        }
     }
 
     /// Whether the search that brought it has been replaced by a narrower one.
@@ -68,7 +83,14 @@ impl HistoryGuard {
     }
 
     pub fn note_junk(&mut self, core: &mut Core, origin: Origin, junk: Junk) {
-        let Origin { relay, bytes, writers } = origin;
+        let Origin { relay, bytes, writers, has_member_key } = origin;
+        if has_member_key {
+            self.under_member_keys.entry(relay).or_default().charge(
+                bytes,
+                HISTORY_JUNK,
+                core.io.now,
+            );
+        }
         let has_feeds = core.net.with_feeds().contains(relay);
         match writers {
             Writers::Anyone => self.strangers_bytes = self.strangers_bytes.saturating_add(bytes),
@@ -84,12 +106,17 @@ impl HistoryGuard {
 
     /// The relays to read. Junk that is in time on a few was made up there, or written while they had lost the rotation that
     /// closes its key. If more have it, a member wrote it, and the messages under it can only be reached through it.
-    fn relays(&self, core: &Core) -> RelaySet {
+    fn relays(junk: &BTreeMap<RelayId, Budget>, core: &Core) -> RelaySet {
         let spent = |budget: &Budget| budget.available_at(HISTORY_JUNK) > core.io.now;
-        let flooded = self.in_time.iter().filter(|(_, budget)| spent(budget));
+        let flooded = junk.iter().filter(|(_, budget)| spent(budget));
         let flooded: RelaySet = flooded.map(|(&relay, _)| relay).collect();
         let is_majority = (core.net.open() - flooded).len() <= (flooded & core.net.all()).len();
         if is_majority { RelaySet::ALL } else { RelaySet::ALL - flooded }
+    }
+
+    /// The relays to ask for members' envelope keys. Those without feeds have been read to the end already.
+    fn relays_for_members(&self, core: &Core) -> RelaySet {
+        Self::relays(&self.under_member_keys, core) & core.net.with_feeds()
     }
 
     /// The pool has checked its signature, and that a steward made it.
@@ -109,6 +136,8 @@ pub struct PageSearch {
     count: usize,
     writers: Writers,
     stage: Stage,
+    /// The relays that may hold members' messages which it has not asked for, or has not been given.
+    pub unsearched: RelaySet,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -116,6 +145,9 @@ enum Stage {
     Messages(SearchId),
     Lists(SearchId, Found),
     Copies(SearchId, Found),
+    /// Waiting since then for the secrets that give the members' envelope keys.
+    Secrets(Duration, Found),
+    Members(SearchId, Found),
 }
 
 impl PageSearch {
@@ -134,8 +166,9 @@ impl PageSearch {
             _ => (key.key, WriteKey::Open),
         });
         let search = Search::new(Purpose::History, tags.to_vec()).under(keys.collect());
-        let search = search.until(until).page(count).on(guard.relays(core));
-        Self { until, count, writers, stage: Stage::Messages(core.net.search(search, &core.io)) }
+        let search = search.until(until).page(count).on(HistoryGuard::relays(&guard.in_time, core));
+        let stage = Stage::Messages(core.net.search(search, &core.io));
+        Self { until, count, writers, stage, unsearched: RelaySet::default() }
     }
 
     /// How it ended, once it has.
@@ -143,6 +176,7 @@ impl PageSearch {
         &mut self,
         core: &mut Core,
         reader: &mut Reader,
+        epochs: &mut Epochs,
         (scope, tags): (Scope, &[Tag]),
     ) -> Option<Found> {
         let guard = &mut reader.history_guard;
@@ -155,7 +189,7 @@ impl PageSearch {
                 *self = Self::start(core, guard, (scope, tags), self.until, self.count);
             }
             Stage::Messages(search) => {
-                core.net.keep_to(search, guard.relays(core));
+                core.net.keep_to(search, HistoryGuard::relays(&guard.in_time, core));
                 let found = core.net.finished(search)?;
                 if self.writers != Writers::InTime {
                     return Some(found);
@@ -184,7 +218,42 @@ impl PageSearch {
                 let copies = copies.of(lacking.map(Into::into).collect());
                 self.stage = Stage::Copies(core.net.search(copies, &core.io), found);
             }
-            Stage::Copies(search, found) => return core.net.finished(search).map(|_| found),
+            Stage::Copies(search, found) => {
+                core.net.finished(search)?;
+                if core.net.with_feeds().is_empty() {
+                    return Some(found);
+                }
+                (self.stage, core.net.stirred) = (Stage::Secrets(core.io.now, found), true);
+            }
+            Stage::Secrets(since, found) => {
+                let wanted = MemberKeys::of(core, scope);
+                if wanted.want(core, epochs) && !core.io.due(since + HISTORY_KEY_WAIT) {
+                    return None;
+                }
+                let (keys, are_all) = wanted.derive(core);
+                if !are_all {
+                    debug!(
+                        "a page cannot ask for every member's envelope keys, so it is incomplete"
+                    );
+                    self.unsearched = core.net.with_feeds();
+                }
+                if keys.is_empty() {
+                    return Some(found);
+                }
+                guard.member_keys.insert(scope, keys.iter().copied().collect());
+                let members = Search::new(Purpose::History, tags.to_vec()).by(keys);
+                let members = members.until(self.until).page(self.count);
+                let members = members.on(guard.relays_for_members(core));
+                self.stage = Stage::Members(core.net.search(members, &core.io), found);
+            }
+            Stage::Members(search, found) => {
+                core.net.keep_to(search, guard.relays_for_members(core));
+                let members = core.net.finished(search)?;
+                self.unsearched = self.unsearched | (core.net.with_feeds() - members.answered);
+                let next = found.next.max(members.next);
+                let continuing = found.continuing | members.continuing;
+                return Some(Found { next, continuing, ..found });
+            }
         }
         None
     }

@@ -19,6 +19,7 @@ mod idle;
 mod invites;
 mod junk;
 mod late_reading;
+mod late_writes;
 mod links;
 mod member_floods;
 mod mentions;

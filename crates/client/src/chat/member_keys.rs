@@ -1,0 +1,63 @@
+//! The envelope keys under which the present members of a scope can have written.
+//!
+//! Nobody else can sign with them, so a search for them finds those members' messages under any junk, in time or not.
+
+use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
+use folkmoot_protocol::message::envelope_tweak;
+
+use super::missing_keys;
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::limits::FILTER_AUTHORS;
+
+#[derive(Debug)]
+pub struct MemberKeys {
+    scope: Scope,
+    /// What makes each chat key: an epoch of the community, and for a private channel one of its own. The newest come first.
+    sealings: Vec<(EventId, Option<EventId>)>,
+    /// Whether one filter has room for all their envelope keys.
+    fits: bool,
+}
+
+impl MemberKeys {
+    pub fn of(core: &Core, scope: Scope) -> Self {
+        let readable = |scope| {
+            let all = core.authority.rotations(scope).rev();
+            let ids = all.map(|rotation| rotation.event.id());
+            ids.filter(|&id| core.keyring.secret(id).is_some() || missing_keys::is_owed(core, id))
+        };
+        let members = core.authority.member_count(scope).max(1);
+        let room = FILTER_AUTHORS.div_ceil(members);
+        let private: Vec<_> = match scope {
+            Scope::Community => vec![None],
+            _ => readable(scope).map(Some).take(room + 1).collect(),
+        };
+        let all = readable(Scope::Community)
+            .flat_map(|epoch| private.iter().map(move |&private| (epoch, private)));
+        let mut sealings: Vec<_> = all.take(room + 1).collect();
+        let fits = sealings.len() * members <= FILTER_AUTHORS;
+        sealings.truncate(room);
+        Self { scope, sealings, fits }
+    }
+
+    /// Sets about getting the secrets that we lack, and says whether to wait for any.
+    pub fn want(&self, core: &mut Core, epochs: &mut Epochs) -> bool {
+        let needed = self.sealings.iter().flat_map(|&(epoch, private)| [Some(epoch), private]);
+        let mut is_coming = false;
+        for epoch in needed.flatten() {
+            is_coming |= epochs.want(core, epoch).is_some() && epochs.is_coming(core, epoch);
+        }
+        is_coming
+    }
+
+    /// Those that we can derive and that one filter has room for, and whether that is all of them.
+    pub fn derive(&self, core: &Core) -> (Vec<PublicKey>, bool) {
+        let chat_key = |&(epoch, private): &_| core.keyring.chat_key(epoch, private);
+        let chat_keys: Vec<_> = self.sealings.iter().filter_map(chat_key).collect();
+        let keys = chat_keys.iter().flat_map(|chat_key| {
+            let members = core.authority.members(self.scope);
+            members.filter_map(|member| member.tweaked(&envelope_tweak(chat_key, member)).ok())
+        });
+        (keys.take(FILTER_AUTHORS).collect(), self.fits && chat_keys.len() == self.sealings.len())
+    }
+}

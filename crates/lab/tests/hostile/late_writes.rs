@@ -1,0 +1,137 @@
+//! Junk that keeps a reader to what is in time, or off a few relays, must not hide what members said.
+
+use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::{Body, envelope_tweak};
+use folkmoot_protocol::wire::Place;
+
+use crate::flooder::*;
+use crate::moot::*;
+use crate::traffic::*;
+
+const MOST_BYTES: usize = 1_000_000;
+
+fn say(moot: &mut Moot, text: &str) {
+    moot.command(ANN, Command::Send { channel: moot.general(), body: Body::text(text) });
+    moot.wait(2);
+}
+
+/// Publishes 2 MB of junk, dated from ten seconds before `date` to ten after.
+fn bury(moot: &mut Moot, write_key: SecretKey, date: u64) {
+    let address = general_address(moot);
+    let flooder = Flooder::at(moot, vec![address], Some(write_key));
+    (date - 10..date + 10).cycle().take(1_000).for_each(|date| flooder.strike_as_of(moot, date));
+}
+
+fn read_on_a_new_device(moot: &mut Moot) -> usize {
+    moot.members[YUL].log.clear();
+    moot.restart(YUL);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(5);
+    moot.members[YUL].events.clear();
+    read_history(moot)
+}
+
+fn most_unanswered(moot: &Moot) -> Option<usize> {
+    let pages = moot.members[YUL].events.iter().filter_map(|event| match event {
+        Event::Finished { result: Ok(Outcome::History { unanswered, .. }), .. } => {
+            Some(*unanswered)
+        }
+        _ => None,
+    });
+    pages.max()
+}
+
+/// A liar closes the write key with the address of a rotation that it keeps back, so Ann's message is late everywhere.
+/// The relays are wiped, and given the envelopes again in that order.
+fn bury_a_message_under_a_key_closed_early(moot: &mut Moot, later_rotations: usize) {
+    let write_key = moot.seal(XAN, "", 0).2.write_key;
+    let stored = |moot: &Moot| -> Vec<_> {
+        let events = moot.relays[0].as_ref().unwrap().events();
+        events.map(|json| format!("[\"EVENT\",{json}]")).collect()
+    };
+    let (before, date) = (stored(moot), moot.unix_s());
+    say(moot, "late");
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    (ANN..=YUL).for_each(|member| moot.sever(member));
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.members[OWNER].running = false;
+    moot.sever(OWNER);
+    let kept_back = stored(moot);
+    for relay in 0..moot.relays.len() {
+        let mut server = moot.stop_relay(relay);
+        server.as_mut().unwrap().wipe();
+        moot.relays[relay] = server;
+        before.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    let closing = moot.address.control.address(Place::Event(moot.epoch()));
+    Flooder::at(moot, vec![closing], None).strike(moot);
+    moot.wait(17);
+    for relay in 0..moot.relays.len() {
+        kept_back.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    moot.wake(OWNER);
+    moot.wait(30);
+    moot.ban(OWNER, moot.key(XAN));
+    (0..later_rotations)
+        .for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    moot.wait(17);
+    bury(moot, write_key, date);
+}
+
+#[test]
+fn a_message_under_a_write_key_that_was_closed_early_is_read() {
+    let mut moot = Moot::on(8, true);
+    bury_a_message_under_a_key_closed_early(&mut moot, 0);
+    let bytes = read_on_a_new_device(&mut moot);
+    assert_eq!(moot.shown(YUL), ["late"]);
+    assert_eq!(most_unanswered(&moot), Some(0));
+    assert!(bytes < MOST_BYTES, "{bytes} bytes");
+}
+
+#[test]
+fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
+    let mut moot = Moot::on(3, true);
+    bury_a_message_under_a_key_closed_early(&mut moot, 230);
+    read_on_a_new_device(&mut moot);
+    assert_eq!(most_unanswered(&moot), Some(3));
+}
+
+#[test]
+fn a_message_is_read_from_its_only_holders_although_junk_is_in_time_there() {
+    let mut moot = Moot::on(8, true);
+    let (write_key, date) = (moot.seal(XAN, "", 0).2.write_key, moot.unix_s());
+    moot.swallowing = (3..8).collect();
+    say(&mut moot, "on three relays");
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    (ANN..=YUL).for_each(|member| moot.sever(member));
+    let holders: Vec<_> = (0..3).map(|relay| moot.stop_relay(relay)).collect();
+    moot.swallowing.clear();
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(17);
+    moot.members[OWNER].running = false;
+    moot.relays.splice(..3, holders);
+    bury(&mut moot, write_key, date);
+    let bytes = read_on_a_new_device(&mut moot);
+    assert_eq!(moot.shown(YUL), ["on three relays"]);
+    assert!(bytes < MOST_BYTES, "{bytes} bytes");
+}
+
+#[test]
+fn junk_under_a_members_envelope_key_on_one_relay_costs_little() {
+    let mut moot = Moot::on(8, true);
+    let keyring = moot.members[MEG].client.view().keyring().clone();
+    let tweak = envelope_tweak(&keyring.chat_key(moot.epoch(), None).unwrap(), moot.key(MEG));
+    let key = moot.secret_key(MEG).tweaked(&tweak).unwrap();
+    bury_a_message_under_a_key_closed_early(&mut moot, 0);
+    let address = general_address(&mut moot);
+    let flooder = Flooder { key, ..Flooder::at(&mut moot, vec![address], None) };
+    let others: Vec<_> = moot.relays.drain(1..).collect();
+    (0..1_000).for_each(|_| flooder.strike_as_of(&mut moot, 1));
+    moot.relays.extend(others);
+    let bytes = read_on_a_new_device(&mut moot);
+    assert_eq!(moot.shown(YUL), ["late"]);
+    assert_eq!(most_unanswered(&moot), Some(1));
+    assert!(bytes < MOST_BYTES, "{bytes} bytes");
+}
