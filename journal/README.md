@@ -10,6 +10,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
 - [Five answers prove nothing](five-answers-prove-nothing.md), and [showing a rotation](showing-a-rotation.md)
 - [Messages under a rotation that turns out void](messages-under-a-void-rotation.md)
+- [Moving the community without a quorum](moving-without-a-quorum.md)
 - [Judging a message that was sent before a restriction](judging-older-messages.md)
 - [Copying what former staff signed](copying-what-former-staff-signed.md)
 - [What a link is trusted with](what-a-link-is-trusted-with.md), and [safe defaults for invites](safe-defaults-for-invites.md)
@@ -17,10 +18,14 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Transport
 
 - [Positions and feeds](positions-and-feeds.md), which is the place to start
+- [When every relay is slow](when-everyone-is-slow.md), and [idle members](idle-members.md)
+- [Write keys](write-keys.md), which keep outsiders' junk away from readers
+- [Polling stock relays](polling-stock-relays.md) with NIP-77
+- [A member who changes sides](changing-sides.md) in a partition
 - [Publishing under a rate limit](publishing-under-a-rate-limit.md), and [late and long reads](late-and-long-reads.md)
 - [Catching up without a clock](catching-up.md), and [what a client drops](what-a-client-drops.md)
 - [How often channel addresses move](channel-addresses.md)
-- [Refilling a relay](refilling-a-relay.md), and [checking new relays](checking-new-relays.md)
+- [Refilling a relay](refilling-a-relay.md), [refilling each one apart](refilling-each-relay-apart.md), and [checking new relays](checking-new-relays.md)
 - [Relays that push on a tick](relays-that-push-on-a-tick.md)
 - [Signature cost](signature-cost.md)
 
@@ -32,13 +37,14 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
-- [One reader of history](one-reader-of-history.md), and [incomplete answers](incomplete-answers.md)
+- [One reader of history](one-reader-of-history.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md)
 - [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
 
 ## Testing and measuring
 
 - [Checking the promises](checking-the-promises.md), and [a lab without a coordinator](a-lab-without-a-coordinator.md)
+- [Scenarios for overload](overload-scenarios.md)
 - [What the simulator missed](what-the-simulator-missed.md), and [testing from outside](testing-from-outside.md)
 - Bugs found [by simulation](bugs-found-by-simulation.md), [by fault scenarios](bugs-found-by-faults.md) and [by fuzzing](fuzzing.md)
 - Hostile reviews of [the protocol](hostile-review-of-the-protocol.md), [the client](hostile-review-of-the-client.md), and [the relay and runtime](hostile-review-of-the-relay-and-runtime.md)

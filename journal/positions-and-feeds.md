@@ -40,7 +40,7 @@ given. `moot-lab run scenarios/overload/NAME.toml` plays them.
 
 ### What got worse
 
-**The new transport breaks promises in two runs where the old one mostly kept them.** Neither cause has been found.
+**The new transport broke promises in two runs where the old one mostly kept them.** [A later entry](when-everyone-is-slow.md) has the causes. `stampede` has since been fixed, and Tidewater has not.
 
 The first is the quarter-length cut of Tidewater (`audience-10000` in `scripts/bench`). We played 7190d7f and 1a01c4d alternately, three times each, on 32 AMD EPYC cores.
 Neither met the limit of 250 ms there. Some fixes to the pool came after 1a01c4d, and this comparison has not been repeated since.
@@ -81,7 +81,9 @@ busy machine, was flat: a third of the time was in the kernel, and no function o
 Two behaviours went with the old code. A member who had seven relays used to return to the eighth at leisure, over 24 s, and now a relay that
 comes back gets its whole crowd within 4 s. And a client no longer notices a standing queue and asks for less chat; the relay skips instead.
 
-### What is still missed
+### What was still missed
+
+Later entries deal with [`surge`](when-everyone-is-slow.md#skipping-later), [`rift`](changing-sides.md) and [write keys](write-keys.md).
 
 - `surge` recovers, but does not pass. Between 39 and 222 deliveries are counted against `delivery`. Those that we looked into were for readers who left
   during the burst with a gap still to fill. Its download amplification is 1.66 to 1.75, against a limit of 1.5.

@@ -68,7 +68,33 @@ at the wrong moment can still break `delivery`.
 - A gap that only a date bounds was listed by offset. The relay then went through a channel's whole history to find its last minute.
 - A NIP-11 document that took over 3 s made the client treat our relay as a stock one, and take everything whole from it. The wait now starts when the handshake ends.
 - Checking the write proof doubled a relay's cost for each event. A member uses one proof for an epoch, so the relay remembers those that it has checked.
-- A relay that replayed old control events had a separate budget for each tier of staff. It now has one, of 96 KB.
+- A feed that had been paused for sending junk resumed from its position, so new messages waited behind all that had come meanwhile. It now opens at the present, and the rest is a gap.
+- A client cancelled a query to a stock relay, and then counted the answer as junk.
+
+## A relay that replays old control events
+
+Such a relay had a separate budget for each tier of staff, and each of its envelopes cost a signature check. This was most of an idle member's traffic.
+
+| Budget for one relay | Result |
+| --- | --- |
+| 96 KB for all tiers together | `eight-liars` broke `adoption` and `convergence`. When every relay lies, every relay was paused, and a ban could not get through |
+| 32 KB while a majority of the relays have sent less, and otherwise 768 KB | Chosen. `eight-liars` passed three runs of three |
+
+For small envelopes in the name of staff, only a sample of the signatures is now checked to decide whether the relay is forging. The event inside is still checked before it counts.
+
+## Tidewater
+
+These changes did not bring Tidewater back. We played its quarter-length cut, with 10,000 members connected, alternately on 7190d7f and 71c0060, on 32 AMD EPYC cores.
+
+| Run | Old transport | New transport |
+| --- | --- | --- |
+| 1 | p99 of 65 s, and promises broken. The host was contended | No report |
+| 2 | 516 ms | Infinite p99, and five promises broken |
+| 3 | 101 ms | Infinite p99, and five promises broken |
+
+The bottleneck is processor time on the one machine that holds everything. The old code used about 22 cores: 1.3 for the lab's fronts, 6.8 for relays and 14 for members. The new code used all that there were: 2.8, 8 and 20.
+Idle mode and tables of ids that fit the processor's cache came later, and runs on a shared machine were still saturated with them. The profile is flat: a quarter in the kernel, a tenth in signatures, and then
+envelope ids and their tables. Idle members also fold in different batches now, so the lab can share less of that work between them.
 
 ## Wrong guesses
 
@@ -81,4 +107,5 @@ at the wrong moment can still break `delivery`.
 
 - `stampede` keeps its promises, but its catch-up is near the limits of 3 s and 5 s, and often over them. The crowd needs about four fifths of the relays' lines.
 - In `siege`, a reader who reconnects has a gap, which is read at a 64th of a share. One still lacked messages 67 s later, when it left. That breaks `delivery`.
+- Tidewater is not carried on 32 cores.
 - `surge-x5` does not get back under 500 ms. Its calm load alone fills most of the lines.
