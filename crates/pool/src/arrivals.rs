@@ -19,6 +19,8 @@ pub struct Arrivals {
     arrived: Recent<RelaySet>,
     /// Kept apart, so that invented ids cannot push out the real ones.
     missing: Recent<Missing>,
+    /// A rotation rightly comes from a relay twice, so its copies on the stream of rotations are counted apart.
+    rotations: Recent<RelaySet>,
     releases: u64,
 }
 
@@ -47,7 +49,8 @@ impl Arrivals {
                 older: Some(Recent::new(context.config.remembered_ids, hasher.clone()).into()),
                 ..Recent::new(CACHED_IDS, hasher.clone())
             },
-            missing: Recent::new(context.config.max_wants, hasher),
+            missing: Recent::new(context.config.max_wants, hasher.clone()),
+            rotations: Recent::new(context.config.remembered_ids, hasher),
             releases: 0,
         }
     }
@@ -98,6 +101,19 @@ impl Arrivals {
         })
     }
 
+    /// A relay sent the envelope on the stream of rotations. It may yet send or announce it among the control events.
+    pub fn receive_rotation(&mut self, id: ShortId, relay: RelayId) -> Known {
+        let is_first = self.rotations.entry(id).insert(relay);
+        match self.arrived.get(&id) {
+            Some(&named_by) if !is_first || named_by == RelaySet::ALL => Known::Repeated,
+            Some(_) => Known::Arrived,
+            None => {
+                self.arrived.insert(id, RelaySet::default());
+                Known::Missing(self.missing.remove(&id).unwrap_or_default())
+            }
+        }
+    }
+
     fn again(&mut self, id: &ShortId, relay: RelayId) -> Option<Known> {
         let named_by = self.arrived.get_mut(id)?;
         Some(if named_by.insert(relay) { Known::Arrived } else { Known::Repeated })
@@ -111,6 +127,7 @@ impl Arrivals {
     /// The caller had to drop the envelope, and wants it again.
     pub fn forget(&mut self, id: &ShortId) {
         self.arrived.remove(id);
+        self.rotations.remove(id);
     }
 
     /// Every further copy counts as a repeat, so that each relay pays for passing it on.

@@ -16,8 +16,6 @@ pub struct Config {
     pub keepalive: Duration,
     /// For bytes that answer nothing we asked. Beyond it we disconnect, and stay away until it is paid off.
     pub waste: Allowance,
-    /// The most junk among control events that is taken from a relay while a majority of them have sent less.
-    pub spare_junk_bytes: u32,
 
     /// How long the primary may gather envelopes. A socket write costs as much as a dozen deliveries.
     pub whole_interval: Duration,
@@ -81,7 +79,6 @@ impl Default for Config {
             silence: secs(15),
             keepalive: secs(30),
             waste: Allowance { bytes_per_second: 1_024, burst_bytes: 1 << 20 },
-            spare_junk_bytes: 32 << 10,
             whole_interval: ms(20),
             chat_ids_interval: ms(250),
             control_ids_interval: ms(50),

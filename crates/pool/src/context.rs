@@ -53,8 +53,6 @@ pub struct Context {
     pub round_trip: Duration,
     /// When the caller last ran again after a pause, with answers perhaps still unread in its sockets.
     pub resumed: Duration,
-    /// See [`Config::spare_junk_bytes`].
-    pub has_clean_majority: bool,
     pub rng: ChaCha20Rng,
     pub timers: Timers,
     pub held: Held,

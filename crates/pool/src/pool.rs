@@ -55,7 +55,6 @@ impl Pool {
             unix_ms: 0,
             round_trip: Duration::ZERO,
             resumed: Duration::ZERO,
-            has_clean_majority: false,
             rng: ChaCha20Rng::from_seed(seed),
             timers: Timers::default(),
             events: VecDeque::new(),
@@ -413,7 +412,6 @@ impl Pool {
         self.context.round_trip = round_trips.get(rank).copied().unwrap_or_default();
         self.reading.primary.choose(self.with_feeds(), &mut self.context);
         self.choose_spare_relays();
-        self.count_clean_relays();
 
         // The first relay in turn gets the fetch for an id that several have named, so the first is a random one.
         let first = self.context.rng.random_range(0..self.relays.len().max(1));
@@ -423,20 +421,6 @@ impl Pool {
         for relay in self.relays.values_mut().take(first) {
             relay.flush(&mut self.reading, &mut self.context);
         }
-        // A relay finds out in its flush that it has sent too much junk. If that ends the majority, the others are needed.
-        if self.count_clean_relays() {
-            self.flush(now);
-        }
-    }
-
-    /// Works out whether most relays have sent little junk among control events. Returns whether the answer changed.
-    fn count_clean_relays(&mut self) -> bool {
-        let clean = self.select(|relay| relay.is_clean(self.context.now)).len();
-        let is_majority = clean > self.relays.len() / 2;
-        let changed =
-            std::mem::replace(&mut self.context.has_clean_majority, is_majority) != is_majority;
-        self.reading.revision += u64::from(changed);
-        changed
     }
 
     /// Relays that may be polled for chat. If all the others withhold it, the polls are costly, and they change places.

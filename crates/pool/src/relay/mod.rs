@@ -10,7 +10,7 @@ use tracing::debug;
 
 use self::sync::Sync;
 use crate::arrivals::Arrivals;
-use crate::budget::{Allowance, Budget, Retry};
+use crate::budget::{Budget, Retry};
 use crate::connection::Channel;
 use crate::context::{Context, Timer};
 use crate::primary::Primary;
@@ -67,8 +67,6 @@ pub struct Relay {
     reconnect: Retry,
     /// It outlasts connections, or a relay could start afresh by hanging up.
     waste: Budget,
-    /// From when its junk among control events is within [`crate::Config::spare_junk_bytes`].
-    clean_from: Duration,
     /// One for each stream.
     pub subscriptions: BTreeMap<StreamId, Subscription>,
     pub publisher: Publisher,
@@ -84,7 +82,6 @@ impl Relay {
             state: State::Waiting,
             reconnect: Retry::default(),
             waste: Budget::default(),
-            clean_from: Duration::ZERO,
             subscriptions: BTreeMap::new(),
             publisher: Publisher::new(id),
             refusal: None,
@@ -101,10 +98,6 @@ impl Relay {
 
     pub fn is_open(&self) -> bool {
         self.open().is_some()
-    }
-
-    pub fn is_clean(&self, now: Duration) -> bool {
-        self.is_open() && self.clean_from <= now
     }
 
     pub fn is_connecting(&self) -> bool {
@@ -283,10 +276,6 @@ impl Relay {
         let mut budgets: Vec<_> = all.filter_map(control).map(Subscription::junk).collect();
         let most_used = budgets.iter().map(|budget| **budget).max().unwrap_or_default();
         budgets.iter_mut().for_each(|budget| **budget = most_used);
-        if let Some(stream) = reading.streams.values().find(|stream| stream.class.is_synced()) {
-            let spare = Allowance { burst_bytes: context.config.spare_junk_bytes, ..stream.junk };
-            self.clean_from = most_used.available_at(spare);
-        }
 
         let whole = is_primary || !channel.has_feeds();
         // Someone is waiting for a query, so it goes before chat's gaps. But it takes turns with the streams that a sync

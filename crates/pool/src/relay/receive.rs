@@ -262,7 +262,13 @@ impl Receiver<'_> {
         }
         let explained = !subscription.is_closed();
         let is_replayed = subscription.is_replaying(envelope.created_at, self.context.now);
-        match self.reading.arrivals.receive(nostr_id.short(), self.relay) {
+        let known = match stream.class {
+            Class::Rotations => {
+                self.reading.arrivals.receive_rotation(nostr_id.short(), self.relay)
+            }
+            _ => self.reading.arrivals.receive(nostr_id.short(), self.relay),
+        };
+        match known {
             Known::Arrived => explained,
             Known::Repeated if self.open.channel.has_feeds() => self.junk(source, bytes),
             Known::Repeated => self.junk(source, bytes / STOCK_REPEAT_DISCOUNT),

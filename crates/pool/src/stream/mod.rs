@@ -145,13 +145,6 @@ impl Stream {
         Mode { priority, form, interval: batch.unwrap_or(interval).min(MAX_INTERVAL) }
     }
 
-    /// Junk among control events is put up with for longer from relays that we cannot do without.
-    fn allowance(&self, context: &Context) -> Allowance {
-        let is_spare = self.class.is_synced() && context.has_clean_majority;
-        let most = if is_spare { context.config.spare_junk_bytes } else { u32::MAX };
-        Allowance { burst_bytes: self.junk.burst_bytes.min(most), ..self.junk }
-    }
-
     /// How long the primary has to deliver what another relay has announced.
     pub(crate) fn grace(&self, context: &Context) -> Duration {
         let config = &context.config;

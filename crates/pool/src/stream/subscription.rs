@@ -204,12 +204,13 @@ impl Subscription {
             self.behind = false;
             context.events.push_back(Event::CaughtUp { stream: self.stream, relay: self.relay });
         }
-        let allowance = stream.allowance(context);
-        if self.junk.available_at(allowance) > context.now && matches!(self.feed, Feed::Open(_)) {
+        if self.junk.available_at(stream.junk) > context.now && matches!(self.feed, Feed::Open(_)) {
             debug!(stream = ?self.stream, relay = ?self.relay, "pausing a stream that has had too much junk");
             let feed = channel.feed_number(self.stream);
             channel.send(Request::Close { feed }, context);
-            self.feed = if channel.has_feeds() { Feed::Paused } else { Feed::Closed };
+            // Control events resume from their position. Listing a gap would be charged, and pause them again.
+            let skips = channel.has_feeds() && !stream.class.is_synced();
+            self.feed = if skips { Feed::Paused } else { Feed::Closed };
             let ids = std::mem::take(&mut self.unproven_ids);
             self.charge_junk(ids * size_of::<ShortId>(), stream, context);
             if stream.class == crate::Class::Rotations {
@@ -221,7 +222,7 @@ impl Subscription {
             }
             context.events.push_back(Event::Flooded { stream: self.stream, relay: self.relay });
         }
-        let resume_at = self.junk.available_at(allowance).max(self.retry.at);
+        let resume_at = self.junk.available_at(stream.junk).max(self.retry.at);
         if resume_at <= context.now || matches!(self.feed, Feed::Open(_)) {
             self.open(stream, stream.mode(whole, &context.config), channel, context);
         }
@@ -237,7 +238,7 @@ impl Subscription {
             // Gaps may use only half of the budget, or old junk would keep the feed closed long after a flood.
             let half = Allowance { burst_bytes: stream.junk.burst_bytes / 2, ..stream.junk };
             // Where only the relay can write junk, it is no loss to close the feed, and a sync waits for the gaps.
-            let allowance = if stream.class.is_synced() { allowance } else { half };
+            let allowance = if stream.class.is_synced() { stream.junk } else { half };
             match self.junk.available_at(allowance) {
                 at if at > context.now => context.timers.set(Timer::Resume, at),
                 _ => self.request(Queue::Gap, stream, arrivals, channel, context),

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_feeds::{Cursor, Envelope, NostrId, Reply, ShortId, encode};
-use folkmoot_pool::{Batch, Event, Frame, Stream};
+use folkmoot_feeds::{Cursor, Envelope, Filter, NostrId, Reply, ShortId, encode};
+use folkmoot_pool::{Batch, Class, Event, Frame, Stream};
 
 use crate::world::*;
 
@@ -417,18 +417,41 @@ fn a_relay_is_not_blamed_for_what_we_fetched_before_its_author_was_shut_out() {
 }
 
 #[test]
-fn less_junk_among_control_events_is_taken_from_a_relay_that_we_can_do_without() {
-    for (liars, listening) in [(1, 2), (2, 3)] {
-        let mut world = World::new(3, 1);
-        world.pool().listen(SENIORS, control_by(&[1])).unwrap();
+fn a_rotation_that_comes_on_both_its_streams_is_not_a_repeat() {
+    let mut world = World::new(1, 1);
+    world.pool().listen(SENIORS, control_by(&[1])).unwrap();
+    world.pool().listen(JUNIORS, stream(Class::Rotations, Filter::at([CONTROL]))).unwrap();
+    world.run(secs(1));
+    for bytes in 1_000..1_200 {
+        let rotation = by(&mut world, 1, bytes);
+        let id = world.put(&rotation, [0]);
         world.run(secs(1));
-        for relay in 0..liars {
-            let mut junk = by(&mut world, 1, JUNK_ALLOWANCE.burst_bytes as usize * 3 / 4);
-            junk.content[0] = JUNK;
-            world.put(&junk, [relay]);
-            world.run(secs(1));
-        }
-        assert_eq!(world.pool().listening(SENIORS).len(), listening);
+        assert!(world.has(&id));
+        assert_eq!(world.pool().listening(SENIORS).len(), 1);
+        assert_eq!(world.pool().listening(JUNIORS).len(), 1);
+    }
+}
+
+#[test]
+fn a_relay_that_was_paused_among_control_events_syncs_again_while_chat_goes_on() {
+    let mut world = World::chatting(1);
+    for (id, author) in [(SENIORS, 1), (JUNIORS, 2)] {
+        world.pool().listen(id, control_by(&[author])).unwrap();
+    }
+    world.run(secs(1));
+    let mut junk = by(&mut world, 1, JUNK_ALLOWANCE.burst_bytes as usize + 500);
+    junk.content[0] = JUNK;
+    world.put(&junk, [0]);
+    world.run(secs(1));
+    assert!(world.pool().listening(SENIORS).is_empty());
+    while world.pool().listening(SENIORS).is_empty() {
+        world.say();
+        world.run(ms(20));
+    }
+    for _ in 0..500 {
+        world.say();
+        world.run(ms(20));
+        assert!(!world.pool().listening(SENIORS).is_empty());
     }
 }
 
