@@ -27,6 +27,8 @@ line. Whoever needs many commands a second should use the app's API or the Rust 
   under one id. But a ban that was loaded twice could be signed again after its unban. So each process holds a *seat*, a file
   lock that the kernel drops however the process ends, and work is filed under its seat. At its start and then every second, a
   process takes over the work of vacant seats. That is how a running steward sends what `moot send` had to leave queued.
+- **A message that is given up** is a shared record, which every running process looks for each second. At first it was read only at a start. The black box's seed 6027
+  then had a command take over an app's queue and give it up, while the restarted app said nothing. Making it work with one owner would have hidden its text from `moot outbox` while a steward ran.
 - **Messages** are announced by reading back what is new in the database, not by whoever's insert won. Otherwise
   `read --follow` would miss whatever the app had stored first.
 - **Steward work.** A short command stands in as a steward unless a resident one holds `steward.lock`.

@@ -52,6 +52,11 @@ pub fn is_work(key: &[u8]) -> bool {
     matches!(Key::from_bytes(key), Ok(Key::Outbox(_) | Key::Staff(_) | Key::Unsaved(_)))
 }
 
+/// Whether a record is something that the member must be told, by every client that is running.
+pub fn is_notice(key: &[u8]) -> bool {
+    matches!(Key::from_bytes(key), Ok(Key::GivenUp(_)))
+}
+
 /// The secrets in a record, if it is one of the keyring's.
 pub fn keyring_record(key: &[u8], value: &[u8]) -> Option<keys::Record> {
     matches!(Key::from_bytes(key), Ok(Key::Keyring(_)))

@@ -144,7 +144,8 @@ impl Client {
         Ok(client)
     }
 
-    /// Takes up the [work](crate::is_work) among the records of a client of this member that has stopped.
+    /// Takes up the [work](crate::is_work) among the records of a client of this member that has stopped,
+    /// and reports the [notices](crate::is_notice) that are new to this one.
     pub fn resume(&mut self, now: Now, records: &[(Vec<u8>, Vec<u8>)]) -> Result<(), DecodeError> {
         self.advance(now);
         let (mut outbox, mut unsaved) = (Vec::new(), Vec::new());
@@ -153,6 +154,11 @@ impl Client {
                 Key::Outbox(_) => outbox.push(Codec::from_bytes(value)?),
                 Key::Staff(name) => self.staff.restore(name, value)?,
                 Key::Unsaved(_) => unsaved.push(Unverified::from_bytes(value)?.checked_before()),
+                Key::GivenUp(id) => {
+                    if !self.outbox.given_up.hear_of(&mut self.core, id, value)? {
+                        continue;
+                    }
+                }
                 _ => continue,
             }
             self.core.net.stirred = true;

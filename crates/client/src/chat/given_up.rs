@@ -1,14 +1,15 @@
 //! Messages that will not be sent. Nobody may be looking when that is decided, so each is kept until the member dismisses it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Content;
 
 use crate::core::Core;
 use crate::record::Key;
-use crate::{Progress, Refusal};
+use crate::{Event, Progress, Refusal};
 
 #[derive(Debug)]
 pub struct Entry {
@@ -20,39 +21,65 @@ pub struct Entry {
 
 codec_struct!(Entry { content, reason, unconfirmed });
 
+impl Entry {
+    fn progress(&self) -> Progress {
+        let why = Refusal::Invalid(self.reason.clone());
+        if self.unconfirmed { Progress::Unconfirmed(why) } else { Progress::Refused(why) }
+    }
+}
+
 #[derive(Debug, Default)]
-pub struct GivenUp(BTreeMap<MessageId, Entry>);
+pub struct GivenUp {
+    entries: BTreeMap<MessageId, Entry>,
+    /// The disk may have been read before their deletion reached it.
+    dismissed: BTreeSet<MessageId>,
+}
 
 impl GivenUp {
     pub fn restore(&mut self, id: MessageId, entry: Entry) {
-        self.0.insert(id, entry);
+        self.entries.insert(id, entry);
+    }
+
+    /// Reports a record that another client on the same disk may have written. Returns whether it was news.
+    pub fn hear_of(
+        &mut self,
+        core: &mut Core,
+        id: MessageId,
+        record: &[u8],
+    ) -> Result<bool, DecodeError> {
+        if self.entries.contains_key(&id) || self.dismissed.contains(&id) {
+            return Ok(false);
+        }
+        let entry = Entry::from_bytes(record)?;
+        core.io.emit(Event::Outbox {
+            id,
+            channel: entry.content.channel,
+            progress: entry.progress(),
+        });
+        self.entries.insert(id, entry);
+        Ok(true)
     }
 
     pub fn keep(&mut self, core: &mut Core, id: MessageId, entry: Entry) {
         core.io.put(Key::GivenUp(id), &entry);
-        self.0.insert(id, entry);
+        self.entries.insert(id, entry);
     }
 
     pub fn dismiss(&mut self, core: &mut Core, id: MessageId) {
-        if self.0.remove(&id).is_some() {
+        if self.entries.remove(&id).is_some() {
             core.io.delete(Key::GivenUp(id));
+            self.dismissed.insert(id);
         }
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.entries.len()
     }
 
     /// In the order in which they were written.
     pub fn list(&self) -> impl Iterator<Item = (&Content, Progress)> {
-        let mut entries = Vec::from_iter(self.0.values());
+        let mut entries = Vec::from_iter(self.entries.values());
         entries.sort_by_key(|entry| entry.content.written_ms);
-        entries.into_iter().map(|Entry { content, reason, unconfirmed }| {
-            let why = Refusal::Invalid(reason.clone());
-            (
-                content,
-                if *unconfirmed { Progress::Unconfirmed(why) } else { Progress::Refused(why) },
-            )
-        })
+        entries.into_iter().map(|entry| (&entry.content, entry.progress()))
     }
 }

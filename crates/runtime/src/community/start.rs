@@ -146,8 +146,7 @@ async fn chores(handle: &Handle, dispatch: &Arc<Dispatch>) -> Result<(), Stopped
     loop {
         sleep(CHORE_INTERVAL).await;
         // If the disk refuses, the work stays where it is until the next round.
-        let work =
-            dispatch.store.state_writer.ask(StateDatabase::inherit).await.unwrap_or_default();
+        let work = dispatch.store.state_writer.ask(StateDatabase::news).await.unwrap_or_default();
         let dispatch = dispatch.clone();
         handle.post(move |client, now| {
             dispatch.take_notes(client);

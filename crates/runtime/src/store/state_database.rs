@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use folkmoot_client::{Saved, Write, is_work};
+use folkmoot_client::{Saved, Write, is_notice, is_work};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::codec_struct;
@@ -28,6 +28,7 @@ const SCHEMA: &str = "
         serial INTEGER PRIMARY KEY, at INTEGER NOT NULL, id BLOB NOT NULL, event BLOB NOT NULL, UNIQUE (at, id)
     );
     -- Unsent work has the seat of the process that is doing it. All processes share the other records.
+    -- Notices have the seat -1, so that running processes can find them.
     CREATE TABLE records (tag BLOB NOT NULL UNIQUE, seat INTEGER, sealed BLOB NOT NULL);
     CREATE INDEX work ON records (seat) WHERE seat IS NOT NULL;
     CREATE TABLE card (only INTEGER PRIMARY KEY CHECK (only = 0), sealed BLOB NOT NULL);
@@ -111,7 +112,7 @@ impl StateDatabase {
         self.inherit(seat)?;
         // One snapshot, so that no record speaks of an event that the log lacks.
         self.database.execute_batch("BEGIN DEFERRED")?;
-        let mine = "SELECT sealed FROM records WHERE seat IS NULL OR seat = ?";
+        let mine = "SELECT sealed FROM records WHERE seat IS NULL OR seat = -1 OR seat = ?";
         let mut records = self.records(mine, [seat.number])?;
         records.sort();
         let mut log = Authority::new(self.community);
@@ -126,7 +127,7 @@ impl StateDatabase {
 
     /// Takes over the unsent work of processes that have ended.
     pub fn inherit(&self, heir: &Seat) -> Result<Vec<Record>> {
-        let others = "SELECT DISTINCT seat FROM records WHERE seat IS NOT NULL AND seat != ?";
+        let others = "SELECT DISTINCT seat FROM records WHERE seat >= 0 AND seat != ?";
         let mut others = self.database.prepare_cached(others)?;
         let others: Vec<u32> =
             others.query_map([heir.number], |row| row.get(0))?.collect::<Result<_, _>>()?;
@@ -144,9 +145,16 @@ impl StateDatabase {
         Ok(work)
     }
 
+    /// What a running process looks for: work to inherit, and every process's notices.
+    pub fn news(&self, heir: &Seat) -> Result<Vec<Record>> {
+        let mut records = self.records("SELECT sealed FROM records WHERE seat = -1", [])?;
+        records.extend(self.inherit(heir)?);
+        Ok(records)
+    }
+
     /// How much unsent work all processes have between them.
     pub fn unsent(&self) -> Result<usize> {
-        let count = "SELECT count(*) FROM records WHERE seat IS NOT NULL";
+        let count = "SELECT count(*) FROM records WHERE seat >= 0";
         Ok(self.database.query_row(count, [], |row| row.get(0))?)
     }
 
@@ -163,7 +171,8 @@ impl StateDatabase {
             match value {
                 Some(value) => {
                     let sealed = self.seal(&(key.clone(), value.clone()));
-                    let seat = is_work(key).then_some(seat.number);
+                    let seat = is_work(key).then_some(i64::from(seat.number));
+                    let seat = seat.or(is_notice(key).then_some(-1));
                     run("REPLACE INTO records VALUES (?, ?, ?)", params![tag, seat, sealed])?
                 }
                 None => run("DELETE FROM records WHERE tag = ?", params![tag])?,

@@ -379,3 +379,17 @@ async fn a_full_disk_is_reported_and_the_write_lands_once_there_is_room() {
     assert!(matches!(news, [Update::Disk(Some(_)), Update::Disk(None)]));
     assert_eq!(Process::open(folder.path()).saved.records.len(), 2);
 }
+
+#[tokio::test]
+async fn a_running_process_finds_another_ones_notices_and_they_are_not_work() {
+    /// The key of a message that was given up: its kind of record, and an id.
+    const KEY: [u8; 21] = [11; 21];
+    assert!(folkmoot_client::is_notice(&KEY));
+    let folder = tempdir().unwrap();
+    let (mut writer, running) = (Process::open(folder.path()), Process::open(folder.path()));
+    writer.commit([Write::Put { key: KEY.into(), value: vec![1] }]).unwrap();
+    let database = &running.store.state_writer;
+    assert_eq!(database.ask(StateDatabase::news).await.unwrap(), [(KEY.into(), vec![1])]);
+    assert_eq!(database.ask(|state_database, _| state_database.unsent()).await.unwrap(), 0);
+    assert_eq!(Process::open(folder.path()).saved.records.len(), 1);
+}
