@@ -57,7 +57,7 @@ the old primary's queue into ids to be fetched. Two rules now hold.
 | Rule | Missed deliveries |
 | --- | --- |
 | Skip after 2 s, and still send the last few messages of quiet channels | 188 and 198, all that we looked at for one reader who left |
-| Skip live chat after 8 s | None, on seeds 910 to 916 |
+| Skip live chat after 8 s | None on ten of the seeds 910 to 920, and 278 on seed 919 |
 | The same, but after 2 s for a feed that has not caught up since it opened | Chosen. In `siege` it took the p99 from 1.5 s to 1.2 s on one seed, and two others had 0.6 and 0.7 s |
 
 So in a mild overload messages now come late and in order. In a severe one, new messages are up to 8 s late where they were 2. On the busiest relays some still wait 20 s, so a reader who leaves
@@ -68,7 +68,7 @@ at the wrong moment can still break `delivery`.
 - A gap that only a date bounds was listed by offset. The relay then went through a channel's whole history to find its last minute.
 - A NIP-11 document that took over 3 s made the client treat our relay as a stock one, and take everything whole from it. The wait now starts when the handshake ends.
 - Checking the write proof doubled a relay's cost for each event. A member uses one proof for an epoch, so the relay remembers those that it has checked.
-- A feed that had been paused for sending junk resumed from its position, so new messages waited behind all that had come meanwhile. It now opens at the present, and the rest is a gap.
+- A feed that had been paused for sending junk resumed from its position, so new messages waited behind all that had come meanwhile. Unless it carries control events, it now opens at the present, and the rest is a gap.
 - A client cancelled a query to a stock relay, and then counted the answer as junk.
 
 ## A relay that replays old control events
@@ -78,7 +78,16 @@ Such a relay had a separate budget for each tier of staff, and each of its envel
 | Budget for one relay | Result |
 | --- | --- |
 | 96 KB for all tiers together | `eight-liars` broke `adoption` and `convergence`. When every relay lies, every relay was paused, and a ban could not get through |
-| 32 KB while a majority of the relays have sent less, and otherwise 768 KB | Chosen. `eight-liars` passed three runs of three |
+| 32 KB while a majority of the relays have sent less, and otherwise 768 KB (652fda7) | `eight-liars` passed, but in the black box's seed 5008 the owner's app could not send again |
+| 768 KB for all tiers together | Chosen. `eight-liars` passes, and so did nine runs of seed 5008. A replaying relay can cost each reader that much |
+
+Seed 5008 has about 70 quick rotations. We worked out three faults from its record, and reproduced the first two in the pool's tests.
+
+- The primary sends a rotation on two streams, and the second copy was charged as a repeat. So an honest relay used up 32 KB. The two streams are now counted apart.
+- A paused feed listed its gap on reopening, was charged for the listing, and was paused again. Control events now resume from their position.
+- A liar who sends no junk counted toward the majority that made an honest relay spare, though it need never answer a sync. We removed the small budget, which had been there only for speed.
+
+Only one new seed of 35 showed this. None of the plots or fault scenarios did.
 
 For small envelopes in the name of staff, only a sample of the signatures is now checked to decide whether the relay is forging. The event inside is still checked before it counts.
 
@@ -96,6 +105,16 @@ The bottleneck is processor time on the one machine that holds everything. The o
 Idle mode and tables of ids that fit the processor's cache came later, and runs on a shared machine were still saturated with them. The profile is flat: a quarter in the kernel, a tenth in signatures, and then
 envelope ids and their tables. Idle members also fold in different batches now, so the lab can share less of that work between them.
 
+With 5,000 connected the old code has room to spare, so the comparison is cleaner. These runs alternate 7190d7f and 652fda7 on the same 32 cores. 652fda7 has idle mode, and still had the small budget above.
+
+| Run | Old p99 | New p99 | Promises that the new one broke (the old broke none) |
+| --- | --- | --- | --- |
+| 1 | 48 ms | 1,720 ms | `adoption`, `delivery` |
+| 2 | 31 ms | 1,540 ms | `adoption` |
+| 3 | 31 ms | 1,769 ms | `adoption` |
+
+The new code used 1.47 times the processor time: twice as much in the fronts, 1.4 times in the relays and 1.6 times in the members.
+
 ## Wrong guesses
 
 - **We thought that Tidewater's runs which never ended were a livelock in the client.** The members had finished. The checker was still folding, which takes minutes after a badly overloaded run.
@@ -107,5 +126,5 @@ envelope ids and their tables. Idle members also fold in different batches now, 
 
 - `stampede` keeps its promises, but its catch-up is near the limits of 3 s and 5 s, and often over them. The crowd needs about four fifths of the relays' lines.
 - In `siege`, a reader who reconnects has a gap, which is read at a 64th of a share. One still lacked messages 67 s later, when it left. That breaks `delivery`.
-- Tidewater is not carried on 32 cores.
+- Tidewater is not carried on 32 cores, even with half its audience.
 - `surge-x5` does not get back under 500 ms. Its calm load alone fills most of the lines.
