@@ -132,6 +132,9 @@ test("a newcomer is told who they are waiting for, and why some history is missi
   await bede.bot.call("join", { link: link ?? "" });
   await expect(bede.text("as soon as one is online")).toBeVisible();
   await ada.restart();
+  // What Ada says before he is in is rightly withheld from him, so she answers him.
+  await bede.say("Hello");
+  await expect(ada.post("Hello")).toBeVisible();
   await ada.say("Welcome");
   await expect(bede.post("Welcome")).toBeVisible();
   await expect(bede.text(/before you joined/)).toBeVisible();
