@@ -85,11 +85,7 @@ impl HistoryGuard {
     pub fn note_junk(&mut self, core: &mut Core, origin: Origin, junk: Junk) {
         let Origin { relay, bytes, writers, has_member_key } = origin;
         if has_member_key {
-            self.under_member_keys.entry(relay).or_default().charge(
-                bytes,
-                HISTORY_JUNK,
-                core.io.now,
-            );
+            charge_relay(self.under_member_keys.entry(relay).or_default(), bytes, core.io.now);
         }
         let has_feeds = core.net.with_feeds().contains(relay);
         match writers {
@@ -97,7 +93,7 @@ impl HistoryGuard {
             Writers::KeyHolders => self.late.charge(bytes, HISTORY_JUNK, core.io.now),
             // A relay without feeds cannot keep junk out, so it is read to the end.
             Writers::InTime if has_feeds && junk == Junk::Rubbish => {
-                self.in_time.entry(relay).or_default().charge(bytes, HISTORY_JUNK, core.io.now)
+                charge_relay(self.in_time.entry(relay).or_default(), bytes, core.io.now)
             }
             Writers::InTime => {}
         }
@@ -128,6 +124,12 @@ impl HistoryGuard {
             _ => debug!(steward = %event.pubkey, "dropping a malformed list of copies"),
         }
     }
+}
+
+/// The debt has a ceiling, or a few seconds of junk would keep a relay out of every page for hours.
+fn charge_relay(budget: &mut Budget, bytes: usize, now: Duration) {
+    budget.charge(bytes, HISTORY_JUNK, now);
+    budget.limit_debt(HISTORY_JUNK, now + HISTORY_LEFT_OUT);
 }
 
 #[derive(Debug, Clone, Copy)]
