@@ -1,6 +1,9 @@
 //! Junk that keeps a reader to what is in time, or off a few relays, must not hide what members said.
 
+use std::collections::BTreeSet;
+
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::control::{Action, Admission};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{Body, envelope_tweak};
@@ -91,9 +94,30 @@ fn a_message_under_a_write_key_that_was_closed_early_is_read() {
 }
 
 #[test]
-fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
+fn a_late_message_is_read_though_the_envelope_keys_fill_several_filters() {
     let mut moot = Moot::on(3, true);
     bury_a_message_under_a_key_closed_early(&mut moot, 230);
+    let bytes = read_on_a_new_device(&mut moot);
+    assert_eq!(moot.shown(YUL), ["late"]);
+    assert_eq!(most_unanswered(&moot), Some(0));
+    assert!(bytes < 2 * MOST_BYTES, "{bytes} bytes");
+}
+
+/// 204 members in 77 epochs have more envelope keys than a page asks for.
+fn bury_a_message_in_a_large_community() -> Moot {
+    let mut moot = Moot::on(3, true);
+    let keys: BTreeSet<_> = (0..200).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
+    let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
+    let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
+    moot.forge(ANN, moot.draft(ANN, admit));
+    moot.wait(5);
+    bury_a_message_under_a_key_closed_early(&mut moot, 74);
+    moot
+}
+
+#[test]
+fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
+    let mut moot = bury_a_message_in_a_large_community();
     read_on_a_new_device(&mut moot);
     assert_eq!(most_unanswered(&moot), Some(3));
 }
@@ -134,4 +158,25 @@ fn junk_under_a_members_envelope_key_on_one_relay_costs_little() {
     assert_eq!(moot.shown(YUL), ["late"]);
     assert_eq!(most_unanswered(&moot), Some(1));
     assert!(bytes < MOST_BYTES, "{bytes} bytes");
+}
+
+#[test]
+fn relays_that_sent_junk_once_are_soon_read_again() {
+    let mut moot = Moot::on(8, true);
+    let (write_key, date) = (moot.seal(XAN, "", 0).2.write_key, moot.unix_s());
+    (OWNER..=YUL).for_each(|member| moot.command(member, Command::Unfollow(moot.general())));
+    moot.wait(30);
+    let others: Vec<_> = moot.relays.drain(3..).collect();
+    bury(&mut moot, write_key, date);
+    moot.relays.extend(others);
+    read_on_a_new_device(&mut moot);
+    assert_eq!(most_unanswered(&moot), Some(3));
+
+    // The newest page now ends above the junk.
+    (0..10).for_each(|number| say(&mut moot, &number.to_string()));
+    moot.wait(20);
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 2 });
+    moot.wait(30);
+    assert_eq!(most_unanswered(&moot), Some(0));
 }
