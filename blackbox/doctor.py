@@ -44,9 +44,14 @@ def examine(record):
         audit = lines(r, "final", dev="olive")[0]["audit"]
         audit.update({i: not audit[i] for i in list(audit)[:1]})
 
-    def refuse(r, was_saved):
+    def refuse(r, was_saved, t=1e3, state="refused"):
         r[:] = [l for l in r if was_saved or not (l["kind"] == "delivery" and l["id"] == post["id"])]
-        r.append({"t": 1e3, "kind": "delivery", "id": post["id"], "state": "refused"})
+        r.append({"t": t, "kind": "delivery", "id": post["id"], "state": state})
+
+    def give_up_before_a_restore(r):
+        refuse(r, was_saved=True, state="unconfirmed")
+        r.append({"t": last["t"], "kind": "down", "dev": last["dev"], "how": "SIGSTOP"})
+        r.append({"t": 1e3 + 1, "kind": "restored", "dev": last["dev"]})
 
     def dawdle(r):
         for view in lines(r, "view", dev="olive"):
@@ -60,6 +65,8 @@ def examine(record):
         ("saved", unacknowledge),
         ("lost_send", lose),
         ("saved_then_refused", lambda r: refuse(r, was_saved=True)),
+        ("saved_then_refused", give_up_before_a_restore),
+        ("refused_then_saved", lambda r: refuse(r, was_saved=True, t=last["t"])),
         ("refused_but_shown", lambda r: refuse(r, was_saved=False)),
         ("rollback", lambda r: r.append({**lines(r, "view", dev="olive")[-1], "epoch": base.fold.genesis.id})),
         (
