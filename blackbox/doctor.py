@@ -53,6 +53,12 @@ def examine(record):
         r.append({"t": last["t"], "kind": "down", "dev": last["dev"], "how": "SIGSTOP"})
         r.append({"t": 1e3 + 1, "kind": "restored", "dev": last["dev"]})
 
+    def show_only_at_the_reading(r):
+        """The reading comes 20 s later, and followers are shown nothing until just before it."""
+        lines(r, "phase", name="reading")[0]["t"] = base.phase["reading"] + 20
+        for line in lines(r, "shown"):
+            line["t"] = base.phase["reading"] + 19
+
     def dawdle(r):
         for view in lines(r, "view", dev="olive"):
             view["t"] += 40
@@ -78,6 +84,7 @@ def examine(record):
             ],
         ),
         ("live", lambda r: hide(r, "shown")),
+        ("live", show_only_at_the_reading),
         ("history", lambda r: hide(r, "history")),
         ("exactly_once", lambda r: show(r, last["dev"])),
         ("as_written", lambda r: show(r, "olive", text="forged")),
