@@ -9,7 +9,18 @@ from asyncio import sleep
 import feeds
 import front
 from device import INCOMPLETE
-from steps import PATIENCE, first_page, page, publish, read_afresh, send, send_and_save, shown_live, stop_all
+from steps import (
+    PATIENCE,
+    first_page,
+    new_device,
+    page,
+    publish,
+    read_afresh,
+    send,
+    send_and_save,
+    shown_live,
+    stop_all,
+)
 
 
 async def liars_first(w):
@@ -268,10 +279,11 @@ async def void_ban(w):
     await sleep(15)
     print("another member reads:", other := await read_afresh(w, "m3"))
     membership = (await w.devices["m2"].cli("status"))[1]["membership"]
-    texts, warnings = await read_afresh(w, "m2")
-    print("the one who was left out is a", membership, "and reads:", texts, repr(warnings))
-    told = "Not shown: 1 message" in warnings or "incomplete" in warnings
-    return other[0] == ["meanwhile"] and membership == "member" and not texts and told
+    left_out = await new_device(w, "m2")
+    await left_out.cli("recover", w.address)
+    code, posts, warnings = await left_out.read("general")
+    print("the one who was left out is a", membership, "and reads:", code, posts, repr(warnings))
+    return other[0] == ["meanwhile"] and membership == "member" and not posts and code == INCOMPLETE
 
 
 async def bury(w, event, count=5000):
