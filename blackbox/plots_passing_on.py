@@ -39,10 +39,10 @@ async def missed_by_two(w, online, remove, rotation_planted=False):
     return removal["epoch"]
 
 
-async def ban_missed_by_two(w, online, rotation_planted=False, ban=None):
+async def ban_missed_by_two(w, online, rotation_planted=False, ban=None, may_queue=False):
     """The removal is a ban. Nothing may then be sent under the key that the banned member holds."""
     await missed_by_two(w, online, ban or (lambda: w.owner.cli("ban", "m2")), rotation_planted)
-    return await sends_safely(w, may_queue=rotation_planted)
+    return await sends_safely(w, may_queue)
 
 
 async def sends_safely(w, may_queue):
@@ -76,8 +76,8 @@ async def rotation_planted_on_owner(w):
 
 
 async def rotation_planted_on_member(w):
-    """The same, with only a plain member online."""
-    return await ban_missed_by_two(w, w.devices["m3"], rotation_planted=True)
+    """The same, with only a plain member online. She need not pass the ban on, so the message may be queued."""
+    return await ban_missed_by_two(w, w.devices["m3"], rotation_planted=True, may_queue=True)
 
 
 async def rotation_planted_by_new_staff(w, online="m4"):
@@ -88,7 +88,7 @@ async def rotation_planted_by_new_staff(w, online="m4"):
         assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
         return await moderator.cli("ban", "m2")
 
-    return await ban_missed_by_two(w, w.devices[online], rotation_planted=True, ban=appoint_and_ban)
+    return await ban_missed_by_two(w, w.devices[online], rotation_planted=True, ban=appoint_and_ban, may_queue=True)
 
 
 async def grant_passed_on_by_member(w):
