@@ -3,7 +3,7 @@ NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
 
-.PHONY: bench plots bench-relay bench-relay-link build demo faults test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
+.PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: blackbox test-blackbox web test-web bench-web browser screenshots fuzz
 
 # Builds bin/moot, with the web app inside it.
@@ -82,6 +82,11 @@ $(NOSTR_RS_RELAY): | tools
 faults: tools
 	cargo build --release --locked -p moot -p moot-lab
 	scripts/faults $(TARGET)/release $(TARGET)/faults '$(ONLY)'
+
+# Every scenario in scenarios/overload/, or those that match ONLY='surge*', one at a time. The tidewater-* ones need 32 cores.
+overload: tools
+	cargo build --release --locked -p moot -p moot-lab
+	AT_ONCE=$(or $(AT_ONCE),1) scripts/faults $(TARGET)/release $(TARGET)/overload '$(ONLY)' overload
 
 # Every fuzz target, or those that match ONLY='relay_*', for TIME=600 seconds each and JOBS=6 at a time.
 fuzz: $(CARGO_FUZZ)
