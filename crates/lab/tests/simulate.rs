@@ -1,5 +1,5 @@
-use folkmoot_check::SECOND;
-use moot_lab::simulate::{Deed, Plot, RateLimit, Scarcity, play, simulate};
+use folkmoot_check::{Promise, SECOND};
+use moot_lab::simulate::{Deed, Observation, Plot, RateLimit, Scarcity, play, simulate};
 
 #[test]
 fn every_promise_holds_on_three_hundred_seeds() {
@@ -75,4 +75,23 @@ fn a_seed_replays_frame_for_frame() {
         assert_eq!(first.iter().zip(&second).find(|(a, b)| a != b), None, "seed {seed}");
         assert_eq!(first.len(), second.len());
     }
+}
+
+/// The last fetch of history gets longer where there is junk to page past. A delivery must not.
+#[test]
+fn only_history_may_use_the_time_that_is_added_for_junk() {
+    const READER: usize = 6;
+    let mut plot = Plot::calm(3, 30 * SECOND);
+    plot.send(SECOND, 5, 0, 40);
+    let (mut tape, played) = play(1, plot).unwrap();
+    played.unwrap();
+    let (end, first_end) = (tape.script.end, tape.script.end - 5 * SECOND);
+    for entry in tape.entries.iter_mut().filter(|entry| entry.account == READER) {
+        if matches!(entry.what, Observation::Shown(_)) {
+            entry.at = end;
+        }
+    }
+    tape.entries.sort_by_key(|entry| entry.at);
+    assert!(tape.judge().passed());
+    assert!(tape.until(first_end).judge().promises[&Promise::Delivery].violated > 0);
 }

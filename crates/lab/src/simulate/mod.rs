@@ -24,7 +24,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 use anyhow::{Context, anyhow};
-use folkmoot_check::Promise;
+use folkmoot_check::{Promise, Report};
 
 pub use plot::{Deed, Disk, Plot, RelayPlot, Scene};
 pub use relay::Relay;
@@ -99,9 +99,14 @@ impl Summary {
     }
 
     fn of(seed: u64, plot: Plot) -> Self {
-        let mut summary = Self::default();
+        let (mut summary, first_end) = (Self::default(), plot.first_end);
+        let judge = |tape: Tape| {
+            let earlier = first_end.map(|end| tape.until(end).judge());
+            let failed = |report: &Report| report.broken().next().is_some();
+            earlier.filter(failed).unwrap_or_else(|| tape.judge())
+        };
         let failures = match play(seed, plot)
-            .and_then(|(tape, played)| played.map(|()| tape.judge()))
+            .and_then(|(tape, played)| played.map(|()| judge(tape)))
         {
             Err(error) => vec![format!("{error:#}")],
             Ok(report) => {

@@ -117,6 +117,8 @@ pub struct Plot {
     pub healed: Time,
     pub duration: Time,
     pub end: Time,
+    /// If `end` was put off for the last fetches of history, when it would have been. All else is due by then.
+    pub first_end: Option<Time>,
 }
 
 impl Plot {
@@ -134,6 +136,7 @@ impl Plot {
             healed,
             duration: healed + RECOVERY + 5 * SECOND,
             end: healed + RECOVERY + 25 * SECOND,
+            first_end: None,
         };
         plot.founding();
         plot

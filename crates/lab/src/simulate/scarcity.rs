@@ -7,7 +7,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::junk::Junk;
-use super::plot::{ACCOUNTS, Plot, Scene};
+use super::plot::{ACCOUNTS, Deed, Plot, Scene};
 use crate::plan::Seed;
 
 /// The first is the strictest that is common on public relays.
@@ -25,7 +25,7 @@ const FRAME_COSTS: [Time; 2] = [SECOND / 1000, SECOND / 200];
 const MOST_VOLLEYS: usize = 8;
 
 /// On a relay without feeds junk may cost time, and must only hide nothing for good. A distant one that gives five events
-/// at a time takes seconds for one volley, so the last fetch of history gets this much longer.
+/// at a time takes seconds for one volley, so the last fetch of history gets this much longer. Nothing else does.
 const PAGING_PAST_JUNK: Time = 60 * SECOND;
 
 /// The events that a relay takes from one connection.
@@ -67,6 +67,8 @@ impl Plot {
         if volleys > 0 && self.relays.iter().any(|relay| !relay.feeds) {
             let last_scenes = self.scenes.iter_mut().filter(|(at, _)| *at == self.end);
             last_scenes.for_each(|(at, _)| *at += PAGING_PAST_JUNK);
+            (0..ACCOUNTS).for_each(|account| self.deed(self.end, account, Deed::Testify));
+            self.first_end = Some(self.end);
             self.end += PAGING_PAST_JUNK;
         }
         self

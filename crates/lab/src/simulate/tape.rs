@@ -52,6 +52,14 @@ pub struct Tape {
 }
 
 impl Tape {
+    /// As it would be, had the run ended then. A fetch of history that is still under way is not on it.
+    pub fn until(&self, end: Time) -> Self {
+        let mut tape = self.clone();
+        tape.script.end = end;
+        tape.entries.retain(|entry| entry.at <= end);
+        tape
+    }
+
     pub fn judge(&self) -> Report {
         self.judge_with(&|account| Seed(self.script.seed).identity(account))
     }
