@@ -14,7 +14,7 @@ use crate::{Short, Time, short};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Belief {
     pub at: Time,
-    /// Goes up whenever the client may have lost what it knew.
+    /// Goes up whenever the client is opened.
     pub life: u32,
     /// With their pasts, the events that it holds.
     pub heads: Vec<Short>,

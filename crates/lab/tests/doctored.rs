@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use folkmoot_check::{Promise, Reach, Report, SECOND, Time};
+use folkmoot_check::{Promise, Reach, Report, SECOND, Start, Time};
 use folkmoot_client::{Command, Event, Frame, Hold, Progress, StaffCommand};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent};
@@ -125,6 +125,23 @@ fn a_client_that_forgets_a_ban() {
 fn a_client_that_goes_back_to_an_old_epoch() {
     let adopted = Event::Adopted { scope: Scope::Community, epoch: rotations()[0].id() };
     caught(Promise::NoRollback, |tape| add(tape, 70 * SECOND, READER, Observation::Told(adopted)));
+}
+
+#[test]
+fn a_client_that_comes_back_from_a_restart_with_less_than_it_had() {
+    let believes = |entry: &&Entry| matches!(entry.what, Observation::Believes(_));
+    let before_the_bans = of(READER).find(believes).unwrap().what.clone();
+    let adopted = Event::Adopted { scope: Scope::Community, epoch: rotations()[0].id() };
+    for older in [before_the_bans, Observation::Told(adopted)] {
+        let rollbacks = |start| {
+            let mut tape = TAPE.clone();
+            add(&mut tape, 70 * SECOND, READER, Observation::Started(start));
+            add(&mut tape, 70 * SECOND, READER, older.clone());
+            tape.entries.sort_by_key(|entry| entry.at);
+            tape.judge().promises[&Promise::NoRollback].violated
+        };
+        assert_eq!([Start::Return, Start::Empty].map(rollbacks), [1, 0]);
+    }
 }
 
 #[test]

@@ -56,7 +56,12 @@ fn states(case: &Case<'_>, tally: &mut Tally) {
 
 fn rollbacks(case: &Case<'_>, witness: &Witness, firm: &Events, tally: &mut Tally) {
     let account = witness.account;
-    for [before, after] in witness.beliefs.array_windows().filter(|[a, b]| a.life == b.life) {
+    // A restart is no excuse, unless the disk was lost or put back.
+    let remembers = |(life, at): (u32, Time), (later_life, later): (u32, Time)| {
+        life == later_life || witness.presence.kept_disk(at, later)
+    };
+    let beliefs = witness.beliefs.array_windows();
+    for [before, after] in beliefs.filter(|[a, b]| remembers((a.life, a.at), (b.life, b.at))) {
         if let (Some(had), Some(has)) = (case.under(&before.heads), case.under(&after.heads)) {
             let lost = had.intersection(firm).find(|&event| !has.contains(event));
             tally.check(Promise::NoRollback, lost.is_none(), || {
@@ -65,7 +70,8 @@ fn rollbacks(case: &Case<'_>, witness: &Witness, firm: &Events, tally: &mut Tall
             });
         }
     }
-    for [before, after] in witness.adoptions.array_windows().filter(|[a, b]| a.life == b.life) {
+    let adoptions = witness.adoptions.array_windows();
+    for [before, after] in adoptions.filter(|[a, b]| remembers((a.life, a.at), (b.life, b.at))) {
         let epoch = |id| case.log.number(id).filter(|&event| case.log.rotated(event).is_some());
         let left = epoch(before.epoch).filter(|&left| firm.contains(left));
         if let Some((left, entered)) = left.zip(epoch(after.epoch)) {

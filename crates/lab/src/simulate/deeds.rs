@@ -77,6 +77,9 @@ impl World {
         member.process = Some(Process::new(client));
         let (follows, until_ms) = (member.follows.clone(), member.store.followed_until_ms);
         self.opened(account, if disk == Disk::Kept { Start::Return } else { Start::Empty });
+        if disk == Disk::Kept {
+            self.testify(account)?;
+        }
         for (channel, since) in follows {
             self.follow(
                 account,
