@@ -4,7 +4,7 @@ PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: blackbox test-blackbox web test-web bench-web browser screenshots fuzz
+.PHONY: blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
 
 # Builds bin/moot, with the web app inside it.
 build: tools web
@@ -34,6 +34,7 @@ test-nostr-tools: tools
 test-blackbox: tools
 	@scripts/need python3 python3
 	cargo build --locked -p moot
+	python3 blackbox/under_load.py --self-test
 	python3 blackbox/suite.py --moot $(TARGET)/debug/moot --reports $(TARGET)/blackbox
 
 # Random faults from outside, for SEEDS=0..30 or SEEDS=4,9. Each takes about 90 s; AT_ONCE sets how many run together.
@@ -42,6 +43,13 @@ blackbox: tools
 	cargo build --release --locked -p moot
 	python3 blackbox/suite.py --moot $(TARGET)/release/moot --reports $(TARGET)/blackbox \
 		--seeds '$(or $(SEEDS),0..30)' --at-once $(or $(AT_ONCE),$$(( ($$(nproc) + 3) / 4 )))
+
+# Every promise in blackbox/PROMISES.md, under load and faults, for SEEDS=2000..2030 or SEEDS=4,9. Each takes about three minutes.
+under-load: tools
+	@scripts/need python3 python3
+	cargo build --release --locked -p moot
+	python3 blackbox/under_load.py --moot $(TARGET)/release/moot --records $(TARGET)/under-load \
+		--seeds '$(or $(SEEDS),2000..2030)' $(if $(AT_ONCE),--at-once $(AT_ONCE))
 
 # Our client against relays that others wrote. The first of these is part of `make test`.
 test-nostr-relay-builder: tools

@@ -1,0 +1,211 @@
+"""Kinds of request and fault that are added to some runs. Each has checks of its own in extra_checks.py."""
+
+import asyncio
+import itertools
+import random
+import time
+from asyncio import sleep
+
+import wire
+from stories.security.insider import merge, rotate
+
+from . import rogue
+from .client import NOTES
+
+# How often a seed plays each. Seeds below FIRST_SEED play none unless asked to, so that they keep the plans they had.
+EXTRAS = {"edits": 0.6, "restrictions": 0.35, "former-staff": 0.3, "hostile-staff": 0.25, "small-quorum": 0.15}
+FIRST_SEED = 2000
+WRITERS = ["m0", "m2", "m3", "m4"]  # Nobody who has the right to ever removes them.
+SMALL_QUORUM = 3
+
+
+class Extras:
+    """rob is a member and rex a moderator. Each joins with the real client, and from then on is a `Rogue`."""
+
+    def __init__(self, stage):
+        self.stage, args = stage, stage.args
+        self.plan, self.noise = random.Random(f"extras {args.seed}"), stage.noise
+        drawn = [name for name, share in EXTRAS.items() if self.plan.random() < share and args.seed >= FIRST_SEED]
+        self.chosen = drawn if args.also is None else args.also
+        self.notes, self.numbers = [], itertools.count(1)
+
+    async def set_up(self):
+        stage, owner = self.stage, self.stage.owner
+        if not self.chosen:
+            return
+        assert await owner.act("createChannel", private=False, change={"name": NOTES})
+        rob, rex = await asyncio.gather(stage.join("rob", "cli"), stage.join("rex", "cli"))
+        del stage.devices["rob"], stage.devices["rex"]
+        assert await owner.act("grant", "rex", role=owner.roles[10])
+        for client in (rob, rex):
+            text = f"<note {next(self.numbers)}>"
+            client.log("note", op="post", text=text, id=None)
+            code, answer, why = await client.cli("send", NOTES, text)
+            assert code == 0, why
+            client.log("note_id", text=text, id=answer["id"])
+            client.log("delivery", id=answer["id"], state="saved")
+        self.rob, self.rex = rogue.Rogue(stage, "rob"), rogue.Rogue(stage, "rex")
+        if "small-quorum" in self.chosen:
+            assert await owner.act("configure", change={"sendQuorum": SMALL_QUORUM})
+
+    def start(self):
+        """Starts the jobs, and gives the tasks that go on until the load ends."""
+        stage, seconds = self.stage, self.stage.args.seconds
+        starts = [self.plan.uniform(3, seconds * 0.4) for _ in range(3)]
+        starts = [3, 12, 45] if stage.args.calm else starts  # One after another, so that each check has cases.
+        if "restrictions" in self.chosen:
+            stage.job(self.restrict(starts[0], purge=self.plan.random() < 0.3 and not stage.args.calm))
+        if {"former-staff", "hostile-staff"} & set(self.chosen):
+            stage.job(self.betray(starts[1], keyless=self.plan.random() < 0.5))
+        if "small-quorum" in self.chosen:
+            stage.job(self.split(starts[2]))
+        return [stage.task(self.write()), stage.task(self.read())] if self.chosen else []
+
+    async def insist(self, method, target=None, **facts):
+        """Has the owner or the admin do something, and waits until one of them says that it is saved."""
+        for senior in itertools.cycle([self.stage.owner, self.stage.devices["ada"]]):
+            if senior.api and not senior.busy and (await senior.act(method, target, **facts) or {}).get("saved"):
+                return
+            await sleep(0.5)
+
+    # Edits, deletions and reactions
+
+    async def note(self, client, op, **facts):
+        """Gives the id of the message, if the app took it."""
+        channel, recorded = self.stage.channels[NOTES], dict(facts, text=facts.get("text", f"#{next(self.numbers)}"))
+        client.log("note", op=op, id=None, **recorded)
+        if name := await client.ask("send" if op == "post" else op, channel=channel, **facts):
+            client.log("note_id", text=recorded["text"], id=name)
+        return name
+
+    async def write(self):
+        stage = self.stage
+        while True:
+            await sleep(self.noise.expovariate(1.5))
+            ready = lambda c: c.name in WRITERS and NOTES in c.following and stage.can_speak(c)
+            if not (client := stage.pick(ready)):
+                continue
+            ops = ["post"] + ["edit", "edit", "react", "react", "delete"] * ("edits" in self.chosen)
+            op, own = self.noise.choice(ops), [name for name, who in self.notes[-12:] if who == client.who]
+            if op == "post" or not own:
+                if name := await self.note(client, "post", text=f"<note {next(self.numbers)}>"):
+                    self.notes.append((name, client.who))
+            elif op == "edit":
+                await self.note(client, op, post=self.noise.choice(own), text=f"<note {next(self.numbers)}>")
+            elif op == "react":
+                name, on = self.noise.choice(self.notes[-4:])[0], self.noise.random() < 0.7
+                await self.note(client, op, post=name, emoji="👍", on=on)
+            else:
+                self.notes.remove((name := own[0], client.who))
+                await self.discard(client, name)
+
+    async def discard(self, author, name):
+        """Its author deletes a note, or the owner removes it, or a stranger to it tries to change it."""
+        how, stage = self.noise.choice(["delete", "delete", "remove", "forge"]), self.stage
+        if how == "delete":
+            await self.note(author, "delete", post=name)
+        elif how == "remove":
+            stage.log("note_removal", post=name)
+            stage.task(stage.owner.act("removePost", author=stage.keys[author.who], post=name))
+        elif pattern := self.rob.pattern():
+            for body in (rogue.edit(name, "<forged edit>"), rogue.deletion(name)):
+                await self.rob.say(body, pattern)
+
+    async def read(self):
+        while True:
+            await sleep(self.noise.expovariate(0.5))
+            free = lambda c: c.role in ("reader", "cli") and not c.busy and len(c.commands) < 2
+            if client := self.stage.pick(free):
+                search = client.api and self.noise.random() < 0.3
+                self.stage.task(
+                    client.search() if search else client.pages(NOTES) if client.api else client.read(NOTES)
+                )
+
+    # Timeouts and lockdowns
+
+    async def forge_posts(self, author, pattern, since):
+        """One post with its true date, and one that claims to be from just before `since`."""
+        for dated, under in ((None, author.pattern()), (since - 1, pattern)):
+            text = f"<forged {next(self.numbers)}>"
+            self.stage.log("forged", who=author.who, text=text, backdated=bool(dated))
+            await author.say(rogue.post(text), under if author is self.rob else pattern, dated)
+
+    async def restrict(self, start, purge):
+        await sleep(start)
+        await self.forge_posts(self.rob, self.rob.pattern(), time.time())  # These may be shown.
+        await sleep(3)
+        timeout = dict(member=self.stage.keys["rob"], seconds=3600)
+        for method, facts in (("configure", dict(change={"lockedDown": True})), ("timeout", timeout)):
+            pattern, since = self.rob.pattern(), time.time()
+            await self.insist(method, **facts)
+            await sleep(4)
+            await self.forge_posts(self.rob, pattern, since)
+            await sleep(6)
+            if method == "configure":
+                await self.insist(method, change={"lockedDown": False})
+        if purge:
+            await self.insist("ban", "rob", purge=True)
+
+    async def conclude(self):
+        """Lifts a lockdown that a slow command has put on again, and lets in the newcomers who asked during one."""
+        owner = self.stage.owner
+        if "restrictions" in self.chosen:
+            if owner.state.get("lockedDown"):
+                await self.insist("configure", change={"lockedDown": False})
+            waiting = {each["person"]["key"] for each in await owner.ask("applicants") or ()}
+            for who in (who for who in ("late0", "late1") if self.stage.keys.get(who) in waiting):
+                await owner.act("approve", who)
+
+    # Hostile and former staff
+
+    async def betray(self, start, keyless):
+        await sleep(start)
+        stage, rex = self.stage, self.rex
+        pattern, heads, since = rex.pattern(), rex.heads, time.time()
+        if "hostile-staff" in self.chosen:
+            stage.log("hostile", keyless=keyless)
+            await self.disrupt(keyless)
+        await self.insist("ban", "rex")
+        stage.log("ousted")
+        while "former-staff" in self.chosen:
+            await sleep(4)
+            await self.haunt(heads, since)
+            await self.forge_posts(rex, pattern, since)
+            if stage.healed:
+                break
+
+    async def disrupt(self, keyless):
+        """While he still has his role: acts above his rank, two histories, a withheld parent and a rotation without keys."""
+        rex, keys = self.rex, self.stage.keys
+        await rex.act([rogue.ban(keys["ada"]), rogue.ban(keys["olive"]), rogue.grant(keys["rob"], 50)], rex.heads)
+        for length in (3, 20):
+            await rex.act([merge()] * length, rex.heads, at=int(time.time()) - length)
+        await rex.act([rotate(bytes(16))], [rex.sign(merge(packed=True), rex.heads)])
+        await sleep(2)
+        rex.read_log()
+        if keyless:
+            await rex.act([rotate(rex.header(self.noise.randbytes(32)))], rex.heads)
+        place, ahead = (wire.EVENT, bytes.fromhex(rex.fold.epoch())), int(time.time()) + 600
+        await rex.offer([rex.envelope(bytes([99, n]), [place], ahead) for n in range(4)], recorded=False)
+        await sleep(3)
+
+    async def haunt(self, heads, since):
+        """After his ban he signs as if it had not happened, or on top of it, and buries it under envelopes of his own."""
+        rex, keys = self.rex, self.stage.keys
+        rex.read_log()
+        rotation = rotate(rex.header(self.noise.randbytes(32)))
+        actions = [rogue.ban(keys["m4"]), rogue.unban(keys["rex"]), rotation, merge(packed=True)]
+        parents, at = self.noise.choice([(heads, int(since)), (heads, None), (rex.heads[:32], None)])
+        await rex.act(self.noise.sample(actions, 2), parents, at)
+        junk = [rex.envelope(self.noise.randbytes(8), [(wire.CONTROL,), (wire.ROTATIONS,)]) for _ in range(20)]
+        await rex.offer(junk, recorded=False)
+
+    # A small send quorum
+
+    async def split(self, start):
+        """Half the devices reach three relays and the rest the other five, for long enough that both sides must talk."""
+        await sleep(start)
+        stage = self.stage
+        relays, names = self.plan.sample(range(8), 8), self.plan.sample(sorted(stage.devices), len(stage.devices))
+        sides = [(name, relays[SMALL_QUORUM:] if k % 2 else relays[:SMALL_QUORUM]) for k, name in enumerate(names)]
+        await stage.cut([(name, i) for name, lost in sides for i in lost], "reset", 35)
