@@ -1,0 +1,41 @@
+# Changed tests, and who checked them
+
+When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and someone who did not write the
+change checks it. This page lists those changes, with the verdict of that independent check.
+
+## Changes that came with fixes
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The lab asks for a restarted member's follows before an unfollow that was put off (`lab-follows-after-a-crash`) | As strict | The same commands go out in the same order. The lab had reported deliveries as lost that it had never asked for |
+| The simulator's lines use their idle time (`simulator-lines`) | As strict | A line stood still for a frame that had not reached it, which no real line does. A new test in `simulate/line.rs` shows that no line beats its rate |
+| Members who share a fold take a batch parents first (`lab-cannot-share-folds`) | Accepted, at a cost | No check, limit or load changes, and real clients never do this. But those members no longer meet a child before its parent within one batch. That case now rests on the unshared members, the simulator and the black box. It also saves the lab processor time, so its figures before and after cannot be compared |
+| `keys/opening.rs` expects no key for a joiner without history (`no-history`) | Stricter, once mended | It had dropped the only proof that such a joiner is ever given a key. That is back: after a rotation, exactly the new key |
+| `staff.spec.ts` expects "This channel is gone" (`private-words-go-to-general`) | As strict | It adds an assertion and a click, and removes nothing |
+| `reading.spec.ts` welcomes a newcomer only once he is in | As strict | Every assertion stays. The old order passed only through the leak of `no-history` |
+
+## Tests that had been made weaker, and are strict again
+
+An independent review went through every test that had been changed after it failed, up to 8d005a7. These are the changes that it did not accept, and what replaced each.
+
+| Earlier change | What was wrong | Now |
+| --- | --- | --- |
+| 2260fd7 ended scarce runs 60 s later | Only history needed the time, but agreement, sends and deliveries got it too | Such a run is judged twice: cut off at its first end, and whole |
+| e9a6954, ed957b0 and bf53524 waited before the black box's final reading | `live` had no deadline of its own, so a stuck follower could get minutes | What was sent before the members settled must be shown within 12 s of that |
+| bf53524 let a restored home call a saved message unconfirmed | It did not ask whether that was said after the restore | Only what is said after it is excused, and only if the copy held the message as unsaved |
+| cbd0c56 banned an offline account in four slow surges | Nothing then tested `silence` under overload | The banned account is active again |
+| deeb31b let a send be queued wherever a rotation is planted | The plots held even if nothing was passed on | `rotation_planted_on_owner` must send |
+| b57e60a took a note for a warning in `void_ban` | The documents promise exit code 4 | It requires that code |
+
+Two checks of the black box were wrong.
+
+- **`same_state` gave up after three tries,** which took 10 s in seed 7033, where it claimed to allow 75. It now tries for 75 s. The old one could take 84.
+- **`saved_then_refused` ignored the order.** In seed 7006 a message was refused, and then saved by a restored home. That breaks another promise, that `refused` is final, so it now fails as `refused_then_saved`.
+
+One thing is newly allowed. A restored home may give up, as unconfirmed, a member's message that its copy holds as unsaved. It cannot know whether that message was refused
+after the copy was made, so it cannot both send it and keep `refused` final. [The promises](../docs/promises.md#where-a-promise-cannot-hold) always said that a restored disk loses its unsent messages.
+
+The review also named blind spots.
+
+- The lab's `no_rollback` looked only within one life of a client. It now looks across every restart that kept the disk, at what the client holds before it has read a relay.
+- Nothing played `scenarios/overload`. `make overload` does.
