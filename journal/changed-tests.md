@@ -13,6 +13,7 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `keys/opening.rs` expects no key for a joiner without history (`no-history`) | Stricter, once mended | It had dropped the only proof that such a joiner is ever given a key. That is back: after a rotation, exactly the new key |
 | `staff.spec.ts` expects "This channel is gone" (`private-words-go-to-general`) | As strict | It adds an assertion and a click, and removes nothing |
 | `reading.spec.ts` welcomes a newcomer only once he is in | As strict | Every assertion stays. The old order passed only through the leak of `no-history` |
+| `late_writes.rs` tests too many envelope keys at the new limit (`many-epochs`) | As strict | The same assertion holds above the new limit, and the old case must now find its message |
 
 ## Tests that had been made weaker, and are strict again
 
