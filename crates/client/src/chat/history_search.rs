@@ -2,19 +2,19 @@
 //!
 //! History spans many write keys, so a reader names none until junk turns up. Then it names them all, which keeps strangers out.
 //! If junk still comes, it takes only what was written in time, and what a steward has listed as copied by a refill.
-//! Then it asks for the envelope keys of the present members, whose messages may be late or on a relay that was left out.
+//! Then it asks for the envelope keys of the present and former members, whose messages may be late or on a relay that was left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
 use folkmoot_pool::Budget;
-use folkmoot_protocol::ids::{PublicKey, Scope};
+use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
 use folkmoot_protocol::wire::{Payload, Place, Received, ShortId, Tag};
 use tracing::debug;
 
 use super::junk::Junk;
-use super::member_keys::MemberKeys;
+use super::member_keys::{Derived, MemberKeys};
 use super::{Reader, write_keys};
 use crate::core::Core;
 use crate::epochs::Epochs;
@@ -37,6 +37,8 @@ pub struct Origin {
     pub bytes: usize,
     writers: Writers,
     has_member_key: bool,
+    /// The former member whose envelope key it has.
+    former_member: Option<MemberKey>,
 }
 
 /// What junk has cost history so far.
@@ -50,6 +52,10 @@ pub struct HistoryGuard {
     /// The envelope keys last asked for in each scope, and the junk that each relay has sent under them.
     member_keys: BTreeMap<Scope, BTreeSet<PublicKey>>,
     under_member_keys: BTreeMap<RelayId, Budget>,
+    /// Those of the keys that are former members', the junk under each member's, and whose are no longer asked for.
+    former_keys: BTreeMap<PublicKey, MemberKey>,
+    under_former_keys: BTreeMap<MemberKey, usize>,
+    flooding: BTreeSet<MemberKey>,
     /// What the lists of copies at each address have named.
     copied: BTreeMap<Tag, BTreeSet<ShortId>>,
 }
@@ -74,6 +80,7 @@ impl HistoryGuard {
             bytes: event.size(),
             writers: self.asked,
             has_member_key,
+            former_member: self.former_keys.get(&event.pubkey).copied(),
         }
     }
 
@@ -83,7 +90,10 @@ impl HistoryGuard {
     }
 
     pub fn note_junk(&mut self, core: &mut Core, origin: Origin, junk: Junk) {
-        let Origin { relay, bytes, writers, has_member_key } = origin;
+        let Origin { relay, bytes, writers, has_member_key, former_member } = origin;
+        if let Some(member) = former_member {
+            *self.under_former_keys.entry(member).or_default() += bytes;
+        }
         if has_member_key {
             charge_relay(self.under_member_keys.entry(relay).or_default(), bytes, core.io.now);
         }
@@ -113,6 +123,17 @@ impl HistoryGuard {
     /// The relays to ask for members' envelope keys. Those without feeds have been read to the end already.
     fn relays_for_members(&self, core: &Core) -> RelaySet {
         Self::relays(&self.under_member_keys, core) & core.net.with_feeds()
+    }
+
+    /// Notes the former members who have written junk under their keys, and returns how many there are by now.
+    /// While only a few relays have such junk, they may have made it up, and it is they who are left out.
+    fn update_flooding(&mut self, core: &Core) -> usize {
+        let spent = |budget: &Budget| budget.available_at(HISTORY_JUNK) > core.io.now;
+        let is_everywhere = self.under_member_keys.values().any(spent)
+            && Self::relays(&self.under_member_keys, core) == RelaySet::ALL;
+        let flooding = self.under_former_keys.iter().filter(|(_, bytes)| **bytes > JUNK_NOTICED);
+        self.flooding.extend(flooding.map(|(&member, _)| member).filter(|_| is_everywhere));
+        self.flooding.len()
     }
 
     /// The pool has checked its signature, and that a steward made it.
@@ -149,7 +170,8 @@ enum Stage {
     Copies(SearchId, Found),
     /// Waiting since then for the secrets that give the members' envelope keys.
     Secrets(Duration, Found),
-    Members(SearchId, Found),
+    /// With how many former members it leaves out for their junk.
+    Members(SearchId, Found, usize),
 }
 
 impl PageSearch {
@@ -228,11 +250,11 @@ impl PageSearch {
                 (self.stage, core.net.stirred) = (Stage::Secrets(core.io.now, found), true);
             }
             Stage::Secrets(since, found) => {
-                let wanted = MemberKeys::of(core, scope);
+                let wanted = MemberKeys::of(core, scope, &guard.flooding);
                 if wanted.want(core, epochs) && !core.io.due(since + HISTORY_KEY_WAIT) {
                     return None;
                 }
-                let (keys, are_all) = wanted.derive(core);
+                let Derived { keys, former, are_all } = wanted.derive(core);
                 if !are_all {
                     debug!(
                         "a page cannot ask for every member's envelope keys, so it is incomplete"
@@ -242,13 +264,20 @@ impl PageSearch {
                 if keys.is_empty() {
                     return Some(found);
                 }
+                guard.former_keys.extend(former);
                 guard.member_keys.insert(scope, keys.iter().copied().collect());
                 let members = Search::new(Purpose::History, tags.to_vec()).by(keys);
                 let members = members.until(self.until).page(self.count);
                 let members = members.on(guard.relays_for_members(core));
-                self.stage = Stage::Members(core.net.search(members, &core.io), found);
+                let search = core.net.search(members, &core.io);
+                self.stage = Stage::Members(search, found, guard.flooding.len());
             }
-            Stage::Members(search, found) => {
+            Stage::Members(search, found, left_out) if guard.update_flooding(core) > left_out => {
+                debug!("a former member has written junk, so a page no longer asks for its keys");
+                core.net.cancel(search);
+                (self.stage, core.net.stirred) = (Stage::Secrets(core.io.now, found), true);
+            }
+            Stage::Members(search, found, _) => {
                 core.net.keep_to(search, guard.relays_for_members(core));
                 let members = core.net.finished(search)?;
                 self.unsearched = self.unsearched | (core.net.with_feeds() - members.answered);
