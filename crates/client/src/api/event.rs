@@ -128,7 +128,9 @@ pub enum Outcome {
         lacks_key: bool,
         /// Relays that did not answer in full. Messages that only they hold are missing.
         unanswered: usize,
-        /// A void rotation that this member cannot open may have moved the channel during the time that the page covers.
+        /// A void rotation that this member cannot find or open may have moved the channel during the time that the page covers.
         unknown_address: bool,
+        /// Some relay holds more junk than could be read through, and it may be the only honest one with a message.
+        buried: bool,
     },
 }

@@ -40,7 +40,16 @@ pub fn unlocated(core: &Core, scope: Scope, seconds: &RangeInclusive<u64>) -> Ve
         let successor =
             higher.iter().find(|later| authority.in_past(rotation.event.id(), later.event.id()));
         let last = successor.map_or(u64::MAX, |later| later.event.at());
-        let first = rotation.event.at().min(last);
+        // Its signer chose its date, but not those of their seniors' events in its past.
+        let rank = authority.event_rank(rotation.event.id());
+        let lower = &known[..known.partition_point(|other| other.height < rotation.height)];
+        let by_a_senior = lower.iter().rfind(|earlier| {
+            authority.event_rank(earlier.event.id()) > rank
+                && authority.in_past(earlier.event.id(), rotation.event.id())
+        });
+        let grant = rotation.event.under().and_then(|grant| authority.event(grant));
+        let before = grant.into_iter().chain(by_a_senior.map(|earlier| earlier.event));
+        let first = before.map(|event| event.at()).fold(rotation.event.at(), u64::max).min(last);
         first.saturating_sub(margin) <= *seconds.end()
             && *seconds.start() <= last.saturating_add(margin)
     });

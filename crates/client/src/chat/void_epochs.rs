@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use folkmoot_protocol::authority::{Authority, Verdict, Void};
-use folkmoot_protocol::control::ControlEvent;
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::control::{Action, ControlEvent};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 
 use crate::core::Core;
@@ -32,6 +32,30 @@ pub fn may_hide_messages(core: &Core, scope: Scope, seconds: RangeInclusive<u64>
             .or_insert_with(|| first_rotation_after(authority, ending.id()).map(|first| first.at()))
             .map_or(u64::MAX, |at| at.saturating_add(margin));
         first <= *seconds.end() && *seconds.start() <= last && SignedHeader::of(void).is_ok()
+    })
+}
+
+/// Whether a rotation that `signer` made under a term that is over, and dated `at`, can have been current in these Unix seconds.
+pub fn may_have_rotated(
+    authority: &Authority,
+    signer: MemberKey,
+    at: u64,
+    seconds: &RangeInclusive<u64>,
+) -> bool {
+    let margin = EPOCH_DATE_MARGIN.as_secs();
+    let is_theirs =
+        |event: &&ControlEvent| matches!(*event.action(), Action::Grant { to, .. } if to == signer);
+    let grants = Vec::from_iter(authority.events().map(|event| &**event).filter(is_theirs));
+    let appointed = grants.iter().map(|grant| grant.at()).min().unwrap_or(0);
+    // A term whose grant is void has no ending of its own.
+    let voided = grants.iter().filter_map(|grant| Some(ended_term(authority, grant)?.1.id()));
+    let mut endings = authority.term_endings(signer).flatten().chain(voided);
+    endings.any(|ending| {
+        let ended = authority.event(ending).map_or(0, |ending| ending.at());
+        let first = at.min(ended).max(appointed).saturating_sub(margin);
+        let last = first_rotation_after(authority, ending)
+            .map_or(u64::MAX, |next| next.at().saturating_add(margin));
+        first <= *seconds.end() && *seconds.start() <= last
     })
 }
 

@@ -20,7 +20,9 @@ impl Community {
         request: Request,
         give_up: impl FnMut(Option<u64>) -> F,
     ) -> Result<Stretch> {
-        history::read(&mut Channel { community: self, id: channel, give_up }, request).await
+        let correction_ms = self.clock_correction_ms().await?;
+        let mut channel = Channel { community: self, id: channel, correction_ms, give_up };
+        history::read(&mut channel, request).await
     }
 
     /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.
@@ -31,8 +33,8 @@ impl Community {
         count: usize,
     ) -> Result<Fetched> {
         match self.task(Command::History { channel, until, count }).await? {
-            Outcome::History { next, locked, lacks_key, unanswered, unknown_address } => {
-                Ok(Fetched { next, locked, lacks_key, unanswered, unknown_address })
+            Outcome::History { next, locked, lacks_key, unanswered, unknown_address, buried } => {
+                Ok(Fetched { next, locked, lacks_key, unanswered, unknown_address, buried })
             }
             _ => unreachable!("history ends in its own outcome"),
         }
@@ -42,6 +44,8 @@ impl Community {
 struct Channel<'a, G> {
     community: &'a Community,
     id: ChannelId,
+    /// By a fast clock, a fetch would vouch for seconds in which more can still be sent.
+    correction_ms: i64,
     give_up: G,
 }
 
@@ -49,7 +53,7 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
     type Error = Error;
 
     fn now_s(&self) -> u64 {
-        SystemClock::default().now().unix_ms / 1000
+        SystemClock::default().now().unix_ms.saturating_add_signed(self.correction_ms) / 1000
     }
 
     fn coverage<T>(&self, with: impl FnOnce(&mut Coverage) -> T) -> T {

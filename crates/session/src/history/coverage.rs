@@ -17,15 +17,17 @@ pub(super) struct Span {
     pub unanswered: usize,
     /// See [`Fetched::unknown_address`].
     pub unknown_address: bool,
+    /// See [`Fetched::buried`].
+    pub buried: bool,
 }
 
 impl Span {
     /// What a fetch back from the second `until`, or else from the present, has covered.
     pub fn of(until: Option<u64>, fetched: Fetched) -> Self {
-        let Fetched { next, locked, lacks_key, unanswered, unknown_address } = fetched;
+        let Fetched { next, locked, lacks_key, unanswered, unknown_address, buried } = fetched;
         let first = next.map_or(0, |next| next.saturating_add(1));
         let last = until.unwrap_or(u64::MAX);
-        Self { first, last, locked, lacks_key, unanswered, unknown_address }
+        Self { first, last, locked, lacks_key, unanswered, unknown_address, buried }
     }
 
     /// One span for both, if no second lies between them and they are equally certain. A span that lacks a key
@@ -34,7 +36,9 @@ impl Span {
         let touch = self.first <= other.last.saturating_add(1)
             && other.first <= self.last.saturating_add(1);
         let has_keys = |span: Self| span.locked == 0 && !span.unknown_address;
-        let alike = self.unanswered == other.unanswered && has_keys(self) && has_keys(other);
+        let alike = (self.unanswered, self.buried) == (other.unanswered, other.buried)
+            && has_keys(self)
+            && has_keys(other);
         let (first, last) = (self.first.min(other.first), self.last.max(other.last));
         (touch && alike).then_some(Self { first, last, ..self })
     }

@@ -31,6 +31,8 @@ pub struct Fetched {
     pub unanswered: usize,
     /// A void rotation that the member cannot open may have moved the channel, so messages may be where nobody looked.
     pub unknown_address: bool,
+    /// Some relay holds more junk than could be read through, and it may be the only honest one with a message.
+    pub buried: bool,
 }
 
 /// The parts of the client's status that bear on history.
@@ -92,6 +94,8 @@ pub enum Doubt {
     NoKey,
     /// See [`Fetched::unknown_address`].
     UnknownAddress,
+    /// See [`Fetched::buried`].
+    Buried,
     /// This many relays did not answer, and all that saved some message could be among them.
     Unanswered(usize),
 }
@@ -116,6 +120,9 @@ impl fmt::Display for Doubt {
                     f,
                     "a key from that time was withdrawn and you do not have it, so messages may be missing"
                 )
+            }
+            Self::Buried => {
+                write!(f, "a relay holds too much junk to read through, so messages may be missing")
             }
             Self::Unanswered(count) => {
                 let relays = if *count == 1 { "relay" } else { "relays" };
@@ -259,9 +266,11 @@ impl<S: Source> Reading<'_, S> {
     fn rely_on(&mut self, span: Span) {
         self.locked += span.locked;
         self.unanswered = self.unanswered.max(span.unanswered);
-        for (applies, doubt) in
-            [(span.lacks_key, Doubt::NoKey), (span.unknown_address, Doubt::UnknownAddress)]
-        {
+        for (applies, doubt) in [
+            (span.lacks_key, Doubt::NoKey),
+            (span.unknown_address, Doubt::UnknownAddress),
+            (span.buried, Doubt::Buried),
+        ] {
             if applies && !self.doubts.contains(&doubt) {
                 self.doubts.push(doubt);
             }

@@ -37,6 +37,7 @@ struct Channel {
     relays: Relays,
     locked: usize,
     unknown_address: bool,
+    buried: bool,
     lacks_key: bool,
     fetches: usize,
 }
@@ -90,6 +91,7 @@ impl Source for Channel {
             lacks_key: self.lacks_key,
             unanswered,
             unknown_address: self.unknown_address,
+            buried: self.buried,
         }))
     }
 }
@@ -248,6 +250,15 @@ fn locked_messages_are_counted_once_and_are_a_doubt_only_while_the_key_is_awaite
     assert_eq!(stretch.doubts, [Doubt::NoKey]);
     // The first stretch is fetched again, since its key may have come.
     assert_eq!(channel.page(Page::Before(channel.cursor(55))).locked, 2);
+}
+
+#[test]
+fn a_page_that_junk_may_have_buried_is_partial_though_no_relay_is_unanswered() {
+    let mut channel = Channel { buried: true, ..Channel::of(60) };
+    assert_eq!(channel.page(Page::Newest).doubts, [Doubt::Buried]);
+    channel.buried = false;
+    assert!(channel.page(Page::Before(channel.cursor(55))).is_partial());
+    assert!(!channel.page(Page::Newest).is_partial());
 }
 
 #[test]
