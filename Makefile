@@ -4,7 +4,7 @@ PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
-.PHONY: blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
+.PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
 
 # Builds bin/moot, with the web app inside it.
 build: tools web
@@ -50,6 +50,13 @@ under-load: tools
 	cargo build --release --locked -p moot
 	python3 blackbox/under_load.py --moot $(TARGET)/release/moot --records $(TARGET)/under-load \
 		--seeds '$(or $(SEEDS),2000..2030)' $(if $(AT_ONCE),--at-once $(AT_ONCE))
+
+# One address tries to stall a relay. These measure time, so they need an idle machine. About ten minutes.
+relay-stalls: tools
+	@scripts/need python3 python3
+	cargo build --release --locked -p moot
+	python3 blackbox/suite.py --moot $(TARGET)/release/moot --reports $(TARGET)/blackbox --at-once 1 \
+		$$(awk '/^by-hand.*relay-stalls/ { print "relay/" $$2 }' blackbox/stories/relay/list.txt)
 
 # Our client against relays that others wrote. The first of these is part of `make test`.
 test-nostr-relay-builder: tools

@@ -87,6 +87,21 @@ struct LimitArgs {
     #[arg(long, value_name = "N")]
     #[arg(default_value_t = Limits::DEFAULT.connections_per_client.unwrap_or_default())]
     connections_per_client: usize,
+    /// One address may publish as much as this many connections (0: no limit)
+    #[arg(long, value_name = "N")]
+    #[arg(default_value_t = Limits::DEFAULT.publishers_per_client.unwrap_or_default())]
+    publishers_per_client: f64,
+    /// Values in all the subscriptions and feeds of one address (0: no limit)
+    #[arg(long, value_name = "N")]
+    #[arg(default_value_t = Limits::DEFAULT.filter_values_per_client.unwrap_or_default())]
+    filter_values_per_client: usize,
+    /// Index entries that one deletion may remove
+    #[arg(long, value_name = "N", default_value_t = Limits::DEFAULT.max_deleted_entries)]
+    max_deleted_entries: usize,
+    /// Give up on each --mirror after this long, and start with what has come (0: never)
+    #[arg(long, value_name = "SECONDS")]
+    #[arg(default_value_t = Limits::DEFAULT.mirror_timeout.unwrap_or_default().as_secs())]
+    mirror_timeout_s: u64,
     /// Close a connection when nothing has passed either way for this long (0: never)
     #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = seconds)]
     idle_close_s: Duration,
@@ -139,6 +154,10 @@ impl From<LimitArgs> for Limits {
             idle_close: unless_zero(args.idle_close_s),
             egress_mbit: unless_zero(args.egress_mbit),
             connections_per_client: unless_zero(args.connections_per_client),
+            publishers_per_client: unless_zero(args.publishers_per_client),
+            filter_values_per_client: unless_zero(args.filter_values_per_client),
+            max_deleted_entries: args.max_deleted_entries,
+            mirror_timeout: unless_zero(Duration::from_secs(args.mirror_timeout_s)),
             max_backlog_bytes: args.max_backlog_bytes,
             client_memory_bytes: args.client_memory_bytes,
             feed_memory_bytes: args.feed_memory_bytes,

@@ -1,5 +1,7 @@
 //! The threads that read the disk for clients, so that shards never wait for it.
 
+use std::net::IpAddr;
+
 use crossbeam_channel::Receiver;
 
 use crate::error::{Error, Refusal};
@@ -13,6 +15,7 @@ use crate::shard::{Errand, SubscriptionKey, SyncKey};
 #[derive(Debug, Clone, Copy)]
 pub struct Ticket {
     pub from: ReturnAddress,
+    pub address: IpAddr,
     /// The memory that the order held when it left.
     pub bytes: usize,
 }

@@ -5,20 +5,26 @@
 mod client;
 
 use std::io::{self, IoSlice, Write};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use fjall::AbstractTree;
+use nostr::Keys;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
+use tempfile::TempDir;
 
-use self::client::{Client, envelope, now, wait_until};
+use self::client::{Client, envelope, now, sign, wait_until};
 use crate::event::Verified;
+use crate::filter::{Asker, Filter};
+use crate::limits::{MAX_SYNC_EVENTS, SLICE_ENTRIES};
+use crate::memory::Horizon;
 use crate::reply::Frames;
 use crate::request::Request;
 use crate::shard::unsent::Unsent;
 use crate::socket::{Received, WebSocket};
-use crate::store::{Store, Txn};
+use crate::store::{Scan, Store, Txn};
 use crate::{Config, Relay};
 
 /// The engine holds this lock through several syncs, at the end of every flush and compaction.
@@ -116,4 +122,115 @@ fn large_events_that_are_not_copied_go_out_in_their_place_however_the_writes_are
     socket.1 = usize::MAX;
     while unsent.write(&mut socket, usize::MAX).unwrap().1 > 0 {}
     assert!(socket.0 == copied.0);
+}
+
+fn verified(event: &serde_json::Value) -> Verified {
+    Verified::parse(&event.to_string(), usize::MAX).unwrap()
+}
+
+fn store_all(store: &Store, events: &[Verified]) {
+    let tables = store.tables().unwrap();
+    let mut txn = Txn::new(&tables);
+    events.iter().for_each(|event| _ = txn.add(event).unwrap().unwrap());
+    txn.commit().unwrap();
+}
+
+fn heavy(count: usize) -> Vec<Verified> {
+    let values = Vec::from_iter((1..2_000).map(|number| format!("tag-{number}")));
+    let tags = Vec::from_iter(values.iter().map(|value| ["t", value]).chain([["g", "heavy"]]));
+    (0..count).map(|_| verified(&sign(&Keys::generate(), 1, now(), &tags, ""))).collect()
+}
+
+/// How many slices it takes to find all the matches.
+fn slices(store: &Store, filter: &serde_json::Value) -> usize {
+    let filter = Filter::parse(&filter.to_string(), Asker::Mirror).unwrap();
+    let (tables, horizon) = (store.tables().unwrap(), Horizon::default());
+    let mut scan = Scan::new(MAX_SYNC_EVENTS, vec![]);
+    (1..).find(|_| scan.step(&tables, &horizon, &filter, &mut { SLICE_ENTRIES }).unwrap()).unwrap()
+}
+
+#[test]
+fn a_slice_parses_few_large_events() {
+    let data = tempfile::tempdir().unwrap();
+    let store = Store::open(data.path()).unwrap();
+    store_all(&store, &heavy(60));
+    assert!(slices(&store, &json!({ "#g": ["heavy"], "kinds": [2] })) >= 3);
+}
+
+#[test]
+fn a_slice_does_not_merge_a_long_list_of_results_for_each_of_many_tags() {
+    let data = tempfile::tempdir().unwrap();
+    let (store, keys) = (Store::open(data.path()).unwrap(), Keys::generate());
+    let note = |date: u64| verified(&sign(&keys, 1, date, &[["t", &(date % 500).to_string()]], ""));
+    store_all(&store, &Vec::from_iter((0..5_000).map(note)));
+    let tags = Vec::from_iter((0..500).map(|number| number.to_string()));
+    assert!(slices(&store, &json!({ "#t": tags })) >= 3);
+}
+
+#[test]
+fn a_deletion_does_not_parse_the_events_of_other_authors() {
+    let data = tempfile::tempdir().unwrap();
+    let (store, targets) = (Store::open(data.path()).unwrap(), heavy(10));
+    store_all(&store, &targets);
+    let ids = Vec::from_iter(targets.iter().map(|event| crate::event::to_hex(&event.position.id)));
+    let tags = Vec::from_iter(ids.iter().map(|id| ["e", id]));
+    let request = verified(&sign(&Keys::generate(), 5, now(), &tags, ""));
+    let tables = store.tables().unwrap();
+    let allocated = allocation_counter::measure(|| {
+        Txn::new(&tables).add(&request).unwrap().unwrap();
+    });
+    assert!(allocated.bytes_total < 100_000, "{allocated:?}");
+}
+
+/// A store whose journal ends in a commit of `last`, and that journal's path and bytes.
+fn journal_ending_in(last: &Verified) -> (TempDir, Verified, PathBuf, Vec<u8>) {
+    let (data, first) = (tempfile::tempdir().unwrap(), verified(&envelope("a", now(), 500)));
+    let store = Store::open(data.path()).unwrap();
+    [&first, last].into_iter().for_each(|event| store_all(&store, std::slice::from_ref(event)));
+    drop(store);
+    // This cuts off the room that the engine had set aside.
+    drop(Store::open(data.path()).unwrap());
+    let path = data.path().join("0.jnl");
+    let bytes = std::fs::read(&path).unwrap();
+    (data, first, path, bytes)
+}
+
+fn place_of(event: &Verified, journal: &[u8]) -> usize {
+    journal.windows(event.json.len()).position(|bytes| *bytes == event.json[..]).unwrap()
+}
+
+#[test]
+fn a_commit_that_is_torn_anywhere_is_dropped_and_the_one_before_it_is_kept() {
+    let last = verified(&envelope("a", now(), 500));
+    let (data, first, path, whole) = journal_ending_in(&last);
+    // The commit's header, that of its first item and the event's position come before the event.
+    let start = place_of(&last, &whole) - 13 - 21 - 40;
+    for hole in (start..start + 40).chain((start + 40..whole.len() - 16).step_by(97)) {
+        let mut torn = whole.clone();
+        torn[hole..hole + 16].fill(0);
+        std::fs::write(&path, &torn).unwrap();
+        let store = Store::open(data.path()).unwrap();
+        let held =
+            [&first, &last].map(|event| store.tables().unwrap().contains(&event.position).unwrap());
+        assert_eq!(held, [true, torn == whole], "with a hole at {hole}");
+    }
+}
+
+#[test]
+fn a_journal_that_is_damaged_before_its_last_commit_is_left_as_it_is() {
+    let (data, first, path, mut bytes) = journal_ending_in(&verified(&envelope("a", now(), 500)));
+    let damaged = place_of(&first, &bytes) + 100;
+    bytes[damaged] ^= 1;
+    std::fs::write(&path, &bytes).unwrap();
+    assert!(Store::open(data.path()).is_err());
+    assert!(std::fs::read(&path).unwrap() == bytes);
+}
+
+#[test]
+fn a_journal_that_has_lost_its_tables_is_not_taken_for_a_first_start() {
+    let (data, _, path, bytes) = journal_ending_in(&verified(&envelope("a", now(), 500)));
+    let tables = data.path().join("keyspaces");
+    std::fs::remove_dir_all(&tables).and_then(|()| std::fs::create_dir(&tables)).unwrap();
+    drop(Store::open(data.path()));
+    assert!(std::fs::read(&path).unwrap().starts_with(&bytes));
 }

@@ -44,11 +44,16 @@ impl Imported {
         let mut txn = Txn::new(&tables);
         let mut failures = vec![];
         for (index, event) in verified.iter().enumerate() {
+            if txn.is_full() {
+                std::mem::replace(&mut txn, Txn::new(&tables)).commit()?;
+            }
             match event {
-                Ok(event) if txn.add(event)? == Ok(Outcome::New) && !event.is_ephemeral() => {
-                    self.stored += 1;
-                }
-                Ok(_) => self.skipped += 1,
+                Ok(event) => match txn.add(event)? {
+                    Ok(Outcome::New) if !event.is_ephemeral() => self.stored += 1,
+                    // A deletion that was not carried out.
+                    Err(why @ Refusal::TooMany(..)) => failures.push((index, why)),
+                    _ => self.skipped += 1,
+                },
                 Err(why) => failures.push((index, why.clone())),
             }
         }

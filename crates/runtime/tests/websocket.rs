@@ -156,3 +156,18 @@ async fn a_relay_that_is_slow_to_connect_is_not_taken_for_one_without_feeds() {
     assert!(info.features.feeds);
     server.join().unwrap();
 }
+
+#[tokio::test]
+async fn a_message_of_empty_fragments_is_not_downloaded_without_end() {
+    let (mut socket, _, server) = connect("", |mut server| {
+        let stream = server.get_mut();
+        stream.write_all(&[1, 0]).unwrap();
+        let sent = (0..1_000).take_while(|_| stream.write_all(&[0; 100_000]).is_ok()).count();
+        assert!(sent < 1_000, "the client took 100 MB");
+    })
+    .await;
+    let error = next(&mut socket).await.unwrap_err();
+    drop(socket);
+    server.join().unwrap();
+    assert!(error.to_string().contains("too many fragments"), "{error}");
+}

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 pub use self::fair::{Account, Class, FairQueue, Turn};
 pub use self::speed::{LATE_BY, REVIEW_EVERY, Speed, Verdict};
+use crate::limits::BURST_TIME;
 use crate::shard::ConnectionKey;
 
 /// A turn is this much of the link's time, but at least two packets. Shards look at the line about this often.
@@ -67,10 +68,18 @@ impl Line {
     }
 
     /// Ends a turn in which `bytes` were written. `again` puts the connection back in the queue.
-    pub fn end_turn(&mut self, turn: Turn<ConnectionKey>, bytes: usize, again: bool) -> u64 {
+    pub fn end_turn(
+        &mut self,
+        turn: Turn<ConnectionKey>,
+        bytes: usize,
+        took: Duration,
+        again: bool,
+    ) -> u64 {
         if self.rate().is_some() {
             self.allowance -= bytes as f64;
         }
-        self.queue.end_turn(turn, bytes, again)
+        // Or a search that finds nothing would be free, and would always be next.
+        let searching = if took < BURST_TIME { 0 } else { LEAST_TURN_BYTES };
+        self.queue.end_turn(turn, bytes.max(searching), again)
     }
 }

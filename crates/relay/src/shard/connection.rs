@@ -137,7 +137,7 @@ impl Shard<'_> {
 
     pub(super) fn resume_reading(&mut self, key: ConnectionKey) {
         if std::mem::take(&mut self.connections[key].paused) {
-            self.readable.push_back(key);
+            self.readable.push(self.connections[key].address, key);
         }
     }
 

@@ -10,13 +10,13 @@ mod deliver;
 mod feeds;
 mod gate;
 mod output;
+mod rota;
 mod serve;
 mod subscriptions;
 pub mod unsent;
 mod uploads;
 mod write;
 
-use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -35,6 +35,7 @@ pub use self::feeds::Errand;
 use self::feeds::Feeds;
 use self::gate::Gate;
 use self::output::Schedule;
+use self::rota::Rota;
 use self::subscriptions::Subscriptions;
 use self::uploads::Uploaders;
 use crate::event::Verified;
@@ -72,7 +73,7 @@ pub struct Shard<'a> {
     subscriptions: Subscriptions,
     feeds: Feeds,
     /// Connections that may have something to read, in the order of their turns.
-    readable: VecDeque<ConnectionKey>,
+    readable: Rota,
     /// Published here, and not yet passed to the other shards.
     published: Vec<Arc<Verified>>,
     schedule: Schedule,
@@ -105,7 +106,7 @@ impl<'a> Shard<'a> {
             connections: SlotMap::with_key(),
             subscriptions: Subscriptions::default(),
             feeds: Feeds::new(shared.log.read().head()),
-            readable: VecDeque::new(),
+            readable: Rota::default(),
             published: vec![],
             schedule: Schedule::new(&shared.config, now),
             acks: Acks::new(now),
@@ -114,8 +115,8 @@ impl<'a> Shard<'a> {
                 now,
             ),
             uploaders: Uploaders::default(),
-            task_gate: Gate::default(),
-            errand_gate: Gate::default(),
+            task_gate: Gate::new(&shared.config.limits),
+            errand_gate: Gate::new(&shared.config.limits),
             now,
             next_sweep: now,
             stop_by: None,
@@ -177,14 +178,14 @@ impl<'a> Shard<'a> {
         }
         if (event.is_readable() || connection.hung_up) && !connection.has_input {
             connection.has_input = true;
-            self.readable.push_back(key);
+            self.readable.push(connection.address, key);
         }
     }
 
     fn read_turn(&mut self, buffer: &mut [u8], length: Duration) {
         let until = self.now + length;
         while self.now < until
-            && let Some(key) = self.readable.pop_front()
+            && let Some(key) = self.readable.pop()
         {
             self.read(key, buffer);
             self.now = Instant::now();
@@ -220,7 +221,7 @@ impl<'a> Shard<'a> {
         // A short read has emptied the socket, which saves the call that would say so.
         connection.has_input = length == buffer.len() || connection.hung_up;
         if connection.has_input {
-            self.readable.push_back(key);
+            self.readable.push(connection.address, key);
         }
         if let Phase::Open(_) = connection.phase {
             connection.last_active = self.now;

@@ -171,6 +171,11 @@ impl Schedule {
         due
     }
 
+    /// These were due, and go first in the next turn.
+    pub fn put_off(&mut self, keys: Vec<ConnectionKey>) {
+        self.at_end_of_turn.splice(..0, keys);
+    }
+
     /// The connection may have records to make.
     pub fn offer(&mut self, key: ConnectionKey, output: &mut Output) {
         if matches!(output.wait, Wait::Nothing | Wait::Tick) {

@@ -11,6 +11,7 @@ mod listing_cost;
 mod live;
 mod memory;
 mod nips;
+mod one_address;
 mod positions;
 mod transfer;
 mod unlisted;

@@ -1,8 +1,10 @@
 //! Import, export and mirroring.
 
+use std::io::Write;
 use std::net::TcpListener;
+use std::time::{Duration, Instant};
 
-use folkmoot_relay::{Error, Imported, Limits, export, import, mirror};
+use folkmoot_relay::{Error, Imported, Limits, MirrorError, export, import, mirror};
 use nostr_relay_builder::{LocalRelay, RelayBuilder};
 use serde_json::{Value, json};
 use tempfile::{TempDir, tempdir};
@@ -106,4 +108,62 @@ fn a_mirror_pages_through_a_relay_without_nip_77_and_drops_its_forgeries() {
         assert_eq!(mirror(data.path(), &url, &Limits::DEFAULT).unwrap().stored, 29);
     });
     assert!(!exported(&data).contains(&events[7]));
+}
+
+/// Mirrors a relay that plays `lie`, with a second to spare.
+fn mirror_a_liar(lie: impl FnOnce(Client) + Send) -> MirrorError {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, data) = (format!("ws://{}", listener.local_addr().unwrap()), tempdir().unwrap());
+    let limits = Limits { mirror_timeout: Some(Duration::from_secs(1)), ..Limits::DEFAULT };
+    std::thread::scope(|scope| {
+        scope.spawn(|| tungstenite::accept(listener.accept().unwrap().0).map(Client).map(lie).ok());
+        mirror(data.path(), &url, &limits).unwrap_err()
+    })
+}
+
+#[test]
+fn a_mirror_gives_up_on_a_message_that_never_ends() {
+    let error = mirror_a_liar(|mut peer| {
+        let mut fragments = [[1, 0]].into_iter().chain([[0, 0]; 1_500]);
+        while fragments.next().is_some_and(|each| peer.0.get_mut().write_all(&each).is_ok()) {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    });
+    assert!(matches!(error, MirrorError::OutOfTime), "{error}");
+}
+
+#[test]
+fn a_mirror_gives_up_on_a_relay_that_always_has_another_page() {
+    let error = mirror_a_liar(|mut peer| {
+        let began = Instant::now();
+        while let Some(request) = peer.try_receive().filter(|_| began.elapsed().as_secs() < 30) {
+            let replies = match request[2]["until"].as_u64() {
+                Some(until) if request[0] == "REQ" => {
+                    vec![json!(["EVENT", "copy", envelope("a", until, 1)]), json!(["EOSE", "copy"])]
+                }
+                Some(_) => vec![json!(["NOTICE", "unknown command"])],
+                None => vec![],
+            };
+            replies.iter().for_each(|reply| _ = peer.0.send(Message::text(reply.to_string())));
+        }
+    });
+    assert!(matches!(error, MirrorError::OutOfTime), "{error}");
+}
+
+#[test]
+fn a_mirror_does_not_hold_a_whole_page_of_junk() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, data) = (format!("ws://{}", listener.local_addr().unwrap()), tempdir().unwrap());
+    let junk = Message::text(json!(["EVENT", "copy", "x".repeat(1 << 20)]).to_string());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut peer = tungstenite::accept(listener.accept().unwrap().0).unwrap();
+            peer.read().unwrap();
+            (0..200).for_each(|_| peer.send(junk.clone()).unwrap());
+        });
+        let allocated = allocation_counter::measure(|| {
+            mirror(data.path(), &url, &Limits::DEFAULT).unwrap_err();
+        });
+        assert!(allocated.bytes_max < 100 << 20, "{allocated:?}");
+    });
 }

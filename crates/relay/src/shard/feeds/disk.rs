@@ -41,6 +41,7 @@ impl Errand {
 impl Shard<'_> {
     /// Sends off the most urgent work that waits for the disk, unless some is away already.
     pub(super) fn send_errand(&mut self, key: ConnectionKey) {
+        let address = self.connections[key].address;
         let agenda = self.connections[key].agenda.as_mut();
         let Some(agenda) = agenda.filter(|agenda| agenda.away.is_none()) else { return };
         let waiting = agenda.turns.iter().enumerate();
@@ -48,7 +49,7 @@ impl Shard<'_> {
         let Some((place, first)) = waiting.clone().min_by_key(|(_, turn)| turn.priority) else {
             return;
         };
-        if !self.errand_gate.admits(key) {
+        if !self.errand_gate.admits(address, key) {
             return;
         }
         let errand = if let Work::Feed(_) = first.work {
@@ -69,8 +70,8 @@ impl Shard<'_> {
             Errand::Request(number, priority, job)
         };
         let from = ReturnAddress { shard: self.index, connection: key };
-        let ticket = Ticket { from, bytes: errand.memory() };
-        self.errand_gate.sent(ticket.bytes);
+        let ticket = Ticket { from, address, bytes: errand.memory() };
+        self.errand_gate.sent(&ticket);
         if self.to_readers.send((ticket, Order::Errand(errand))).is_err() {
             tracing::error!("the reader threads have stopped");
         }
@@ -82,7 +83,7 @@ impl Shard<'_> {
         errand: Errand,
         outcome: Result<(), Refusal>,
     ) {
-        self.errand_gate.returned(ticket.bytes);
+        self.errand_gate.returned(&ticket);
         while let Some(waiting) = self.errand_gate.next() {
             if self.connections.contains_key(waiting) {
                 self.send_errand(waiting);

@@ -7,6 +7,7 @@ use folkmoot_feeds::{Form, Reply};
 use parking_lot::RwLock;
 
 use super::ticks::FeedMode;
+use crate::allowance::Claim;
 use crate::feeds::{Direction, Entry, Log, Millis, Past, Records, Selector, Topic};
 use crate::shard::ConnectionKey;
 
@@ -32,6 +33,7 @@ pub struct Feed {
     pub opened_at: Option<Millis>,
     /// Until the feed is first read: pasts that between them cover every match. `None` if there would be too many.
     pub pasts: Option<Box<[Arc<Past>]>>,
+    pub claim: Option<Box<Claim>>,
 }
 
 /// What a shard's feeds have sent, for the metrics.

@@ -13,6 +13,7 @@ use sha2::{Digest, Sha256};
 use slotmap::{SecondaryMap, SlotMap, new_key_type};
 
 use super::feed::Feed;
+use crate::allowance::Claim;
 use crate::feeds::{Conditions, Entry, Log, Selector};
 use crate::limits::INDEXED_VALUE_BYTES;
 
@@ -110,6 +111,7 @@ impl Index {
         let (conditions, users) = &self.conditions[&self.fingerprints[key]];
         let values = feed.selector.addresses.len() + feed.pasts.as_deref().map_or(0, <[_]>::len);
         size_of::<(Feed, Fingerprint)>()
+            + feed.claim.as_deref().map_or(0, Claim::memory)
             + values * INDEXED_VALUE_BYTES
             + (INDEXED_VALUE_BYTES + conditions.memory()) / users
     }
