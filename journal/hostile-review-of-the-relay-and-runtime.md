@@ -107,7 +107,8 @@ Three causes. The first two are the client's, and each has a plot in `races.rs` 
 
 ## Open
 
-The first and third were seen, and the rest are from reading.
+The first and third were seen, and the rest are from reading. Those on filters, on merging and on `--mirror` have since been
+fixed: see [the stalls](bug-relay-stalls.md) and [the mirror](bug-mirror-never-ends.md).
 
 - With the machine's load over 100 and the lab at the lowest priority, `relays-restored-from-backup` kept every promise but
   missed its p99 (2,163 ms against 1,000), and `relays-lose-power` had a p99 of 11.7 s and 4 infinite pairs. Starvation is the

@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 
 use crate::error::Refusal;
 use crate::event::{Class, Verified};
-use crate::limits::{ENTRIES_PER_EVENT, FILTERS_PER_EVENT, Limits, VALUES_PER_FILTER};
+use crate::limits::{
+    BYTES_PER_EVENT, ENTRIES_PER_EVENT, FILTERS_PER_EVENT, Limits, VALUES_PER_FILTER,
+};
 use crate::listener::client_at;
 use crate::rate::Bucket;
 
@@ -73,7 +75,7 @@ impl Allowances {
         }
     }
 
-    /// Takes the rest: for the event's index entries, the events that it would delete, and the filters that it is checked against.
+    /// Takes the rest: for the event's index entries and size, the events that it would delete, and the filters that it is checked against.
     pub fn charge_event(&self, address: IpAddr, event: &Verified, now: Instant) {
         if self.rate.is_none() {
             return;
@@ -83,7 +85,10 @@ impl Allowances {
         let cells = terms.map(|term| self.cell(term)).chain(addresses.map(|each| self.cell(each)));
         let filters: usize = cells.map(|at| self.crowd(at).load(Ordering::Relaxed) as usize).sum();
         let targets = if let Class::Deletion(targets) = &event.class { targets.len() } else { 0 };
-        let owed = event.entries() / ENTRIES_PER_EVENT + targets + filters / FILTERS_PER_EVENT;
+        let owed = event.entries() / ENTRIES_PER_EVENT
+            + event.json.len() / BYTES_PER_EVENT
+            + targets
+            + filters / FILTERS_PER_EVENT;
         if owed > 0 {
             self.with_bucket(address, now, |bucket| bucket.charge(owed));
         }

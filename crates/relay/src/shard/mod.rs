@@ -315,6 +315,7 @@ impl<'a> Shard<'a> {
         let stopping = self.stop_by.is_some();
         self.next_sweep = self.now + if stopping { SWEEP_EVERY / 50 } else { SWEEP_EVERY };
         self.take_back_buffers();
+        self.forget_paid_searches();
         let idle_close = self.shared.config.limits.idle_close;
         let (mut closed, mut dropped) = (vec![], vec![]);
         for (key, connection) in &mut self.connections {

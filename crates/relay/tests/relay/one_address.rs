@@ -1,5 +1,7 @@
 //! One IP address cannot take the relay from the others, however many connections it has.
 
+use std::time::{Duration, Instant};
+
 use folkmoot_feeds::{Filter, Key, Priority, Reply, Request, Start};
 use folkmoot_relay::{Config, Limits, Relay};
 use nostr::Keys;
@@ -76,6 +78,11 @@ fn an_address_pays_for_the_tags_of_its_events() {
     let tags = Vec::from_iter(values.iter().map(|value| ["t", value]));
     let heavy = || sign(&Keys::generate(), 1, now(), &tags, "");
     assert_eq!(Proxied::with(SMALL_BURSTS).taken(STRANGER, heavy), 10);
+}
+
+#[test]
+fn an_address_pays_for_the_size_of_its_events() {
+    assert_eq!(Proxied::with(SMALL_BURSTS).taken(STRANGER, || envelope("a", now(), 60_000)), 50);
 }
 
 #[test]
@@ -164,7 +171,7 @@ fn a_household_may_fill_every_connection_with_feeds() {
     assert_eq!(metric(&relay.relay.url(), "feeds"), 12 * 256);
 }
 
-/// The searches take seconds in all, and the member's envelope needs only to be read between two of them.
+/// The searches visit 11 million entries, so they are spread over nine seconds. The member needs only to be read in that time.
 #[test]
 fn a_member_is_heard_while_a_strangers_feeds_search_the_whole_log() {
     let relay = Proxied::with(Limits { events_per_connection_s: None, ..Limits::DEFAULT });
@@ -176,7 +183,7 @@ fn a_member_is_heard_while_a_strangers_feeds_search_the_whole_log() {
     let mut fruitless = Filter::at((1..=63).map(address));
     fruitless.authors.insert(Key::from(&keys(9)));
     let search = |feed| open(feed, WHOLE, Start::Beginning, fruitless.clone());
-    let mut requests = Vec::from_iter((1..200).map(search));
+    let mut requests = Vec::from_iter((1..=30).map(search));
     let (priority, start) = (Priority::Control, Start::Continue);
     requests.push(Request::Open {
         feed: 0,
@@ -187,11 +194,13 @@ fn a_member_is_heard_while_a_strangers_feeds_search_the_whole_log() {
         filter: at(100),
     });
     requests.push(Request::Sync { request: 1_000, priority: Priority::Refill });
+    let began = Instant::now();
     stranger.send(&requests);
     stranger.until(|reply| matches!(reply, Reply::Opened { feed: 0, .. }).then_some(()));
     member.publish(&typing).unwrap();
     stranger.until(|reply| matches!(reply, Reply::Synced { .. }).then_some(()));
     assert_eq!(stranger.take(0).len(), 1, "the relay did all the searches first");
+    assert!(began.elapsed() > Duration::from_secs(8), "the searches were not paced");
 }
 
 #[test]

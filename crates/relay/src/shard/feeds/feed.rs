@@ -73,6 +73,7 @@ impl Feed {
         room: usize,
         records: &mut Records,
         tally: &mut Tally,
+        visits: &mut usize,
     ) -> bool {
         let (pasts, offset) = (self.pasts.take(), self.offset);
         let nothing_dropped =
@@ -85,8 +86,9 @@ impl Feed {
         // A reader who has just come back should see what is new before what it missed.
         let patience = self.opened_at.map_or(skip_after(self.mode.priority), |_| SKIP_AFTER);
         let patience = self.mode.interval + patience.as_millis() as Millis;
-        let mut matches =
-            log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst).peekable();
+        let mut matches = log
+            .matches(&self.selector, self.offset..log.head(), Direction::OldestFirst, visits)
+            .peekable();
         let Some(waiting_since) = matches.peek().map(|oldest| oldest.arrival.at) else {
             self.offset = log.head();
             return true;
