@@ -28,8 +28,9 @@ impl Identity {
         SecretKey::from_secret(&Secret(key.to_secret_bytes())).map(Self).map_err(|_| Error::BadKey)
     }
 
-    pub(crate) fn is_encrypted(text: &str) -> bool {
-        text.starts_with("ncryptsec1")
+    /// Whether [`Self::import`] needs a passphrase for this key.
+    pub fn is_encrypted(text: &str) -> bool {
+        text.trim().starts_with("ncryptsec1")
     }
 
     pub fn key(&self) -> &SecretKey {

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use folkmoot_relay::{Config, Relay};
+use folkmoot_runtime::client::{Setting, StaffCommand};
+use folkmoot_runtime::protocol::control::Field;
 use folkmoot_runtime::protocol::message::Body;
 use folkmoot_runtime::session::names;
-use folkmoot_runtime::session::timeline::Page;
+use folkmoot_runtime::session::timeline::{Page, Update};
 use folkmoot_runtime::{Duty, Home, Identity, Result};
 
 #[test]
@@ -93,5 +95,68 @@ async fn a_move_to_a_relay_that_refuses_some_history_drops_the_old_only_if_told_
     }
     owner.set_relays_anyway(vec![new.url()]).await?;
     assert_eq!(owner.view().await?.relays(), [new.url()]);
+    Ok(())
+}
+
+#[test]
+fn a_draft_with_the_bare_key_does_not_outlive_the_next_start() {
+    let (folder, identity) = (tempfile::tempdir().unwrap(), Identity::generate());
+    let draft = folder.path().join("profile.1f.new");
+    std::fs::write(&draft, identity.nsec()).unwrap();
+    Home::create(folder.path(), "Ana", identity.clone(), Some("tide")).unwrap();
+    assert!(!draft.exists(), "a killed `init` left it");
+
+    std::fs::write(&draft, identity.nsec()).unwrap();
+    assert!(Home::open(folder.path(), None).is_err());
+    assert!(!draft.exists(), "an earlier version left it");
+}
+
+#[tokio::test]
+async fn a_damaged_database_is_named_with_the_way_out() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![relay.url()], Duty::Member).await?;
+    let id = owner.id();
+    owner.close().await?;
+    drop(owner);
+    for (name, way_out) in [("messages.db", "delete it"), ("state.db", "moot recover")] {
+        let files = home.dir().join("communities").join(id.to_string());
+        _ = std::fs::remove_file(files.join(format!("{name}-wal")));
+        std::fs::remove_file(files.join(name)).unwrap();
+        std::fs::write(files.join(name), [7; 8192]).unwrap();
+        let error = home.connect(id, Duty::Member).await.unwrap_err().to_string();
+        assert!(error.contains(name) && error.contains(way_out), "{error}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bot_hears_of_a_log_entry_only_once_the_disk_has_it() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+    let identity = Identity::generate();
+    let home = |name| Home::create(folder.path().join(name), name, identity.clone(), None);
+    let owner = home("first")?.found("Commons", vec![relay.url()], Duty::Member).await?;
+    owner.until(|status| status.unsaved == 0 && status.hold.is_none()).await?;
+    let second = home("second")?;
+    let bot = second.recover(owner.address().await?, Duty::Member).await?;
+    bot.until(|status| status.hold.is_none()).await?;
+    bot.flush().await?;
+    drop(bot.updates());
+    let mut updates = bot.updates();
+    let mut hear =
+        async || while !matches!(updates.next().await, Some(Update::Control(_)) | None) {};
+
+    // Another connection keeps the bot from writing.
+    let path = second.dir().join("communities").join(bot.id().to_string()).join("state.db");
+    let database = rusqlite::Connection::open(path)?;
+    database.busy_timeout(Duration::from_secs(10))?;
+    database.execute_batch("BEGIN IMMEDIATE")?;
+    let edit = (Field::Description, Setting::Text("news".into()));
+    owner.staff(StaffCommand::Edit(vec![edit])).await?;
+    assert!(tokio::time::timeout(Duration::from_secs(2), hear()).await.is_err());
+    database.execute_batch("ROLLBACK")?;
+    tokio::time::timeout(Duration::from_secs(60), hear()).await.unwrap();
     Ok(())
 }

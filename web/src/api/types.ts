@@ -86,7 +86,15 @@ floodedBy: Array<Person> | null,
 /**
  * Staff actions from an earlier run that will never be signed. `queuedWork` says why.
  */
-setAside: number, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
+setAside: number, 
+/**
+ * The member's own staff actions that have turned out void, newest first.
+ */
+voidActions: Array<VoidAction>, 
+/**
+ * Milliseconds to add to this device's clock, before comparing it with any time here.
+ */
+clockCorrection: number, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
 /**
  * How many relays a sender must be caught up with, or 0 for a majority.
  */
@@ -301,3 +309,13 @@ export type QueuedWork = { id: string, summary: string,
  * Why it never will be. Absent while it is only waiting for the relays.
  */
 setAside: string | null, };
+
+export type VoidAction = { 
+/**
+ * Its entry in the audit log.
+ */
+id: string, 
+/**
+ * Follows the member's name: "banned ana#1a2b3c4d".
+ */
+summary: string, };

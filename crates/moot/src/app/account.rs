@@ -147,13 +147,13 @@ impl Account {
                     addresses.collect::<Result<_, _>>().context("the backup is damaged")?;
                 let folder = self.folder.clone();
                 let create = move || {
-                    let import = |key: String| Identity::import(&key, passphrase.as_deref());
-                    Home::create(
-                        folder,
-                        &name,
-                        key.map_or_else(|| Ok(Identity::generate()), import)?,
-                        None,
-                    )
+                    let Some(key) = key else {
+                        return Home::create(folder, &name, Identity::generate(), None);
+                    };
+                    let identity = Identity::import(&key, passphrase.as_deref())?;
+                    // A key that came under a passphrase stays under it.
+                    let passphrase = passphrase.filter(|_| Identity::is_encrypted(&key));
+                    Home::create(folder, &name, identity, passphrase.as_deref())
                 };
                 self.enter(blocking(create).await??).await?;
                 let mut restored = Vec::new();

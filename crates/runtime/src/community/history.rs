@@ -7,7 +7,7 @@ use folkmoot_session::timeline::{Page, Post};
 
 use super::Community;
 use crate::driver::{Clock, SystemClock};
-use crate::{Error, Result, lock};
+use crate::{Error, Result};
 
 impl Community {
     /// A page with no holes, or with the reasons why it may have some. It fetches whatever the store may lack.
@@ -20,9 +20,14 @@ impl Community {
         request: Request,
         give_up: impl FnMut(Option<u64>) -> F,
     ) -> Result<Stretch> {
+        let dispatch = &self.0.dispatch;
+        // What has come and could not be stored would be a hole in a span that is known to be whole.
+        if dispatch.store.message_writer.flush().await.is_err() {
+            dispatch.with_coverage(channel, Coverage::forget);
+        }
         let correction_ms = self.clock_correction_ms().await?;
-        let mut channel = Channel { community: self, id: channel, correction_ms, give_up };
-        history::read(&mut channel, request).await
+        let mut source = Channel { community: self, id: channel, correction_ms, give_up };
+        history::read(&mut source, request).await
     }
 
     /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.
@@ -32,7 +37,10 @@ impl Community {
         until: Option<u64>,
         count: usize,
     ) -> Result<Fetched> {
+        let writer = &self.0.dispatch.store.message_writer;
+        let dropped = writer.dropped();
         match self.task(Command::History { channel, until, count }).await? {
+            _ if writer.dropped() != dropped => Err(Error::DiskBehind),
             Outcome::History { next, locked, lacks_key, unanswered, unknown_address, buried } => {
                 Ok(Fetched { next, locked, lacks_key, unanswered, unknown_address, buried })
             }
@@ -57,7 +65,7 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
     }
 
     fn coverage<T>(&self, with: impl FnOnce(&mut Coverage) -> T) -> T {
-        with(lock(&self.community.0.dispatch.coverage).entry(self.id).or_default())
+        self.community.0.dispatch.with_coverage(self.id, with)
     }
 
     async fn connection(&mut self) -> Result<Connection> {

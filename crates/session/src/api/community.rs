@@ -36,6 +36,10 @@ pub struct Community {
     pub flooded_by: Option<Vec<Person>>,
     /// Staff actions from an earlier run that will never be signed. `queuedWork` says why.
     pub set_aside: usize,
+    /// The member's own staff actions that have turned out void, newest first.
+    pub void_actions: Vec<VoidAction>,
+    /// Milliseconds to add to this device's clock, before comparing it with any time here.
+    pub clock_correction: f64,
     pub locked_down: bool,
     pub timed_out_until: Option<u64>,
     pub withhold_history: bool,
@@ -76,6 +80,14 @@ pub struct Joining {
     /// Whether waiting can still help.
     pub waiting: bool,
     pub needs_approval: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+pub struct VoidAction {
+    /// Its entry in the audit log.
+    pub id: Id<EventId>,
+    /// Follows the member's name: "banned ana#1a2b3c4d".
+    pub summary: String,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]

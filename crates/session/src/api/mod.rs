@@ -61,7 +61,7 @@ mod tests {
             Community, Membership, Joining, Hold, HoldKind, Permission, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
-            AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork
+            AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );
         let text = format!("// Generated from crates/session/src/api. Do not edit.\n\n{types}");
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/src/api/types.ts");

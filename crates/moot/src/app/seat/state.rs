@@ -56,6 +56,7 @@ pub async fn push(seat: &Seat) -> Result<()> {
         known_as: seat.known_as.clone(),
         my_name: seat.home.name(),
         applicants: seat.community.applicants().await?.len(),
+        clock_correction_ms: seat.community.clock_correction_ms().await?,
         disk_trouble: lock(&seat.disk_trouble).clone(),
     };
     let community = summary(&describer, status, local);
