@@ -11,6 +11,7 @@ import { CommunityId, may, useAsk, useSeat } from "../state/community";
 import { complain, openDialog, setPanel, useOverlays } from "../state/overlays";
 import { useRoute } from "../state/route";
 import { useStore } from "../state/store";
+import { nowIn } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { Composer, type Intent } from "./Composer";
 import { Feed } from "./feed";
@@ -20,7 +21,7 @@ import { Timeline } from "./Timeline";
 function useFeed(channel: string): Feed {
   const community = use(CommunityId);
   const ask = useAsk();
-  const [feed] = useState(() => new Feed(ask, channel));
+  const [feed] = useState(() => new Feed(ask, channel, nowIn(community)));
   const linked = useStore((store) => store.link === "open");
   const member = useSeat((seat) => seat.community.membership === "member");
   const held = useSeat((seat) => seat.community.hold !== null);

@@ -130,6 +130,8 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
     if (!editing && !feed.pinned) feed.showNewest();
     sent.catch((error) => {
       complain(error);
+      // As a draft, a refused edit would be posted as a new message.
+      if (editing) return onIntent({ kind: "edit", post: { id: editing.id, text: said } });
       // The words go back in the box, ahead of anything typed since.
       const since = drafts.get(channel.id) ?? EMPTY;
       write({ text: `${text}\n${since.text}`.trim(), named: [...named, ...since.named] });

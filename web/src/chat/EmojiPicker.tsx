@@ -1,6 +1,7 @@
 import { SmilePlus } from "lucide-react";
 import { useEffect, useState } from "react";
 import { Autocomplete, Dialog, DialogTrigger, ListBox, ListBoxItem, Popover } from "react-aria-components";
+import emojiNames from "unicode-emoji-json/data-by-emoji.json?url";
 import { complain } from "../state/overlays";
 import { IconButton } from "../ui/Button";
 import { SearchField } from "../ui/Form";
@@ -32,10 +33,12 @@ export function EmojiButton({ label, onPick }: { label: string; onPick(emoji: st
 function Picker({ onPick }: { onPick(emoji: string): void }) {
   const [names, setNames] = useState<Record<string, { name: string }>>({});
   const [typed, setTyped] = useState("");
-  useEffect(
-    () => void import("unicode-emoji-json/data-by-emoji.json").then((data) => setNames(data.default), complain),
-    [],
-  );
+  // As data, and never as a script: once `moot app` has stopped, anyone on this computer may answer at its port.
+  useEffect(() => {
+    fetch(emojiNames)
+      .then((response) => response.json())
+      .then(setNames, complain);
+  }, []);
   const query = typed.trim().toLowerCase();
   const matches = query ? Object.keys(names).filter((emoji) => names[emoji]?.name.includes(query)) : COMMON;
   return (

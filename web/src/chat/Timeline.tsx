@@ -7,7 +7,7 @@ import { InviteDialog } from "../manage/InviteDialog";
 import { channelIcon } from "../shell/ChannelList";
 import { may, useAsk, useCommunity, useSeat } from "../state/community";
 import { openDialog } from "../state/overlays";
-import { useSettled } from "../state/time";
+import { nowIn, useSettled } from "../state/time";
 import { Button } from "../ui/Button";
 import { count, day, sameDay } from "../ui/format";
 import { Failed, Loading } from "../ui/States";
@@ -119,6 +119,7 @@ function Jump({ feed }: { feed: Feed }) {
 /** Marks the channel read up to `at`, but only while the member can see it. */
 function useMarkRead(channel: string, at: number | undefined) {
   const ask = useAsk();
+  const community = useCommunity().id;
   const seen = useRef(at);
   seen.current = at;
   useEffect(() => {
@@ -137,10 +138,10 @@ function useMarkRead(channel: string, at: number | undefined) {
     return () => {
       clearInterval(timer);
       // Past the last post too, or a later reaction would bring the channel back as unread.
-      if (seen.current !== undefined) seen.current = Math.max(seen.current, Date.now());
+      if (seen.current !== undefined) seen.current = Math.max(seen.current, nowIn(community));
       look();
     };
-  }, [ask, channel]);
+  }, [ask, community, channel]);
 }
 
 /** What lies above the oldest post in the window. */

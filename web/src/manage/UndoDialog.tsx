@@ -1,6 +1,6 @@
 import { useState } from "react";
 import type { Person } from "../api/types";
-import { report, useAsk, useQuery } from "../state/community";
+import { report, useAsk, useCommunity, useQuery } from "../state/community";
 import { Select, Switch } from "../ui/Form";
 import { DAY, duration, HOUR, MINUTE } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
@@ -14,7 +14,7 @@ const SPANS = [10 * MINUTE, HOUR, DAY, 7 * DAY, 0].map(
 /** Reverses what a compromised or rogue member of staff did. */
 export function UndoDialog({ person }: { person: Person }) {
   const ask = useAsk();
-  const [opened] = useState(Date.now);
+  const [opened] = useState(Date.now() + useCommunity().clockCorrection);
   const [span, setSpan] = useState(DAY);
   const [demote, setDemote] = useState(person.rank > 0);
   const which = { by: person.key, since: span ? opened - span * 1000 : 0 };

@@ -3,6 +3,7 @@ import type { Channel, Member, Person } from "../api/types";
 import { UndoDialog } from "../manage/UndoDialog";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
 import { openDialog } from "../state/overlays";
+import { useNow } from "../state/time";
 import { Button } from "../ui/Button";
 import { moment, short } from "../ui/format";
 import { Dialog } from "../ui/Overlay";
@@ -15,15 +16,16 @@ export function showProfile(person: Person, within?: Channel) {
   openDialog(<Profile person={person} within={within} />);
 }
 
-const timedOut = ({ timedOutUntil }: Member) => timedOutUntil !== null && timedOutUntil > Date.now();
+const timedOut = ({ timedOutUntil }: Member, now: number) => timedOutUntil !== null && timedOutUntil > now;
 
-function standing(member: Member): string {
+function standing(member: Member, now: number): string {
   if (member.banned) return "Banned";
   if (!member.present) return "No longer a member";
-  return timedOut(member) ? `Timed out until ${moment(member.timedOutUntil ?? 0)}` : "Member";
+  return timedOut(member, now) ? `Timed out until ${moment(member.timedOutUntil ?? 0)}` : "Member";
 }
 
 function Profile({ person, within }: { person: Person; within?: Channel }) {
+  const now = useNow(1000);
   const query = useQuery("member", { member: person.key });
   const { role, colour } = query.data ?? person;
   const title = (
@@ -40,7 +42,7 @@ function Profile({ person, within }: { person: Person; within?: Channel }) {
           <>
             <dl className="facts">
               <dt>Standing</dt>
-              <dd>{standing(member)}</dd>
+              <dd>{standing(member, now)}</dd>
               {member.joinedAt !== null && (
                 <>
                   <dt>Joined</dt>
@@ -67,6 +69,7 @@ function Profile({ person, within }: { person: Person; within?: Channel }) {
 function Actions({ member, within }: { member: Member; within?: Channel }) {
   const community = useCommunity();
   const ask = useAsk();
+  const now = useNow(1000);
   const { key, name, present, banned } = member;
   const can = (permission: Parameters<typeof may>[1]) => may(community, permission, member);
   const opens = (dialog: React.ReactNode) => ({ onPress: () => openDialog(dialog) });
@@ -79,7 +82,7 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
       )}
       {present &&
         can("moderate") &&
-        (timedOut(member) ? (
+        (timedOut(member, now) ? (
           <Button
             icon={Clock}
             action={() => ask("timeout", { member: key, seconds: 0 }).then(report(`${name} can post again.`))}

@@ -16,9 +16,11 @@ import type { Community } from "../api/types";
 import { GivenUpNotice } from "../chat/GivenUp";
 import { useCommunity } from "../state/community";
 import { messageOf } from "../state/overlays";
+import { prefer, usePreferences } from "../state/preferences";
 import { useStore } from "../state/store";
 import { useSettled } from "../state/time";
 import { short } from "../ui/format";
+import { Tagged } from "../ui/Person";
 
 interface Notice {
   icon: LucideIcon;
@@ -108,6 +110,28 @@ function setAside({ setAside }: Community): Notice | undefined {
     return waiting(ScrollText, "An action that you queued earlier was set aside.", "The audit log says why.");
 }
 
+/** An action that was reported as done can lose a race with its signer's demotion at any time afterwards. */
+function VoidNotice() {
+  const seen = usePreferences((preferences) => preferences.voidSeen) ?? [];
+  const untold = useCommunity().voidActions.filter(({ id }) => !seen.includes(id));
+  if (!untold[0]) return null;
+  const dismiss = () => prefer({ voidSeen: [...seen, ...untold.map(({ id }) => id)] });
+  return (
+    <p className="banner trouble">
+      <ScrollText />
+      <span>
+        <strong>
+          {untold.length > 1 ? `${untold.length} of your actions do` : "An action of yours does"} not count.
+        </strong>{" "}
+        You <Tagged text={untold[0].summary} />, but that has no effect. Staff can do it again from the audit log.{" "}
+        <button type="button" className="link" onClick={dismiss}>
+          Dismiss
+        </button>
+      </span>
+    </p>
+  );
+}
+
 export function Banner() {
   const community = useCommunity();
   const lost = useStore((store) => store.link !== "open");
@@ -137,6 +161,7 @@ export function Banner() {
         </p>
       )}
       <GivenUpNotice />
+      <VoidNotice />
     </div>
   );
 }

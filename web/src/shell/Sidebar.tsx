@@ -11,6 +11,7 @@ import { complain, openDialog, setDrawer } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { go, href } from "../state/route";
 import { useStore } from "../state/store";
+import { nowIn } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { Menu, MenuItem } from "../ui/Overlay";
 import { Arms, Name } from "../ui/Person";
@@ -115,7 +116,9 @@ function CommunityMenu() {
   const unread = useSeat((seat) => seat.unread);
   const ask = useAsk();
   const markAllRead = () =>
-    Promise.all([...unread.keys()].map((channel) => ask("markRead", { channel, at: Date.now() }))).catch(complain);
+    Promise.all([...unread.keys()].map((channel) => ask("markRead", { channel, at: nowIn(community.id) }))).catch(
+      complain,
+    );
   const member = community.membership === "member";
   const trigger = (
     <Button className="community-name" aria-label={`${community.name} menu`}>

@@ -5,8 +5,15 @@ import { useStore } from "./store";
 
 export const notificationPermission = () => ("Notification" in window ? Notification.permission : "denied");
 
-/** Shows a desktop notification for a mention, unless the member is looking at it. */
+/** The last notification of each channel. */
+const shown = new Map<string, { id: string; text: string; notification: Notification }>();
+
+/** Shows a desktop notification for a mention, unless the member is looking at it. Closes it if the text is taken back. */
 export function notify(push: Push) {
+  if (push.event === "posts") {
+    const last = shown.get(push.channel);
+    if (push.changed.some(({ id, text }) => id === last?.id && text !== last.text)) last?.notification.close();
+  }
   if (push.event !== "mention" || !usePreferences.getState().notify || notificationPermission() !== "granted") return;
   const { community, post } = push;
   if (document.hasFocus() && useRoute.getState().place === post.channel) return;
@@ -18,6 +25,7 @@ export function notify(push: Push) {
     tag: post.channel,
     icon: "/icon.svg",
   });
+  shown.set(post.channel, { id: post.id, text: post.text, notification });
   notification.onclick = () => {
     focus();
     go(community, post.channel, post);

@@ -10,6 +10,8 @@ interface Preferences {
   notify: boolean;
   /** The identity whose backup has been saved or put off. */
   backupSeen?: string;
+  /** The member’s own void actions that they have been told of. */
+  voidSeen?: string[];
   lastCommunity?: string;
   lastChannel: Record<string, string>;
   /** Closed categories, as COMMUNITY/CATEGORY. */

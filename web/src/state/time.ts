@@ -1,4 +1,11 @@
 import { useEffect, useState } from "react";
+import { useCommunity } from "./community";
+import { useStore } from "./store";
+
+/** The time by a community's relays. This device's own clock may be wrong. */
+export function nowIn(community: string): number {
+  return Date.now() + (useStore.getState().seats[community]?.community.clockCorrection ?? 0);
+}
 
 /** The value once it has stopped changing for a while. */
 export function useSettled<T>(value: T, ms: number, initial: T = value): T {
@@ -11,10 +18,11 @@ export function useSettled<T>(value: T, ms: number, initial: T = value): T {
 }
 
 export function useNow(everyMs: number): number {
+  const { clockCorrection } = useCommunity();
   const [now, setNow] = useState(Date.now);
   useEffect(() => {
     const timer = setInterval(() => setNow(Date.now()), everyMs);
     return () => clearInterval(timer);
   }, [everyMs]);
-  return now;
+  return now + clockCorrection;
 }
