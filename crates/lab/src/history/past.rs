@@ -87,7 +87,7 @@ impl Logs {
         for (length, event) in
             (1..).zip(Vec::<Unverified>::from_bytes(&std::fs::read(folder.log())?)?)
         {
-            authority.insert(Arc::new(event.checked_before()))?;
+            authority.restore(Arc::new(event.checked_before()))?;
             if past.log_lengths.contains(&length) {
                 logs.newest_first.insert(0, Arc::new(authority.clone()));
             }

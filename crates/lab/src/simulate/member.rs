@@ -34,7 +34,7 @@ impl Store {
     pub fn saved(&self, community: CommunityId) -> anyhow::Result<Saved> {
         let mut log = Authority::new(community);
         for event in &self.log {
-            log.insert(event.clone())?;
+            log.restore(event.clone())?;
         }
         Ok(Saved { log: Arc::new(log), records: self.memory.records() })
     }

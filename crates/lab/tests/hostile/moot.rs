@@ -216,7 +216,7 @@ impl Moot {
     /// Starts a member's client again from everything on its disk.
     pub fn restart_with_records(&mut self, member: usize) {
         let mut log = Authority::new(self.address.community);
-        self.members[member].log.iter().for_each(|event| _ = log.insert(event.clone()));
+        self.members[member].log.iter().for_each(|event| _ = log.restore(event.clone()));
         self.sever(member);
         self.members[member].on_the_way.clear();
         let records = self.members[member].records.clone().into_iter().collect();
