@@ -70,9 +70,6 @@ pub const SMALL_ROSTER: usize = 1_000;
 /// A deal of this many wraps takes 25 ms of one core, and is worth spreading over the others.
 pub const PARALLEL_WRAPS: usize = 500;
 
-/// Cohorts of former staff that one rotation replaces: about 1,300 wraps, or 70 ms.
-pub const RETIRED_PER_ROTATION: usize = 128;
-
 /// Cohorts and members that a steward loads, for each member of the roster. An honest forest needs under 1.6.
 pub const FOREST_LOAD_PER_MEMBER: usize = 4;
 

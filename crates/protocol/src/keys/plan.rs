@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::forest::{Below, Node};
 use super::{Forest, Prefix, Roster, Standing, TreePosition};
 use crate::ids::MemberKey;
-use crate::limits::{MAX_COHORT_MEMBERS, RETIRED_PER_ROTATION};
+use crate::limits::MAX_COHORT_MEMBERS;
 
 /// Reasons to replace cohorts that look sound.
 #[derive(Debug, Clone, Default)]
@@ -24,8 +24,6 @@ pub struct Estimate {
     pub wraps: usize,
     /// An upper bound on the size of the cohorts, without the 150 bytes that frame each piece.
     pub bytes: usize,
-    /// Cohorts made by former staff that would be left for later rotations.
-    pub unretired: usize,
 }
 
 /// One cohort of the next epoch.
@@ -102,7 +100,7 @@ impl Forest {
         };
         let makers: BTreeMap<_, _> = census.makers.into_keys().map(standing).collect();
         let all_staff = makers.values().all(|standing| *standing == Standing::Staff);
-        let mut planner = Planner { roster, makers, all_staff, retired: 0, unretired: 0 };
+        let planner = Planner { roster, makers, all_staff };
 
         let added = census.missing.into_iter().map(Change::adding);
         let touched = census.strangers.iter().chain(&repairs.failed);
@@ -111,12 +109,10 @@ impl Forest {
         changes.sort_unstable_by_key(|change| change.at);
         changes.truncate(cut(&changes).unwrap_or(changes.len()));
 
-        let mut top = match planner.plan(Prefix::TOP, self.top.node.as_deref(), &changes) {
+        match planner.plan(Prefix::TOP, self.top.node.as_deref(), &changes) {
             Some(Plan::Make(top)) => top,
             Some(Plan::Keep(_)) | None => Making::new(Planned::Members(Vec::new())),
-        };
-        top.cost.unretired = planner.unretired;
-        top
+        }
     }
 }
 
@@ -148,15 +144,13 @@ struct Planner<'r, R> {
     makers: BTreeMap<MemberKey, Standing>,
     /// If so, there is no need to look below a cohort under which nothing has changed.
     all_staff: bool,
-    retired: usize,
-    unretired: usize,
 }
 
 impl<R: Roster> Planner<'_, R> {
     /// A cohort is known to its maker and to all who know a child. So it is kept only if its maker is entitled
     /// and every child is kept. Returns `None` where nobody is left.
     fn plan<'a>(
-        &mut self,
+        &self,
         prefix: Prefix,
         node: Option<&'a Node>,
         changes: &[Change],
@@ -194,20 +188,9 @@ impl<R: Roster> Planner<'_, R> {
         Some(Plan::Make(Making::new(Planned::Cohorts(plans))))
     }
 
-    fn may_keep(&mut self, prefix: Prefix, node: &Node) -> bool {
-        match self.makers.get(&node.maker) {
-            _ if prefix == Prefix::TOP => false,
-            Some(Standing::Staff) => true,
-            Some(Standing::Member) if self.retired < RETIRED_PER_ROTATION => {
-                self.retired += 1;
-                false
-            }
-            Some(Standing::Member) => {
-                self.unretired += 1;
-                true
-            }
-            Some(Standing::Outsider) | None => false,
-        }
+    /// A maker could have given a cohort's secret to an outsider, so it lasts no longer than their term.
+    fn may_keep(&self, prefix: Prefix, node: &Node) -> bool {
+        prefix != Prefix::TOP && self.makers.get(&node.maker) == Some(&Standing::Staff)
     }
 }
 
