@@ -8,6 +8,7 @@ use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
 
 use crate::Joining;
+use crate::limits::REQUESTS_KEPT;
 use crate::rules::{self, flag, number};
 
 /// Whether staff have revoked the invite, or have kicked or banned its maker since it was made.
@@ -44,11 +45,13 @@ pub fn joining(
 ) -> Joining {
     let uses = number(authority, Field::InviteMaxUses(invite));
     let expired = has_expired(authority, invite, now);
+    // Its date is only a claim, so a request cannot outlast its invite for ever.
+    let oldest_kept = now.saturating_sub(REQUESTS_KEPT.as_secs());
     if authority.edition(Field::InviteExpiry(invite)).is_none() {
         Joining::InviteUnknown
     } else if is_revoked(authority, invite) {
         Joining::InviteRevoked
-    } else if expired && has_expired(authority, invite, asked_at) {
+    } else if expired && has_expired(authority, invite, asked_at.max(oldest_kept)) {
         Joining::InviteExpired
     } else if uses > 0 && authority.invite_uses(invite) >= uses {
         Joining::InviteUsedUp

@@ -1,6 +1,7 @@
 //! What accounts can cost the community by coming and going.
 
-use folkmoot_client::{Command, Membership};
+use folkmoot_client::{Command, InviteTerms, Membership, Outcome, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::{Ask, Endorsement};
@@ -65,4 +66,61 @@ fn one_invite_cannot_swell_the_log_without_limit() {
     moot.wait(3);
     assert_eq!(moot.fold(OWNER).invite_uses(invite.id()), 100);
     assert_eq!(moot.fold(OWNER).member_count(Scope::Community), 105);
+}
+
+/// Such a newcomer can be given no key that is in use, so each admission takes a rotation.
+#[test]
+fn newcomers_without_history_share_rotations() {
+    let mut moot = Moot::on(3, true);
+    let terms = InviteTerms { withholds_history: true, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let (first_epoch, mut newcomers) = (moot.epoch(), Vec::new());
+    for _ in 0..15 {
+        newcomers.push(moot.arrive(&invite));
+        moot.wait(4);
+    }
+    moot.wait(15);
+    for newcomer in newcomers {
+        let client = &moot.members[newcomer].client;
+        assert_eq!(client.status().hold, None);
+        assert!(client.view().keyring().secret(first_epoch).is_none());
+    }
+    let rotations = moot.fold(OWNER).rotations(Scope::Community).count() - 1;
+    assert!(rotations <= 7, "{rotations} rotations in a minute");
+}
+
+#[test]
+fn members_who_are_pardoned_together_are_soon_back() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    let exiles = [XAN, YUL];
+    let targets = Vec::from(exiles.map(|exile| moot.key(exile)));
+    let ban = StaffCommand::Ban { targets: targets.clone(), purge: false, reason: String::new() };
+    moot.order(OWNER, ban);
+    moot.wait(5);
+    moot.order(OWNER, StaffCommand::Unban(targets));
+    for exile in exiles {
+        moot.command(exile, Command::Join(Box::new(invite.clone())));
+        moot.wait(4);
+    }
+    moot.wait(12);
+    assert_eq!(exiles.map(|exile| moot.members[exile].client.status().hold), [None; 2]);
+}
+
+#[test]
+fn an_invite_that_expired_long_ago_cannot_fill_the_approval_queue() {
+    // The first is the control: a request that was merely slow waits for approval.
+    for (hours, queued) in [(1, 1), (25, 0)] {
+        let mut moot = Moot::on(1, true);
+        let invite = moot.invite();
+        let expiry = moot.unix_s() - hours * 3600;
+        moot.set(OWNER, Field::InviteExpiry(invite.id()), Setting::Number(expiry));
+        let key = SecretKey::random(&mut moot.rng);
+        let endorse = |by| Box::new(Endorsement::new(by, invite.address.community, key.public()));
+        let invite_key = invite.key();
+        let (invite, identity) = (endorse(&invite_key), endorse(&key));
+        moot.ask_as_of(&key, expiry - 1, Ask::Join { invite, identity, name: String::new() });
+        moot.wait(3);
+        assert_eq!(moot.members[OWNER].client.applicants().len(), queued, "after {hours} h");
+    }
 }
