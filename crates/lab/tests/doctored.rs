@@ -176,6 +176,24 @@ fn a_message_that_one_reader_never_shows() {
 }
 
 #[test]
+fn a_history_that_lacks_what_a_banned_author_had_said() {
+    let (_, lost) = shown(BANNED[1]).next().unwrap();
+    let never_shown = |entry: &Entry| {
+        entry.account != READER
+            || !matches!(&entry.what, Observation::Shown(message) if message.id == lost.id)
+    };
+    let mut tape = TAPE.clone();
+    tape.entries.retain(never_shown);
+    assert!(tape.judge().passed(), "history has brought it as unverified");
+    caught(Promise::Retrievable, |tape| {
+        tape.entries.retain(never_shown);
+        tape.entries.retain(|entry| {
+            !matches!(&entry.what, Observation::Told(Event::Message(post)) if post.message.id == lost.id)
+        })
+    });
+}
+
+#[test]
 fn a_client_that_never_says_it_is_following_is_measured_all_the_same() {
     caught(Promise::Delivery, |tape| {
         let follows =

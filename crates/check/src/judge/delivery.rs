@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use folkmoot_protocol::control::Action;
 use folkmoot_protocol::message::EpochRef;
 
 use super::Case;
@@ -98,7 +99,7 @@ fn sends(case: &Case<'_>, tally: &mut Tally, observed: &mut Observed, not_run: &
 
 /// All of a gap, or its part in the newest messages. One that waited to be sent is as new as its sealing.
 fn owed(case: &Case<'_>, gap: &Gap) -> Vec<u32> {
-    let Owed::Fetch { asked, newest: Some(count) } = gap.owed else {
+    let Owed::Fetch { asked, newest: Some(count), .. } = gap.owed else {
         return gap.positions.clone().collect();
     };
     let (stage, end) = (case.stage, asked + GRACE);
@@ -152,7 +153,22 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
             Some(secured) => secured <= deadline,
             None => saved && until >= script.end && had_every_chance(case, number),
         };
-        if is_owed && !removed_by(until) && !was_still_locked_out(case, reader, number) {
+        // History must still bring what its author had saved well before being removed.
+        let is_history = || {
+            let scope = case.scope(planned);
+            let is_early = |secured: Time| {
+                let during = planned.at - GRACE..secured.max(planned.at) + GRACE;
+                !case.was_removed(planned.sender, scope, during, true)
+            };
+            matches!(gap.owed, Owed::Fetch { unverified_too: true, .. })
+                && secured.is_some_and(is_early)
+                && !case.was_removed(reader, scope, planned.at - GRACE..until, true)
+                && !was_purged(case, planned.sender)
+        };
+        if is_owed
+            && (!removed_by(until) || is_history())
+            && !was_still_locked_out(case, reader, number)
+        {
             tally.violate(promise, || {
                 let (sender, channel, at) = (planned.sender, gap.channel, seconds(planned.at));
                 let until = seconds(until.min(script.end));
@@ -163,6 +179,12 @@ fn missed(case: &Case<'_>, gap: &Gap, tally: &mut Tally, observed: &mut Observed
             });
         }
     }
+}
+
+/// Whether any ban asked for an account's posts to be hidden, even one that turned out void.
+fn was_purged(case: &Case<'_>, account: u32) -> bool {
+    let purges = |&event: &usize| matches!(case.log.action(event), Action::Ban { purge: true, .. });
+    case.log.naming(case.key(account)).iter().any(purges)
 }
 
 /// Whether a message was sealed under a key that `secrecy` denies to a reader who has been readmitted, before a steward

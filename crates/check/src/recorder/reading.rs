@@ -1,6 +1,6 @@
 //! What a client showed, in two bytes a message, and how that compares with what it should have shown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -37,7 +37,8 @@ pub enum Owed {
     /// To a follower who was listening until then. A `timed` pair is also part of the latencies.
     Follower { until: Time, timed: bool },
     /// To a fetch of history that began then, if it is among the `newest`. Only the judge knows when each was sealed.
-    Fetch { asked: Time, newest: Option<usize> },
+    /// If `unverified_too`, it did not even bring the message as a removed author's.
+    Fetch { asked: Time, newest: Option<usize>, unverified_too: bool },
 }
 
 /// It goes on across a restart if the client is asked to make up what it missed.
@@ -59,6 +60,8 @@ pub struct Reading {
     /// When it last showed something by each author who may be removed.
     last_shown: HashMap<Short, Time>,
     shown: u64,
+    /// The channels and positions of the messages that history brought as unverified, if those are recorded.
+    pub unverified: Option<BTreeSet<(u32, u32)>>,
 }
 
 impl Reading {
@@ -71,6 +74,7 @@ impl Reading {
             fetches: Vec::new(),
             last_shown: HashMap::default(),
             shown: 0,
+            unverified: None,
         }
     }
 
@@ -109,6 +113,15 @@ impl Reading {
 
     pub fn fetched(&mut self, asked: Time, channel: u32, newest: Option<usize>) {
         self.fetches.push((asked, channel, newest));
+    }
+
+    pub fn brought_unverified(&mut self, stage: &Stage, content: &Content) {
+        if let (Some(unverified), Body::Post { text, .. }) = (&mut self.unverified, &content.body)
+            && let Some(number) = stage.number_of(text)
+            && stage.account(stage.planned(number).sender).key == content.author
+        {
+            unverified.insert((stage.planned(number).channel, stage.position(number)));
+        }
     }
 
     pub fn shown(&mut self, now: Time, stage: &Stage, content: &Content, tally: &mut Tally) {
@@ -238,7 +251,10 @@ impl Reading {
         record.tally.count(Promise::Retrievable, before.saturating_sub(first).into());
         for (position, shown) in self.cells(channel, 0..before) {
             if shown.is_none() {
-                self.miss(channel, position, Owed::Fetch { asked, newest }, &mut record.gaps);
+                let unverified_too =
+                    self.unverified.as_ref().is_some_and(|all| !all.contains(&(channel, position)));
+                let owed = Owed::Fetch { asked, newest, unverified_too };
+                self.miss(channel, position, owed, &mut record.gaps);
             }
         }
     }

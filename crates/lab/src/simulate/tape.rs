@@ -67,8 +67,9 @@ impl Tape {
     pub fn judge_with(&self, identity: &dyn Fn(u32) -> SecretKey) -> Report {
         let stage = Arc::new(Stage::new(self.script.clone()));
         let accounts = 0..self.script.accounts.len() as u32;
-        let mut recorders: Vec<_> =
-            accounts.map(|n| Recorder::new(stage.clone(), n, &identity(n))).collect();
+        let mut recorders: Vec<_> = accounts
+            .map(|n| Recorder::new(stage.clone(), n, &identity(n)).with_unverified())
+            .collect();
         for Entry { at, account, what } in &self.entries {
             let (recorder, now) = (&mut recorders[*account], *at);
             match what {
