@@ -1,5 +1,5 @@
-//! Pools and relays on a virtual clock. The harness itself checks that no relay ever has two unanswered requests of one
-//! priority, so every test does.
+//! Pools and relays on a virtual clock. The harness itself checks that a relay gets a second request of one priority only
+//! if it has owed the first for seconds, and never more than four such. So every test does.
 
 mod backlogs;
 mod liars;

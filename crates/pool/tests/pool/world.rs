@@ -98,7 +98,8 @@ struct Link {
     relay: usize,
     connection: Connection,
     open: bool,
-    unanswered: BTreeMap<u32, Priority>,
+    /// With when each arrived.
+    unanswered: BTreeMap<u32, (Priority, Duration)>,
     /// What it has paid for its turns on the relay's line: for live chat and what is more urgent, and for the rest.
     paid: [usize; 2],
 }
@@ -322,11 +323,16 @@ impl World {
                     if let Request::Fetch { request, priority, .. }
                     | Request::List { request, priority, .. } = request
                     {
+                        let wait = secs(if priority <= Priority::Control { 4 } else { 8 });
+                        let mut others = link.unanswered.values();
                         assert!(
-                            link.unanswered.values().all(|&other| other != priority),
+                            others.all(|&(other, at)| other != priority || at + wait <= self.now),
                             "two requests at {priority:?}"
                         );
-                        link.unanswered.insert(request, priority);
+                        link.unanswered.insert(request, (priority, self.now));
+                        let priorities = link.unanswered.values().map(|&(priority, _)| priority);
+                        let repeats = link.unanswered.len() - BTreeSet::from_iter(priorities).len();
+                        assert!(repeats <= 4, "{repeats} requests were asked again");
                         relay.requests += 1;
                         if relay.stalls {
                             continue;
