@@ -248,7 +248,9 @@ impl Relay {
 
 impl Feed {
     fn turn(&mut self, feed: u32, log: &Log, now: Duration) -> Option<Vec<Reply>> {
-        let mut matches = log.matches(&self.filter, self.offset).peekable();
+        let takes_ephemeral = self.priority.carries_ephemeral();
+        let is_carried = |entry: &&Entry| takes_ephemeral || !entry.envelope.ephemeral;
+        let mut matches = log.matches(&self.filter, self.offset).filter(is_carried).peekable();
         let Some(first) = matches.peek() else {
             self.offset = log.end;
             return None;

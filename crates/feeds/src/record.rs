@@ -26,6 +26,12 @@ pub enum Priority {
 }
 
 impl Priority {
+    /// Whether a feed of this priority is sent ephemeral envelopes. Anyone can have a relay pass one on again and again, which
+    /// its reader cannot tell from a relay that repeats itself. No control event is in one.
+    pub fn carries_ephemeral(self) -> bool {
+        self != Self::Control
+    }
+
     pub const ALL: [Self; 8] = [
         Self::Rotation,
         Self::Control,

@@ -178,8 +178,8 @@ impl Wants {
         unserved
     }
 
-    /// The fetch was refused, so its ids are still wanted, and may be asked of any relay at once.
-    pub fn refused(&mut self, arrivals: &mut Arrivals) {
+    /// The fetch was refused or given up, so its ids are still wanted, and may be asked of any relay at once.
+    pub fn release(&mut self, arrivals: &mut Arrivals) {
         self.asked_elsewhere.extend(self.asked.drain(..).filter(|want| arrivals.release(&want.id)));
     }
 }

@@ -10,8 +10,9 @@ use folkmoot_feeds::{Priority, Request};
 
 use super::Reading;
 use crate::budget::Retry;
-use crate::connection::Channel;
+use crate::connection::{Channel, MAX_SYNCS};
 use crate::context::{Context, Timer};
+use crate::patience::Patience;
 use crate::stream::Subscription;
 use crate::{Stream, StreamId};
 
@@ -21,11 +22,16 @@ type Subscriptions = BTreeMap<StreamId, Subscription>;
 struct Question {
     request: u32,
     at: Duration,
+    /// It went out behind an unanswered one, so the time that it takes is no round trip.
+    is_repeat: bool,
 }
 
 #[derive(Debug, Default)]
 pub struct Sync {
-    unanswered: Option<Question>,
+    /// The oldest first. There are several only if the relay seems to have dropped some.
+    unanswered: Vec<Question>,
+    patience: Patience,
+    passed_over: Option<Duration>,
     /// Answered with this offset, and waiting for what was named before it.
     unsettled: Option<(Question, u64)>,
     synced_at: Option<Duration>,
@@ -45,7 +51,7 @@ impl Sync {
     }
 
     pub fn waiting_since(&self) -> Option<Duration> {
-        self.unanswered.map(|question| question.at)
+        self.unanswered.first().map(|question| question.at)
     }
 
     pub fn is_settling(&self) -> bool {
@@ -56,20 +62,33 @@ impl Sync {
         self.synced_at = None;
     }
 
-    /// Returns whether we were waiting for it.
-    pub fn answered(&mut self, request: u32, offset: u64, now: Duration) -> bool {
-        let Some(question) = self.unanswered.take_if(|asked| asked.request == request) else {
-            return false;
-        };
-        self.round_trip = self.round_trip.into_iter().chain([now - question.at]).min();
+    /// When the relay showed that it drops things, by answering a sync and not an earlier one.
+    pub fn passed_over(&self) -> Option<Duration> {
+        self.passed_over
+    }
+
+    /// Gives how long the answer took, if we were waiting for it.
+    pub fn answered(&mut self, request: u32, offset: u64, now: Duration) -> Option<Duration> {
+        let question = self.end(request)?;
+        if self.unanswered.first().is_some_and(|other| other.at < question.at) {
+            self.passed_over = Some(now);
+        }
+        let took = now - question.at;
+        self.patience.answered(took);
+        let round_trip = Some(took).filter(|_| !question.is_repeat);
+        self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
         (self.unsettled, self.retry) =
             (self.unsettled.or(Some((question, offset))), Retry::default());
-        true
+        Some(took)
+    }
+
+    fn end(&mut self, request: u32) -> Option<Question> {
+        self.unanswered.extract_if(.., |asked| asked.request == request).next()
     }
 
     /// Returns whether the number was that of our sync.
     pub fn refused(&mut self, request: u32, context: &mut Context) -> bool {
-        let refused = self.unanswered.take_if(|asked| asked.request == request).is_some();
+        let refused = self.end(request).is_some();
         if refused {
             self.retry.failed(context.config.refused, context.now, &mut context.rng);
         }
@@ -100,8 +119,14 @@ impl Sync {
         channel: &mut Channel,
         context: &mut Context,
     ) {
-        if self.unanswered.is_some() {
+        if self.unanswered.len() >= MAX_SYNCS {
             return;
+        } else if let Some(due) = self.ask_again_at(context) {
+            if due > context.now {
+                return context.timers.set(Timer::AskAgain, due);
+            }
+            self.patience.ran_out();
+            return self.ask(channel, context);
         }
         let would_count = || {
             let next = channel.next_number();
@@ -114,10 +139,22 @@ impl Sync {
         if due > context.now {
             return context.timers.set(Timer::Keepalive, due);
         }
+        self.ask(channel, context);
+    }
+
+    fn ask_again_at(&self, context: &Context) -> Option<Duration> {
+        let since = self.unanswered.last()?.at.max(context.resumed);
+        Some(since + self.patience.wait(Priority::Control, &context.config))
+    }
+
+    fn ask(&mut self, channel: &mut Channel, context: &mut Context) {
         let request = channel.take_number();
         channel.send(Request::Sync { request, priority: Priority::Control }, context);
-        self.unanswered = Some(Question { request, at: context.now });
+        let is_repeat = !self.unanswered.is_empty();
+        self.unanswered.push(Question { request, at: context.now, is_repeat });
         self.last_asked = Some(context.now);
+        let due = self.ask_again_at(context);
+        due.into_iter().for_each(|due| context.timers.set(Timer::AskAgain, due));
     }
 }
 

@@ -2,6 +2,7 @@
 //! if it has owed the first for seconds, and never more than four such. So every test does.
 
 mod backlogs;
+mod dropped;
 mod liars;
 mod overload;
 mod polling;

@@ -76,6 +76,9 @@ pub type Tamper = Box<dyn FnMut(Reply) -> Vec<Reply>>;
 /// Gives the reason for refusing an envelope, or `Err` to leave it unanswered.
 pub type Gate = Box<dyn FnMut(Duration) -> Result<Option<&'static str>, ()>>;
 
+/// Picks the requests that a relay ignores, by their text: a NIP-01 frame, or a record as `Debug` writes it.
+pub type Drops = Box<dyn FnMut(&str) -> bool>;
+
 pub struct Relay {
     pub model: model::Relay,
     pub stock: Option<StockRelay>,
@@ -84,6 +87,7 @@ pub struct Relay {
     pub gate: Gate,
     /// It takes in requests and never answers them.
     pub stalls: bool,
+    pub drops: Option<Drops>,
     pub bytes_per_second: Option<usize>,
     /// What it was offered, and when.
     pub offered: Vec<(Duration, NostrId)>,
@@ -128,6 +132,7 @@ impl World {
             tamper: Box::new(|reply| vec![reply]),
             gate: Box::new(|_| Ok(None)),
             stalls: false,
+            drops: None,
             bytes_per_second: None,
             offered: Vec::new(),
             requests: 0,
@@ -279,6 +284,17 @@ impl World {
         }
     }
 
+    /// The same for a record that a tamper function has held back.
+    pub fn answer_late(&mut self, relay: usize, reply: Reply) {
+        if let Reply::End { request, .. } = reply {
+            let links = self.links.iter_mut().filter(|link| link.relay == relay);
+            links.for_each(|link| _ = link.unanswered.remove(&request));
+        }
+        let mut message = Vec::new();
+        encode(&reply, &mut message);
+        self.inject(relay, Frame::Binary(message));
+    }
+
     pub fn run(&mut self, time: Duration) {
         let until = self.now + time;
         while self.now < until {
@@ -338,10 +354,15 @@ impl World {
                             continue;
                         }
                     }
-                    relay.model.handle(index, request, self.now);
+                    if !relay.drops.as_mut().is_some_and(|drops| drops(&format!("{request:?}"))) {
+                        relay.model.handle(index, request, self.now);
+                    }
                 }
             }
             Packet::Up(Frame::Text(text)) => {
+                if relay.drops.as_mut().is_some_and(|drops| drops(&text)) {
+                    return;
+                }
                 let frames = self.answer_text(index, &serde_json::from_str(&text).unwrap());
                 let down = |frame: String| {
                     (self.now + ONE_WAY, index, Packet::Down(Frame::Text(frame.into())))

@@ -86,16 +86,19 @@ impl Feed {
         // A reader who has just come back should see what is new before what it missed.
         let patience = self.opened_at.map_or(skip_after(self.mode.priority), |_| SKIP_AFTER);
         let patience = self.mode.interval + patience.as_millis() as Millis;
-        let mut matches = log
-            .matches(&self.selector, self.offset..log.head(), Direction::OldestFirst, visits)
-            .peekable();
+        let takes_ephemeral = self.mode.priority.carries_ephemeral();
+        let is_carried = |entry: &&Entry| takes_ephemeral || !entry.envelope.ephemeral;
+        let matches =
+            log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst, visits);
+        let mut matches = matches.filter(is_carried).peekable();
         let Some(waiting_since) = matches.peek().map(|oldest| oldest.arrival.at) else {
             self.offset = log.head();
             return true;
         };
         if now > waiting_since.max(self.opened_at.unwrap_or(0)) + patience {
             drop(matches);
-            for entry in log.quietest(&self.selector, self.offset..log.head(), SPARED_BY_A_SKIP) {
+            let spared = log.quietest(&self.selector, self.offset..log.head(), SPARED_BY_A_SKIP);
+            for entry in spared.into_iter().filter(is_carried) {
                 self.write(entry, room, records, tally);
             }
             self.skip(log.head(), "the reader is too slow", records, tally);
