@@ -54,6 +54,7 @@ fn in_form(envelope: &Envelope, form: Form) -> Got {
 struct ModelFeed {
     filter: Filter,
     form: Form,
+    priority: Priority,
     offset: u64,
     /// Nothing has shown yet that the relay has read this feed.
     is_new: bool,
@@ -125,7 +126,8 @@ impl World {
 
     /// A feed must give every match up to `offset`, but for ephemeral ones that had left memory before it was first read.
     fn check(&self, model: &ModelFeed, offset: u64, got: &[Got]) {
-        let expected: Vec<_> = self.matches(&model.filter, model.offset, offset).collect();
+        let mut expected: Vec<_> = self.matches(&model.filter, model.offset, offset).collect();
+        expected.retain(|each| !each.ephemeral || model.priority != Priority::Control);
         let (lost, expected) = expected.split_at(expected.len().saturating_sub(got.len()));
         assert_eq!(got, expected.iter().map(|each| model.sends(each)).collect::<Vec<_>>());
         let forgets = self.limits.feed_memory_bytes < AMPLE_MEMORY;
@@ -191,7 +193,7 @@ impl World {
                 self.check(old, offset, &[]);
             }
         }
-        self.feeds.insert(feed, ModelFeed { filter, form, offset, is_new: true });
+        self.feeds.insert(feed, ModelFeed { filter, form, priority, offset, is_new: true });
     }
 
     fn close(&mut self) {
