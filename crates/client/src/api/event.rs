@@ -31,7 +31,8 @@ pub enum Event {
     Status,
     /// Follows [`super::Command::Follow`] once a quorum of relays is sending the channel and its backlog is in.
     Following(ChannelId),
-    /// The client was away too long to fetch all that it missed, or had no room for messages that it could not show yet.
+    /// The client was away too long to fetch all that it missed, had no room for messages that it could not show yet,
+    /// or has waited too long for what would let it find or show some.
     /// Followed channels may lack messages from this Unix second and before, which history has.
     Gap {
         until: u64,

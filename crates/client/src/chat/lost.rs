@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_protocol::authority::Verdict;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::message::Content;
 
 use crate::Event;
 use crate::core::Core;
-use crate::limits::CLOCK_TOLERANCE_MS;
+use crate::limits::{CLOCK_TOLERANCE_MS, EARLIER_REMOVALS};
 
 /// Each number is a Unix second by which all the dropped messages of its kind had arrived.
 #[derive(Debug, Default)]
@@ -21,9 +22,19 @@ pub struct Lost {
     awaiting_admission: Option<u64>,
     /// By the removal that silenced the author. The log bounds how many there are.
     awaiting_pardon: BTreeMap<(EventId, Scope, MemberKey), u64>,
+    /// Removals that an earlier run knew of. It kept what they silenced only in memory.
+    earlier_removals: Vec<EventId>,
 }
 
 impl Lost {
+    pub fn note_start(&mut self, core: &Core) {
+        let removals = core.authority.events().rev().filter(|event| {
+            matches!(event.action(), Action::Ban { .. } | Action::Kick { left: false, .. })
+        });
+        let counting = removals.map(|event| event.id()).filter(|&id| counts(core, id));
+        self.earlier_removals = counting.take(EARLIER_REMOVALS).collect();
+    }
+
     pub fn awaiting_key(&mut self, core: &Core) {
         self.awaiting_key = Some(core.io.unix_s());
     }
@@ -54,9 +65,16 @@ impl Lost {
                 core.authority.removals(scope, author).iter().all(|each| each.event.id() != removal)
             });
             until = until.max(pardoned.map(|(_, dropped)| dropped).max());
+            if self.earlier_removals.extract_if(.., |&mut id| !counts(core, id)).count() > 0 {
+                until = Some(core.io.unix_s());
+            }
         }
         if let Some(until) = until {
             core.io.emit(Event::Gap { until });
         }
     }
+}
+
+fn counts(core: &Core, event: EventId) -> bool {
+    core.authority.verdict(event).is_some_and(Verdict::counts)
 }

@@ -11,19 +11,19 @@ use crate::moot::*;
 /// More messages than a reader keeps waiting.
 const FLOOD: usize = 4_200;
 
-fn gaps(moot: &Moot) -> usize {
+pub fn gaps(moot: &Moot) -> usize {
     moot.members[YUL].events.iter().filter(|event| matches!(event, Event::Gap { .. })).count()
 }
 
 /// Only Yul is running.
-fn alone() -> Moot {
+pub fn alone() -> Moot {
     let mut moot = Moot::new();
     (OWNER..YUL).for_each(|member| moot.members[member].running = false);
     moot
 }
 
 /// Posts as any account, under the key that Xan holds.
-fn post_as(moot: &mut Moot, author: &SecretKey, text: &str) {
+pub fn post_as(moot: &mut Moot, author: &SecretKey, text: &str) {
     let (sent_ms, head) = (moot.now().unix_ms, moot.epoch());
     let (content, _, address) = moot.seal(XAN, text, sent_ms);
     let content = Content { author: author.public(), ..content };
@@ -39,7 +39,7 @@ fn post_as(moot: &mut Moot, author: &SecretKey, text: &str) {
     moot.publish(XAN, |publisher, _| publisher.message(&content, &sealed, &address));
 }
 
-fn admission(moot: &Moot, member: MemberKey) -> Draft {
+pub fn admission(moot: &Moot, member: MemberKey) -> Draft {
     let members = vec![Admission { member, identity: None }];
     moot.draft(MEG, Action::Admit { scope: Scope::Community, invite: None, members, names: None })
 }

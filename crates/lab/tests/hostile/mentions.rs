@@ -6,7 +6,7 @@ use folkmoot_protocol::message::Body;
 use crate::moot::*;
 
 /// Yul stops, and Xan's envelopes go to Yul's address for mentions too.
-fn mention_yul(moot: &mut Moot, text: &str) {
+pub fn mention_yul(moot: &mut Moot, text: &str) {
     moot.members[YUL].running = false;
     let (mut content, sealed, address) = moot.seal(XAN, text, moot.now().unix_ms);
     if let Body::Post { mentions, .. } = &mut content.body {

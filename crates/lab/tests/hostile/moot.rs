@@ -53,6 +53,8 @@ pub struct Member {
     pub received_bytes: usize,
     /// How long frames take to reach it.
     pub lag: Duration,
+    /// How far its clock is ahead.
+    pub fast_ms: u64,
     /// The bytes a second that its line carries, if that is limited. Each relay then keeps to a window.
     pub line: Option<u32>,
     on_the_way: VecDeque<(Duration, Connection, Frame)>,
@@ -187,6 +189,7 @@ impl Moot {
             running: true,
             received_bytes: 0,
             lag: Duration::ZERO,
+            fast_ms: 0,
             line: None,
             on_the_way: VecDeque::new(),
         });
@@ -221,12 +224,19 @@ impl Moot {
         self.members[member].on_the_way.clear();
         let records = self.members[member].records.clone().into_iter().collect();
         let saved = Saved { log: Arc::new(log), records };
-        let client = Client::open(self.now(), setup(member), self.address.clone(), saved).unwrap();
+        let client =
+            Client::open(self.now_for(member), setup(member), self.address.clone(), saved).unwrap();
         (self.members[member].client, self.members[member].running) = (client, true);
     }
 
     pub fn now(&self) -> Now {
         clocks(self.elapsed)
+    }
+
+    /// By a member's own clock.
+    fn now_for(&self, member: usize) -> Now {
+        let now = self.now();
+        Now { unix_ms: now.unix_ms + self.members[member].fast_ms, ..now }
     }
 
     pub fn unix_s(&self) -> u64 {
@@ -261,7 +271,7 @@ impl Moot {
     }
 
     pub fn command(&mut self, member: usize, command: Command) {
-        let now = self.now();
+        let now = self.now_for(member);
         self.members[member].client.handle_command(now, command).unwrap();
     }
 
@@ -499,7 +509,7 @@ impl Moot {
 
     fn deliver_frame(&mut self, link: usize, frame: Frame) {
         let Link { member, connection, relay, .. } = self.links[link];
-        let (now, member) = (self.now(), &mut self.members[member]);
+        let (now, member) = (self.now_for(member), &mut self.members[member]);
         member.received_bytes += frame.size();
         let queued = member.line.map_or(Duration::ZERO, |rate| {
             let free_at = member.on_the_way.back().map_or(now.elapsed, |(due, ..)| *due);
@@ -567,8 +577,9 @@ impl Moot {
     fn cut(&mut self, links: Vec<usize>) {
         for link in links {
             self.hang_up(link);
-            let (now, Link { member, connection, .. }) = (self.now(), &self.links[link]);
-            self.members[*member].client.handle_disconnected(now, *connection);
+            let Link { member, connection, .. } = self.links[link];
+            let now = self.now_for(member);
+            self.members[member].client.handle_disconnected(now, connection);
         }
     }
 
@@ -617,7 +628,7 @@ impl Moot {
     }
 
     fn run(&mut self, member: usize) {
-        let now = self.now();
+        let now = self.now_for(member);
         let Member { client, on_the_way, .. } = &mut self.members[member];
         let arrived = on_the_way.partition_point(|(due, ..)| *due <= now.elapsed);
         for (_, connection, frame) in on_the_way.drain(..arrived) {
@@ -634,7 +645,7 @@ impl Moot {
     }
 
     fn carry_out(&mut self, member: usize) {
-        let now = self.now();
+        let now = self.now_for(member);
         while let Some(output) = self.members[member].client.poll_output() {
             match output {
                 Output::Connect { connection, url } => {
@@ -652,7 +663,7 @@ impl Moot {
                     let client = &mut self.members[member].client;
                     match &self.relays[relay] {
                         Some(server) => {
-                            let mut info = server.info(now.unix_ms / 1000);
+                            let mut info = server.info(clocks(self.elapsed).unix_ms / 1000);
                             (self.boast)(relay, &mut info);
                             client.handle_connected(now, connection, info)
                         }
