@@ -14,6 +14,14 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `staff.spec.ts` expects "This channel is gone" (`private-words-go-to-general`) | As strict | It adds an assertion and a click, and removes nothing |
 | `reading.spec.ts` welcomes a newcomer only once he is in | As strict | Every assertion stays. The old order passed only through the leak of `no-history` |
 | `late_writes.rs` tests too many envelope keys at the new limit (`many-epochs`) | As strict | The same assertion holds above the new limit, and the old case must now find its message |
+| The lab's members load their disks with `restore`, and not `insert` | As strict | It is what the runtime now does |
+| One person's errands in the lab share a look at the approval queue | As strict | No check or limit changes. A real admin does not ask for the whole queue 700 times at once |
+| The lab's members ask again once their ban is lifted, and those joins are timed | Stricter | A run used to pass although nobody came back. Those members no longer count in `idle_bytes_per_client_s` |
+| `keys/opening.rs` expects the next rotation to retire all of a demoted rotator's cohorts | Stricter | The old test asserted the leak. It also bounded that rotation's cost, and that bound is gone with the behaviour |
+| The simulator's `retrievable` judges the history of removed authors | Stricter | It only adds cases, and a spoiled tape shows that it can fail |
+| The pool's harness allows a request again after 4 or 8 s without an answer (`unanswered-once`) | Accepted | It is looser than "never", but that rule was the bug. It now bounds both the wait and the number of repeats |
+| The relay's model of feeds leaves ephemeral envelopes out of priority 1 (`shut-out`) | As strict | It follows a new rule in docs/feeds.md, and requires exactly that they are absent |
+| `shut_out.rs` plays its ephemeral envelopes on both kinds of relay | Stricter | It only adds cases |
 
 ## Tests that had been made weaker, and are strict again
 
