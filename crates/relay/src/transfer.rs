@@ -88,6 +88,8 @@ pub fn import(data: &Path, input: impl BufRead) -> Result<Imported, Error> {
             tracing::warn!("line {}: {why}", numbers[index]);
         }
     }
+    let tables = store.tables()?;
+    tables.end_incarnation(tables.next_offset()?)?;
     Ok(imported)
 }
 
