@@ -65,7 +65,8 @@ fn a_restart_keeps_positions_and_skips_only_what_the_reader_lacks() {
 #[test]
 fn a_restored_backup_takes_readers_back_to_where_it_ends() {
     let fixture = Fixture::new();
-    publish(&fixture.url(), &Draft::at(0).times(2));
+    let kept = Draft::at(0).times(2);
+    publish(&fixture.url(), &kept);
     let backup = tempfile::tempdir().unwrap();
     copy(fixture.data.path(), backup.path());
     publish(&fixture.url(), &Draft::at(0).times(3));
@@ -75,7 +76,12 @@ fn a_restored_backup_takes_readers_back_to_where_it_ends() {
     let fixture = start(backup);
     let new = Draft::at(0).times(4);
     publish(&fixture.url(), &new);
-    assert_eq!(resume(&fixture, past_the_backup), (2, ids(&new)));
+    // A copy of a running relay is like one that has crashed, so its last commit is offered again.
+    let offered = [vec![Got::Skipped(3)], ids(&new)].concat();
+    assert_eq!(resume(&fixture, past_the_backup), (2, offered));
+    let list = |range| fixture.reader().list(Form::IDS, range, &at(0));
+    assert_eq!(list(Range::Offsets { from: 2, to: 3 }), ids(&kept[1..]));
+    assert_eq!(list(EVERYTHING), ids(kept.iter().chain(&new).rev()));
     assert!(
         matches!(resume(&fixture, of_a_later_run), (0, got) if matches!(got[0], Got::Skipped(2..)))
     );
