@@ -106,7 +106,10 @@ impl Archive {
                     self.deliveries.entry(*address).or_default().extend_from_slice(&payloads);
                 }
             }
-            Payload::Request(_) | Payload::Presence { .. } | Payload::Copies(_) => {}
+            Payload::Request(_)
+            | Payload::Presence { .. }
+            | Payload::Copies(_)
+            | Payload::Mark { .. } => {}
         }
     }
 

@@ -34,6 +34,7 @@ pub enum DecodedPayload {
         claim_ms: u32,
     },
     Copies,
+    Mark,
 }
 
 impl DecodedPayload {
@@ -53,6 +54,7 @@ impl DecodedPayload {
             Payload::Request(sealed) => Self::Request(sealed),
             Payload::Presence { device, claim_ms } => Self::Presence { device, claim_ms },
             Payload::Copies(_) => Self::Copies,
+            Payload::Mark { .. } => Self::Mark,
         })
     }
 

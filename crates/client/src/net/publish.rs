@@ -41,15 +41,30 @@ enum Kind {
 pub struct Rejection {
     pub relay: RelayId,
     pub envelope: Envelope,
-    pub was_copy: bool,
+    /// Set if it was offered as a copy.
+    pub copier: Option<Copier>,
+}
+
+/// The parts of the client that copy envelopes to a relay. Each waits for its own copies, and can withdraw only those.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Copier {
+    Refill,
+    Comparison,
 }
 
 /// The copies that one relay has yet to answer for. They stay on offer however long that takes.
 #[derive(Debug)]
 struct Copies {
-    ids: BTreeSet<feeds::NostrId>,
+    /// For each [`Copier`].
+    ids: [BTreeSet<feeds::NostrId>; 2],
     /// When it last answered for one, or else when it was offered the first.
     progress: Duration,
+}
+
+impl Copies {
+    fn contains(&self, id: &feeds::NostrId) -> bool {
+        self.ids.iter().any(|ids| ids.contains(id))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -72,25 +87,29 @@ impl Publication {
 }
 
 impl Publications {
-    pub fn copies(&self, relay: RelayId) -> usize {
-        self.copies.get(&relay).map_or(0, |copies| copies.ids.len())
+    pub fn copies(&self, copier: Copier, relay: RelayId) -> usize {
+        self.copies.get(&relay).map_or(0, |copies| copies.ids[copier as usize].len())
     }
 
     fn remove(&mut self, id: &feeds::NostrId) -> Option<Publication> {
         let publication = self.all.remove(id)?;
-        self.copies.values_mut().for_each(|copies| _ = copies.ids.remove(id));
+        self.copies
+            .values_mut()
+            .flat_map(|copies| &mut copies.ids)
+            .for_each(|ids| _ = ids.remove(id));
         publication.expires.inspect(|&expires| {
             self.expiries.remove(&(expires, *id));
         });
         Some(publication)
     }
 
-    /// Returns whether the relay was owing an answer for this envelope as a copy.
-    fn settle_copy(&mut self, id: &feeds::NostrId, relay: RelayId, now: Duration) -> bool {
-        let Some(copies) = self.copies.get_mut(&relay) else { return false };
-        let was_copy = copies.ids.remove(id);
-        copies.progress = if was_copy { now } else { copies.progress };
-        was_copy
+    /// Returns those to whom the relay was owing an answer for this envelope as a copy.
+    fn settle_copy(&mut self, id: &feeds::NostrId, relay: RelayId, now: Duration) -> Vec<Copier> {
+        let Some(copies) = self.copies.get_mut(&relay) else { return Vec::new() };
+        let all = [Copier::Refill, Copier::Comparison].into_iter();
+        let copiers = Vec::from_iter(all.filter(|&copier| copies.ids[copier as usize].remove(id)));
+        copies.progress = if copiers.is_empty() { copies.progress } else { now };
+        copiers
     }
 
     fn set_expiry(&mut self, id: feeds::NostrId, expires: Duration) {
@@ -124,9 +143,11 @@ impl Publications {
     }
 
     pub fn rejected(&mut self, id: feeds::NostrId, relay: RelayId, now: Duration) {
-        let was_copy = self.settle_copy(&id, relay, now);
+        let copiers = self.settle_copy(&id, relay, now);
         if let Some(Publication { envelope, .. }) = self.all.get(&id) {
-            self.rejections.push(Rejection { relay, envelope: envelope.clone(), was_copy });
+            let rejection = |copier| Rejection { relay, envelope: envelope.clone(), copier };
+            let all = copiers.iter().copied().map(Some).chain(copiers.is_empty().then_some(None));
+            self.rejections.extend(all.map(rejection));
         }
         self.answered(id, relay);
     }
@@ -137,7 +158,7 @@ impl Publications {
 
     pub fn expire(&mut self, pool: &mut Pool, io: &mut Io) {
         while let Some(&(_, id)) = self.expiries.first().filter(|(expires, _)| io.due(*expires)) {
-            let owing = self.copies.iter().filter(|(_, copies)| copies.ids.contains(&id));
+            let owing = self.copies.iter().filter(|(_, copies)| copies.contains(&id));
             let kept: RelaySet = owing.map(|(&relay, _)| relay).collect();
             pool.withdraw(&id, RelaySet::ALL - kept);
             self.all.entry(id).and_modify(|publication| publication.lacking = kept);
@@ -198,19 +219,19 @@ impl Net {
     }
 
     /// Publishes part of a refill, until the relay answers or `withdraw_copies`.
-    pub fn post_copy(&mut self, envelope: Envelope, relay: RelayId, io: &Io) {
+    pub fn post_copy(&mut self, copier: Copier, envelope: Envelope, relay: RelayId, io: &Io) {
         // It may be on its way already, and someone may be waiting for it.
         let is_new = !self.publications.all.contains_key(&envelope.id.into());
         let id = self.offer(envelope, Priority::Refill, Kind::Ordinary, relay.into()).into();
         if is_new {
             self.publications.set_expiry(id, NEVER);
         }
-        let none = Copies { ids: BTreeSet::new(), progress: io.now };
+        let none = Copies { ids: Default::default(), progress: io.now };
         let copies = self.publications.copies.entry(relay).or_insert(none);
-        if copies.ids.is_empty() {
+        if copies.ids.iter().all(BTreeSet::is_empty) {
             copies.progress = io.now;
         }
-        copies.ids.insert(id);
+        copies.ids[copier as usize].insert(id);
     }
 
     fn offer(
@@ -308,15 +329,22 @@ impl Net {
         self.publications.throttled.values().filter(|&&at| at >= time).count() >= self.majority()
     }
 
-    /// Since when a relay has answered for none of its copies, if it has any left.
-    pub fn copies_stalled_since(&self, relay: RelayId) -> Option<Duration> {
-        let copies = self.publications.copies.get(&relay)?;
-        (!copies.ids.is_empty()).then_some(copies.progress)
+    /// How many copies a relay has yet to answer for.
+    pub fn copies(&self, copier: Copier, relay: RelayId) -> usize {
+        self.publications.copies(copier, relay)
     }
 
-    pub fn withdraw_copies(&mut self, relay: RelayId) {
-        let copies = self.publications.copies.remove(&relay);
-        for id in copies.into_iter().flat_map(|copies| copies.ids) {
+    /// Since when a relay has answered for nobody's copies, if it has any of this copier's left.
+    pub fn copies_stalled_since(&self, copier: Copier, relay: RelayId) -> Option<Duration> {
+        let copies = self.publications.copies.get(&relay)?;
+        (!copies.ids[copier as usize].is_empty()).then_some(copies.progress)
+    }
+
+    pub fn withdraw_copies(&mut self, copier: Copier, relay: RelayId) {
+        let Some(copies) = self.publications.copies.get_mut(&relay) else { return };
+        let mut ids = std::mem::take(&mut copies.ids[copier as usize]);
+        ids.retain(|id| !copies.contains(id));
+        for id in ids {
             if self.publications.all.get(&id).is_some_and(|each| each.expires == Some(NEVER)) {
                 self.pool.withdraw(&id, relay.into());
                 self.publications.answered(id, relay);

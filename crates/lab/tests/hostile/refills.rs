@@ -1,11 +1,18 @@
-//! Stewards putting back, unasked, what a relay has lost.
+//! Stewards and members putting back, unasked, what a relay has lost.
 
-use folkmoot_client::{Command, StaffCommand};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_feeds::{Priority, Reply, Request, ShortId};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::message::Body;
+use moot_lab::simulate::Relay;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use crate::moot::*;
 use crate::throttle::Throttle;
-use crate::traffic::general_address;
+use crate::traffic::{BOTH_KINDS, general_address};
 
 fn post_many(moot: &mut Moot, count: usize) {
     for number in 0..count {
@@ -92,4 +99,266 @@ fn a_relay_that_is_slow_to_take_its_copies_holds_up_no_other_refill() {
     wipe(&mut moot, 4);
     moot.wait(20);
     assert_eq!(posts_on(&mut moot, 4), 1_500);
+}
+
+/// What becomes of a relay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Loss {
+    Wiped,
+    Restored,
+}
+
+const VAULT: ChannelId = ChannelId([0x80; 16]);
+
+fn back_up(moot: &Moot) -> Vec<Relay> {
+    moot.relays.iter().flatten().cloned().collect()
+}
+
+fn restore(moot: &mut Moot, relay: usize, backup: &Relay) {
+    moot.stop_relay(relay);
+    let mut server = backup.clone();
+    server.restart();
+    moot.relays[relay] = Some(server);
+}
+
+fn stop_all_but(moot: &mut Moot, online: &[usize]) {
+    (0..moot.members.len())
+        .for_each(|member| moot.members[member].running = online.contains(&member));
+}
+
+/// Ann makes a private channel for Xan and Yul, of which the owner is no member.
+fn open_vault(moot: &mut Moot) {
+    moot.set(ANN, Field::ChannelName(VAULT), Setting::Text("vault".into()));
+    let members = [ANN, XAN, YUL].map(|member| moot.key(member)).into();
+    moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
+    moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+    moot.wait(5);
+}
+
+/// What Yul reads on a new device, while nobody else is online.
+fn read_afresh(moot: &mut Moot, channel: ChannelId) -> Vec<&str> {
+    stop_all_but(moot, &[]);
+    moot.members[YUL].log.clear();
+    moot.members[YUL].events.clear();
+    moot.restart(YUL);
+    moot.wait(3);
+    moot.command(YUL, Command::History { channel, until: None, count: 50 });
+    moot.wait(15);
+    moot.shown(YUL)
+}
+
+/// Nobody is online while a relay loses its disk. Each time `keeper` then comes online for a while.
+fn survives_every_disk(feeds: bool, loss: Loss, keeper: usize, is_private: bool) -> bool {
+    let mut moot = Moot::on(5, feeds);
+    open_vault(&mut moot);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    let (channel, backups) = (if is_private { VAULT } else { moot.general() }, back_up(&moot));
+    moot.command(XAN, Command::Send { channel, body: Body::text("saved") });
+    moot.wait(200);
+    for (relay, backup) in backups.iter().enumerate() {
+        stop_all_but(&mut moot, &[]);
+        match loss {
+            Loss::Wiped => wipe(&mut moot, relay),
+            Loss::Restored => restore(&mut moot, relay, backup),
+        }
+        // The owner comes first, and leaves the relay looking whole.
+        for member in [OWNER, keeper].into_iter().skip(usize::from(!is_private)) {
+            stop_all_but(&mut moot, &[]);
+            moot.restart_with_records(member);
+            moot.wait(20);
+        }
+    }
+    read_afresh(&mut moot, channel) == ["saved"]
+}
+
+#[test]
+fn restoring_every_relay_in_turn_loses_nothing_though_no_steward_saw_it_happen() {
+    for feeds in BOTH_KINDS {
+        assert!(survives_every_disk(feeds, Loss::Restored, OWNER, false), "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_private_channel_is_refilled_by_any_of_its_members() {
+    for (feeds, loss) in
+        BOTH_KINDS.into_iter().flat_map(|feeds| [(feeds, Loss::Wiped), (feeds, Loss::Restored)])
+    {
+        for keeper in [ANN, XAN] {
+            assert!(
+                survives_every_disk(feeds, loss, keeper, true),
+                "{loss:?}, feeds: {feeds}, by {keeper}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_member_refills_the_log_the_keys_and_the_chat_while_no_staff_are_online() {
+    for (feeds, loss) in
+        BOTH_KINDS.into_iter().flat_map(|feeds| [(feeds, Loss::Wiped), (feeds, Loss::Restored)])
+    {
+        assert!(survives_every_disk(feeds, loss, XAN, false), "{loss:?}, feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_relay_that_was_only_down_gets_the_chat_that_it_missed() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        post_many(&mut moot, 5);
+        let server = moot.stop_relay(2);
+        post_many(&mut moot, 700);
+        moot.wait(3_000);
+        moot.relays[2] = server;
+        moot.wait(20);
+        assert_eq!(posts_on(&mut moot, 2), 705, "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn a_refill_that_its_steward_left_unfinished_is_taken_up_by_anyone() {
+    for (feeds, heir) in [(false, OWNER), (true, OWNER), (false, YUL), (true, YUL)] {
+        let mut moot = Moot::on(3, feeds);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        stop_all_but(&mut moot, &[OWNER]);
+        post_many(&mut moot, 600);
+        moot.throttle = Some(Throttle::new(20, 30));
+        wipe(&mut moot, 2);
+        while posts_on(&mut moot, 2) < 300 {
+            moot.wait(1);
+        }
+        stop_all_but(&mut moot, &[]);
+        moot.sever(OWNER);
+        moot.throttle = None;
+        assert!(posts_on(&mut moot, 2) < 600);
+        moot.restart_with_records(heir);
+        moot.wait(20);
+        assert_eq!(posts_on(&mut moot, 2), 600, "feeds: {feeds}, by {heir}");
+    }
+}
+
+#[test]
+fn what_only_an_absent_relay_held_is_copied_when_it_returns() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(5, feeds);
+        stop_all_but(&mut moot, &[]);
+        moot.swallowing = vec![0, 1, 2];
+        post_many(&mut moot, 5);
+        moot.swallowing.clear();
+        moot.wait(100);
+        let holder = moot.stop_relay(4);
+        wipe(&mut moot, 3);
+        moot.restart_with_records(OWNER);
+        moot.wait(100);
+        assert_eq!(posts_on(&mut moot, 3), 0);
+        moot.relays[4] = holder;
+        moot.restart_with_records(OWNER);
+        moot.wait(20);
+        assert_eq!(posts_on(&mut moot, 3), 5, "feeds: {feeds}");
+    }
+}
+
+/// A stock relay shows its events to anyone, and anyone can publish them again.
+#[test]
+fn a_stranger_cannot_make_a_wiped_relay_look_whole_by_publishing_all_but_its_chat_again() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        post_many(&mut moot, 700);
+        moot.wait(1_500);
+        stop_all_but(&mut moot, &[]);
+        let address = general_address(&mut moot).to_string();
+        let stored = moot.relays[2].as_ref().unwrap().events();
+        let kept = Vec::from_iter(
+            stored
+                .filter(|json| !json.contains(&address))
+                .map(|json| format!("[\"EVENT\",{json}]")),
+        );
+        wipe(&mut moot, 2);
+        kept.iter().for_each(|frame| moot.publish_to(2, frame));
+        moot.restart_with_records(OWNER);
+        moot.wait(20);
+        assert_eq!(posts_on(&mut moot, 2), 700, "feeds: {feeds}");
+    }
+}
+
+#[test]
+fn liars_that_go_silent_or_name_what_they_lack_do_not_hold_up_a_refill() {
+    let mut moot = Moot::on(8, true);
+    stop_all_but(&mut moot, &[OWNER]);
+    post_many(&mut moot, 2_000);
+    let mut serial = 0_u64;
+    moot.tamper = Box::new(move |Passing { relay, cause, frame, .. }| {
+        let (
+            Asked::Record(Request::List { priority, .. } | Request::Fetch { priority, .. }),
+            Some(number),
+        ) = (cause, frame.number())
+        else {
+            return vec![frame];
+        };
+        let is_list = !cause.is_fetch();
+        match relay {
+            _ if *priority != Priority::Refill => vec![frame],
+            0 => Vec::new(),
+            1 if !is_list => Vec::new(),
+            1 | 2 if is_list && frame.offers_events() => {
+                let mut phantom = || {
+                    serial += 1;
+                    ShortId(crypto::hash("phantom", &[&serial.to_le_bytes()]))
+                };
+                vec![Reply::Ids { number, ids: (0..100).map(|_| phantom()).collect() }.into()]
+            }
+            _ => vec![frame],
+        }
+    });
+    wipe(&mut moot, 7);
+    moot.wait(15);
+    assert_eq!(posts_on(&mut moot, 7), 2_000);
+}
+
+/// It acknowledges everything, stores nothing and keeps reconnecting, so that it always looks newly wiped.
+#[test]
+fn a_liar_cannot_have_a_crowd_copy_without_end() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    (0..35).for_each(|_| _ = moot.arrive(&invite));
+    moot.wait(20);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    post_many(&mut moot, 2_000);
+    moot.members[OWNER].running = false;
+    moot.wait(100);
+    moot.discarding = vec![2];
+    for _ in 0..20 {
+        wipe(&mut moot, 2);
+        moot.wait(15);
+    }
+    // The admin, the moderator and one of the 37 members each do it once a minute.
+    assert!((2_000..=16 * 2_000).contains(&moot.discarded), "{} copies", moot.discarded);
+}
+
+/// Ids come without dates, and each relay's pages end elsewhere.
+#[test]
+fn relays_of_both_kinds_that_each_hold_a_random_part_all_end_up_with_everything() {
+    for seed in 0..12 {
+        let (mut moot, mut rng) = (Moot::on(4, true), ChaCha20Rng::seed_from_u64(seed));
+        let stock: Vec<bool> = (0..4).map(|_| rng.random_bool(0.3)).collect();
+        moot.boast = Box::new(move |relay, info| info.features.feeds = !stock[relay]);
+        stop_all_but(&mut moot, &[]);
+        let mut posts = 0;
+        for _ in 0..rng.random_range(1..12) {
+            let (holder, chance) =
+                (rng.random_range(0..4), [0.0, 0.5, 1.0][rng.random_range(0..3)]);
+            let (count, second) = ([1, 20, 200, 600][rng.random_range(0..4)], rng.random_bool(0.3));
+            moot.swallowing =
+                (0..4).filter(|&relay| relay != holder && rng.random_bool(chance)).collect();
+            for number in 0..count {
+                moot.post(XAN, "hello", moot.now().unix_ms);
+                moot.wait(u64::from(!second && number % 30 == 0));
+            }
+            posts += count;
+        }
+        moot.swallowing.clear();
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        assert_eq!([0, 1, 2, 3].map(|relay| posts_on(&mut moot, relay)), [posts; 4], "seed {seed}");
+    }
 }

@@ -37,6 +37,8 @@ pub enum Place<'a> {
     Requests,
     /// Lists of the envelopes that a refill copied to this address of a channel.
     Copies(Tag),
+    /// One relay's marks for the log or for one scope's chat. The name is a hash that says which.
+    Mark([u8; 16]),
 }
 
 /// What an envelope under the control key holds.
@@ -57,6 +59,12 @@ pub enum Payload {
     },
     /// The steward who signed the envelope has copied these messages, which are therefore late through no fault of theirs.
     Copies(Vec<ShortId>),
+    /// The relay that holds this mark has been given what each of some others held, up to the Unix second beside the hash of its URL.
+    Mark {
+        /// A hash of the epochs whose addresses the writer did not know, and so could not compare.
+        unknown: [u8; 8],
+        sources: Vec<([u8; 8], u64)>,
+    },
 }
 
 codec_enum!(Payload {
@@ -67,6 +75,7 @@ codec_enum!(Payload {
     4 => Request(sealed),
     5 => Presence { device, claim_ms },
     6 => Copies(ids),
+    7 => Mark { unknown, sources },
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -91,6 +100,7 @@ impl ControlKey {
             Place::Archive => (8, &[]),
             Place::Rotations => (9, &[]),
             Place::Copies(address) => (10, &address.0),
+            Place::Mark(name) => (11, name),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

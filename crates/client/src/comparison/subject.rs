@@ -1,0 +1,100 @@
+//! What one comparison covers, and where that is found.
+
+use folkmoot_feeds::WriteKey;
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::message::KeyRef;
+use folkmoot_protocol::wire::{Place, Received, Tag};
+
+use crate::chat::write_keys;
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Purpose, Search};
+use crate::rules;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    /// The control log and the keys.
+    Log,
+    Chat(Scope),
+}
+
+/// A hash of the epochs whose addresses someone does not know.
+pub type Unknown = [u8; 8];
+
+pub const NOTHING_UNKNOWN: Unknown = [0; 8];
+
+impl Subject {
+    /// Its members can compare it.
+    pub fn scope(self) -> Scope {
+        match self {
+            Self::Log => Scope::Community,
+            Self::Chat(scope) => scope,
+        }
+    }
+
+    pub fn unknown(self, core: &Core) -> Unknown {
+        let Self::Chat(scope) = self else { return NOTHING_UNKNOWN };
+        let epochs = core.keyring.unlinked(&core.authority, scope);
+        if epochs.is_empty() {
+            return NOTHING_UNKNOWN;
+        }
+        let ids = Vec::from_iter(epochs.iter().map(|epoch| &epoch.0[..]));
+        crypto::hash("folkmoot/1/unknown-epochs", &ids)
+    }
+
+    /// How much older than a mark an envelope can be that reached the relay after it.
+    pub fn slack_s(self, core: &Core) -> u64 {
+        let on_offer = if self == Self::Log { CONTROL_LIFETIME.as_secs() } else { 0 };
+        on_offer + if core.net.tells_time() { MARK_SLACK_S } else { UNCORRECTED_SLACK_S }
+    }
+
+    /// For chat, every address that a channel of the scope has ever had.
+    pub fn addresses(self, core: &Core) -> Vec<Tag> {
+        let Self::Chat(scope) = self else {
+            return vec![core.at(Place::Control), core.at(Place::Archive)];
+        };
+        let channels = core.authority.editions().filter_map(|(field, ..)| match field {
+            Field::ChannelName(channel) if channel.scope() == scope => Some(channel),
+            _ => None,
+        });
+        let (channels, mut tags) = (Vec::from_iter(channels), Vec::new());
+        for (_, secret) in core.keyring.addresses(&core.authority, scope).iter().rev() {
+            tags.extend(channels.iter().map(|&channel| Tag::channel(secret, channel)));
+        }
+        tags
+    }
+
+    /// It leaves out strangers, if we know all who may write there.
+    pub fn search(self, core: &Core, purpose: Purpose) -> Search {
+        let search = Search::new(purpose, self.addresses(core));
+        match self {
+            Self::Log => {
+                let staff = core.authority.staff().into_iter().map(|(key, _)| key);
+                let mut authors = Vec::from_iter(staff.chain(rules::former_staff(&core.authority)));
+                authors.sort_unstable();
+                authors.dedup();
+                search.by(authors)
+            }
+            Self::Chat(scope) if self.unknown(core) == NOTHING_UNKNOWN => {
+                let keys = write_keys::of(core, scope);
+                search.under(keys.map(|key| (key.key, WriteKey::Open)).collect())
+            }
+            Self::Chat(_) => search,
+        }
+    }
+
+    /// The epochs whose secrets would open an envelope.
+    pub fn epochs_of(self, core: &Core, event: &Received) -> Vec<EventId> {
+        let (Self::Chat(scope), Ok(key)) =
+            (self, KeyRef::of(&event.content, &core.address.control))
+        else {
+            return Vec::new();
+        };
+        let community = core.authority.rotation_starting_with(Scope::Community, &key.community);
+        let channel =
+            key.channel.and_then(|named| core.authority.rotation_starting_with(scope, &named));
+        community.into_iter().chain(channel).collect()
+    }
+}

@@ -1,0 +1,94 @@
+//! Comparing the relays unasked: after each has connected, and now and then.
+
+use std::collections::BTreeMap;
+
+use super::watch::{Context, Link, Role, Watch};
+use super::{Comparisons, Subject};
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::limits::*;
+use crate::net::{Incoming, RelayId, RelaySet};
+use crate::steward::Steward;
+
+#[derive(Debug, Default)]
+pub struct Upkeep {
+    links: BTreeMap<RelayId, Link>,
+    watches: BTreeMap<Subject, Watch>,
+}
+
+impl Upkeep {
+    pub fn receive(&mut self, core: &mut Core, incoming: &Incoming) {
+        self.watches.values_mut().for_each(|watch| watch.receive(core, incoming));
+    }
+
+    /// For relays that have been seen to lose something. They are compared in full, whatever their marks say.
+    pub fn doubt(&mut self, core: &Core, relays: RelaySet) {
+        for relay in relays.iter() {
+            self.watches.values_mut().for_each(|watch| watch.doubt(core, relay));
+        }
+    }
+
+    /// `refilling` are the relays that are being given the log already.
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        epochs: &mut Epochs,
+        comparisons: &mut Comparisons,
+        steward: &Steward,
+        refilling: RelaySet,
+    ) {
+        self.follow_scopes(core, comparisons);
+        self.follow_connections(core);
+        let mut readings = self.watches.values().filter(|watch| watch.is_reading()).count();
+        for (&subject, watch) in &mut self.watches {
+            let role =
+                match steward.is_staff().then(|| steward.place_in_line(core, subject.scope())) {
+                    Some(Some(0)) => Role::FirstSteward,
+                    Some(Some(1)) => Role::SecondSteward,
+                    _ => Role::Member,
+                };
+            let refilling = if subject == Subject::Log { refilling } else { RelaySet::default() };
+            let may_read = readings < MARK_READINGS && core.informed && core.on_listed_relays;
+            let was_reading = watch.is_reading();
+            let links = &self.links;
+            watch.drive(
+                &mut Context { core, epochs, comparisons, links, refilling },
+                role,
+                may_read,
+            );
+            readings = readings + usize::from(watch.is_reading()) - usize::from(was_reading);
+            core.net.stirred |= was_reading && !watch.is_reading();
+        }
+    }
+
+    fn follow_scopes(&mut self, core: &mut Core, comparisons: &mut Comparisons) {
+        let log = core.is_member().then_some(Subject::Log);
+        let subjects = || log.into_iter().chain(core.scopes.iter().copied().map(Subject::Chat));
+        if subjects().all(|subject| self.watches.contains_key(&subject))
+            && subjects().count() == self.watches.len()
+        {
+            return;
+        }
+        let subjects = Vec::from_iter(subjects());
+        for (_, watch) in self.watches.extract_if(.., |subject, _| !subjects.contains(subject)) {
+            watch.stop(core, comparisons);
+        }
+        for subject in subjects {
+            self.watches.entry(subject).or_insert_with(|| Watch::new(subject, core.io.now));
+        }
+    }
+
+    fn follow_connections(&mut self, core: &mut Core) {
+        for relay in (core.net.all() | core.net.former()).iter() {
+            let connection = core.net.connection(relay);
+            if connection != self.links.get(&relay).map(|link| link.connection) {
+                self.links.remove(&relay);
+                let since = core.io.now;
+                self.links.extend(connection.map(|connection| (relay, Link { connection, since })));
+                self.watches.values_mut().for_each(|watch| watch.reconnected(core, relay));
+            }
+        }
+        let lost = core.net.take_lost();
+        self.doubt(core, lost);
+    }
+}

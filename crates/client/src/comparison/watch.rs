@@ -1,0 +1,613 @@
+//! Deciding when the relays must be compared in one subject, and how far back.
+//!
+//! A look reads each relay's marks. A relay whose marks end before our connection to it began may have been away, or have
+//! lost its disk, so it is compared with the others from where they end. One that has stayed connected since has been
+//! sent whatever was said meanwhile, so its marks move on without that.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_feeds::Priority;
+use folkmoot_pool::Budget;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::NostrId;
+use rand::Rng;
+use tracing::debug;
+
+use super::marks::{Covered, Marks};
+use super::subject::NOTHING_UNKNOWN;
+use super::{Comparisons, Copied, Reach, Subject, Terms, Ticket};
+use crate::Connection;
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::io::Io;
+use crate::limits::*;
+use crate::net::{Incoming, RelayId, RelaySet, SearchId};
+
+/// The present connection to a relay.
+#[derive(Debug, Clone, Copy)]
+pub struct Link {
+    pub connection: Connection,
+    pub since: Duration,
+}
+
+impl Link {
+    /// The Unix second that a relay's marks must pass. It is when the connection began, by our clock as it is corrected now.
+    fn since_s(&self, io: &Io, role: Role) -> u64 {
+        let grace = if role == Role::Member { MEMBERS_GRACE } else { Duration::ZERO };
+        io.unix_ms().saturating_sub((io.now - self.since + grace).as_millis() as u64) / 1000
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    FirstSteward,
+    SecondSteward,
+    Member,
+}
+
+#[derive(Debug)]
+pub struct Context<'a> {
+    pub core: &'a mut Core,
+    pub epochs: &'a mut Epochs,
+    pub comparisons: &'a mut Comparisons,
+    pub links: &'a BTreeMap<RelayId, Link>,
+    /// The relays to leave alone for now.
+    pub refilling: RelaySet,
+}
+
+/// What we know of a listed relay on its present connection.
+#[derive(Debug, Default)]
+struct Target {
+    reading: Option<SearchId>,
+    is_read: bool,
+    covered: Covered,
+    /// `covered` says more than its marks do.
+    is_ahead: bool,
+    /// It has been seen to lack what its marks from before this Unix second promise. Anyone can publish an old mark again.
+    doubted_s: Option<u64>,
+    /// Our last mark, which must not reach it on another connection.
+    written: Option<NostrId>,
+}
+
+impl Target {
+    /// The Unix second at which it was last compared with anyone.
+    fn compared_s(&self) -> u64 {
+        self.covered.values().copied().max().unwrap_or_default()
+    }
+
+    fn covered_s(&self, source: RelayId) -> u64 {
+        self.covered.get(&source).copied().unwrap_or_default()
+    }
+}
+
+/// Why a comparison was made. Each relay can bring about only so many for each reason.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    /// The targets may have missed something.
+    Targets,
+    /// The sources were left out the last time.
+    Sources,
+    /// To see that the newest messages have reached every relay.
+    Skim,
+    /// To see that the marks are true.
+    SpotCheck,
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    caused: Budget,
+    failures: u32,
+    retry_at: Duration,
+}
+
+#[derive(Debug)]
+struct Running {
+    reason: Reason,
+    sources: RelaySet,
+    /// Less those that have reconnected since.
+    targets: RelaySet,
+    /// It goes on from marks that reach this Unix second.
+    from_s: u64,
+    /// Whether we had the whole log. If not, we may take messages for junk, so it earns no mark.
+    counts: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Look {
+    /// Something happened then that calls for one, but how long to wait has yet to be chosen.
+    Called(Duration),
+    Due {
+        called: Duration,
+        at: Duration,
+    },
+}
+
+#[derive(Debug)]
+pub struct Watch {
+    subject: Subject,
+    role: Role,
+    look: Look,
+    /// Set while the readings of a look have yet to be acted on. It has the time at which the first of them ended.
+    gathering: Option<Option<Duration>>,
+    marks: Option<Marks>,
+    /// How many epochs the keyring knew when we last checked whether it leads to more addresses.
+    known_epochs: usize,
+    targets: BTreeMap<RelayId, Target>,
+    accounts: BTreeMap<(Reason, RelayId), Account>,
+    running: BTreeMap<Ticket, Running>,
+    /// The dates of the newest mark that we have read, and of the newest that we have written.
+    read_s: u64,
+    written_s: u64,
+    /// When to skim and spot-check next. Unset after a new connection, which gets a spot check at once.
+    routine_at: Option<Duration>,
+}
+
+impl Watch {
+    pub fn new(subject: Subject, now: Duration) -> Self {
+        Self {
+            subject,
+            role: Role::Member,
+            look: Look::Called(now),
+            gathering: None,
+            marks: None,
+            known_epochs: 0,
+            targets: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            running: BTreeMap::new(),
+            read_s: 0,
+            written_s: 0,
+            routine_at: None,
+        }
+    }
+
+    pub fn stop(self, core: &mut Core, comparisons: &mut Comparisons) {
+        self.running.into_keys().for_each(|ticket| comparisons.cancel(core, ticket));
+        self.targets
+            .values()
+            .filter_map(|target| target.reading)
+            .for_each(|search| core.net.cancel(search));
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.gathering.is_some()
+    }
+
+    /// Has a look follow `time`, unless one is coming sooner.
+    fn call(&mut self, time: Duration) {
+        let (Look::Called(called) | Look::Due { called, .. }) = self.look;
+        if time < called {
+            self.look = Look::Called(time);
+        }
+    }
+
+    /// For a connection that has ended or begun.
+    pub fn reconnected(&mut self, core: &mut Core, relay: RelayId) {
+        if let Some(Target { reading, written, doubted_s, .. }) = self.targets.remove(&relay) {
+            reading.into_iter().for_each(|search| core.net.cancel(search));
+            written.iter().for_each(|mark| core.net.withdraw(mark));
+            self.targets.insert(relay, Target { doubted_s, ..Target::default() });
+        }
+        self.running
+            .values_mut()
+            .for_each(|running| running.targets = running.targets - relay.into());
+        if core.net.reachable().contains(relay) {
+            let accounts = self.accounts.iter_mut().filter(|((_, other), _)| *other == relay);
+            accounts.for_each(|(_, account)| account.retry_at = Duration::ZERO);
+            self.routine_at = None;
+            self.call(core.io.now);
+            // A member lets the stewards go first, but a relay that keeps reconnecting must not put that off for ever.
+            if let Look::Due { called, at } = &mut self.look
+                && self.role == Role::Member
+            {
+                *at = (core.io.now.min(*called + 2 * MEMBER_LOOKS) + MEMBER_LOOKS).max(*at);
+            }
+        }
+    }
+
+    /// Stops believing the marks that a relay has now.
+    pub fn doubt(&mut self, core: &Core, relay: RelayId) {
+        let target = self.targets.entry(relay).or_default();
+        (target.covered, target.doubted_s) = (Covered::new(), Some(core.io.unix_s()));
+        self.call(core.io.now);
+    }
+
+    pub fn receive(&mut self, core: &Core, incoming: &Incoming) {
+        let (relay, event) = (incoming.receipt.relay, &incoming.event);
+        let (Some(marks), Some(target)) = (&self.marks, self.targets.get_mut(&relay)) else {
+            return;
+        };
+        let is_ours = |address| event.addresses == [address];
+        if target.reading.is_none()
+            || !marks.address(core, relay).is_some_and(is_ours)
+            || !marks.is_believed(core, event)
+        {
+            return;
+        }
+        self.read_s = self.read_s.max(event.created_at);
+        if Some(event.created_at) >= target.doubted_s {
+            for (source, until) in marks.read(core, event) {
+                target.covered.insert(source, until.max(target.covered_s(source)));
+            }
+        }
+    }
+
+    fn members(&self, core: &Core) -> usize {
+        core.authority.member_count(self.subject.scope())
+    }
+
+    fn spread(&self, core: &Core) -> Duration {
+        let members = self.members(core).try_into().unwrap_or(u32::MAX);
+        LOOK_SPREAD.saturating_mul(members).min(LONGEST_LOOK_SPREAD)
+    }
+
+    /// For how many seconds after someone's mark the members leave the work to them, if they are a crowd.
+    fn lately_s(&self, core: &Core) -> Option<u64> {
+        (self.members(core) > CROWD)
+            .then(|| self.spread(core).clamp(LATELY_AT_LEAST, LATELY_AT_MOST).as_secs())
+    }
+
+    pub fn drive(&mut self, context: &mut Context<'_>, role: Role, may_read: bool) {
+        if std::mem::replace(&mut self.role, role) != role
+            && let Look::Due { called, .. } = self.look
+        {
+            self.look = Look::Called(called);
+        }
+        self.follow_comparisons(context);
+        self.gather(context);
+        let core = &mut *context.core;
+        if let Some(marks) = self.marks.as_ref().filter(|marks| marks.unknown != NOTHING_UNKNOWN)
+            && std::mem::replace(&mut self.known_epochs, core.keyring.known_epochs())
+                != self.known_epochs
+            && self.subject.unknown(core) != marks.unknown
+        {
+            self.call(core.io.now);
+        }
+        if let Look::Called(called) = self.look {
+            let wait = match role {
+                Role::FirstSteward => FIRST_STEWARD_LOOKS,
+                Role::SecondSteward => SECOND_STEWARD_LOOKS,
+                Role::Member => MEMBER_LOOKS + core.io.up_to(self.spread(core)),
+            };
+            let more = if self.subject == Subject::Log { LOG_LOOK_DELAY } else { Duration::ZERO };
+            self.look = Look::Due { called, at: called + wait + more };
+        }
+        if let Look::Due { at, .. } = self.look
+            && core.io.due(at)
+            && may_read
+            && !self.is_reading()
+        {
+            self.read_marks(context);
+        }
+    }
+
+    fn read_marks(&mut self, Context { core, epochs, .. }: &mut Context<'_>) {
+        let Some(marks) = Marks::of(core, self.subject) else { return };
+        if self.subject != Subject::Log
+            && (self.role != Role::Member || self.subject.scope() != Scope::Community)
+        {
+            epochs.try_for_rivals(core, self.subject.scope());
+        }
+        if self.marks.as_ref().is_some_and(|earlier| earlier.unknown != marks.unknown) {
+            self.targets.values_mut().for_each(|target| target.covered.clear());
+        }
+        for relay in core.net.open().iter() {
+            let reading = &mut self.targets.entry(relay).or_default().reading;
+            if reading.is_none() {
+                *reading = Some(core.net.search(marks.search(core, relay).patient(true), &core.io));
+            }
+        }
+        (self.marks, self.gathering) = (Some(marks), Some(None));
+        (self.look, core.net.stirred) = (Look::Called(core.io.now + LOOK_EVERY), true);
+    }
+
+    fn gather(&mut self, context: &mut Context<'_>) {
+        let core = &mut *context.core;
+        let (mut has_news, mut failed) = (false, RelaySet::default());
+        for (&relay, target) in &mut self.targets {
+            if let Some(found) = target.reading.and_then(|search| core.net.finished(search)) {
+                // One that will not show its marks may still take copies.
+                has_news |= !target.is_read || self.gathering.is_some();
+                target.is_read |= (found.answered | found.failed).contains(relay);
+                target.reading = None;
+                if !target.is_read {
+                    failed.insert(relay);
+                }
+            }
+        }
+        for relay in failed.iter() {
+            self.settle(core, Reason::Targets, relay, 0, false);
+        }
+        let is_complete = self.targets.values().all(|target| target.reading.is_none());
+        let is_time = match &mut self.gathering {
+            Some(_) if is_complete => true,
+            Some(first) => {
+                *first = first.or(has_news.then_some(core.io.now));
+                first.is_some_and(|first| core.io.due(first + MARKS_WAIT))
+            }
+            None => has_news,
+        };
+        if is_time {
+            self.gathering = None;
+            self.plan(context);
+        }
+    }
+
+    /// Whether a relay may bring about a comparison now. If not, there will be a look when it may.
+    fn may_cause(&mut self, now: Duration, reason: Reason, relay: RelayId) -> bool {
+        let account = self.accounts.entry((reason, relay)).or_default();
+        let at = account.retry_at.max(account.caused.available_at(COMPARISONS_CAUSED));
+        if at > now {
+            self.call(at);
+        }
+        at <= now
+    }
+
+    /// The sources that a relay is being compared with to the end.
+    fn under_way(&self, comparisons: &Comparisons, target: RelayId) -> RelaySet {
+        let whole = self.running.iter().filter(|(_, running)| running.reason <= Reason::Sources);
+        let shares = whole.flat_map(|(&ticket, _)| comparisons.shares(ticket));
+        let shares = shares.filter(|share| share.targets.contains(target));
+        shares.fold(RelaySet::default(), |all, share| all | share.sources)
+    }
+
+    fn plan(&mut self, context: &mut Context<'_>) {
+        let (now, now_s) = (context.core.io.now, context.core.io.unix_s());
+        if let Some(lately_s) = self.lately_s(context.core)
+            && self.role == Role::Member
+            && self.read_s + lately_s > now_s
+        {
+            return self.call(now + Duration::from_secs(self.read_s + lately_s - now_s));
+        }
+        let reachable = context.core.net.reachable();
+        let [mut unmarked, mut behind, mut steady, mut short, mut left_out] =
+            [RelaySet::default(); 5];
+        for (&relay, link) in context.links {
+            let since_s = link.since_s(&context.core.io, self.role);
+            let Some(target) = self.targets.get(&relay).filter(|target| target.is_read) else {
+                continue;
+            };
+            let (compared_s, under_way) =
+                (target.compared_s(), self.under_way(context.comparisons, relay));
+            if context.refilling.contains(relay) {
+                self.call(now + REPLICATION_CHECK.0);
+            } else if compared_s > since_s {
+                steady.insert(relay);
+                let owed = (reachable - under_way)
+                    .iter()
+                    .filter(|&source| target.covered_s(source) <= since_s);
+                for source in Vec::from_iter(owed) {
+                    if self.may_cause(now, Reason::Sources, source) {
+                        (short, left_out) = (short | relay.into(), left_out | source.into());
+                    }
+                }
+            } else if under_way.is_empty() && self.may_cause(now, Reason::Targets, relay) {
+                if compared_s == 0 { &mut unmarked } else { &mut behind }.insert(relay);
+            }
+        }
+        let oldest =
+            |targets: RelaySet| targets.iter().map(|relay| self.targets[&relay].compared_s()).min();
+        let (behind_s, steady_s) = (oldest(behind), oldest(steady));
+        let pairs =
+            short.iter().flat_map(|relay| left_out.iter().map(move |source| (relay, source)));
+        let short_s = pairs.map(|(relay, source)| self.targets[&relay].covered_s(source)).min();
+        self.start(context, Reason::Targets, (reachable, unmarked), Some(0));
+        self.start(context, Reason::Targets, (reachable, behind), behind_s);
+        self.start(context, Reason::Sources, (left_out, short), short_s);
+        let is_comparing = !(unmarked | behind).is_empty() && self.role != Role::Member;
+        let is_sampling = self.running.values().any(|running| running.reason >= Reason::Skim);
+        if self.routine_at.is_none() && !is_sampling {
+            // Marks that are fresh cannot be old ones published again, so members leave those to the stewards.
+            let is_old = |&relay: &RelayId| self.targets[&relay].compared_s() + STALE_S < now_s;
+            let is_checked = |relay: &RelayId| self.role != Role::Member || is_old(relay);
+            let checked = (behind | steady).iter().filter(is_checked).collect();
+            self.start(context, Reason::SpotCheck, (reachable, checked), behind_s.or(steady_s));
+            self.routine_at = Some(now + LOOK_EVERY / 2);
+        } else if self.routine_at <= Some(now) && !is_sampling {
+            self.move_on(context, steady);
+            self.start(context, Reason::Skim, (reachable, steady), steady_s);
+            let founded_s = context.core.authority.genesis().map_or(0, |genesis| genesis.at());
+            let anywhere_s = steady_s
+                .map(|newest| context.core.io.rng.random_range(founded_s.min(newest)..=newest));
+            self.start(context, Reason::SpotCheck, (reachable, steady), anywhere_s);
+            self.routine_at = Some(now + LOOK_EVERY / 2);
+        }
+        if is_comparing && steady_s.is_some_and(|steady_s| steady_s + MARK_SLACK_S < now_s) {
+            // The members are about to look too, and need not compare the relays that stayed.
+            self.move_on(context, steady);
+            self.start(context, Reason::Skim, (reachable, steady), steady_s);
+        }
+    }
+
+    /// Takes relays that have stayed connected since they were compared to have been sent what was said since.
+    fn move_on(&mut self, Context { core, links, .. }: &mut Context<'_>, steady: RelaySet) {
+        for (relay, target) in self.targets.iter_mut().filter(|(relay, _)| steady.contains(**relay))
+        {
+            let since_s = links[relay].since_s(&core.io, self.role);
+            let compared = target.covered.values_mut().filter(|until| **until > since_s);
+            compared.for_each(|until| *until = core.io.unix_s().max(*until));
+            target.is_ahead = true;
+        }
+    }
+
+    fn start(
+        &mut self,
+        context: &mut Context<'_>,
+        reason: Reason,
+        (sources, targets): (RelaySet, RelaySet),
+        from_s: Option<u64>,
+    ) {
+        let Some(from_s) = from_s.filter(|_| !targets.is_empty()) else { return };
+        let before_marks_s = from_s.saturating_sub(self.subject.slack_s(context.core));
+        let (since, until, reach) = match reason {
+            Reason::Targets | Reason::Sources => (before_marks_s, None, Reach::Whole),
+            Reason::Skim => {
+                (from_s, Some(context.core.io.unix_s() - RESUME_SLACK_S), Reach::WhileLacking)
+            }
+            Reason::SpotCheck => (0, Some(before_marks_s), Reach::OnePage),
+        };
+        let some_are_marked = self.targets.values().any(|target| target.compared_s() > 0);
+        let is_doubted = targets.iter().any(|relay| self.targets[&relay].doubted_s.is_some());
+        let has_lost = reason == Reason::Targets && from_s == 0 && (some_are_marked || is_doubted);
+        let is_thrifty = self.role == Role::Member && !has_lost;
+        let terms =
+            Terms { subject: self.subject, since, until, reach, is_requested: false, is_thrifty };
+        let ticket = context.comparisons.start(context.core, terms, sources, targets);
+        let counts = context.core.settled;
+        self.running.insert(ticket, Running { reason, sources, targets, from_s, counts });
+    }
+
+    fn follow_comparisons(&mut self, context: &mut Context<'_>) {
+        let Context { core, comparisons, links, .. } = context;
+        let mut is_at_work = false;
+        for ticket in Vec::from_iter(self.running.keys().copied()) {
+            let Some(job) = comparisons.jobs.get(&ticket) else { continue };
+            if self.running[&ticket].counts
+                && job.unknown.is_some()
+                && job.unknown == self.marks.as_ref().map(|marks| marks.unknown)
+            {
+                self.take_credit(core, links, ticket, &job.copied);
+            }
+            is_at_work |= job.copied.was_work();
+            if let Some(copied) = comparisons.finished(ticket)
+                && let Some(running) = self.running.remove(&ticket)
+            {
+                self.ended(core, &running, &copied);
+                if self.is_anything_owed(core, links) {
+                    self.call(core.io.now);
+                }
+            }
+        }
+        // A liar can hide its own marks, so the crowd is told on every relay that someone is at work.
+        if is_at_work
+            && self
+                .lately_s(core)
+                .is_some_and(|lately_s| self.written_s + lately_s / 2 <= core.io.unix_s())
+        {
+            self.write_marks(core, core.net.open());
+        }
+    }
+
+    fn is_anything_owed(&self, core: &Core, links: &BTreeMap<RelayId, Link>) -> bool {
+        self.targets.iter().any(|(relay, target)| {
+            let since_s = links
+                .get(relay)
+                .filter(|_| target.is_read)
+                .map(|link| link.since_s(&core.io, self.role));
+            links.keys().any(|&source| Some(target.covered_s(source)) <= since_s)
+        })
+    }
+
+    fn take_credit(
+        &mut self,
+        core: &mut Core,
+        links: &BTreeMap<RelayId, Link>,
+        ticket: Ticket,
+        copied: &Copied,
+    ) {
+        let Running { reason, targets, from_s, .. } = self.running[&ticket];
+        // Stewards' marks spare every member the work. Where there was none to speak of, marks would only take up room.
+        let is_worth_marks =
+            copied.was_work() || (self.role != Role::Member && !copied.listed.is_empty());
+        let mut ahead = RelaySet::default();
+        for relay in targets.iter() {
+            let (Some(target), Some(link)) = (self.targets.get_mut(&relay), links.get(&relay))
+            else {
+                continue;
+            };
+            for source in copied.whole.get(&relay).copied().unwrap_or_default().iter() {
+                // The comparison began after the connection did, even if it was in the same second.
+                let (before, until) = (
+                    target.covered_s(source),
+                    copied.began_s.max(link.since_s(&core.io, self.role) + 1),
+                );
+                if (from_s..until).contains(&before) {
+                    target.covered.insert(source, until);
+                    target.is_ahead = true;
+                }
+            }
+            if target.is_ahead
+                && is_worth_marks
+                && (reason == Reason::Skim || copied.whole.contains_key(&relay))
+            {
+                ahead.insert(relay);
+            }
+        }
+        self.write_marks(core, ahead);
+    }
+
+    fn write_marks(&mut self, core: &mut Core, relays: RelaySet) {
+        let Some(marks) = Some(relays)
+            .filter(|relays| !relays.is_empty())
+            .and_then(|_| Marks::of(core, self.subject))
+        else {
+            return;
+        };
+        let unknown = self.marks.as_ref().map_or(marks.unknown, |earlier| earlier.unknown);
+        let marks = marks.knowing_all_but(unknown);
+        for relay in relays.iter() {
+            let target = self.targets.entry(relay).or_default();
+            let Some(mark) = marks.write(core, relay, &target.covered) else { continue };
+            target.written.replace(mark.id).iter().for_each(|earlier| core.net.withdraw(earlier));
+            (target.is_ahead, self.written_s) = (false, core.io.unix_s());
+            core.net.post(Priority::Refill, mark, relay.into(), core.io.now + CONTROL_LIFETIME);
+        }
+    }
+
+    fn ended(&mut self, core: &mut Core, running: &Running, copied: &Copied) {
+        let &Running { reason, sources, targets, counts, .. } = running;
+        debug!(subject = ?self.subject, ?reason, whole = ?copied.whole, copies = ?copied.copies, "a comparison has ended");
+        let bytes = copied.bytes;
+        match reason {
+            Reason::Targets => {
+                for relay in targets.iter() {
+                    self.settle(
+                        core,
+                        reason,
+                        relay,
+                        bytes,
+                        counts && copied.whole.contains_key(&relay),
+                    );
+                }
+            }
+            Reason::Sources => {
+                for relay in sources.iter() {
+                    let is_done =
+                        counts && (targets - copied.targets_with(relay.into())).is_empty();
+                    self.settle(core, reason, relay, bytes, is_done);
+                }
+            }
+            Reason::Skim => {}
+            Reason::SpotCheck => {
+                let lacked_much = copied.copies.iter().filter(|&(relay, &copies)| {
+                    SPOT_CHECK_SHARE * copies
+                        > copied.listed.get(relay).copied().unwrap_or_default()
+                });
+                for (&relay, _) in lacked_much.filter(|&(&relay, _)| targets.contains(relay)) {
+                    debug!(?relay, "a relay lacks what its marks promise");
+                    self.doubt(core, relay);
+                }
+            }
+        }
+    }
+
+    fn settle(
+        &mut self,
+        core: &mut Core,
+        reason: Reason,
+        relay: RelayId,
+        bytes: usize,
+        is_done: bool,
+    ) {
+        let account = self.accounts.entry((reason, relay)).or_default();
+        let bytes = bytes.clamp(LEAST_COMPARISON_BYTES, MOST_COMPARISON_BYTES);
+        account.caused.charge(bytes, COMPARISONS_CAUSED, core.io.now);
+        if is_done {
+            account.failures = 0;
+        } else {
+            let retry_at = core.io.now + core.io.backoff(COMPARE_AGAIN, account.failures);
+            (account.retry_at, account.failures) = (retry_at, account.failures + 1);
+            self.call(retry_at);
+        }
+    }
+}
