@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use folkmoot_client::{Command, Event, StaffCommand};
+use folkmoot_feeds::{Priority, Request};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
@@ -22,9 +23,8 @@ const MOST_AT_FIRST: usize = 1_000_000;
 
 /// All that Yul listens to, as any relay can see.
 fn addresses_of_yul(moot: &Moot) -> Vec<Tag> {
-    let feeds = moot
-        .requests(0, YUL)
-        .filter(|asked| matches!(asked, Asked::Record(folkmoot_feeds::Request::Open { .. })));
+    let feeds =
+        moot.requests(0, YUL).filter(|asked| matches!(asked, Asked::Record(Request::Open { .. })));
     let addresses: BTreeSet<_> = feeds.flat_map(|feed| &feed.filter().unwrap().addresses).collect();
     addresses.into_iter().map(|address| Tag(address.0)).collect()
 }
@@ -335,6 +335,16 @@ fn refill_the_only_holder(moot: &mut Moot, meanwhile: impl FnOnce(&mut Moot)) {
         if slow.get() && passing.member == OWNER && lists(passing.cause, address) {
             holding.borrow_mut().push((passing.relay, passing.frame));
             return Vec::new();
+        }
+        // The members would refill it sooner, and later the others too.
+        let is_for_a_refill = matches!(
+            passing.cause,
+            Asked::Record(Request::List { priority: Priority::Refill, .. })
+        );
+        if is_for_a_refill && passing.member != OWNER {
+            return Vec::from_iter(
+                passing.frame.is_end().then(|| passing.cause.refusal("blocked: no")),
+            );
         }
         vec![passing.frame]
     });
