@@ -9,7 +9,7 @@ use std::time::Duration;
 use folkmoot_client::{Command, StaffCommand};
 use folkmoot_feeds::{Priority, Reply, Request, ShortId};
 use folkmoot_protocol::ids::Scope;
-use folkmoot_protocol::wire::{Envelope, KIND, Tag};
+use folkmoot_protocol::wire::{Envelope, KIND, Payload, Tag};
 use moot_lab::simulate::Relay;
 
 use crate::moot::*;
@@ -29,14 +29,15 @@ fn flood(moot: &mut Moot, address: Tag, count: u32) {
     }
 }
 
-/// Counts the whole events that reach Yul from `relays` from now on.
+/// Counts the whole events that reach Yul from `relays` from now on, but for the relays' marks.
 fn downloads(moot: &mut Moot, relays: Range<usize>) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
-    let counted = count.clone();
+    let (counted, control) = (count.clone(), moot.address.control.clone());
+    let is_mark = move |content: &[u8]| matches!(control.open(content), Ok(Payload::Mark { .. }));
     moot.tamper = Box::new(move |passing| {
         let is_event = passing.member == YUL
             && relays.contains(&passing.relay)
-            && matches!(passing.frame, Said::Record(Reply::Event { .. }));
+            && matches!(&passing.frame, Said::Record(Reply::Event { envelope, .. }) if !is_mark(&envelope.content));
         counted.set(counted.get() + usize::from(is_event));
         vec![passing.frame]
     });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::limits::MAX_PAYLOAD_BYTES;
-use folkmoot_protocol::wire::{Place, Received};
+use folkmoot_protocol::wire::{Payload, Place, Received};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio_rustls::TlsAcceptor;
@@ -50,8 +50,10 @@ fn relays_that_come_back_empty_are_refilled() {
     ana.say("worth keeping");
     let address = ana.field(["address"], "address");
 
-    // Requests are answered once and then done with. Every other event must come back, under its own id.
-    let request_address = address.parse::<Address>().unwrap().control.address(Place::Requests);
+    // Requests are answered once and then done with, and a mark speaks only of the disk that it is on. Every other event
+    // must come back, under its own id.
+    let control = address.parse::<Address>().unwrap().control;
+    let request_address = control.address(Place::Requests);
     let parsed = |relay: &Relay| -> Vec<_> {
         relay.events().iter().map(|event| Received::parse(event).unwrap()).collect()
     };
@@ -59,6 +61,7 @@ fn relays_that_come_back_empty_are_refilled() {
         let events = parsed(relay).into_iter();
         events
             .filter(|event| !event.addresses.contains(&request_address))
+            .filter(|event| !matches!(control.open(&event.content), Ok(Payload::Mark { .. })))
             .map(|event| event.id)
             .collect()
     };
