@@ -51,7 +51,7 @@ under-load: tools
 	python3 blackbox/under_load.py --moot $(TARGET)/release/moot --records $(TARGET)/under-load \
 		--seeds '$(or $(SEEDS),2000..2030)' $(if $(AT_ONCE),--at-once $(AT_ONCE))
 
-# One address tries to stall a relay. These measure time, so they need an idle machine. About ten minutes.
+# One address tries to stall a relay. These measure time, so they need an idle machine. About four minutes.
 relay-stalls: tools
 	@scripts/need python3 python3
 	cargo build --release --locked -p moot
