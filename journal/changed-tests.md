@@ -48,3 +48,20 @@ The review also named blind spots.
 
 - The lab's `no_rollback` looked only within one life of a client. It now looks across every restart that kept the disk, at what the client holds before it has read a relay.
 - Nothing played `scenarios/overload`. `make overload` does.
+
+## The check of those changes
+
+Another independent review read each of the changes in the section above.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| What a device says of a message is judged in order | Stricter, but for one case | Every record that failed as `saved_then_refused` still fails, under one name or the other, and the excuse now needs a copy made while the message was unsaved. The one looser case is the restored home described above |
+| Followers get 12 s from settling | Stricter | The deadline is the earlier of the old one and the new one |
+| Members get 75 s to settle | Accepted | The longest wait falls from 84 s to 78 s. Agreement may now come and go more than three times, which no promise forbids, and it must still last 3 s |
+| `void_ban` requires exit code 4 | Stricter | A note no longer passes, and the other conditions stay |
+| `rotation_planted_on_owner` must send | Stricter | The other plots keep what they required |
+| The slow surges ban an active account | Stricter | Only the banned account changes |
+| A joiner without history is given a key | Stricter | It only adds an assertion |
+| Scarce runs are judged at their first end too | Stricter | A run must pass both judgements, and the second is the old one |
+| `no_rollback` looks across restarts | Stricter | Every pair that was compared still is |
+| The last reads of the notes are judged whatever they say of themselves | Stricter | It only adds cases |
