@@ -189,6 +189,8 @@ impl PageSearch {
             Writers::InTime => (key.key, key.closing),
             _ => (key.key, WriteKey::Open),
         });
+        let unplaced = core.unplaced.write_keys(scope).take(named);
+        let keys = unplaced.map(|key| (key.into(), WriteKey::Open)).chain(keys);
         let search = Search::new(Purpose::History, tags.to_vec()).under(keys.collect());
         let search = search.until(until).page(count).on(HistoryGuard::relays(&guard.in_time, core));
         let stage = Stage::Messages(core.net.search(search, &core.io));

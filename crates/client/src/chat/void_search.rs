@@ -72,6 +72,10 @@ impl VoidSearch {
         self.pass.is_some()
     }
 
+    pub fn has_served(&self, key: MemberKey) -> bool {
+        self.signers.contains(&key)
+    }
+
     /// Whether messages of `scope` from these Unix seconds may be under a void rotation that we have not found, or cannot place.
     pub fn may_hide_messages(
         &self,

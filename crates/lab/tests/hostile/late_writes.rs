@@ -10,6 +10,7 @@ use folkmoot_protocol::message::{Body, envelope_tweak};
 use folkmoot_protocol::wire::Place;
 
 use crate::flooder::*;
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::traffic::*;
 
@@ -113,6 +114,13 @@ fn bury_a_message_in_a_large_community() -> Moot {
     moot.wait(5);
     bury_a_message_under_a_key_closed_early(&mut moot, 74);
     moot
+}
+
+#[test]
+fn a_late_message_is_read_under_junk_in_a_large_community() {
+    let mut moot = bury_a_message_in_a_large_community();
+    read_on_a_new_device(&mut moot);
+    known_bug("many-epochs", moot.shown(YUL) == ["late"]);
 }
 
 #[test]

@@ -325,6 +325,15 @@ impl Moot {
         text: &str,
         sent_ms: u64,
     ) -> (Content, Vec<u8>, Destination) {
+        self.seal_body(member, Body::text(text), sent_ms)
+    }
+
+    pub fn seal_body(
+        &mut self,
+        member: usize,
+        body: Body,
+        sent_ms: u64,
+    ) -> (Content, Vec<u8>, Destination) {
         let view = self.members[member].client.view();
         let mut epochs = view.authority().rotations(Scope::Community).rev().map(|r| r.event.id());
         let epoch = epochs.find(|&epoch| view.keyring().secret(epoch).is_some()).unwrap();
@@ -334,7 +343,7 @@ impl Moot {
             channel: self.general(),
             written_ms: sent_ms,
             nonce: crypto::random(&mut self.rng),
-            body: Body::text(text),
+            body,
         };
         let key = KeyRef { community: epoch_ref(epoch), channel: None };
         let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(

@@ -192,3 +192,36 @@ fn what_a_moderator_removed_stays_removed_after_their_demotion() {
     demote(&mut moot, MEG);
     assert_eq!(read_afresh(&mut moot, ["spam"]), [Some(Hidden::RemovedByStaff)]);
 }
+
+/// What a new device makes of a reaction that Xan dates a minute before the restriction.
+fn backdated_reaction(field: fn(&Moot) -> (Field, u64), rotates: bool) -> Option<Hidden> {
+    let mut moot = Moot::new();
+    say(&mut moot, ANN, "the rules");
+    let (to, before) = (arrival(&moot, OWNER, "the rules").message.id, moot.now().unix_ms);
+    moot.wait(60);
+    let (field, number) = field(&moot);
+    moot.set(OWNER, field, Setting::Number(number));
+    if rotates {
+        moot.order(OWNER, StaffCommand::Rotate(folkmoot_protocol::ids::Scope::Community));
+    }
+    let body = Body::React { to, emoji: "x".into(), on: true };
+    let (content, sealed, address) = moot.seal_body(XAN, body.clone(), before);
+    moot.publish(XAN, |publisher, _| publisher.message(&content, &sealed, &address));
+    read_afresh(&mut moot, []);
+    let found = moot.members[YUL].events.iter().find_map(|event| match event {
+        Event::Message(arrival) if arrival.message.content.body == body => Some(arrival.hidden),
+        _ => None,
+    });
+    found.expect("it never arrived")
+}
+
+/// A store leaves a marked reaction out.
+#[test]
+fn a_backdated_reaction_is_marked_during_a_timeout_or_if_its_key_is_from_a_lockdown() {
+    let timeout = |moot: &Moot| (Field::Timeout(moot.key(XAN)), moot.unix_s() + 600);
+    let lockdown = |moot: &Moot| (Field::Lockdown, moot.unix_s());
+    assert_eq!(backdated_reaction(timeout, false), MARKED);
+    assert_eq!(backdated_reaction(lockdown, true), MARKED);
+    // This is just what a reaction from before the lockdown looks like.
+    assert_eq!(backdated_reaction(lockdown, false), SHOWN);
+}

@@ -1,14 +1,17 @@
 //! A page of history has every saved message that can be fetched, and says so if some may be missing.
 
+use std::time::Duration;
+
 use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Draft, Field};
 use folkmoot_protocol::crypto::hash;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
-use folkmoot_protocol::wire::{Envelope, KIND, Place};
+use folkmoot_protocol::wire::{Envelope, KIND, Place, Tag};
 
 use crate::flooder::*;
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::traffic::*;
 
@@ -209,4 +212,92 @@ fn a_page_of_a_channel_whose_key_nobody_has_given_ends_and_says_so() {
     moot.command(YUL, Command::History { channel, until: None, count: 50 });
     moot.wait(20);
     assert!(is_doubted(&moot));
+}
+
+#[test]
+fn what_was_said_under_a_rotation_is_read_though_no_relay_shows_its_past() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(8, feeds);
+        stop(&mut moot, [YUL]);
+        moot.set(OWNER, Field::Description, Setting::Text("lost".into()));
+        let (lost, control) = (moot.fold(OWNER).heads().next(), moot.address.control.clone());
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.post(XAN, "after", moot.now().unix_ms);
+        stop(&mut moot, OWNER..=XAN);
+        let lost = control.address(Place::Event(lost.unwrap())).to_string();
+        for relay in 0..8 {
+            let mut server = moot.stop_relay(relay).unwrap();
+            let kept = server.events().filter(|json| !json.contains(&lost));
+            let kept = Vec::from_iter(kept.map(|json| format!("[\"EVENT\",{json}]")));
+            server.wipe();
+            moot.relays[relay] = Some(server);
+            kept.iter().for_each(|frame| moot.publish_to(relay, frame));
+        }
+        // The lost event may have admitted someone whose messages cannot be shown.
+        assert_eq!(read_afresh(&mut moot), (vec!["after".into()], true));
+    }
+}
+
+/// Whether Yul reads what two distant stock relays hold, so many seconds after asking for a crowded second of another channel.
+fn reads_behind_a_long_request(seconds: u64) -> bool {
+    let mut moot = Moot::on(8, false);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    stop(&mut moot, OWNER..=XAN);
+    moot.wait(1);
+    let mut other = moot.general();
+    other.0[5] ^= 1;
+    let destination = moot.seal(XAN, "", 0).2;
+    let addresses = vec![Tag::channel(&destination.address_secret, other)];
+    let flooder = Flooder::at(&mut moot, addresses, Some(destination.write_key));
+    let others = moot.relays.split_off(2);
+    moot.post(XAN, "far away", moot.now().unix_ms);
+    (0..4_000).for_each(|_| Flooder { bytes: 20, ..flooder.clone() }.strike(&mut moot));
+    moot.relays.extend(others);
+    moot.relay_lag = [0, 1].map(|relay| (relay, Duration::from_millis(400))).into();
+    moot.wake(YUL);
+    moot.wait(10);
+    moot.command(YUL, Command::History { channel: other, until: None, count: 50 });
+    moot.wait(seconds);
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    moot.wait(60);
+    moot.shown(YUL) == ["far away"]
+}
+
+#[test]
+fn a_page_waits_for_its_turn_behind_one_long_request_of_another_page() {
+    assert_eq!([0, 6].map(reads_behind_a_long_request), [true; 2]);
+}
+
+/// It looks just like a real one that raced the demotion, and whose keys have not come.
+#[test]
+fn a_rotation_that_former_staff_make_up_leaves_history_whole() {
+    let mut moot = Moot::on(8, true);
+    moot.post(XAN, "said", moot.now().unix_ms);
+    let made_up = made_up_rotation(&moot);
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.wait(3_600);
+    assert_eq!(read_afresh(&mut moot), whole("said"));
+    moot.forge(MEG, made_up);
+    let (shown, is_in_doubt) = read_afresh(&mut moot);
+    assert_eq!(shown, ["said"]);
+    known_bug("made-up-rotation-marks-pages", !is_in_doubt);
+}
+
+/// Two honest relays and a liar saved a message. The two usually answer at once, but take so long over this page.
+fn reads_from_relays_that_take(seconds: u64) -> bool {
+    let mut moot = Moot::on(8, true);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(1);
+    let others = moot.relays.split_off(2);
+    moot.post(XAN, "slow", moot.now().unix_ms);
+    moot.relays.extend(others);
+    moot.relay_lag = [0, 1].map(|relay| (relay, Duration::from_secs(seconds))).into();
+    read_history(&mut moot);
+    moot.shown(YUL) == ["slow"] || is_doubted(&moot)
+}
+
+#[test]
+fn a_page_has_what_two_slow_relays_hold_or_says_that_it_may_not() {
+    assert!(reads_from_relays_that_take(0));
+    known_bug("page-leaves-two-slow-relays", reads_from_relays_that_take(3));
 }

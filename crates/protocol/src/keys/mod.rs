@@ -29,7 +29,7 @@ pub use delivery::{DeliveryError, deliver, may_deliver, open_delivery};
 pub use epoch::{EpochSecret, TextKey};
 pub use forest::Forest;
 pub use header::{Header, Link, SignedHeader};
-pub use keyring::{Keyring, Opening, Record, Refusal, next_piece};
+pub use keyring::{Keyring, Opening, Record, Refusal, next_piece, open_unplaced};
 pub use piece::{Child, Children, Cohort, Contents, Piece, PieceName};
 pub use plan::{Estimate, Repairs};
 pub use precompute::PrecomputedCohorts;
