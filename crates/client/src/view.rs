@@ -12,6 +12,7 @@ use folkmoot_protocol::keys::Keyring;
 use folkmoot_protocol::text;
 
 use crate::core::Core;
+use crate::limits::CLOCK_TOLERANCE_MS;
 use crate::limits::STAFF_IN_LINKS;
 use crate::{Hidden, RelayList, Setting, invites, rules};
 
@@ -364,6 +365,18 @@ impl View {
         !self.authority.is_member(scope, author)
             && (self.authority.removals(scope, author).iter())
                 .any(|removal| removal.stands && !rules::is_leave(removal.event.action()))
+    }
+
+    /// Whether a post is dated after its author was kicked or banned. It may have been stored before the removal was known.
+    pub fn follows_removal(&self, author: MemberKey, channel: ChannelId, at_ms: u64) -> bool {
+        let scope = channel.scope();
+        let precedes = |removal: &ControlEvent| {
+            removal.at().saturating_add(CLOCK_TOLERANCE_MS / 1000) < at_ms / 1000
+                && !rules::is_leave(removal.action())
+        };
+        !self.authority.is_member(scope, author)
+            && (self.authority.removals(scope, author).iter())
+                .any(|removal| removal.stands && precedes(removal.event))
     }
 
     /// Whether staff have hidden a message since it was stored. Apply it whenever one is drawn.

@@ -592,6 +592,11 @@ impl Moot {
         }
     }
 
+    /// Tells a member that its newest connection to a relay has ended.
+    pub fn reconnect(&mut self, member: usize, relay: usize) {
+        self.cut(vec![self.newest_link(relay, member)]);
+    }
+
     /// Takes a relay down. Put it back in `relays` to bring it up again, as a new incarnation.
     pub fn stop_relay(&mut self, relay: usize) -> Option<Relay> {
         self.relays[relay].as_mut()?.restart();

@@ -1,6 +1,8 @@
 //! A follower is shown every message and mention across a restart, or is told of a gap.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_feeds::{Envelope, Reply};
@@ -175,4 +177,43 @@ fn late_posts_that_kept_to_slow_mode_are_shown_in_turn() {
     moot.wait(150);
     assert_eq!(moot.shown(YUL).len(), 5);
     assert_eq!(BTreeSet::from_iter(moot.shown(YUL)).len(), 5);
+}
+
+/// Yul's connections die, Xan is banned, and he posts under his old key. On new connections all but chat takes up to 0.2 s.
+fn return_after_a_ban(feeds: bool) -> (Moot, u64) {
+    let mut moot = Moot::on(8, feeds);
+    moot.sever(YUL);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(5);
+    let sent_ms = moot.now().unix_ms;
+    moot.post(XAN, "banned", sent_ms);
+    let (address, delayed) = (general_address(&mut moot), Rc::new(RefCell::new(Vec::new())));
+    let later = delayed.clone();
+    moot.tamper = Box::new(move |p| {
+        if p.member != YUL || p.cause.reads(address) || p.cause.is_fetch() {
+            return vec![p.frame];
+        }
+        later.borrow_mut().push((p.relay, p.frame));
+        Vec::new()
+    });
+    // One connection is made again while she still takes the others for alive.
+    moot.reconnect(YUL, 0);
+    for _ in 0..300 {
+        (0..10).for_each(|_| moot.tick());
+        delayed.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, YUL, frame));
+    }
+    assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+    (moot, sent_ms)
+}
+
+#[test]
+fn a_follower_who_reconnects_is_not_shown_a_post_ahead_of_its_authors_ban() {
+    for feeds in BOTH_KINDS {
+        let (moot, sent_ms) = return_after_a_ban(feeds);
+        assert!(moot.shown(YUL).is_empty(), "{feeds}");
+        // A store hides one that a liar has got in first.
+        let view = moot.members[YUL].client.view();
+        let is_hidden = |at_ms| view.follows_removal(moot.key(XAN), moot.general(), at_ms);
+        assert_eq!([sent_ms, sent_ms - 10_000].map(is_hidden), [true, false]);
+    }
 }
