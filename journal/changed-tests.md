@@ -22,6 +22,8 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | The pool's harness allows a request again after 4 or 8 s without an answer (`unanswered-once`) | Accepted | It is looser than "never", but that rule was the bug. It now bounds both the wait and the number of repeats |
 | The relay's model of feeds leaves ephemeral envelopes out of priority 1 (`shut-out`) | As strict | It follows a new rule in docs/feeds.md, and requires exactly that they are absent |
 | `shut_out.rs` plays its ephemeral envelopes on both kinds of relay | Stricter | It only adds cases |
+| `positions.rs` expects a backup of a running relay to offer its last commit again | As strict | It still demands the exact offset and records, and now also checks the gap and the whole list |
+| `one_address.rs` opens 30 fruitless searches, and not 199 | Accepted | The test was new. Searches are now paced, so 30 take nine seconds. It keeps its assertion, and adds one on the pace |
 
 ## Tests that had been made weaker, and are strict again
 
