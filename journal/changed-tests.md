@@ -24,6 +24,8 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `shut_out.rs` plays its ephemeral envelopes on both kinds of relay | Stricter | It only adds cases |
 | `positions.rs` expects a backup of a running relay to offer its last commit again | As strict | It still demands the exact offset and records, and now also checks the gap and the whole list |
 | `one_address.rs` opens 30 fruitless searches, and not 199 | Accepted | The test was new. Searches are now paced, so 30 take nine seconds. It keeps its assertion, and adds one on the pace |
+| `junk.rs` keeps members from refilling where a test needs one late refill | As strict | Members now refill too, which took away the case that these tests are about. The assertions are the same |
+| `backlog.rs` and `e2e::relays` leave marks out of their counts | As strict | Marks are new, and must not be copied. Everything that was counted still is |
 
 ## Tests that had been made weaker, and are strict again
 
