@@ -14,7 +14,7 @@ use crate::moot::*;
 use crate::throttle::Throttle;
 use crate::traffic::{BOTH_KINDS, general_address};
 
-fn post_many(moot: &mut Moot, count: usize) {
+pub fn post_many(moot: &mut Moot, count: usize) {
     for number in 0..count {
         moot.post(XAN, &format!("old {number}"), moot.now().unix_ms);
         if number % 100 == 0 {
@@ -23,13 +23,13 @@ fn post_many(moot: &mut Moot, count: usize) {
     }
 }
 
-fn wipe(moot: &mut Moot, relay: usize) {
+pub fn wipe(moot: &mut Moot, relay: usize) {
     let mut server = moot.stop_relay(relay);
     server.as_mut().unwrap().wipe();
     moot.relays[relay] = server;
 }
 
-fn posts_on(moot: &mut Moot, relay: usize) -> usize {
+pub fn posts_on(moot: &mut Moot, relay: usize) -> usize {
     let address = general_address(moot).to_string();
     moot.relays[relay].as_ref().unwrap().events().filter(|event| event.contains(&address)).count()
 }
@@ -108,26 +108,26 @@ enum Loss {
     Restored,
 }
 
-const VAULT: ChannelId = ChannelId([0x80; 16]);
+pub const VAULT: ChannelId = ChannelId([0x80; 16]);
 
-fn back_up(moot: &Moot) -> Vec<Relay> {
+pub fn back_up(moot: &Moot) -> Vec<Relay> {
     moot.relays.iter().flatten().cloned().collect()
 }
 
-fn restore(moot: &mut Moot, relay: usize, backup: &Relay) {
+pub fn restore(moot: &mut Moot, relay: usize, backup: &Relay) {
     moot.stop_relay(relay);
     let mut server = backup.clone();
     server.restart();
     moot.relays[relay] = Some(server);
 }
 
-fn stop_all_but(moot: &mut Moot, online: &[usize]) {
+pub fn stop_all_but(moot: &mut Moot, online: &[usize]) {
     (0..moot.members.len())
         .for_each(|member| moot.members[member].running = online.contains(&member));
 }
 
 /// Ann makes a private channel for Xan and Yul, of which the owner is no member.
-fn open_vault(moot: &mut Moot) {
+pub fn open_vault(moot: &mut Moot) {
     moot.set(ANN, Field::ChannelName(VAULT), Setting::Text("vault".into()));
     let members = [ANN, XAN, YUL].map(|member| moot.key(member)).into();
     moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
@@ -136,7 +136,7 @@ fn open_vault(moot: &mut Moot) {
 }
 
 /// What Yul reads on a new device, while nobody else is online.
-fn read_afresh(moot: &mut Moot, channel: ChannelId) -> Vec<&str> {
+pub fn read_afresh(moot: &mut Moot, channel: ChannelId) -> Vec<&str> {
     stop_all_but(moot, &[]);
     moot.members[YUL].log.clear();
     moot.members[YUL].events.clear();

@@ -1,0 +1,159 @@
+//! Attempts to have a relay taken for whole before it is, or to keep its refill from ending.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use folkmoot_client::{Command, InviteTerms, Outcome, StaffCommand};
+use folkmoot_feeds::{Cursor, DateCursor, Priority, Range, Reply, Request, ShortId};
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::message::Body;
+
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::refills::*;
+use crate::traffic::{BOTH_KINDS, general_address};
+
+/// Has only `member` online for so many seconds.
+pub fn visit(moot: &mut Moot, member: usize, seconds: u64) {
+    stop_all_but(moot, &[]);
+    moot.restart_with_records(member);
+    moot.wait(seconds);
+    stop_all_but(moot, &[]);
+    moot.sever(member);
+}
+
+/// Relay 0 says of every listing that it has a full page in the next second, and more before that.
+fn crawl(moot: &mut Moot) {
+    let (mut serial, now_s) = (0_u64, moot.unix_s());
+    moot.tamper = Box::new(move |Passing { relay, cause, frame, .. }| {
+        let Asked::Record(Request::List {
+            request,
+            priority: Priority::Refill,
+            limit,
+            range,
+            filter,
+            ..
+        }) = cause
+        else {
+            return vec![frame];
+        };
+        if relay != 0 {
+            return vec![frame];
+        } else if !frame.is_end() {
+            return Vec::new();
+        } else if filter.write_keys.is_empty() {
+            return vec![Reply::End { request: *request, rest: None }.into()];
+        }
+        let mut phantom = || {
+            serial += 1;
+            ShortId(crypto::hash("phantom", &[&serial.to_le_bytes()]))
+        };
+        let from = match range {
+            Range::Dates { after: Some(cursor) } => cursor.created_at,
+            _ => filter.until.unwrap_or(now_s),
+        };
+        let rest = Some(Cursor::Date(DateCursor { created_at: from - 1, id: phantom() }));
+        let ids = (0..*limit).map(|_| phantom()).collect();
+        vec![
+            Reply::Ids { number: *request, ids }.into(),
+            Reply::End { request: *request, rest }.into(),
+        ]
+    });
+    moot.relay_lag.insert(0, Duration::from_millis(200));
+}
+
+/// How many of five old messages a wiped relay has after the steward has been online for two minutes.
+fn refilled_beside(liar: impl Fn(&mut Moot)) -> usize {
+    let mut moot = Moot::on(8, true);
+    stop_all_but(&mut moot, &[]);
+    post_many(&mut moot, 5);
+    moot.wait(3_600);
+    liar(&mut moot);
+    wipe(&mut moot, 7);
+    visit(&mut moot, OWNER, 120);
+    posts_on(&mut moot, 7)
+}
+
+#[test]
+fn one_liar_cannot_make_a_refill_go_through_history_a_second_at_a_time() {
+    assert_eq!(refilled_beside(|_| {}), 5);
+    known_bug("liar-slows-a-refill", refilled_beside(crawl) == 5);
+}
+
+/// Whether a member gives a restored relay what it lacks, when so many messages have been said since it came back.
+fn member_refills_below(feeds: bool, later: usize) -> bool {
+    let mut moot = Moot::on(8, feeds);
+    post_many(&mut moot, 5);
+    moot.wait(700);
+    stop_all_but(&mut moot, &[]);
+    let backups = back_up(&moot);
+    moot.wait(100);
+    post_many(&mut moot, 50);
+    moot.wait(100);
+    restore(&mut moot, 7, &backups[7]);
+    post_many(&mut moot, later);
+    moot.wait(100);
+    visit(&mut moot, YUL, 300);
+    posts_on(&mut moot, 7) == 55 + later
+}
+
+#[test]
+fn a_member_refills_a_restored_relay_though_much_has_been_said_since() {
+    assert!(member_refills_below(true, 10));
+    for feeds in BOTH_KINDS {
+        known_bug("member-refill-crawls", member_refills_below(feeds, 3_000));
+    }
+}
+
+/// Each relay is wiped in turn, and a stranger publishes again all that it held but the older half of the chat.
+#[test]
+fn a_stranger_cannot_make_a_wiped_relay_look_whole_with_its_marks_and_its_newest_messages() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let address = general_address(&mut moot).to_string();
+        let held = |moot: &Moot, relay: usize| {
+            Vec::from_iter(
+                moot.relays[relay].as_ref().unwrap().events().map(|json| json.to_string()),
+            )
+        };
+        post_many(&mut moot, 700);
+        moot.wait(100);
+        let older =
+            BTreeSet::from_iter(held(&moot, 0).into_iter().filter(|json| json.contains(&address)));
+        post_many(&mut moot, 600);
+        moot.wait(1_500);
+        for relay in 0..3 {
+            stop_all_but(&mut moot, &[]);
+            let kept = held(&moot, relay).into_iter().filter(|json| !older.contains(json));
+            wipe(&mut moot, relay);
+            kept.for_each(|json| moot.publish_to(relay, &format!("[\"EVENT\",{json}]")));
+            visit(&mut moot, OWNER, 60);
+        }
+        known_bug("replayed-marks", posts_on(&mut moot, 0) == 1_300);
+    }
+}
+
+#[test]
+fn a_member_without_history_leaves_no_mark_that_misleads_those_with_it() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let channel = moot.general();
+        moot.command(XAN, Command::Send { channel, body: Body::text("saved") });
+        moot.wait(5);
+        let terms = InviteTerms { withholds_history: true, ..InviteTerms::default() };
+        let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else {
+            unreachable!()
+        };
+        let newcomer = moot.arrive(&invite);
+        moot.wait(100);
+        moot.command(XAN, Command::Send { channel, body: Body::text("later") });
+        moot.wait(100);
+        for relay in 0..3 {
+            stop_all_but(&mut moot, &[]);
+            wipe(&mut moot, relay);
+            visit(&mut moot, newcomer, 60);
+            visit(&mut moot, XAN, 60);
+        }
+        assert_eq!(read_afresh(&mut moot, channel), ["later", "saved"], "feeds: {feeds}");
+    }
+}
