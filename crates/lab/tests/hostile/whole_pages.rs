@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::control::{Action, Draft, Field};
+use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::hash;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
@@ -90,6 +90,35 @@ fn a_void_rotation_is_found_under_many_later_ones() {
         (0..30).for_each(|_| _ = moot.order(MEG, StaffCommand::Rotate(Scope::Community)))
     };
     assert_eq!(read_afresh(&mut talk_under_a_void_rotation(|_| {}, rotate)), whole("meanwhile"));
+}
+
+/// Ann appoints Xan, who rotates, and Meg speaks. Ann does `after`, and then her demotion arrives, which was signed before all that.
+fn talk_under_an_appointees_rotation(after: impl Fn(&mut Moot)) -> (Vec<String>, bool) {
+    let mut moot = Moot::on(5, true);
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    stop(&mut moot, [OWNER, YUL]);
+    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
+    moot.order(ANN, StaffCommand::Grant { to, rank, permissions, role: None });
+    moot.order(XAN, StaffCommand::Rotate(Scope::Community));
+    moot.post(MEG, "meanwhile", moot.now().unix_ms);
+    moot.wait(1);
+    after(&mut moot);
+    stop(&mut moot, ANN..=XAN);
+    moot.forge(OWNER, demotion);
+    moot.restart_with_records(OWNER);
+    moot.wait(10);
+    (0..3).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    stop(&mut moot, [OWNER]);
+    read_afresh(&mut moot)
+}
+
+#[test]
+fn a_void_rotation_by_an_appointee_is_found_under_the_appointers_later_events() {
+    assert_eq!(talk_under_an_appointees_rotation(|_| {}), whole("meanwhile"));
+    let (read, is_doubted) = talk_under_an_appointees_rotation(|moot| {
+        (0..30).for_each(|at| moot.set(ANN, Field::Timeout(moot.key(YUL)), Setting::Number(at)))
+    });
+    known_bug("void-grant-hides-a-rotation", read == ["meanwhile"] || is_doubted);
 }
 
 #[test]
