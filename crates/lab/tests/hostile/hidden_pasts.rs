@@ -13,7 +13,7 @@ use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place};
 use crate::moot::*;
 
 /// A second moderator, who is honest.
-const MAX: usize = 5;
+pub const MAX: usize = 5;
 
 pub fn say(moot: &mut Moot, member: usize) {
     moot.command(member, Command::Send { channel: moot.general(), body: Body::text("secret") });
@@ -27,12 +27,12 @@ pub fn sealed_under(moot: &Moot, member: usize) -> Vec<EventId> {
     moot.members[member].events.iter().filter_map(epoch).collect()
 }
 
-fn only_run(moot: &mut Moot, running: &[usize]) {
+pub fn only_run(moot: &mut Moot, running: &[usize]) {
     let all = 0..moot.members.len();
     all.for_each(|member| moot.members[member].running = running.contains(&member));
 }
 
-fn with_two_moderators(feeds: bool) -> Moot {
+pub fn with_two_moderators(feeds: bool) -> Moot {
     let mut moot = Moot::on(8, feeds);
     let invite = moot.invite();
     moot.arrive(&invite);
@@ -48,7 +48,7 @@ pub fn long_ban(moot: &mut Moot, bytes: usize) -> Action {
 }
 
 /// Meg cites a chain by throwaway keys, which only those online are shown, and says that it is packed.
-fn hide_a_past(moot: &mut Moot, events: usize, bytes: usize) {
+pub fn hide_a_past(moot: &mut Moot, events: usize, bytes: usize) {
     let mut parents: Vec<_> = moot.fold(OWNER).heads().collect();
     let mut chain: Vec<ControlEvent> = Vec::new();
     for _ in 0..events {
@@ -76,7 +76,7 @@ fn hide_a_past(moot: &mut Moot, events: usize, bytes: usize) {
 }
 
 /// Max bans Xan and rotates. Gives that epoch.
-fn max_locks_xan_out(moot: &mut Moot) -> EventId {
+pub fn max_locks_xan_out(moot: &mut Moot) -> EventId {
     moot.ban(MAX, moot.key(XAN));
     moot.order(MAX, StaffCommand::Rotate(Scope::Community));
     moot.wait(20);

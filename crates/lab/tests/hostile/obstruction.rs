@@ -15,13 +15,13 @@ use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// A rotation that names a piece which does not exist.
-fn rotation_without_keys(moot: &mut Moot, signer: usize) -> Draft {
+pub fn rotation_without_keys(moot: &mut Moot, signer: usize) -> Draft {
     let header = SignedHeader::of(moot.fold(OWNER).genesis().unwrap()).unwrap().header;
     let header = Header { top: Some(PieceName(crypto::random(&mut moot.rng))), ..header };
     moot.draft(signer, Action::Rotate { scope: Scope::Community, keys: header.to_bytes().into() })
 }
 
-fn withhold_a_parent(moot: &mut Moot, signer: usize, seconds_ahead: u64) {
+pub fn withhold_a_parent(moot: &mut Moot, signer: usize, seconds_ahead: u64) {
     let parents = vec![EventId(crypto::random(&mut moot.rng))];
     let at = moot.unix_s() + seconds_ahead;
     let draft = Draft { parents, at, ..rotation_without_keys(moot, signer) };

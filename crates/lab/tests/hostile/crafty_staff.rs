@@ -1,0 +1,96 @@
+//! Staff who know how clients judge a missing past, and arrange to be misjudged.
+
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, Draft};
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place};
+
+use crate::hidden_pasts::*;
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::obstruction::rotation_without_keys;
+use crate::traffic::BOTH_KINDS;
+
+/// The owner and Yul come back while Max is away. Says whether Yul uses no key but that of `epoch`.
+fn returner_keeps_to(moot: &mut Moot, epoch: EventId) -> bool {
+    [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+    say(moot, YUL);
+    moot.wait(90);
+    let fold = moot.fold(YUL);
+    sealed_under(moot, YUL).iter().all(|&used| used == epoch || fold.in_past(epoch, used))
+}
+
+/// ```text
+/// (hidden) ── Meg merges ── Max bans Xan ── Max rotates
+/// Meg resigns
+/// ```
+#[test]
+fn a_moderator_who_hides_a_past_and_then_resigns_does_not_hide_a_ban() {
+    let is_safe = |feeds, resigns| {
+        let mut moot = with_two_moderators(feeds);
+        only_run(&mut moot, &[ANN, MAX]);
+        let resignation = moot.draft(MEG, Action::Resign);
+        hide_a_past(&mut moot, 30, 50);
+        let epoch = max_locks_xan_out(&mut moot);
+        only_run(&mut moot, &[]);
+        if resigns {
+            moot.forge(MEG, resignation);
+        }
+        returner_keeps_to(&mut moot, epoch)
+    };
+    for feeds in BOTH_KINDS {
+        assert!(is_safe(feeds, false));
+        known_bug("hider-resigns", is_safe(feeds, true));
+    }
+}
+
+#[test]
+fn a_moderators_junk_does_not_crowd_out_an_equals_ban() {
+    let is_safe = |feeds, count| {
+        let mut moot = with_two_moderators(feeds);
+        only_run(&mut moot, &[MAX]);
+        let epoch = max_locks_xan_out(&mut moot);
+        only_run(&mut moot, &[]);
+        for place in [Place::Control, Place::Rotations] {
+            let (key, address) = (moot.secret_key(MEG), moot.address.control.address(place));
+            for number in 0..count {
+                let junk = Envelope::new(&key, KIND, moot.unix_s(), &[address], &[number; 50]);
+                moot.publish(MEG, |_, _| junk);
+            }
+        }
+        moot.wait(20);
+        returner_keeps_to(&mut moot, epoch)
+    };
+    for feeds in BOTH_KINDS {
+        assert!(is_safe(feeds, 0));
+        known_bug("crowded-out", is_safe(feeds, 20));
+    }
+}
+
+/// Each event of the chain is only at its own address, so each takes a round trip, and the search never fails.
+#[test]
+fn a_withheld_parent_below_a_long_chain_does_not_hold_messages() {
+    let is_sent = |events| {
+        let mut moot = Moot::on(8, true);
+        only_run(&mut moot, &[OWNER, YUL]);
+        moot.members.iter_mut().for_each(|member| member.lag = Duration::from_millis(100));
+        let mut parents = vec![EventId([7; 32])];
+        for _ in 0..events {
+            let draft = Draft { parents, ..moot.draft(MEG, Action::Merge { packed: false }) };
+            let event = draft.sign(&moot.secret_key(MEG)).unwrap();
+            parents = vec![event.id()];
+            let places = [Place::Event(event.id())];
+            let payload = Payload::Control(Box::new((*event).clone()));
+            moot.publish(MEG, |publisher, rng| publisher.payload(&payload, &places, rng));
+        }
+        let draft = Draft { parents, ..rotation_without_keys(&mut moot, MEG) };
+        moot.forge(MEG, draft);
+        moot.wait(1);
+        say(&mut moot, YUL);
+        moot.wait(90);
+        !sealed_under(&moot, YUL).is_empty()
+    };
+    assert!(is_sent(1));
+    known_bug("long-chain", is_sent(700));
+}
