@@ -21,6 +21,8 @@ pub struct Status {
     pub rotation_reach: BTreeMap<Scope, Reach>,
     /// Staff whose events are holding sends up.
     pub held_up_by: Vec<MemberKey>,
+    /// Catching up has gone on for so long that a growing log is no sign that it will end.
+    pub endless_log: bool,
     /// A link that the member has opened names a rotation that has not been found. It holds nothing up.
     pub behind_link: bool,
     pub flood: Option<JunkFlood>,

@@ -122,6 +122,27 @@ fn a_moderators_ban_is_not_hidden_by_deleting_what_it_cites() {
 }
 
 #[test]
+fn a_moderators_ban_is_not_buried_by_an_equal() {
+    for feeds in [false, true] {
+        let mut moot = with_two_moderators(feeds);
+        only_run(&mut moot, &[MAX]);
+        let epoch = max_locks_xan_out(&mut moot);
+        only_run(&mut moot, &[]);
+        let key = moot.secret_key(MEG);
+        let places = [Place::Control, Place::Rotations].map(|at| moot.address.control.address(at));
+        for number in 0..40 {
+            let junk = Envelope::under(None, &key, KIND, moot.unix_s(), &places, &[number; 50]);
+            moot.publish(MEG, |_, _| junk);
+        }
+        moot.wait(20);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        moot.wait(30);
+        assert_eq!(sealed_under(&moot, YUL), [epoch], "feeds: {feeds}");
+    }
+}
+
+#[test]
 fn whoever_bans_the_hider_publishes_the_past_so_that_returners_need_no_steward() {
     // The second is more than the room for void events.
     for (events, bytes) in [(200, 50), (110, 44_000)] {
