@@ -123,22 +123,29 @@ fn a_moderators_ban_is_not_hidden_by_deleting_what_it_cites() {
 
 #[test]
 fn a_moderators_ban_is_not_buried_by_an_equal() {
-    for feeds in [false, true] {
+    for (feeds, restarts) in [(false, true), (true, true), (false, false), (true, false)] {
         let mut moot = with_two_moderators(feeds);
         only_run(&mut moot, &[MAX]);
         let epoch = max_locks_xan_out(&mut moot);
         only_run(&mut moot, &[]);
-        let key = moot.secret_key(MEG);
+        let keys = [moot.secret_key(MEG), SecretKey::random(&mut moot.rng)];
         let places = [Place::Control, Place::Rotations].map(|at| moot.address.control.address(at));
         for number in 0..40 {
-            let junk = Envelope::under(None, &key, KIND, moot.unix_s(), &places, &[number; 50]);
+            // The newest are a stranger's, so that the first look does not show who is to blame.
+            let (key, date) = (&keys[usize::from(number / 20)], moot.unix_s());
+            let junk = Envelope::under(None, key, KIND, date, &places, &[number; 50]);
             moot.publish(MEG, |_, _| junk);
+            moot.wait(1);
         }
         moot.wait(20);
-        moot.restart_with_records(YUL);
+        if restarts {
+            moot.restart_with_records(YUL)
+        } else {
+            moot.wake(YUL)
+        }
         say(&mut moot, YUL);
         moot.wait(30);
-        assert_eq!(sealed_under(&moot, YUL), [epoch], "feeds: {feeds}");
+        assert_eq!(sealed_under(&moot, YUL), [epoch], "feeds: {feeds}, restarts: {restarts}");
     }
 }
 
