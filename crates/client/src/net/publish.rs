@@ -23,6 +23,8 @@ struct Publication {
     /// The relays that have yet to accept or reject it.
     lacking: RelaySet,
     acks: RelaySet,
+    /// Those of them whose acknowledgement has been confirmed to count.
+    confirmed: RelaySet,
     /// When to stop offering it. `None` while someone is waiting for its acknowledgements.
     expires: Option<Duration>,
 }
@@ -173,11 +175,13 @@ impl Publications {
             self.remove(&id);
         }
         (self.copies, self.rejections, self.rotation_acks, self.throttled) = Default::default();
+        // The relays' numbers are reused, so an old relay's acknowledgement would pass for a new one's.
+        self.all.values_mut().for_each(|each| (each.acks, each.confirmed) = Default::default());
         let mut all: Vec<_> =
             self.all.values_mut().filter(|each| each.kind != Kind::Halted).collect();
         all.sort_by_key(|each| each.envelope.created_at);
         for publication in all {
-            (publication.lacking, publication.acks) = (listed, RelaySet::default());
+            publication.lacking = listed;
             publication.offer(pool, listed);
         }
     }
@@ -249,6 +253,7 @@ impl Net {
             kind,
             lacking: none,
             acks: none,
+            confirmed: none,
             expires: None,
         });
         publication.priority = publication.priority.min(priority);
@@ -273,6 +278,13 @@ impl Net {
     /// How many different relays have acknowledged.
     pub fn acks(&self, id: &NostrId) -> usize {
         self.publications.all.get(&(*id).into()).map_or(0, |each| (each.acks & self.listed).len())
+    }
+
+    /// Confirms the acknowledgements that have come from `relays`, and returns how many are confirmed by now.
+    pub fn confirm_acks(&mut self, id: &NostrId, relays: RelaySet) -> usize {
+        let Some(publication) = self.publications.all.get_mut(&(*id).into()) else { return 0 };
+        publication.confirmed = publication.confirmed | (publication.acks & relays);
+        (publication.confirmed & self.listed).len()
     }
 
     /// Whether every relay in reach has answered, one way or the other.
