@@ -109,7 +109,8 @@ impl Archive {
             Payload::Request(_)
             | Payload::Presence { .. }
             | Payload::Copies(_)
-            | Payload::Mark { .. } => {}
+            | Payload::Mark { .. }
+            | Payload::Receipt { .. } => {}
         }
     }
 

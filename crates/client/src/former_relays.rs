@@ -1,6 +1,6 @@
-//! What goes between the former relays and the listed ones, after the owner has moved without a quorum.
+//! What goes between the former relays and the listed ones, after the owner has moved.
 //!
-//! The owner could not see every saved event, and staff who were cut off may have gone on signing. So every client brings
+//! After a move without a quorum, the owner could not see every saved event, and staff who were cut off may have gone on signing. So every client brings
 //! over the events that the move did not know of. Stewards also keep offering the move to the former relays, where
 //! members may still be waiting.
 
@@ -15,7 +15,7 @@ use tracing::debug;
 use crate::core::Core;
 use crate::holding::Look;
 use crate::limits::*;
-use crate::net::{RelayId, RelaySet};
+use crate::net::{Found, RelayId, RelaySet};
 use crate::pass_on::PassOn;
 use crate::refill::{Extent, Refills};
 use crate::rules;
@@ -168,4 +168,18 @@ impl Offers {
             core.io.wake_at(core.io.now + wait);
         }
     }
+}
+
+/// Adds the former relays to the count of those that left a page unanswered, since history may be on them alone.
+///
+/// After a rescue most are gone for good, so they count only if one that is in reach has failed too. But a page is
+/// incomplete if none has answered and the listed relays have nothing, as of a private channel that is not copied yet.
+pub fn with_unanswered(core: &Core, found: &Found, has_next: bool, listed: usize) -> usize {
+    let unfinished = if has_next { RelaySet::default() } else { found.former_continuing };
+    let silent = core.net.former() - (found.former_answered - unfinished);
+    let counted = if (silent & core.net.reachable()).is_empty() { 0 } else { silent.len() };
+    let is_unseen = !silent.is_empty()
+        && silent == core.net.former()
+        && (found.holders & core.net.all()).is_empty();
+    (listed + counted).max(if is_unseen { core.saved_acks() } else { 0 })
 }

@@ -35,6 +35,7 @@ pub enum DecodedPayload {
     },
     Copies,
     Mark,
+    Receipt,
 }
 
 impl DecodedPayload {
@@ -55,6 +56,7 @@ impl DecodedPayload {
             Payload::Presence { device, claim_ms } => Self::Presence { device, claim_ms },
             Payload::Copies(_) => Self::Copies,
             Payload::Mark { .. } => Self::Mark,
+            Payload::Receipt { .. } => Self::Receipt,
         })
     }
 

@@ -1,6 +1,12 @@
 //! The client's status in a member's words.
 
-use folkmoot_client::{Hold, Membership, Status};
+use folkmoot_client::{Hold, Membership, Owed, Status, View};
+use folkmoot_protocol::ids::Scope;
+
+use crate::names;
+
+/// How many of a private channel's members are named as those who can copy it.
+const COPIERS_NAMED: usize = 5;
 
 /// What the client is waiting for.
 pub fn obstacle(status: &Status) -> String {
@@ -26,6 +32,51 @@ pub const RESCUE_RISK: &str = "The relays in reach may lack a recent ban, demoti
 
 pub const COPY_UNFINISHED: &str = "the community has moved, but not all of its history could be copied. \
     The former relays are still read, and retiring them copies from them again";
+
+/// Why the former relays cannot be retired yet, and who can do something about it.
+pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
+    let mut lines = vec![
+        "The community is on its new relays, but keep the former ones running: they may hold history that is nowhere else."
+            .to_owned(),
+    ];
+    let absent = status.former_relays.iter().filter(|relay| !relay.connected);
+    let absent: Vec<_> = absent.map(|relay| relay.url.as_str()).collect();
+    let is_owed = |url: &&str| owed.iter().any(|each| each.from.iter().any(|from| from == url));
+    let needed: Vec<_> = absent.iter().copied().filter(is_owed).collect();
+    if !needed.is_empty() {
+        lines.push(format!("- Nothing can be copied from what is out of reach: {}.", needed.join(", ")));
+    }
+    for Owed { scope, from, lacks_keys } in owed {
+        let from = Vec::from_iter(from.iter().map(String::as_str).filter(|url| !absent.contains(url)));
+        let from = if from.is_empty() { continue } else { from.join(", ") };
+        lines.push(match *scope {
+            Scope::Community if *lacks_keys => format!(
+                "- The public channels are not wholly copied from {from}: the owner lacks some of their keys."
+            ),
+            Scope::Community => format!(
+                "- The log and the public channels are not wholly copied from {from}: \
+                 those did not give it all, or most of the listed relays did not take it all. The owner can try again."
+            ),
+            Scope::Channel(channel) => {
+                let name = view.channel(channel).map(|channel| format!(" #{}", channel.name));
+                let members = view.authority().members(*scope);
+                let members = members.filter(|&member| !*lacks_keys || member != view.me());
+                let named = members.take(COPIERS_NAMED).map(|key| names::describe(view, key));
+                format!(
+                    "- The private channel{} is not wholly copied from {from}. One of its members who has all its keys \
+                     must open the app or run `moot relays copy`: {}.",
+                    name.unwrap_or_default(),
+                    Vec::from_iter(named).join(", ")
+                )
+            }
+        });
+    }
+    lines.push(
+        "Until then they are still read. The owner finishes with `moot relays retire`, or gives this up with --anyway."
+            .to_owned(),
+    );
+    lines.join("\n")
+}
 
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.
 pub fn out_of_date(status: &Status) -> Option<String> {

@@ -55,16 +55,24 @@ export function RescueDialog() {
   );
 }
 
-export function FormerRelays({ relays }: { relays: Relay[] }) {
+export const STILL_MOVING =
+  "Not finished yet. Keep the old relays running for as long as the Trust page lists them, also as former ones.";
+
+export function FormerRelays({ relays, stillOwed }: { relays: Relay[]; stillOwed: string | null }) {
   const { me } = useCommunity();
   if (relays.length === 0) return null;
   const retire = me.rank === OWNER_RANK && <Button onPress={() => openDialog(<RetireDialog />)}>Retire them</Button>;
   return (
     <Section
       title="Former relays"
-      about="The community has left these. Your app still reads them, in case they hold something that the move missed, but they count for nothing."
+      about="The community has left these. Your app still reads them, since they may hold history that is not copied yet. They must keep running until they are retired."
       action={retire}
     >
+      {stillOwed && (
+        <p className="note waiting lines" role="status">
+          {stillOwed}
+        </p>
+      )}
       <table className="card">
         <thead>
           <tr>
@@ -90,11 +98,11 @@ export function FormerRelays({ relays }: { relays: Relay[] }) {
 function RetireDialog() {
   const ask = useAsk();
   const [anyway, setAnyway] = useState(false);
-  const retire = () => ask("retireRelays", { anyway }).then(report("The former relays are retired."));
+  const retire = () => ask("retireRelays", { anyway }).then(report("The former relays are retired.", STILL_MOVING));
   return (
     <FormDialog title="Retire the former relays" submit="Retire" onSubmit={retire}>
       <p>
-        Their history is copied once more. After that nobody reads them or tells them of the move, so members who are
+        Their history is copied once more, and each private channel must have been copied by one of its members. After that nobody reads them or tells them of the move, so members who are
         still there will need the community’s address.
       </p>
       <Switch

@@ -10,7 +10,7 @@ import { FormDialog } from "../ui/Overlay";
 import { Name } from "../ui/Person";
 import { Loaded } from "../ui/States";
 import { OWNER_RANK } from "./permissions";
-import { FormerRelays, RescueDialog } from "./Rescue";
+import { FormerRelays, RescueDialog, STILL_MOVING } from "./Rescue";
 import { Section } from "./Section";
 
 const HEALTH_MS = 2000;
@@ -24,7 +24,7 @@ export function TrustPage() {
           <Fingerprint trust={trust} />
           <CurrentKey trust={trust} />
           <Relays relays={trust.relays} />
-          <FormerRelays relays={trust.formerRelays} />
+          <FormerRelays relays={trust.formerRelays} stillOwed={trust.stillOwed} />
         </>
       )}
     </Loaded>
@@ -181,8 +181,8 @@ function RelaysDialog() {
   const relays = words(text);
   const going = useQuery("trust", {}, HEALTH_MS).data?.relays.filter(({ url }) => !relays.includes(url)) ?? [];
   const unread = going.filter(({ connected }) => !connected).map(({ url }) => host(url));
-  const copies = going.length > unread.length;
-  const save = () => ask("setRelays", { relays, anyway: anyway && copies }).then(report("Relays changed."));
+  const copies = going.length > 0;
+  const save = () => ask("setRelays", { relays, anyway: anyway && copies }).then(report("Relays changed.", STILL_MOVING));
   return (
     <FormDialog title="Change relays" submit="Save" onSubmit={save}>
       <TextField
@@ -197,14 +197,13 @@ function RelaysDialog() {
       />
       {unread.length > 0 && (
         <p className="note waiting" role="status">
-          Out of reach: {unread.join(", ")}. Nothing can be copied from there, so messages that no other relay has will
-          be left behind.
+          Out of reach: {unread.join(", ")}. Nothing can be copied from there for now, and it may hold messages that no other relay has.
         </p>
       )}
       {copies && (
         <Switch
           label="Remove relays even if copying fails"
-          help="Otherwise they stay in use until the rest have all of the history."
+          help="Otherwise they are still read until the rest have all of the history."
           value={anyway}
           onChange={setAnyway}
         />

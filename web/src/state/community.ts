@@ -29,11 +29,13 @@ export function useAsk(): Ask {
 }
 
 /** Says how a staff action went. */
-export function report(text: string) {
+export function report(
+  text: string,
+  unfinished = "Not finished yet. Folkmoot keeps at it until most of the relays have it. See the audit log.",
+) {
   return ({ saved }: Done) => {
     if (saved) toast(text);
-    else
-      toast("Not finished yet. Folkmoot keeps at it until most of the relays have it. See the audit log.", "trouble");
+    else toast(unfinished, "trouble");
   };
 }
 

@@ -119,6 +119,8 @@ pub enum Outcome {
     /// A majority of the relays hold these control events.
     Saved(Vec<EventId>),
     Invite(Box<Invite>),
+    /// What may still be on the former relays alone. If there is nothing, they can be retired.
+    Owed(Vec<Owed>),
     /// The messages came before this, as [`Event::Message`].
     History {
         /// The `until` for the next page, or `None` at the start of the channel.
@@ -134,4 +136,15 @@ pub enum Outcome {
         /// Some relay holds more junk than could be read through, and it may be the only honest one with a message.
         buried: bool,
     },
+}
+
+/// History that nobody has yet copied from some of the former relays.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Owed {
+    /// A private channel, which any of its members can copy. Or else the log and the public channels, which the owner copies.
+    pub scope: Scope,
+    /// The URLs of those relays.
+    pub from: Vec<String>,
+    /// This member has tried, but lacks some of the keys that say where the messages are.
+    pub lacks_keys: bool,
 }

@@ -39,6 +39,8 @@ pub struct Status {
     pub relays: Vec<RelayStatus>,
     /// The relays that a rescue has left. They are still read, but count for nothing.
     pub former_relays: Vec<RelayStatus>,
+    /// What the last [`super::Command::CopyFromFormerRelays`] for this list of relays has left to be copied.
+    pub owed: Vec<super::Owed>,
 }
 
 /// How many relays have said that they hold a rotation.

@@ -5,7 +5,8 @@ use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
 use folkmoot_client::Refusal;
-use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK};
+use folkmoot_protocol::ids::Scope;
+use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, still_owed};
 
 use super::Session;
 use super::output::note;
@@ -26,7 +27,9 @@ pub enum Change {
         #[arg(long)]
         yes: bool,
     },
-    /// Copy from the relays that a rescue has left once more, and stop reading them
+    /// Copy your private channels from the former relays, so that the owner can retire those
+    Copy,
+    /// Stop reading the former relays, once everything has been copied from them
     Retire,
 }
 
@@ -51,6 +54,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
         }
         Some(Change::Rescue { relays: Urls { urls }, yes }) => rescue(session, urls, yes).await?,
         Some(Change::Retire) => finish(session, community.retire_former_relays(anyway)).await?,
+        Some(Change::Copy) => copy(session).await?,
         None => {}
     }
     let view = community.view().await?;
@@ -64,7 +68,7 @@ async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result
     let community = &session.community;
     session.home.check_relays(&relays, &community.view().await?.relays()).await?;
     for old in community.status().await?.relays {
-        if !old.connected && !relays.contains(&old.url) {
+        if anyway && !old.connected && !relays.contains(&old.url) {
             note(format_args!(
                 "{} is out of reach, so nothing is copied from it; if it returns, add it and remove it again",
                 old.url
@@ -75,6 +79,20 @@ async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result
         true => finish(session, community.set_relays_anyway(relays)).await,
         false => finish(session, community.set_relays(relays)).await,
     }
+}
+
+/// Fails if something is still owed that this member should have copied.
+async fn copy(session: &Session<'_>) -> Result<()> {
+    let community = &session.community;
+    let mut owed = finish(session, community.copy_from_former_relays()).await?;
+    let (status, view) = (community.status().await?, community.view().await?);
+    let authority = view.authority();
+    owed.retain(|each| {
+        authority.owner() == Some(view.me())
+            || each.scope != Scope::Community && authority.is_member(each.scope, view.me())
+    });
+    ensure!(owed.is_empty(), still_owed(&view, &status, &owed));
+    Ok(())
 }
 
 async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result<()> {
@@ -100,6 +118,10 @@ async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result
          Keep `moot steward` running, so that old relays are told if they come back.",
         community.address().await?
     ));
+    let owed = finish(session, community.copy_from_former_relays()).await?;
+    if !owed.is_empty() {
+        note(still_owed(&community.view().await?, &community.status().await?, &owed));
+    }
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use crate::codec::Codec;
 use crate::codec_enum;
 use crate::control::Unverified;
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{EventId, MemberKey};
+use crate::ids::{EventId, MemberKey, Scope};
 
 /// How much of the log shares an address. A returner downloads again up to this much that it already holds.
 pub const OFFSET_BUCKET_BYTES: u64 = 16 * 1024;
@@ -39,6 +39,8 @@ pub enum Place<'a> {
     Copies(Tag),
     /// One relay's marks for the log or for one scope's chat. The name is a hash that says which.
     Mark([u8; 16]),
+    /// Receipts for what was copied from the former relays that this edit of the list names.
+    Receipts(EventId),
 }
 
 /// What an envelope under the control key holds.
@@ -65,6 +67,12 @@ pub enum Payload {
         unknown: [u8; 8],
         sources: Vec<([u8; 8], u64)>,
     },
+    /// The member whose receipt key signed the envelope has copied all of `scope` from these former relays to a majority
+    /// of the listed ones.
+    Receipt {
+        scope: Scope,
+        from: Vec<String>,
+    },
 }
 
 codec_enum!(Payload {
@@ -76,6 +84,7 @@ codec_enum!(Payload {
     5 => Presence { device, claim_ms },
     6 => Copies(ids),
     7 => Mark { unknown, sources },
+    8 => Receipt { scope, from },
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -101,8 +110,15 @@ impl ControlKey {
             Place::Rotations => (9, &[]),
             Place::Copies(address) => (10, &address.0),
             Place::Mark(name) => (11, name),
+            Place::Receipts(edit) => (12, &edit.0),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
+    }
+
+    /// Added to a member key, this gives the key that signs the member's receipts for one edit of the list of relays.
+    /// So only the member can sign with it, and relays cannot tell whose it is.
+    pub fn receipt_tweak(&self, edit: EventId, member: MemberKey) -> Secret {
+        self.0.derive("folkmoot/1/receipt", &[&edit.0, &member.0])
     }
 
     pub fn seal(

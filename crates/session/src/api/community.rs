@@ -211,8 +211,10 @@ pub struct Trust {
     pub actions: usize,
     pub address: String,
     pub relays: Vec<Relay>,
-    /// The relays that a rescue has left. They are still read, but count for nothing.
+    /// The relays that the community has left. They are still read, but count for nothing.
     pub former_relays: Vec<Relay>,
+    /// What had yet to be copied from them, and by whom, when this app last changed the relays or tried to retire them.
+    pub still_owed: Option<String>,
     /// What to tell an owner before `rescueRelays`.
     pub rescue_risk: String,
 }

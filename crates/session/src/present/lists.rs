@@ -141,6 +141,8 @@ pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
         damaged: relay.damaged,
         refusal: relay.refusal,
     };
+    let still_owed =
+        (!status.owed.is_empty()).then(|| crate::status::still_owed(&now.view, &status, &status.owed));
     api::Trust {
         epoch: epoch.map(|event| Id(event.id())),
         epoch_by: epoch.map(|event| now.person(event.signer())),
@@ -150,6 +152,7 @@ pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
         address,
         relays: status.relays.into_iter().map(relay).collect(),
         former_relays: status.former_relays.into_iter().map(relay).collect(),
+        still_owed,
         rescue_risk: crate::status::RESCUE_RISK.into(),
     }
 }

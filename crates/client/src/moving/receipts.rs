@@ -1,0 +1,87 @@
+//! A member's word that a scope has been copied from some former relays.
+//!
+//! Only the members of a private channel know its addresses, so the owner has nothing else to go by.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{NostrId, Payload, Place, Received};
+use tracing::{debug, warn};
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Purpose, RelaySet, Search, SearchId};
+
+/// The receipts for one list of relays.
+#[derive(Debug, Default)]
+pub struct Receipts {
+    /// The keys that sign each member's receipts, both ways.
+    keys: BTreeMap<MemberKey, PublicKey>,
+    signers: BTreeMap<PublicKey, MemberKey>,
+    copied: BTreeMap<Scope, BTreeMap<MemberKey, RelaySet>>,
+}
+
+/// Whose word counts. The owner can read all that is public, and so takes nobody's word for it.
+pub fn may_sign(core: &Core, scope: Scope, member: MemberKey) -> bool {
+    match scope {
+        Scope::Community => member == core.address.owner,
+        Scope::Channel(_) => core.authority.is_member(scope, member),
+    }
+}
+
+impl Receipts {
+    /// The former relays that `scope` has yet to be copied from.
+    pub fn uncopied(&self, core: &Core, scope: Scope) -> RelaySet {
+        let receipts = self.copied.get(&scope).into_iter().flatten();
+        let counting = receipts.filter(|&(&member, _)| may_sign(core, scope, member));
+        counting.fold(core.net.former(), |rest, (_, &sources)| rest - sources)
+    }
+
+    pub fn note(&mut self, scope: Scope, member: MemberKey, sources: RelaySet) {
+        let copied = self.copied.entry(scope).or_default().entry(member).or_default();
+        *copied = *copied | sources;
+    }
+
+    pub fn search(&mut self, core: &mut Core, list: EventId, scopes: &[Scope]) -> Vec<SearchId> {
+        let private = scopes.iter().filter(|&&scope| scope != Scope::Community);
+        let mut members: BTreeSet<_> =
+            private.flat_map(|&scope| core.authority.members(scope)).collect();
+        members.insert(core.address.owner);
+        for &member in &members {
+            if !self.keys.contains_key(&member)
+                && let Ok(key) = member.tweaked(&core.address.control.receipt_tweak(list, member))
+            {
+                self.keys.insert(member, key);
+                self.signers.insert(key, member);
+            }
+        }
+        let keys = Vec::from_iter(members.iter().filter_map(|key| self.keys.get(key).copied()));
+        let search = Search::new(Purpose::Receipts, vec![core.at(Place::Receipts(list))]);
+        let search = search.sample(RECEIPTS_READ).on(core.net.all());
+        let begin = |keys: &[_]| core.net.search(search.clone().by(keys.to_vec()), &core.io);
+        keys.chunks(FILTER_AUTHORS).map(begin).collect()
+    }
+
+    /// The pool has checked the envelope's signature. Its key is good for this list alone.
+    pub fn receive(&mut self, core: &Core, event: &Received) {
+        match (self.signers.get(&event.pubkey), core.address.control.open(&event.content)) {
+            (Some(&member), Ok(Payload::Receipt { scope, from }))
+                if may_sign(core, scope, member) =>
+            {
+                self.note(scope, member, core.net.named(&from) & core.net.former())
+            }
+            _ => debug!(envelope = %event.id, "dropping a receipt that does not count"),
+        }
+    }
+}
+
+pub fn publish(core: &mut Core, list: EventId, scope: Scope, sources: RelaySet) -> Option<NostrId> {
+    let key = core.me.tweaked(&core.address.control.receipt_tweak(list, core.key()));
+    let key = key.inspect_err(|error| warn!(%error, "cannot sign a receipt")).ok()?;
+    let receipt = Payload::Receipt { scope, from: core.net.urls_of(sources) };
+    let publisher = Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
+    let envelope = publisher.payload(&receipt, &[Place::Receipts(list)], &mut core.io.rng);
+    Some(core.net.publish(Priority::Admission, envelope))
+}
