@@ -1,14 +1,16 @@
-"""Plots in which the owner moves the community with one relay in reach. Each returns whether the promise held."""
+"""Plots in which the owner moves the community, mostly with one relay in reach. Each returns whether the promise held."""
 
 import asyncio
 import signal
 from asyncio import sleep
 
 from check import ADOPTION
-from steps import PATIENCE, new_device, sealings, send_and_save, shown_live, stop_all
+from steps import PATIENCE, new_device, sealings, send, send_and_save, shown_live, stop_all
 
 SURVIVOR, LOST = 0, range(1, 8)
 NEW_RELAYS = 5
+# More than a reader takes of one removed author before it looks for junk, and than a copier vouches for.
+LONG_HISTORY = (150, 4000)
 
 
 async def destroy(w, relays):
@@ -118,3 +120,71 @@ async def moved_while_cut_off(w):
     )
     whole = await reads(w, "m6") == ["on the new side", "on the old side", "together again"]
     return retired[0] == 0 and agreed and whole and sealed_after_the_ban(w, "together again")
+
+
+async def moved_with_everything(w):
+    """An ordinary `relays set`. Once it has reported success the old relays are switched off, and nothing may be lost.
+
+    There is a private channel that the owner is not in, long histories by authors who left, were kicked and were banned,
+    a member who talks throughout, and a message whose only honest holder is down when the change begins.
+    """
+    mia, talker, told = w.devices["mia"], w.devices["m1"], {}
+    assert await w.owner.act("grant", "mia", role=w.owner.roles[max(w.owner.roles)])
+    await sleep(2)
+    assert (await mia.cli("channel", "create", "backroom", "--private"))[0] == 0
+    assert (await mia.cli("channel", "add", "backroom", "m1", "m6"))[0] == 0
+    assert (await talker.cli("send", "backroom", "in private", "--timeout", f"{PATIENCE}s"))[0] == 0
+
+    def saved():
+        return {text for text, report in told.items() if any(line["state"] == "saved" for line in report())}
+
+    count, size = LONG_HISTORY
+    for who in ("m2", "m3", "m4"):
+        for text in (f"{who} {n} ".ljust(size, "x") for n in range(count)):
+            told[text] = await send(w.devices[who], text)
+        assert await w.until(lambda: len(saved()) == len(told), 2 * PATIENCE), "the history must be saved"
+    await stop_all(w.devices[who] for who in ("mia", "m2", "m3", "m4", "m6"))
+    assert (await w.devices["m2"].cli("leave"))[0] == 0
+    assert await w.owner.act("kick", "m3") and await w.owner.act("ban", "m4")
+    assert (await w.owner.cli("rotate"))[0] == 0
+
+    await w.owner.stop(signal.SIGTERM)
+    for i in LOST:
+        w.fronts[i].lie(["discard" if i < 3 else "ignore"])
+    await send_and_save(w, w.devices["m5"], "on one honest relay")
+    await stop_all([w.devices["m5"], talker])
+    await destroy(w, [SURVIVOR])
+    for i in LOST:
+        w.fronts[i].lie([])
+    await talker.start()
+
+    async def talk():
+        while True:
+            text = f"meanwhile {len(told)}"
+            told[text] = await send(talker, text)
+            await sleep(0.25)
+
+    # The limit makes the copy outlast the time for which an old write key stays open, as any long history would.
+    slow = ("--events-per-connection-s", "20", "--burst-events", "30")
+    urls = [proxy.url for proxy in await asyncio.gather(*(w.add_relay(*slow) for _ in range(NEW_RELAYS)))]
+    talking = w.task(talk())
+    print("with a relay down:", moved := await w.owner.cli("relays", "set", *urls))
+    await w.start_relay(SURVIVOR)
+    if moved[0] != 0:
+        assert w.fronts[SURVIVOR].url in moved[2], "the command must say what is owed"
+        print("with it back:", moved := await w.owner.cli("relays", "set", *urls))
+    assert moved[0] == 0, "with every relay well and a member of each channel online, the change must succeed"
+    await destroy(w, range(8))
+    talking.cancel()
+    await sleep(ADOPTION)
+    w.address = (await w.owner.cli("address"))[1]["address"]
+    await talker.stop()
+
+    device, whole = await new_device(w, "m6"), True
+    await device.cli("recover", w.address)
+    for channel, texts in {"general": saved() | {"on one honest relay"}, "backroom": {"in private"}}.items():
+        code, posts, warnings = await device.read(channel, "--timeout", "60s")
+        lost = sorted(text[:20] for text in texts - {post["text"] for post in posts})
+        print(f"#{channel} exits {code} {warnings!r} and lacks {len(lost)} of {len(texts)}: {lost[::25]}")
+        whole &= code == 0 and not lost
+    return whole
