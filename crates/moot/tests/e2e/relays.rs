@@ -42,6 +42,49 @@ fn a_community_moves_to_new_relays_with_its_history() {
 }
 
 #[test]
+fn old_relays_are_kept_until_a_member_has_copied_a_private_channel() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let [ada, ana] = world.admit(["ada", "ana"]);
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "backroom", "--private"]);
+    ada.ok(["channel", "add", "backroom", "ana"]);
+    ana.ok(["send", "backroom", "in private"]);
+
+    let new = world.spare_relay("new");
+    olive.fails(["relays", "set", new.url()], "#backroom");
+    assert_eq!(olive.ok(["relays"]).trim_end(), new.url());
+    ana.ok(["relays", "copy"]);
+    olive.ok(["relays", "retire"]);
+
+    world.only([]);
+    let phone = ada.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.list(["read", "backroom"], "text"), ["in private"]);
+}
+
+#[test]
+fn a_relay_that_is_down_is_not_dropped_before_it_has_been_copied() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let backup = world.relays[1].events();
+    world.only([0, 1]);
+    olive.say("on two");
+    world.relays[1].restore(&backup);
+    world.only([1, 2]);
+
+    let new = world.spare_relay("new");
+    olive.fails(["relays", "set", new.url()], world.relays[0].url());
+    world.only([0]);
+    olive.ok(["relays", "set", new.url()]);
+
+    world.only([]);
+    let phone = olive.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.read(), ["on two"]);
+}
+
+#[test]
 fn relays_that_come_back_empty_are_refilled() {
     let mut world = World::on(Kind::Ours, 3);
     let olive = world.owner.clone();
