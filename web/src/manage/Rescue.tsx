@@ -102,8 +102,9 @@ function RetireDialog() {
   return (
     <FormDialog title="Retire the former relays" submit="Retire" onSubmit={retire}>
       <p>
-        Their history is copied once more, and each private channel must have been copied by one of its members. After that nobody reads them or tells them of the move, so members who are
-        still there will need the community’s address.
+        Their history is copied once more, and each private channel must have been copied by one of its members. After
+        that nobody reads them or tells them of the move, so members who are still there will need the community’s
+        address.
       </p>
       <Switch
         label="Retire them even if copying fails"

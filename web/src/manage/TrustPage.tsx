@@ -182,7 +182,8 @@ function RelaysDialog() {
   const going = useQuery("trust", {}, HEALTH_MS).data?.relays.filter(({ url }) => !relays.includes(url)) ?? [];
   const unread = going.filter(({ connected }) => !connected).map(({ url }) => host(url));
   const copies = going.length > 0;
-  const save = () => ask("setRelays", { relays, anyway: anyway && copies }).then(report("Relays changed.", STILL_MOVING));
+  const save = () =>
+    ask("setRelays", { relays, anyway: anyway && copies }).then(report("Relays changed.", STILL_MOVING));
   return (
     <FormDialog title="Change relays" submit="Save" onSubmit={save}>
       <TextField
@@ -197,7 +198,8 @@ function RelaysDialog() {
       />
       {unread.length > 0 && (
         <p className="note waiting" role="status">
-          Out of reach: {unread.join(", ")}. Nothing can be copied from there for now, and it may hold messages that no other relay has.
+          Out of reach: {unread.join(", ")}. Nothing can be copied from there for now, and it may hold messages that no
+          other relay has.
         </p>
       )}
       {copies && (
