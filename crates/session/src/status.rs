@@ -44,10 +44,14 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
     let is_owed = |url: &&str| owed.iter().any(|each| each.from.iter().any(|from| from == url));
     let needed: Vec<_> = absent.iter().copied().filter(is_owed).collect();
     if !needed.is_empty() {
-        lines.push(format!("- Nothing can be copied from what is out of reach: {}.", needed.join(", ")));
+        lines.push(format!(
+            "- Nothing can be copied from what is out of reach: {}.",
+            needed.join(", ")
+        ));
     }
     for Owed { scope, from, lacks_keys } in owed {
-        let from = Vec::from_iter(from.iter().map(String::as_str).filter(|url| !absent.contains(url)));
+        let from =
+            Vec::from_iter(from.iter().map(String::as_str).filter(|url| !absent.contains(url)));
         let from = if from.is_empty() { continue } else { from.join(", ") };
         lines.push(match *scope {
             Scope::Community if *lacks_keys => format!(

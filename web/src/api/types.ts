@@ -182,9 +182,13 @@ fingerprint: string,
  */
 actions: number, address: string, relays: Array<Relay>, 
 /**
- * The relays that a rescue has left. They are still read, but count for nothing.
+ * The relays that the community has left. They are still read, but count for nothing.
  */
 formerRelays: Array<Relay>, 
+/**
+ * What had yet to be copied from them, and by whom, when this app last changed the relays or tried to retire them.
+ */
+stillOwed: string | null, 
 /**
  * What to tell an owner before `rescueRelays`.
  */

@@ -141,8 +141,8 @@ pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {
         damaged: relay.damaged,
         refusal: relay.refusal,
     };
-    let still_owed =
-        (!status.owed.is_empty()).then(|| crate::status::still_owed(&now.view, &status, &status.owed));
+    let still_owed = (!status.owed.is_empty())
+        .then(|| crate::status::still_owed(&now.view, &status, &status.owed));
     api::Trust {
         epoch: epoch.map(|event| Id(event.id())),
         epoch_by: epoch.map(|event| now.person(event.signer())),
