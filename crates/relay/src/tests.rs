@@ -226,6 +226,26 @@ fn a_journal_that_is_damaged_before_its_last_commit_is_left_as_it_is() {
     assert!(std::fs::read(&path).unwrap() == bytes);
 }
 
+/// The engine takes whatever it cannot parse for the end of the journal, and cuts off the rest.
+#[test]
+fn damage_to_the_framing_of_an_earlier_commit_is_reported_and_costs_no_later_one() {
+    let last = verified(&envelope("a", now(), 500));
+    let (data, first, path, whole) = journal_ending_in(&last);
+    let [start, end] = [&first, &last].map(|event| place_of(event, &whole) - 13 - 21 - 40);
+    for hole in (start..start + 34).chain((start + 34..end - 8).step_by(61)).chain([end - 8]) {
+        let mut damaged = whole.clone();
+        damaged[hole..hole + 8].iter_mut().for_each(|byte| *byte ^= 0x40);
+        std::fs::write(&path, &damaged).unwrap();
+        for open in [Store::open, Store::open_existing] {
+            if let Ok(store) = open(data.path()) {
+                let holds = |event: &Verified| store.tables().unwrap().contains(&event.position);
+                assert!(holds(&first).unwrap() && holds(&last).unwrap(), "damaged at {hole}");
+            }
+            assert!(std::fs::read(&path).unwrap() == damaged, "damaged at {hole}");
+        }
+    }
+}
+
 #[test]
 fn a_journal_that_has_lost_its_tables_is_not_taken_for_a_first_start() {
     let (data, _, path, bytes) = journal_ending_in(&verified(&envelope("a", now(), 500)));
