@@ -18,7 +18,7 @@ use crate::limits::*;
 use crate::net::{Found, RelayId, RelaySet};
 use crate::pass_on::PassOn;
 use crate::refill::{Extent, Refills};
-use crate::rules;
+use crate::{RelayList, rules};
 
 /// A check that is waiting for its time, or for the relays' answers.
 #[derive(Debug, Clone, Copy)]
@@ -172,12 +172,14 @@ impl Offers {
 
 /// Adds the former relays to the count of those that left a page unanswered, since history may be on them alone.
 ///
-/// After a rescue most are gone for good, so they count only if one that is in reach has failed too. But a page is
-/// incomplete if none has answered and the listed relays have nothing, as of a private channel that is not copied yet.
+/// Those that a rescue has left are mostly gone for good, so they count only if one that is in reach has failed too. But
+/// a page is incomplete if none has answered and the listed relays have nothing, as of a private channel that is not copied yet.
 pub fn with_unanswered(core: &Core, found: &Found, has_next: bool, listed: usize) -> usize {
     let unfinished = if has_next { RelaySet::default() } else { found.former_continuing };
     let silent = core.net.former() - (found.former_answered - unfinished);
-    let counted = if (silent & core.net.reachable()).is_empty() { 0 } else { silent.len() };
+    let lost =
+        RelayList::of(&core.authority).filter(|_| (silent & core.net.reachable()).is_empty());
+    let counted = (silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default())).len();
     let is_unseen = !silent.is_empty()
         && silent == core.net.former()
         && (found.holders & core.net.all()).is_empty();

@@ -165,9 +165,14 @@ impl View {
         self.relays.clone()
     }
 
-    /// The relays that a rescue has left, and that the owner has yet to retire.
+    /// The relays that the community has left, and that the owner has yet to retire.
     pub fn former_relays(&self) -> Vec<String> {
-        RelayList::of(&self.authority).map(|list| list.former).unwrap_or_default()
+        self.relay_list().former
+    }
+
+    /// The owner's newest list, which the client may not be following yet.
+    pub fn relay_list(&self) -> RelayList {
+        RelayList::of(&self.authority).unwrap_or_else(|| RelayList::new(self.relays(), None))
     }
 
     /// Whether one of this member's terms has all of `needed`.

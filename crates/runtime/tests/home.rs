@@ -160,3 +160,23 @@ async fn a_bot_hears_of_a_log_entry_only_once_the_disk_has_it() -> Result<()> {
     tokio::time::timeout(Duration::from_secs(60), hear()).await.unwrap();
     Ok(())
 }
+
+#[tokio::test]
+async fn a_move_that_another_has_overtaken_does_not_drop_the_others_relays() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = |name| Relay::start(Config::new(folder.path().join(name))).unwrap();
+    let [old, first, second] = ["old", "first", "second"].map(relay);
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![old.url()], Duty::Steward).await?;
+    let mut moving = std::pin::pin!(owner.set_relays(vec![first.url()]));
+    // The first move makes no further step until the second has ended.
+    tokio::select! {
+        ended = &mut moving => panic!("{ended:?}"),
+        status = owner.until(|status| status.former_relays.len() == 1) => drop(status?),
+    }
+    owner.set_relays(vec![second.url()]).await?;
+    let ended = tokio::time::timeout(Duration::from_secs(30), moving).await.unwrap();
+    assert!(ended.unwrap_err().to_string().contains("overtaken"));
+    assert_eq!(owner.view().await?.relays(), [second.url()]);
+    Ok(())
+}

@@ -222,6 +222,16 @@ fn a_channel_that_is_not_copied_yet_reads_as_incomplete_while_the_former_relays_
 }
 
 #[test]
+fn a_read_is_incomplete_while_enough_former_relays_to_have_saved_a_message_are_down() {
+    let mut moot = Moot::on(OLD.end, true);
+    moot.post(XAN, "copied", moot.now().unix_ms);
+    Move::new(&mut moot).begin();
+    (0..2).for_each(|relay| _ = moot.stop_relay(relay));
+    let general = moot.general();
+    assert_eq!(read_afresh(&mut moot, general), (["copied".into()].into(), 2));
+}
+
+#[test]
 fn an_old_relay_that_is_down_is_owed_until_it_has_been_copied() {
     let mut moot = Moot::on(OLD.end, true);
     let others = moot.relays.split_off(1);
