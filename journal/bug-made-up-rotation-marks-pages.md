@@ -12,6 +12,8 @@ Three ways to lift the rest were considered, and none is safe or enough:
 - Ignore one that arrives long after its signer's term ended. A running client can tell that, but a new device cannot.
 - Go by the order in which relays received the two. Stock relays do not say, and a refill changes it.
 
+And a moderator can leave the same mark before being removed, with a rotation that counts and whose keys it gives to only some members.
+
 **Tests.** `hostile::whole_pages::a_backdated_rotation_without_keys`. `hostile::whole_pages::a_rotation_that_former_staff_make_up` shows what is open.
 
 **The cost.** Readers now look for void rotations, so new devices see this mark too. Before, they missed real messages without one.

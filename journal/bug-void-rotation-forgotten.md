@@ -8,12 +8,13 @@ read the channel without that message and exited with 0.
 **The fix.** A reader lists the rotations of everyone whose term is over, and fetches the void events that they cite (`chat/void_search.rs`).
 A follower lists only those since its mark. If a signer has published too much there, or a rotation's past cannot be found, the pages from that term say that they
 are incomplete. The first fix took the newest 16 events of former staff, which failed when the moderator had simply gone on working.
-Having stewards cite void rotations was considered. It needs a steward who saw them, and lets former staff put their void events in every newcomer's log.
+A signer can also have stock relays delete her envelopes. So a steward cites each void rotation that it has opened, up to eight of one signer, which makes it part of the log
+(`steward/void_rotations.rs`). A link to such a rotation is now followed even if the rotation arrives after it.
 
-**Tests.** `hostile::whole_pages::a_void_rotation_is_found`, `hostile::whole_pages::former_staff_who_bury`, and the story `delivery/under_a_void_rotation`.
+**Tests.** `hostile::whole_pages::a_void_rotation_is_found`, `hostile::whole_pages::former_staff_`, and the story `delivery/under_a_void_rotation`.
 
 **The cost.** In a community with former staff, each start makes two more searches, and a run's first page waits for them. That page also downloads all the rotations
-that they ever signed. Hostile ones can add about 256 KB each and 4 MB in all, plus the page that exceeds it.
+that they ever signed. Hostile ones can add about 256 KB each and 4 MB in all, plus the page that exceeds it. Each can also get 256 KB of void events cited.
 
-**What is left.** A former member of staff who has stock relays delete her own envelopes (NIP-09), or who only ever showed the rotation in someone else's,
-can still hide it without a mark. No test shows that yet.
+**What is left.** If the signer deletes the rotation before any steward has opened it, nothing on the relays shows that it existed, and a new device reads without a mark.
+`hostile::whole_pages::a_void_rotation_that_no_steward_saw` shows it.

@@ -137,6 +137,32 @@ fn former_staff_who_bury_their_rotations_in_junk_cost_little_and_the_page_says_s
     assert!(bytes < 1_500_000, "{bytes} bytes");
 }
 
+/// Meg has the relays delete all her envelopes, once the demotion that her rotation raced has arrived.
+fn read_after_a_deletion(has_a_steward: bool) -> (Vec<String>, bool) {
+    let mut moot = Moot::on(8, false);
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(MEG) });
+    stop(&mut moot, [YUL].into_iter().chain((!has_a_steward).then_some(OWNER)));
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    moot.post(XAN, "meanwhile", moot.now().unix_ms);
+    moot.wait(1);
+    stop(&mut moot, ANN..=XAN);
+    moot.forge(OWNER, demotion);
+    moot.wait(60);
+    let key = moot.key(MEG);
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(key));
+    read_afresh(&mut moot)
+}
+
+#[test]
+fn former_staff_cannot_hide_a_void_rotation_by_deleting_their_envelopes() {
+    assert_eq!(read_after_a_deletion(true), whole("meanwhile"));
+}
+
+#[test]
+fn a_void_rotation_that_no_steward_saw_is_not_hidden_by_deleting_it() {
+    known_bug("void-rotation-forgotten", read_after_a_deletion(false) != (vec![], false));
+}
+
 /// A rotation by Meg whose keys no relay has.
 fn made_up_rotation(moot: &Moot) -> Draft {
     let like = SignedHeader::of(moot.fold(OWNER).event(moot.epoch()).unwrap()).unwrap().header;

@@ -122,6 +122,14 @@ impl Keyring {
         })
     }
 
+    /// A link may name a void or losing rotation that was placed only after we had opened the one with the link.
+    pub fn follow_links_again(&mut self, authority: &Authority, scope: Scope) {
+        let known = self.known_rotations(authority, scope).map(|(from, key)| (from, key.clone()));
+        for (from, key) in Vec::from_iter(known) {
+            self.follow_links(authority, from, key);
+        }
+    }
+
     /// Learns every text key that `key` leads to, checking each against its own rotation.
     pub(super) fn follow_links(&mut self, authority: &Authority, from: SignedHeader, key: TextKey) {
         let mut unvisited = vec![(from, key)];

@@ -1,0 +1,47 @@
+//! Citing the void rotations that members may have sent under.
+//!
+//! Only its signer's envelopes hold a void rotation, and a stock relay deletes those if asked. Once it is cited, it is part of
+//! the log: it is packed and copied, and the next rotation links to its key. It stays void.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::ids::EventId;
+
+use crate::core::Core;
+use crate::limits::{CITED_VOID_BYTES, CITED_VOID_ROTATIONS};
+
+/// One that we have opened, and that nothing cites. Former staff can make any number, so only a few of each are taken.
+pub fn uncited(core: &Core) -> Option<EventId> {
+    let authority = &*core.authority;
+    let rotations = core.scopes.iter().flat_map(|&scope| authority.rotations(scope));
+    let void = rotations.filter(|each| !each.verdict.counts()).map(|each| each.event);
+    let opened = void.filter(|event| core.keyring.secret(event.id()).is_some());
+    let (cited, uncited): (Vec<_>, Vec<_>) =
+        opened.partition(|event| is_cited(authority, event.id()));
+    let mut taken = BTreeMap::<_, usize>::new();
+    cited.iter().for_each(|event| *taken.entry(event.signer()).or_default() += 1);
+    let found = uncited.into_iter().find(|event| {
+        taken.get(&event.signer()).is_none_or(|&count| count < CITED_VOID_ROTATIONS)
+            && has_small_past(authority, event.id())
+    });
+    found.map(|event| event.id())
+}
+
+fn is_cited(authority: &Authority, id: EventId) -> bool {
+    authority.heads().any(|head| head == id || authority.in_past(id, head))
+}
+
+/// Whether citing it adds little to what every newcomer must download.
+fn has_small_past(authority: &Authority, rotation: EventId) -> bool {
+    let (mut unvisited, mut seen, mut bytes) = (vec![rotation], BTreeSet::new(), 0);
+    while let Some(id) = unvisited.pop().filter(|_| bytes <= CITED_VOID_BYTES) {
+        if let Some(event) =
+            authority.event(id).filter(|_| seen.insert(id) && !is_cited(authority, id))
+        {
+            bytes += event.size();
+            unvisited.extend(event.parents());
+        }
+    }
+    bytes <= CITED_VOID_BYTES
+}
