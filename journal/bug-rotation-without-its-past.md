@@ -5,8 +5,11 @@
 **The cause.** History looked only at rotations that were placed in the log.
 
 **The fix.** For reading history, a member opens such a rotation through its own wraps (`chat/unplaced.rs`). The key stays out of the keyring, so nothing is sent or handed over under it.
-The page still says that it is incomplete, since the lost event may have admitted an author. The first fix only marked the page, and only until the signer was demoted.
+The page says that it is incomplete if the rotation cannot be opened, if it links to an epoch that is lost too, or if it has a message by an unknown author.
+A private channel is marked only if it has an envelope under such a rotation of the community, or under a void one that stays shut.
+The first fix only marked the page, and only until the signer was demoted. The second marked every channel for any waiting rotation, even a malformed one.
 
-**Tests.** `hostile::whole_pages::what_was_said_under_a_rotation`, `hostile::whole_pages::a_rotation_without_its_past`, and the story `history/rotation_without_its_past`.
+**Tests.** `hostile::whole_pages::what_was_said_under_a_rotation`, `hostile::whole_pages::a_rotation_without_its_past` and their neighbours, and the stories
+`history/rotation_without_its_past` and `promises/withheld-rotation-spoils-reads`.
 
-**The cost.** Staff can mark pages from their own term as incomplete with such a rotation. A run opens at most 64 of them.
+**The cost.** Staff can mark pages from their own term as incomplete with a well-formed rotation that nobody can open, as they [already could](bug-made-up-rotation-marks-pages.md). A run opens at most 64 of them.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::keys::{self, EpochSecret, Opening, SignedHeader};
@@ -50,6 +51,18 @@ impl Unplaced {
 
     pub fn write_keys(&self, scope: Scope) -> impl Iterator<Item = PublicKey> {
         self.of(scope).map(|epoch| epoch.secret.text_key().write_key().public())
+    }
+
+    /// Whether a waiting event may have moved the channels of `scope` to addresses that we do not know.
+    pub fn may_have_moved(core: &Core, event: &ControlEvent, scope: Scope) -> bool {
+        let is_opened = |epoch| core.unplaced.opened.contains_key(&epoch);
+        // Nobody can open one that is malformed. One that we have opened names the epochs before it, which may be lost too.
+        SignedHeader::of(event).is_ok_and(|rotation| {
+            let mut earlier = rotation.header.links.iter().map(|link| link.epoch);
+            rotation.scope == scope
+                && !(is_opened(rotation.id)
+                    && earlier.all(|epoch| is_opened(epoch) || core.authority.is_placed(epoch)))
+        })
     }
 
     /// Tries our own wraps of the waiting rotations by present and former staff.

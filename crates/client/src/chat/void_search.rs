@@ -14,7 +14,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received, ShortId};
 use tracing::debug;
 
-use super::void_epochs;
+use super::{Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Purpose, Search, SearchId};
@@ -87,9 +87,7 @@ impl VoidSearch {
         let is_listed = |signer| self.listed.get(signer).is_some_and(|&from| from <= self.wanted);
         let unlisted = self.signers.iter().filter(|signer| !is_listed(signer));
         let waiting = authority.waiting().filter(|event| {
-            matches!(*event.action(), Action::Rotate { scope: rotated, .. }
-                if rotated == scope || rotated == Scope::Community)
-                && self.signers.contains(&event.signer())
+            self.has_served(event.signer()) && Unplaced::may_have_moved(core, event, scope)
         });
         let mut earliest = BTreeMap::from_iter(unlisted.map(|&signer| (signer, 0)));
         for event in waiting {

@@ -8,6 +8,7 @@ use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::hash;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
+use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Place, Tag};
 
 use crate::flooder::*;
@@ -61,10 +62,11 @@ fn talk_under_a_void_rotation(before: impl Fn(&mut Moot), after: impl Fn(&mut Mo
     after(&mut moot);
     stop(&mut moot, ANN..=XAN);
     moot.forge(OWNER, demotion);
-    moot.restart_with_records(OWNER);
+    // Ann is no steward, so she cites nothing void.
+    moot.restart_with_records(ANN);
     moot.wait(10);
-    (0..3).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
-    stop(&mut moot, [OWNER]);
+    (0..3).for_each(|_| _ = moot.order(ANN, StaffCommand::Rotate(Scope::Community)));
+    stop(&mut moot, [ANN]);
     moot
 }
 
@@ -269,27 +271,94 @@ fn a_page_of_a_channel_whose_key_nobody_has_given_ends_and_says_so() {
     assert!(is_doubted(&moot));
 }
 
+/// Everyone else goes offline, and every relay loses this event.
+fn lose(moot: &mut Moot, event: EventId) {
+    stop(moot, (0..moot.members.len()).filter(|&member| member != YUL));
+    let lost = moot.address.control.address(Place::Event(event)).to_string();
+    for relay in 0..moot.relays.len() {
+        let mut server = moot.stop_relay(relay).unwrap();
+        let kept = server.events().filter(|json| !json.contains(&lost));
+        let kept = Vec::from_iter(kept.map(|json| format!("[\"EVENT\",{json}]")));
+        server.wipe();
+        moot.relays[relay] = Some(server);
+        kept.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+}
+
+#[test]
+fn a_page_is_marked_if_the_lost_past_of_a_rotation_admitted_an_author_or_moved_the_channels() {
+    for admits in [false, true] {
+        let mut moot = Moot::on(8, true);
+        let invite = moot.invite();
+        stop(&mut moot, [YUL]);
+        let author = if admits { moot.arrive(&invite) } else { XAN };
+        moot.wait(10);
+        if !admits {
+            moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+            moot.post(author, "lost", moot.now().unix_ms);
+        }
+        let lost = moot.fold(OWNER).heads().next().unwrap();
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        if admits {
+            moot.post(author, "lost", moot.now().unix_ms);
+        }
+        lose(&mut moot, lost);
+        assert_eq!(read_afresh(&mut moot), (vec![], true), "{admits}");
+    }
+}
+
+#[test]
+fn a_waiting_rotation_that_nobody_can_open_casts_no_doubt() {
+    let mut moot = Moot::on(8, true);
+    moot.post(XAN, "said", moot.now().unix_ms);
+    let rotate = Action::Rotate { scope: Scope::Community, keys: [0; 16].into() };
+    moot.forge(MEG, Draft { parents: vec![EventId([9; 32])], ..moot.draft(MEG, rotate) });
+    assert_eq!(read_afresh(&mut moot), whole("said"));
+}
+
+/// The community's rotations do not move a private channel, but their keys are part of its own.
+#[test]
+fn a_private_channel_is_marked_only_if_it_has_something_under_a_void_rotation_that_stays_shut() {
+    for speaks in [false, true] {
+        let mut moot = Moot::on(8, true);
+        let channel = ChannelId([0x80; 16]);
+        moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+        let members = vec![moot.key(ANN), moot.key(YUL)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel, members });
+        moot.order(ANN, StaffCommand::Rotate(channel.scope()));
+        let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(MEG) });
+        stop(&mut moot, [OWNER, YUL]);
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        let fold = moot.fold(ANN);
+        let void = SignedHeader::of(fold.event(fold.epoch(Scope::Community).unwrap()).unwrap());
+        let top = moot.address.control.piece_address(void.unwrap().header.top.unwrap());
+        if speaks {
+            moot.command(ANN, Command::Send { channel, body: Body::text("private") });
+        }
+        moot.wait(2);
+        stop(&mut moot, ANN..=XAN);
+        moot.forge(OWNER, demotion);
+        let lies = withhold(&mut moot, move |p| p.cause.reads(top) && p.frame.offers_events());
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::History { channel, until: None, count: 50 });
+        moot.wait(30);
+        lies.assert_told();
+        assert!(moot.members[YUL].events.iter().any(|each| matches!(each, Event::Finished { .. })));
+        assert_eq!(is_doubted(&moot), speaks);
+    }
+}
+
 #[test]
 fn what_was_said_under_a_rotation_is_read_though_no_relay_shows_its_past() {
     for feeds in BOTH_KINDS {
         let mut moot = Moot::on(8, feeds);
         stop(&mut moot, [YUL]);
         moot.set(OWNER, Field::Description, Setting::Text("lost".into()));
-        let (lost, control) = (moot.fold(OWNER).heads().next(), moot.address.control.clone());
+        let lost = moot.fold(OWNER).heads().next().unwrap();
         moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
         moot.post(XAN, "after", moot.now().unix_ms);
-        stop(&mut moot, OWNER..=XAN);
-        let lost = control.address(Place::Event(lost.unwrap())).to_string();
-        for relay in 0..8 {
-            let mut server = moot.stop_relay(relay).unwrap();
-            let kept = server.events().filter(|json| !json.contains(&lost));
-            let kept = Vec::from_iter(kept.map(|json| format!("[\"EVENT\",{json}]")));
-            server.wipe();
-            moot.relays[relay] = Some(server);
-            kept.iter().for_each(|frame| moot.publish_to(relay, frame));
-        }
-        // The lost event may have admitted someone whose messages cannot be shown.
-        assert_eq!(read_afresh(&mut moot), (vec!["after".into()], true));
+        lose(&mut moot, lost);
+        assert_eq!(read_afresh(&mut moot), whole("after"));
     }
 }
 
