@@ -6,6 +6,7 @@ read the channel without that message and exited with 0.
 **The cause.** Nothing cites a void event, and a plain member took only the newest two rotations from a relay. So it never learned the address.
 
 **The fix.** A reader lists the rotations of everyone whose term is over, and fetches the void events that they cite (`chat/void_search.rs`).
+It also follows the past of a former admin's newest events, which may hold the void grant of another rotator. An independent review found that case (`void-grant-hides-a-rotation`).
 A follower lists only those since its mark. If a signer has published too much there, or a rotation's past cannot be found, the pages from that term say that they
 are incomplete. The first fix took the newest 16 events of former staff, which failed when the moderator had simply gone on working.
 A signer can also have stock relays delete her envelopes. So a steward cites each void rotation that it has opened, up to eight of one signer, which makes it part of the log

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::Action;
+use folkmoot_protocol::control::{Action, Permissions};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received, ShortId};
 use tracing::debug;
@@ -167,7 +167,12 @@ impl VoidSearch {
     }
 
     fn advance(&mut self, core: &mut Core, mut pass: Pass) {
-        if pass.signers.extract_if(.., |signer| !self.may_read(signer)).count() > 0 {
+        if matches!(pass.stage, Stage::Past { level: VOID_SEARCH_LEVELS.. }) {
+            self.spent.extend(pass.signers.iter().map(|&signer| (signer, VOID_SEARCH_BYTES)));
+        }
+        let spent = Vec::from_iter(pass.signers.extract_if(.., |signer| !self.may_read(signer)));
+        if !spent.is_empty() {
+            self.listed.retain(|signer, _| !spent.contains(signer));
             debug!("former staff have published too much for all their rotations to be listed");
             core.net.cancel(pass.search);
             self.in_stage.clear();
@@ -200,8 +205,7 @@ impl VoidSearch {
                 self.listed.extend(pass.signers.iter().map(|&signer| (signer, pass.since)));
                 Some(Stage::Past { level: 0 })
             }
-            Stage::Past { level } => (pass.has_found && level < VOID_SEARCH_LEVELS)
-                .then_some(Stage::Past { level: level + 1 }),
+            Stage::Past { level } => pass.has_found.then_some(Stage::Past { level: level + 1 }),
         }
     }
 
@@ -232,10 +236,16 @@ impl VoidSearch {
     }
 }
 
-/// Some of what the waiting rotations of `signers` lack, directly or through other waiting events.
+/// Some of what the waiting rotations of `signers` lack, directly or through other waiting events. The same for any event of
+/// one who could appoint, since its past may hold the void grant of another rotator.
 fn lacked_by_rotations(authority: &Authority, signers: &[MemberKey]) -> Vec<EventId> {
     let rotations = authority.waiting().filter(|event| {
-        matches!(event.action(), Action::Rotate { .. }) && signers.contains(&event.signer())
+        let grant = event.under().and_then(|grant| authority.event(grant));
+        let could_appoint = grant.is_some_and(|grant| {
+            matches!(grant.action(), Action::Grant { permissions, .. } if permissions.contains(Permissions::GRANT))
+        });
+        (could_appoint || matches!(event.action(), Action::Rotate { .. }))
+            && signers.contains(&event.signer())
     });
     let mut unvisited = Vec::from_iter(rotations.map(|event| event.id()));
     let (mut seen, mut lacked) = (BTreeSet::new(), Vec::new());

@@ -117,10 +117,10 @@ fn talk_under_an_appointees_rotation(after: impl Fn(&mut Moot)) -> (Vec<String>,
 #[test]
 fn a_void_rotation_by_an_appointee_is_found_under_the_appointers_later_events() {
     assert_eq!(talk_under_an_appointees_rotation(|_| {}), whole("meanwhile"));
-    let (read, is_doubted) = talk_under_an_appointees_rotation(|moot| {
+    let read = talk_under_an_appointees_rotation(|moot| {
         (0..30).for_each(|at| moot.set(ANN, Field::Timeout(moot.key(YUL)), Setting::Number(at)))
     });
-    known_bug("void-grant-hides-a-rotation", read == ["meanwhile"] || is_doubted);
+    assert_eq!(read, whole("meanwhile"));
 }
 
 #[test]
