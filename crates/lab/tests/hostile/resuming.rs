@@ -98,6 +98,8 @@ fn a_short_run_does_not_swallow_a_mention_at_an_address_that_it_never_learned() 
 #[test]
 fn a_mention_on_two_relays_that_were_down_for_a_whole_run_comes_in_the_next() {
     let mut moot = Moot::on(8, true);
+    // A steward would copy it to the other relays.
+    moot.members[OWNER].running = false;
     let others = moot.relays.split_off(2);
     mention_yul(&mut moot, "@Yul");
     moot.relays.extend(others);
@@ -107,6 +109,7 @@ fn a_mention_on_two_relays_that_were_down_for_a_whole_run_comes_in_the_next() {
         moot.restart_with_records(YUL);
         moot.wait(400);
     }
+    assert!(moot.shown(YUL).is_empty());
     moot.relays.splice(..2, down);
     moot.restart_with_records(YUL);
     moot.wait(60);
