@@ -26,6 +26,11 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `one_address.rs` opens 30 fruitless searches, and not 199 | Accepted | The test was new. Searches are now paced, so 30 take nine seconds. It keeps its assertion, and adds one on the pace |
 | `junk.rs` keeps members from refilling where a test needs one late refill | As strict | Members now refill too, which took away the case that these tests are about. The assertions are the same |
 | `backlog.rs` and `e2e::relays` leave marks out of their counts | As strict | Marks are new, and must not be copied. Everything that was counted still is |
+| The tests of a change of relays moved to `hostile/moves.rs`, and follow its new steps | Stricter | They keep their assertions, a refusal no longer passes, and the old relays are off for the last read |
+| `under_load.py` switches old relays off only once they are retired | As strict, once mended | That is when the documents allow it. But a change that never ended had always passed, with no deadline judged, as it did in 6 of 14 seeds. The new check `move_completes` fails it |
+| `whole_pages.rs` demands a whole page under a rotation whose past is lost, and has no steward cite the void rotation | Stricter | A marked page no longer passes, and nothing helps the reader's own search |
+| A new test of a mention on two relays keeps the steward away | As strict | A steward now copies the mention, which took away the case. It also asserts that nothing is shown early |
+| `hidden_pasts.rs` buries a ban under a stranger's junk too, with and without a restart | Stricter | It has twice the cases, and the same assertion |
 
 ## Tests that had been made weaker, and are strict again
 
