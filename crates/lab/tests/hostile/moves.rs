@@ -18,11 +18,11 @@ use crate::flooder::*;
 use crate::moot::*;
 use crate::traffic::*;
 
-const OLD: Range<usize> = 0..3;
-const NEW: Range<usize> = 3..6;
-const VAULT: ChannelId = ChannelId([0x80; 16]);
+pub const OLD: Range<usize> = 0..3;
+pub const NEW: Range<usize> = 3..6;
+pub const VAULT: ChannelId = ChannelId([0x80; 16]);
 
-fn urls(relays: Range<usize>) -> Vec<String> {
+pub fn urls(relays: Range<usize>) -> Vec<String> {
     relays.map(|relay| format!("ws://{relay}")).collect()
 }
 
@@ -73,7 +73,7 @@ impl<'a> Move<'a> {
     }
 
     /// Up to where the old relays are former ones.
-    fn begin(mut self) -> Self {
+    pub fn begin(mut self) -> Self {
         self.list(OLD.start..NEW.end, 0..0);
         self.finish(Command::Refill(urls(NEW)));
         self.list(NEW, OLD);
@@ -81,7 +81,7 @@ impl<'a> Move<'a> {
     }
 
     /// Retires the old relays and switches them off, unless something is owed.
-    fn retire(mut self) -> Vec<Owed> {
+    pub fn retire(mut self) -> Vec<Owed> {
         let Outcome::Owed(owed) = self.finish(Command::CopyFromFormerRelays) else { panic!() };
         if owed.is_empty() {
             self.list(NEW, 0..0);
@@ -95,7 +95,7 @@ impl<'a> Move<'a> {
     }
 }
 
-fn stop(moot: &mut Moot, members: impl IntoIterator<Item = usize>) {
+pub fn stop(moot: &mut Moot, members: impl IntoIterator<Item = usize>) {
     for member in members {
         moot.members[member].running = false;
         moot.sever(member);
@@ -103,7 +103,7 @@ fn stop(moot: &mut Moot, members: impl IntoIterator<Item = usize>) {
 }
 
 /// Ann makes a private channel for herself and Yul, and writes in it under two keys.
-fn with_a_private_channel(feeds: bool) -> Moot {
+pub fn with_a_private_channel(feeds: bool) -> Moot {
     let mut moot = Moot::on(OLD.end, feeds);
     moot.set(ANN, Field::ChannelName(VAULT), Setting::Text("vault".into()));
     let members = vec![moot.key(ANN), moot.key(YUL)];
@@ -118,7 +118,7 @@ fn with_a_private_channel(feeds: bool) -> Moot {
 }
 
 /// What Yul reads on a new device, and how many relays the page calls unanswered.
-fn read_afresh(moot: &mut Moot, channel: ChannelId) -> (BTreeSet<String>, usize) {
+pub fn read_afresh(moot: &mut Moot, channel: ChannelId) -> (BTreeSet<String>, usize) {
     moot.members[YUL].log.clear();
     moot.restart(YUL);
     moot.wait(3);

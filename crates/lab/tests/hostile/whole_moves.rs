@@ -1,0 +1,175 @@
+//! Attempts to have a change of relays owe nothing while a saved message is still on the old ones alone.
+
+use std::time::Duration;
+
+use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::Place;
+
+use crate::held_messages::gaps;
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::moves::*;
+use crate::refills::wipe;
+use crate::whole_copies::visit;
+
+/// Whether Yul reads `text` on a new device, while nobody else is online.
+fn is_read(moot: &mut Moot, text: &str) -> bool {
+    stop(moot, OWNER..=YUL);
+    let general = moot.general();
+    let (read, _) = read_afresh(moot, general);
+    stop(moot, [YUL]);
+    read.contains(text)
+}
+
+/// Has the owner retire the former relays, and says whether that either was refused or has kept `text`.
+fn retiring_keeps(moot: &mut Moot, text: &str) -> bool {
+    !Move::new(moot).retire().is_empty() || is_read(moot, text)
+}
+
+fn moderate(moot: &mut Moot, by: usize) {
+    (0..40).for_each(|at| moot.set(by, Field::Timeout(moot.key(YUL)), Setting::Number(at)));
+}
+
+/// Two relays alone hold a rotation and a message under it. They are down for a rescue, and come back this far away.
+fn retiring_after_a_rescue_keeps_all(lag_ms: u64) -> bool {
+    let mut moot = Moot::on(OLD.end, true);
+    stop(&mut moot, [OWNER, YUL]);
+    let stale = moot.stop_relay(2);
+    moderate(&mut moot, ANN);
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    moot.post(XAN, "on two", moot.now().unix_ms);
+    moderate(&mut moot, ANN);
+    stop(&mut moot, OWNER..=YUL);
+    let holders = [0, 1].map(|relay| moot.stop_relay(relay));
+    moot.relays[2] = stale;
+
+    Move::new(&mut moot);
+    moot.restart_with_records(OWNER);
+    for command in [Command::Rescue(urls(NEW)), Command::Refill(urls(NEW))] {
+        moot.command(OWNER, command);
+        moot.wait(30);
+    }
+    moot.address.relays = urls(NEW);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moderate(&mut moot, OWNER);
+    moot.wait(1_000);
+    stop(&mut moot, [OWNER]);
+
+    for (relay, server) in holders.into_iter().enumerate() {
+        moot.relays[relay] = server;
+        moot.relay_lag.insert(relay, Duration::from_millis(lag_ms));
+    }
+    moot.restart_with_records(OWNER);
+    moot.wait(1);
+    retiring_keeps(&mut moot, "on two")
+}
+
+#[test]
+fn chat_under_a_rotation_that_only_former_relays_hold_is_copied_before_they_are_retired() {
+    assert!(retiring_after_a_rescue_keeps_all(0));
+    for lag_ms in [300, 1_500] {
+        known_bug("move-outruns-the-log", retiring_after_a_rescue_keeps_all(lag_ms));
+    }
+}
+
+#[test]
+fn a_move_keeps_what_was_said_under_a_rotation_whose_past_is_lost() {
+    let mut moot = Moot::on(OLD.end, true);
+    stop(&mut moot, [OWNER, YUL]);
+    moot.set(ANN, Field::Description, Setting::Text("lost".into()));
+    let lost = moot.fold(ANN).heads().next().unwrap();
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    moot.post(XAN, "after", moot.now().unix_ms);
+    stop(&mut moot, OWNER..=XAN);
+    let lost = moot.address.control.address(Place::Event(lost)).to_string();
+    for relay in OLD {
+        let kept =
+            moot.relays[relay].as_ref().unwrap().events().filter(|json| !json.contains(&lost));
+        let kept = Vec::from_iter(kept.map(|json| format!("[\"EVENT\",{json}]")));
+        wipe(&mut moot, relay);
+        kept.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    assert!(is_read(&mut moot, "after"));
+    moot.restart_with_records(OWNER);
+    moot.wait(200);
+    Move::new(&mut moot).begin();
+    known_bug("copy-skips-unplaced-rotations", retiring_keeps(&mut moot, "after"));
+}
+
+/// Ann appoints Xan, who rotates, and Meg speaks. Then Ann's demotion arrives, which was signed before all that.
+fn with_talk_under_an_appointees_rotation() -> Moot {
+    let mut moot = Moot::on(OLD.end, true);
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    stop(&mut moot, [OWNER, YUL]);
+    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
+    moot.order(ANN, StaffCommand::Grant { to, rank, permissions, role: None });
+    moot.order(XAN, StaffCommand::Rotate(Scope::Community));
+    moot.post(MEG, "meanwhile", moot.now().unix_ms);
+    stop(&mut moot, ANN..=XAN);
+    moot.forge(OWNER, demotion);
+    moot.restart_with_records(OWNER);
+    moot.wait(10);
+    (0..3).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+    moot.wait(100);
+    assert!(is_read(&mut moot, "meanwhile"));
+    moot
+}
+
+#[test]
+fn a_move_keeps_the_keys_of_a_rotation_by_someone_whose_appointment_is_void() {
+    let mut moot = with_talk_under_an_appointees_rotation();
+    moot.restart_with_records(OWNER);
+    moot.wait(2);
+    Move::new(&mut moot).in_full();
+    known_bug("copy-skips-void-appointees", is_read(&mut moot, "meanwhile"));
+}
+
+#[test]
+fn refills_keep_the_keys_of_a_rotation_by_someone_whose_appointment_is_void() {
+    let mut moot = with_talk_under_an_appointees_rotation();
+    for relay in OLD {
+        wipe(&mut moot, relay);
+        visit(&mut moot, OWNER, 120);
+    }
+    known_bug("copy-skips-void-appointees", is_read(&mut moot, "meanwhile"));
+}
+
+/// Yul is away while something is said in a channel that nobody copies. She runs once while the former relays are down,
+/// and they come back, during that run or before the next.
+fn follower_is_shown_it_or_a_gap(restarts: bool) -> bool {
+    let mut moot = with_a_private_channel(true);
+    moot.command(YUL, Command::Follow { channel: VAULT, since_ms: None });
+    moot.wait(100);
+    let mut since_ms = moot.members[YUL].client.followed_until_ms();
+    stop(&mut moot, [YUL]);
+    moot.wait(100);
+    moot.command(ANN, Command::Send { channel: VAULT, body: Body::text("while away") });
+    moot.wait(100);
+    stop(&mut moot, [ANN]);
+    Move::new(&mut moot).begin();
+
+    let former = Vec::from_iter(OLD.map(|relay| moot.stop_relay(relay)));
+    moot.members[YUL].events.clear();
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Follow { channel: VAULT, since_ms });
+    for _ in 0..200 {
+        moot.wait(1);
+        since_ms = moot.members[YUL].client.followed_until_ms().or(since_ms);
+    }
+    moot.relays.splice(OLD, former);
+    if restarts {
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::Follow { channel: VAULT, since_ms });
+    }
+    moot.wait(1_500);
+    moot.shown(YUL) == ["while away"] || gaps(&moot) > 0
+}
+
+#[test]
+fn a_follower_does_not_pass_what_only_absent_former_relays_hold() {
+    assert!(follower_is_shown_it_or_a_gap(false));
+    known_bug("follower-passes-former-relays", follower_is_shown_it_or_a_gap(true));
+}
