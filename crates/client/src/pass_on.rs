@@ -49,7 +49,7 @@ impl PassOn {
         for job in self.0.iter().filter(|job| job.fallback == Some(id)) {
             targets = targets - job.targets;
         }
-        if !targets.is_empty() {
+        if !targets.is_empty() && core.may_pass_on(id) {
             let events = with_grants(&core.authority, id).collect();
             self.start(core, targets, events, None, Some(id));
         }

@@ -85,6 +85,9 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.
 pub fn out_of_date(status: &Status) -> Option<String> {
     (!status.caught_up
-        || matches!(status.hold, Some(Hold::NoKey | Hold::CatchingUp | Hold::BehindLink)))
+        || matches!(
+            status.hold,
+            Some(Hold::NoKey | Hold::CatchingUp | Hold::BehindLink | Hold::RelaysEmptied { .. })
+        ))
     .then(|| format!("{}, so what is known here may be out of date", obstacle(status)))
 }

@@ -118,7 +118,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "slowMode";
+export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "slowMode";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 

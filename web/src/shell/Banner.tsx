@@ -63,6 +63,12 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
         "You’re offline.",
         `${relaysReached} of ${relays.length} relays are in reach, too few to send safely. ${KEPT}`,
       );
+    case "relaysEmptied":
+      return waiting(
+        WifiOff,
+        "Some relays have lost their data.",
+        `Your app cannot tell whether its key is the newest until more of the others answer. ${KEPT}`,
+      );
     case "catchingUp":
       return waiting(RefreshCw, "Catching up.", `Your app is checking what it missed.${blame} ${KEPT}`);
     case "noKey":

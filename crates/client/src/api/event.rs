@@ -98,6 +98,10 @@ pub enum Progress {
 pub enum Hold {
     #[error("offline: {reached} of the {needed} relays needed are in reach")]
     Offline { reached: usize, needed: usize },
+    #[error(
+        "{emptied} of the relays have lost their data, so the others must answer before the key is known to be current"
+    )]
+    RelaysEmptied { emptied: usize },
     #[error("catching up with the relays")]
     CatchingUp,
     #[error("waiting to be admitted")]

@@ -1,10 +1,12 @@
 //! A relay holds a rotation only if it can show it. Anyone can publish at its addresses.
 
+use folkmoot_client::{Command, StaffCommand};
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, KIND, Place, Received};
 
 use crate::moot::*;
+use crate::witnesses::{say, sealed_under, stop, stop_everyone};
 
 /// More than a client would download to find the real one among them.
 const JUNK: u8 = 40;
@@ -66,4 +68,60 @@ fn staff_count_neither_junk_nor_a_strangers_copy_toward_a_lockout() {
     moot.wait(120);
     assert_eq!([6, 7].map(|relay| originals(&moot, relay).len()), [1, 1]);
     assert_eq!(holders(&moot), 8);
+}
+
+#[test]
+fn a_member_does_not_take_a_strangers_copy_for_the_rotation() {
+    for feeds in [true, false] {
+        let mut moot = two_relays_miss_a_ban(feeds);
+        let copy = originals(&moot, 0).remove(0).content;
+        imitate(&mut moot, &[6, 7], &copy);
+        moot.restart(YUL);
+        moot.wait(30);
+        assert_eq!([6, 7].map(|relay| originals(&moot, relay).len()), [1, 1]);
+    }
+}
+
+/// Has Meg put envelopes of her own, dated ahead, at the address of an event.
+fn bury(moot: &mut Moot, event: EventId) {
+    let address = [moot.address.control.address(Place::Event(event))];
+    for n in 0..4 {
+        moot.publish(MEG, |by, _| Envelope::new(by.key, KIND, by.date + 800, &address, &[n; 300]));
+    }
+}
+
+#[test]
+fn a_moderator_who_buries_her_rotations_stops_neither_messages_nor_her_ban() {
+    for (feeds, keeps_rotating) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut moot = Moot::on(8, feeds);
+        stop_everyone(&mut moot);
+        stop(&mut moot, 0..3);
+        moot.restart_with_records(MEG);
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        let meg_goes_on = |moot: &mut Moot, seconds: u64| {
+            for tick in 0..seconds * 10 {
+                let epoch = moot.fold(MEG).epoch(Scope::Community).unwrap();
+                if keeps_rotating || tick == 0 {
+                    bury(moot, epoch);
+                }
+                if keeps_rotating && tick % 5 == 0 && moot.members[MEG].client.status().unsaved == 0
+                {
+                    let (now, rotate) = (moot.now(), StaffCommand::Rotate(Scope::Community));
+                    _ = moot.members[MEG].client.handle_command(now, Command::Staff(rotate));
+                }
+                (0..5).for_each(|_| moot.tick());
+            }
+        };
+        meg_goes_on(&mut moot, 1);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        meg_goes_on(&mut moot, 10);
+        assert_ne!(sealed_under(&moot, YUL), [], "{feeds} {keeps_rotating}");
+
+        moot.restart_with_records(OWNER);
+        let (targets, reason) = (vec![moot.key(MEG)], String::new());
+        moot.command(OWNER, Command::Staff(StaffCommand::Ban { targets, purge: false, reason }));
+        meg_goes_on(&mut moot, 10);
+        assert!(moot.fold(YUL).is_banned(moot.key(MEG)), "{feeds} {keeps_rotating}");
+    }
 }

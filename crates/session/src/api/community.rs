@@ -100,6 +100,7 @@ pub struct Hold {
 #[serde(rename_all = "camelCase")]
 pub enum HoldKind {
     Offline,
+    RelaysEmptied,
     CatchingUp,
     NotAdmitted,
     NoKey,

@@ -1,0 +1,159 @@
+//! Finding out whose word counts, when the relays say that they have nothing newer.
+//!
+//! On every connection a relay is asked two things.
+//!
+//! - To show the current rotation. It is given the rotation if it cannot, and counts toward a quorum once it has.
+//! - Whether it has the start of the log. If not, it has lost its disk, and with it whatever it once helped to save. Any
+//!   member can give it the rotation that this member knows, which proves nothing. So it is no *witness* until a steward
+//!   who has heard from enough witnesses has refilled it. [`Core::has_witnesses`] says how many are enough.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::wire::Place;
+
+use crate::core::Core;
+use crate::holding::Look;
+use crate::limits::*;
+use crate::net::{Memory, Purpose, RelayId, RelaySet, Search, SearchId};
+use crate::pass_on::{PassOn, envelope_from_disk};
+use crate::refill;
+use crate::rotation_reach::RotationReach;
+
+/// The question whether a relay has the rotation.
+#[derive(Debug, Default)]
+struct Proof {
+    look: Option<Look>,
+    failures: u32,
+    due: Duration,
+    /// When to pass the rotation on, if nobody else has by then.
+    pass_on: Option<Duration>,
+    has_passed_on: bool,
+    /// The rotation that we have given it in an envelope of our own. It is asked for that from then on, even if there is a
+    /// newer one. Otherwise staff who kept signing and burying rotations could keep every relay from counting.
+    copied: Option<EventId>,
+}
+
+/// The question whether a relay has the start of the log.
+#[derive(Debug, Default)]
+struct Probe {
+    search: Option<SearchId>,
+    failures: u32,
+    due: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct Witnesses {
+    proofs: BTreeMap<RelayId, Proof>,
+    probes: BTreeMap<RelayId, Probe>,
+}
+
+impl Witnesses {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        epoch: EventId,
+        is_steward: bool,
+        reach: &mut RotationReach,
+        pass_on: &mut PassOn,
+    ) {
+        let (unproven, mut lacking) = (core.net.unproven(), RelaySet::default());
+        for relay in core.net.all().iter() {
+            let proof = self.proofs.entry(relay).or_default();
+            if proof.look.is_some() {
+                if proof.is_lacking(core, relay, reach)
+                    && proof.offer(core, relay, epoch, is_steward)
+                {
+                    lacking.insert(relay);
+                }
+            } else if unproven.contains(relay) {
+                proof.ask(core, relay, epoch);
+            } else {
+                *proof = Proof::default();
+            }
+            self.probes.entry(relay).or_default().drive(core, relay);
+        }
+        reach.note_offered(epoch, lacking);
+        pass_on.event(core, epoch, lacking);
+    }
+}
+
+impl Proof {
+    fn ask(&mut self, core: &mut Core, relay: RelayId, epoch: EventId) {
+        if core.io.due(self.due) {
+            self.look = Some(match self.copied {
+                Some(copied) => Look::for_our_copy(core, copied, relay.into()),
+                None => Look::start(core, epoch, relay.into()),
+            });
+        }
+    }
+
+    /// Takes in the relay's answer, if it has come. Returns whether it was no.
+    fn is_lacking(&mut self, core: &mut Core, relay: RelayId, reach: &mut RotationReach) -> bool {
+        let Some(look) = &mut self.look else { return false };
+        let Some(found) = look.finished(core) else { return false };
+        reach.note_shown(look.event, found.holders);
+        core.net.proved(found.holders);
+        core.net.stirred = true;
+        self.due = core.io.now + core.io.backoff(PROVE_AGAIN, self.failures);
+        (self.look, self.failures) = (None, self.failures + 1);
+        let is_lacking = found.holders.is_empty() && found.answered.contains(relay);
+        if is_lacking {
+            core.net.note_lacks_rotation(relay);
+        }
+        is_lacking && core.informed
+    }
+
+    /// Returns whether it is time to pass the signer's envelope on.
+    fn offer(&mut self, core: &mut Core, relay: RelayId, epoch: EventId, is_steward: bool) -> bool {
+        let wait = if is_steward { Duration::ZERO } else { core.crowd_delay(SEARCH_AGAIN.1) };
+        let now = core.io.now;
+        if *self.pass_on.get_or_insert(now + wait) > now || !core.may_pass_on(epoch) {
+            return false;
+        }
+        let again = core.io.backoff((PASS_ON_AGAIN, REPLICATION_CHECK.1), self.failures / 4);
+        self.pass_on = Some(now + again);
+        // Its signer may have buried it under envelopes of their own, and then only our copy can be shown.
+        if std::mem::replace(&mut self.has_passed_on, true)
+            && !core.has_quorum_since(Duration::ZERO)
+            && let Some(copy) = envelope_from_disk(core, epoch)
+        {
+            core.net.post(Priority::Rotation, copy, relay.into(), now + CONTROL_LIFETIME);
+            (self.copied, self.failures, self.due) = (Some(epoch), 1, now);
+        }
+        true
+    }
+}
+
+impl Probe {
+    /// A refill can take minutes, and nobody asks again meanwhile unless the answer matters.
+    fn is_due(&self, core: &mut Core) -> bool {
+        let since = core.io.now.saturating_sub(FRESH);
+        let matters = !core.has_witnesses() || core.has_quorum_since(since) && !core.is_fresh();
+        self.failures == 0 || matters && core.io.due(self.due)
+    }
+
+    fn drive(&mut self, core: &mut Core, relay: RelayId) {
+        if let Some(search) = self.search {
+            let Some(found) = core.net.finished(search) else { return };
+            if found.holders.contains(relay) {
+                core.net.note_memory(relay, Memory::Intact);
+            } else if found.answered.contains(relay) {
+                core.net.note_memory(relay, Memory::Emptied);
+            }
+            let due = core.io.now + core.io.backoff(PROBE_AGAIN, self.failures);
+            *self = Self { search: None, failures: self.failures + 1, due };
+        }
+        if !core.net.open().contains(relay) || core.net.memory(relay) == Memory::Intact {
+            *self = Self::default();
+        } else if core.informed && self.is_due(core) {
+            // Anything at the address will do, so nobody can bury it. Whoever could put junk there could as well put the
+            // real envelope there, and the relay is then a liar like any other.
+            let address = core.at(Place::Event(refill::marker(core)));
+            let search = Search::new(Purpose::Presence, vec![address]).sample(1).on(relay.into());
+            self.search = Some(core.net.search(search, &core.io));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! A relay that has lost its disk cannot say that nothing is newer, whatever it has been given since.
+
+use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::message::Body;
+use moot_lab::simulate::Relay;
+
+use crate::moot::*;
+
+pub fn say(moot: &mut Moot, member: usize) {
+    moot.command(member, Command::Send { channel: moot.general(), body: Body::text("secret") });
+}
+
+pub fn sealed_under(moot: &Moot, member: usize) -> Vec<EventId> {
+    let sealed = moot.members[member].events.iter().filter_map(|event| match event {
+        Event::Outbox { progress: Progress::Sending { epoch }, .. } => Some(*epoch),
+        _ => None,
+    });
+    let mut sealed = Vec::from_iter(sealed);
+    sealed.dedup();
+    sealed
+}
+
+pub fn stop_everyone(moot: &mut Moot) {
+    for member in OWNER..=YUL {
+        moot.members[member].running = false;
+        moot.sever(member);
+    }
+}
+
+pub type Stopped = Vec<(usize, Option<Relay>)>;
+
+pub fn stop(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) -> Stopped {
+    relays.into_iter().map(|relay| (relay, moot.stop_relay(relay))).collect()
+}
+
+pub fn start(moot: &mut Moot, stopped: Stopped) {
+    stopped.into_iter().for_each(|(relay, server)| moot.relays[relay] = server);
+}
+
+fn wipe(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
+    let mut stopped = stop(moot, relays);
+    stopped.iter_mut().for_each(|(_, server)| server.as_mut().unwrap().wipe());
+    start(moot, stopped);
+}
+
+/// Relays 0 to 4 save a ban and its rotation, which the owner alone hears of. Then 3 and 4 lose their disks and 0 to 2 go
+/// down. Gives those three.
+fn lose_a_rotation(moot: &mut Moot) -> Stopped {
+    stop_everyone(moot);
+    let missing = stop(moot, 5..8);
+    moot.restart_with_records(OWNER);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(5);
+    stop_everyone(moot);
+    start(moot, missing);
+    wipe(moot, [3, 4]);
+    stop(moot, 0..3)
+}
+
+/// Every kind of relay, in a community that has had a rotation and in one that is still on its first key.
+fn communities() -> impl Iterator<Item = Moot> {
+    [(true, 0), (true, 1), (false, 0), (false, 1)].into_iter().map(|(feeds, rotations)| {
+        let mut moot = Moot::on(8, feeds);
+        (0..rotations).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
+        moot.wait(5);
+        moot
+    })
+}
+
+fn assert_yul_waits_for(moot: &mut Moot, holders: Stopped, epoch: EventId) {
+    say(moot, YUL);
+    moot.wait(60);
+    assert_eq!(sealed_under(moot, YUL), []);
+    assert_eq!(moot.members[YUL].client.status().hold, Some(Hold::RelaysEmptied { emptied: 2 }));
+    start(moot, holders);
+    moot.wait(10);
+    assert_eq!(sealed_under(moot, YUL), [epoch]);
+}
+
+#[test]
+fn emptied_relays_do_not_vouch_for_the_old_key_whoever_has_given_it_to_them() {
+    for first in [YUL, MEG] {
+        for mut moot in communities() {
+            let holders = lose_a_rotation(&mut moot);
+            let epoch = moot.epoch();
+            moot.restart_with_records(first);
+            moot.wait(60);
+            stop_everyone(&mut moot);
+            moot.restart_with_records(YUL);
+            assert_yul_waits_for(&mut moot, holders, epoch);
+        }
+    }
+}
+
+#[test]
+fn a_steward_who_is_behind_does_not_make_witnesses_of_emptied_relays() {
+    for mut moot in communities() {
+        let (log, records) = (moot.members[OWNER].log.clone(), moot.members[OWNER].records.clone());
+        let holders = lose_a_rotation(&mut moot);
+        let epoch = moot.epoch();
+        (moot.members[OWNER].log, moot.members[OWNER].records) = (log, records);
+        moot.restart_with_records(OWNER);
+        moot.wait(120);
+        moot.restart_with_records(YUL);
+        assert_yul_waits_for(&mut moot, holders, epoch);
+    }
+}
+
+#[test]
+fn relays_that_a_running_member_sees_come_back_from_a_backup_do_not_vouch() {
+    let mut moot = Moot::on(8, true);
+    let backups = [3, 4].map(|relay| {
+        let events = moot.relays[relay].as_ref().unwrap().events();
+        (relay, Vec::from_iter(events.map(|json| format!("[\"EVENT\",{json}]"))))
+    });
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(5);
+    let holders = lose_a_rotation(&mut moot);
+    let epoch = moot.epoch();
+    for (relay, backup) in backups {
+        backup.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    moot.wait(10);
+    moot.wake(YUL);
+    assert_yul_waits_for(&mut moot, holders, epoch);
+}
+
+#[test]
+fn a_member_alone_can_send_once_every_relay_answers_or_half_have_their_disks() {
+    for (wiped, down) in [(0..8, 0..0), (0..5, 0..0), (0..4, 0..3), (0..1, 1..4)] {
+        for mut moot in communities() {
+            stop_everyone(&mut moot);
+            wipe(&mut moot, wiped.clone());
+            stop(&mut moot, down.clone());
+            moot.restart_with_records(YUL);
+            say(&mut moot, YUL);
+            moot.wait(10);
+            assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "{wiped:?}, {down:?}");
+        }
+    }
+}
+
+#[test]
+fn relays_that_a_steward_has_refilled_are_witnesses_again() {
+    for mut moot in communities() {
+        wipe(&mut moot, 0..8);
+        moot.wait(60);
+        stop_everyone(&mut moot);
+        stop(&mut moot, 0..3);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        moot.wait(5);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+    }
+}
