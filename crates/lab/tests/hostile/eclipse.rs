@@ -1,13 +1,14 @@
 //! Hiding a ban from a member who was away, with honest relays, by filling their answer to "what is newest?".
 
 use folkmoot_client::{Command, Event, Progress, Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, Draft, Field};
+use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
 use crate::moot::*;
+use crate::witnesses::{start, stop, stop_everyone};
 
 /// More than a client asks for.
 const PAGE: u64 = 40;
@@ -113,4 +114,100 @@ fn with_events_that_a_client_cannot_parse() {
             }
         });
     }
+}
+
+fn grant(moot: &mut Moot, to: usize, rank: Rank) {
+    let (to, permissions) = (moot.key(to), Permissions::ADMIN);
+    moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+}
+
+/// Has `attacker` fill the newest page of control events and of rotations, with events that do not cite what came after `stale`.
+fn bury(moot: &mut Moot, attacker: usize, stale: &Draft) {
+    let under = Some(moot.fold(YUL).terms(moot.key(attacker)).last().unwrap().grant);
+    (0..PAGE).for_each(|at| _ = moot.forge(attacker, Draft { at, under, ..stale.clone() }));
+    let rotations = [moot.address.control.address(Place::Rotations)];
+    for junk in (0..PAGE).map(u64::to_le_bytes) {
+        moot.publish(attacker, |by, _| Envelope::new(by.key, KIND, by.date, &rotations, &junk));
+    }
+}
+
+#[test]
+fn by_an_equal_of_whoever_banned() {
+    for feeds in [false, true] {
+        let mut moot = Moot::on(3, feeds);
+        grant(&mut moot, MEG, Rank::ADMIN);
+        yul_returns_to(moot, [ANN, XAN], |moot, stale| bury(moot, MEG, &stale));
+    }
+}
+
+#[test]
+fn by_a_junior_and_her_puppets_where_there_are_more_ranks_than_tiers() {
+    for feeds in [false, true] {
+        let mut moot = Moot::on(3, feeds);
+        let invite = moot.invite();
+        let others = Vec::from_iter((0..12).map(|_| moot.arrive(&invite)));
+        moot.wait(10);
+        let (seniors, puppets) = others.split_at(7);
+        (90..).zip(seniors).for_each(|(rank, &to)| grant(&mut moot, to, Rank(rank)));
+        (1..).zip(puppets).for_each(|(rank, &to)| grant(&mut moot, to, Rank(rank)));
+        others.iter().for_each(|&member| moot.members[member].running = false);
+        yul_returns_to(moot, [ANN, MEG], |moot, stale| {
+            for &attacker in [MEG].iter().chain(puppets) {
+                bury(moot, attacker, &stale);
+                moot.wait(1);
+            }
+        });
+    }
+}
+
+/// Ann's ban is saved, and nothing cites it. `writer` has not heard of it, and signs `count` topics of `bytes` each. Yul gets
+/// those, and then starts again with every relay in reach. Gives whether she learns of the ban, and what she downloads.
+fn after_an_uncited_ban(feeds: bool, writer: usize, count: usize, bytes: usize) -> (bool, usize) {
+    let mut moot = Moot::on(8, feeds);
+    grant(&mut moot, MEG, Rank::ADMIN);
+    stop_everyone(&mut moot);
+    let (log, records) = (moot.members[ANN].log.clone(), moot.members[ANN].records.clone());
+    let missing = stop(&mut moot, 0..2);
+    moot.discarding = vec![5, 6, 7];
+    moot.restart_with_records(ANN);
+    moot.ban(ANN, moot.key(XAN));
+    stop_everyone(&mut moot);
+    moot.discarding.clear();
+    let holders = stop(&mut moot, 2..5);
+    start(&mut moot, missing);
+    // Her other device.
+    (moot.members[ANN].log, moot.members[ANN].records) = (log, records);
+    [writer, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+    for _ in 0..count {
+        moot.set(writer, Field::ChannelTopic(moot.general()), Setting::Text("t".repeat(bytes)));
+    }
+    stop_everyone(&mut moot);
+    assert!(!moot.fold(YUL).is_banned(moot.key(XAN)));
+    start(&mut moot, holders);
+    let events = moot.relays[0].as_ref().unwrap().events();
+    let frames = Vec::from_iter(events.map(|json| format!("[\"EVENT\",{json}]")));
+    (2..5).for_each(|relay| frames.iter().for_each(|frame| moot.publish_to(relay, frame)));
+    let before = moot.members[YUL].received_bytes;
+    moot.restart_with_records(YUL);
+    moot.wait(1);
+    (moot.fold(YUL).is_banned(moot.key(XAN)), moot.members[YUL].received_bytes - before)
+}
+
+#[test]
+fn by_accident_under_later_events_that_do_not_cite_it() {
+    for feeds in [false, true] {
+        for (writer, count, bytes) in
+            [(MEG, 7, 1990), (ANN, 7, 1990), (MEG, 20, 1990), (MEG, 20, 9)]
+        {
+            let (is_learned, _) = after_an_uncited_ban(feeds, writer, count, bytes);
+            assert!(is_learned, "{feeds} {writer} {count} {bytes}");
+        }
+    }
+}
+
+#[test]
+fn looking_for_it_does_not_download_the_large_events_that_are_held() {
+    let [(_, small), (_, large)] =
+        [9, 1990].map(|bytes| after_an_uncited_ban(true, MEG, 20, bytes));
+    assert!(large < small + 4_000, "{large} bytes against {small}");
 }
