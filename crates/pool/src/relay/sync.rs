@@ -13,8 +13,9 @@ use crate::budget::Retry;
 use crate::connection::{Channel, MAX_SYNCS};
 use crate::context::{Context, Timer};
 use crate::patience::Patience;
+use crate::stock::Checked;
 use crate::stream::Subscription;
-use crate::{Stream, StreamId};
+use crate::{Class, Stream, StreamId};
 
 type Subscriptions = BTreeMap<StreamId, Subscription>;
 
@@ -126,7 +127,7 @@ impl Sync {
                 return context.timers.set(Timer::AskAgain, due);
             }
             self.patience.ran_out();
-            return self.ask(channel, context);
+            return self.ask(subscriptions, reading, channel, context);
         }
         let would_count = || {
             let next = channel.next_number();
@@ -139,7 +140,7 @@ impl Sync {
         if due > context.now {
             return context.timers.set(Timer::Keepalive, due);
         }
-        self.ask(channel, context);
+        self.ask(subscriptions, reading, channel, context);
     }
 
     fn ask_again_at(&self, context: &Context) -> Option<Duration> {
@@ -147,15 +148,40 @@ impl Sync {
         Some(since + self.patience.wait(Priority::Control, &context.config))
     }
 
-    fn ask(&mut self, channel: &mut Channel, context: &mut Context) {
+    fn ask(
+        &mut self,
+        subscriptions: &Subscriptions,
+        reading: &Reading,
+        channel: &mut Channel,
+        context: &mut Context,
+    ) {
         let request = channel.take_number();
-        channel.send(Request::Sync { request, priority: Priority::Control }, context);
+        let checked = (!channel.has_feeds()).then(|| checked(subscriptions, reading, channel));
+        match channel.stock().zip(checked) {
+            Some((stock, checked)) => stock.sync(request, checked, context),
+            None => channel.send(Request::Sync { request, priority: Priority::Control }, context),
+        }
         let is_repeat = !self.unanswered.is_empty();
         self.unanswered.push(Question { request, at: context.now, is_repeat });
         self.last_asked = Some(context.now);
         let due = self.ask_again_at(context);
         due.into_iter().for_each(|due| context.timers.set(Timer::AskAgain, due));
     }
+}
+
+/// The streams that a sync must ask a relay without feeds about.
+fn checked(subscriptions: &Subscriptions, reading: &Reading, channel: &mut Channel) -> Checked {
+    let mut checked = Checked::default();
+    for (&id, subscription) in subscriptions {
+        let Stream { class, filter, .. } = &reading.streams[&id];
+        let feed = (!subscription.is_closed()).then(|| channel.feed_number(id));
+        match class {
+            Class::Rotations => checked.rotations = Some((feed, filter.clone())),
+            Class::Control => checked.control.extend(feed.map(|feed| (feed, filter.clone()))),
+            _ => {}
+        }
+    }
+    checked
 }
 
 /// The subscriptions that a sync waits for.
