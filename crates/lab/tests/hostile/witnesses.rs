@@ -1,10 +1,13 @@
 //! A relay that has lost its disk cannot say that nothing is newer, whatever it has been given since.
 
+use std::time::Duration;
+
 use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::Body;
 use moot_lab::simulate::Relay;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 pub fn say(moot: &mut Moot, member: usize) {
@@ -153,4 +156,30 @@ fn relays_that_a_steward_has_refilled_are_witnesses_again() {
         moot.wait(5);
         assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
     }
+}
+
+/// Three liars and three honest relays saved a rotation, and two were down. Those three now answer `lag` later than the rest.
+fn waits_for_holders(lag: Duration) -> bool {
+    let mut moot = Moot::on(8, true);
+    stop_everyone(&mut moot);
+    let missing = stop(&mut moot, 0..2);
+    moot.discarding = vec![5, 6, 7];
+    moot.restart_with_records(OWNER);
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(5);
+    stop_everyone(&mut moot);
+    start(&mut moot, missing);
+    moot.relay_lag.extend((2..5).map(|relay| (relay, lag)));
+    moot.wait(12);
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(60);
+    sealed_under(&moot, YUL) == [moot.epoch()]
+}
+
+/// To the sender this looks just like five honest relays and three that hang, when it must send.
+#[test]
+fn a_rotation_that_only_slow_relays_hold_is_waited_for() {
+    assert!(waits_for_holders(Duration::from_millis(100)));
+    known_bug("slow-holders", waits_for_holders(Duration::from_secs(3)));
 }

@@ -1,0 +1,172 @@
+//! Control events that nothing cites. No gap leads to them, so they must be looked for, or handed round.
+//!
+//! A relay may show such an event to one member and keep it from the rest. That member sees to it that the relays have it.
+//! And one may lie on a few relays under the later events of several colleagues. A steward asks about each of the staff in
+//! turn, and whatever it finds it goes on to cite.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::request::Ask;
+use folkmoot_protocol::wire::{Place, Received};
+
+use crate::core::Core;
+use crate::holding::Look;
+use crate::limits::*;
+use crate::net::{Purpose, RelaySet, Search, SearchId};
+use crate::pass_on::envelope_from_disk;
+use crate::rules;
+
+#[derive(Debug, Clone, Copy)]
+enum Check {
+    Due(Duration),
+    Asking(Look),
+}
+
+/// A head of the log, and the question whether the relays have it and its past.
+#[derive(Debug)]
+struct Head {
+    check: Check,
+    checks: u32,
+    /// Of the head and its past, those not yet known to be on more relays than can lie. The last is next.
+    events: Vec<EventId>,
+    /// The events of its past that have been taken up.
+    past: BTreeSet<EventId>,
+}
+
+/// Sees to it that the relays have the heads of our log.
+#[derive(Debug, Default)]
+pub struct Heads {
+    heads: BTreeMap<EventId, Head>,
+    /// The envelopes in which the newest came.
+    envelopes: BTreeMap<EventId, Received>,
+}
+
+impl Heads {
+    /// Keeps the first envelope by staff that an event came in, for as long as that is a head.
+    pub fn note_envelope(&mut self, core: &Core, event: EventId, envelope: Received) {
+        if rules::is_staff(&core.authority, envelope.pubkey) {
+            self.envelopes.entry(event).or_insert(envelope);
+        }
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        let authority = core.authority.clone();
+        let is_head = |id: &EventId| authority.heads().any(|head| head == *id);
+        self.envelopes.retain(|id, _| is_head(id));
+        for (_, head) in self.heads.extract_if(.., |id, _| !is_head(id)) {
+            if let Check::Asking(look) = head.check {
+                look.cancel(core);
+            }
+        }
+        if !core.settled || !core.is_member() {
+            return;
+        }
+        for id in authority.heads().take(HEADS_CHECKED) {
+            let head = self.heads.entry(id).or_insert_with(|| {
+                let spread = core.crowd_delay(Duration::MAX) * ROTATION_CHECK_SPREAD;
+                let check = Check::Due(core.io.now + HEAD_CHECK.0 + spread);
+                Head { check, checks: 0, events: vec![id], past: BTreeSet::new() }
+            });
+            head.drive(core, &self.envelopes);
+        }
+    }
+}
+
+impl Head {
+    fn drive(&mut self, core: &mut Core, envelopes: &BTreeMap<EventId, Received>) {
+        let Some(&event) = self.events.last() else { return };
+        let envelope = envelopes.get(&event);
+        match &mut self.check {
+            Check::Due(time) if core.io.due(*time) => {
+                // Usually every relay has announced it, and none need be asked.
+                let named_by = envelope.map(|envelope| core.net.named_by(envelope).len());
+                if named_by.is_some_and(|relays| relays > core.net.most_liars()) {
+                    return self.events.clear();
+                }
+                self.check = Check::Asking(Look::start(core, event, core.net.open()));
+            }
+            Check::Asking(look) => {
+                let Some(found) = look.finished(core) else { return };
+                let lacking = found.answered - found.holders;
+                let mut due = core.io.now;
+                if found.holders.len() > core.net.most_liars() {
+                    self.events.pop();
+                } else {
+                    if !lacking.is_empty() && core.may_pass_on(event) {
+                        hand_round(core, event, envelope, lacking);
+                        self.take_up_parents(core, event);
+                    }
+                    if self.events.last() == Some(&event) {
+                        due += core.io.backoff(HEAD_CHECK, self.checks);
+                        self.checks += 1;
+                    }
+                }
+                self.check = Check::Due(due);
+                core.net.stirred = true;
+            }
+            Check::Due(_) => {}
+        }
+    }
+
+    /// What it cites may have been shown to us alone too.
+    fn take_up_parents(&mut self, core: &Core, event: EventId) {
+        let parents = core.authority.event(event).map_or(&[][..], |event| event.parents());
+        for &parent in parents {
+            if self.past.len() < PAST_OF_A_HEAD && self.past.insert(parent) {
+                self.events.push(parent);
+            }
+        }
+    }
+}
+
+fn hand_round(core: &mut Core, event: EventId, envelope: Option<&Received>, relays: RelaySet) {
+    let original = envelope.and_then(|envelope| envelope.authenticate().ok());
+    // Readers listen only to the staff's envelopes, so a steward must publish a member's again.
+    if original.is_none() && !rules::is_staff(&core.authority, core.key()) {
+        core.ask(Ask::Stuck { events: vec![event] });
+    }
+    if let Some(envelope) = original.or_else(|| envelope_from_disk(core, event)) {
+        core.net.post(Priority::Control, envelope, relays, core.io.now + CONTROL_LIFETIME);
+    }
+}
+
+/// A steward's search for the newest events of each member of staff, once on each connection to a relay.
+#[derive(Debug, Default)]
+pub struct Sweep {
+    /// The connected relays that have been asked, or are being asked.
+    swept: RelaySet,
+    asking: RelaySet,
+    signers: Vec<MemberKey>,
+    search: Option<SearchId>,
+    next: Option<Duration>,
+}
+
+impl Sweep {
+    pub fn drive(&mut self, core: &mut Core) {
+        self.swept = self.swept & core.net.open();
+        if let Some(search) = self.search {
+            let Some(found) = core.net.finished(search) else { return };
+            // One that is too slow does not hold up the rest, and is asked again next time.
+            self.swept = self.swept - (self.asking - found.answered);
+            (self.asking, self.search) = (self.asking & found.answered, None);
+        }
+        let unswept = core.net.open() - self.swept;
+        if self.signers.is_empty()
+            && !unswept.is_empty()
+            && core.settled
+            && core.io.due(*self.next.get_or_insert(core.io.now + STAFF_SWEEP.0))
+        {
+            self.signers = rules::rank_tiers(&core.authority).concat();
+            (self.asking, self.swept) = (unswept, core.net.open());
+            self.next = Some(core.io.now + STAFF_SWEEP.1);
+        }
+        if let Some(signer) = self.signers.pop() {
+            let search = Search::new(Purpose::Control, vec![core.at(Place::Control)]);
+            let search = search.by(vec![signer]).sample(PROOF_SAMPLE).on(self.asking);
+            self.search = Some(core.net.search(search.at(Priority::History), &core.io));
+        }
+    }
+}
