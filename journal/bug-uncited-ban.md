@@ -1,0 +1,22 @@
+# A saved ban that nothing cited was never learned
+
+**How it showed.** An admin banned an account and went offline. Another, who had not heard of it, signed 14 KB. After a restart, clients did not learn of the ban
+with all eight relays in reach, and neither did a steward. A hostile admin could do the same on purpose with 16 envelopes, and hide a colleague's rotation too. Where there
+were more than eight ranks, the juniors who shared the last tier could hide their own removal.
+
+**The cause.** A returner took the newest 16 events of each tier, and trusted their parents to lead to the rest. To save bytes it also skipped whatever was dated before 12 KB that it held.
+But one signer's events lead only to that signer's past, and not to a colleague's.
+
+**The fix.** It has three parts. The first two are in `crates/pool/src/stream/newest.rs`.
+
+- Nothing is skipped for its date. The first fix stopped there, and returners then downloaded 16 large batches of admissions again, which broke `delivery` in the scenario `stampede`.
+  Now the client first asks each relay for the ids at the addresses of the large events that it holds, and does not fetch those. A relay's answer is used for that relay alone.
+- If fewer than four signers fill a tier's page, the list goes on without the busiest, until four have been heard or there is no more. In the last tier it goes on through them all.
+- A steward asks for the newest events of each member of staff in turn, on every new connection, and cites what it finds.
+
+So an event can still be missed while no steward is online, if four of its signer's equals have each signed later events without citing it, or if its signer has signed 16 on another device. The next steward finds the first of these.
+
+**Tests.** `hostile::eclipse` (`by_accident_*`, `by_an_equal_*`, `by_a_junior_*` and `looking_for_it_*`), `hostile::uncited::a_steward_finds_*`, and the story `history/uncited_ban`.
+
+**The cost.** A start takes up to three more short lists for a tier that few signers fill, and one for each signer of large events. A stock relay cannot list ids, so from those a returner
+does download each tier's newest 16 again. A steward makes one request for each member of staff, at the priority of history.
