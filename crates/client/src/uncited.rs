@@ -10,14 +10,14 @@ use std::time::Duration;
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::request::Ask;
-use folkmoot_protocol::wire::{Place, Received};
+use folkmoot_protocol::wire::{NostrId, Place, Received};
 
 use crate::core::Core;
 use crate::holding::Look;
 use crate::limits::*;
 use crate::net::{Purpose, RelaySet, Search, SearchId};
 use crate::pass_on::envelope_from_disk;
-use crate::rules;
+use crate::{refill, rules};
 
 #[derive(Debug, Clone, Copy)]
 enum Check {
@@ -40,50 +40,80 @@ struct Head {
 #[derive(Debug, Default)]
 pub struct Heads {
     heads: BTreeMap<EventId, Head>,
-    /// The envelopes in which the newest came.
+    /// Those that need no more checking.
+    checked: BTreeSet<EventId>,
+    /// The ids of the envelopes that they came in, and a few of those whole.
+    ids: BTreeMap<EventId, NostrId>,
     envelopes: BTreeMap<EventId, Received>,
+    /// How many events the fold had when we last went through its heads. It is unset when there is other reason to.
+    folded: Option<usize>,
 }
 
 impl Heads {
     /// Keeps the first envelope by staff that an event came in, for as long as that is a head.
     pub fn note_envelope(&mut self, core: &Core, event: EventId, envelope: Received) {
-        if rules::is_staff(&core.authority, envelope.pubkey) {
-            self.envelopes.entry(event).or_insert(envelope);
+        if rules::is_staff(&core.authority, envelope.pubkey) && !self.ids.contains_key(&event) {
+            self.ids.insert(event, envelope.id);
+            if self.envelopes.len() < HEADS_CHECKED {
+                self.envelopes.insert(event, envelope);
+            }
+            self.folded = None;
         }
     }
 
     pub fn drive(&mut self, core: &mut Core) {
-        let authority = core.authority.clone();
-        let is_head = |id: &EventId| authority.heads().any(|head| head == *id);
-        self.envelopes.retain(|id, _| is_head(id));
-        for (_, head) in self.heads.extract_if(.., |id, _| !is_head(id)) {
-            if let Check::Asking(look) = head.check {
-                look.cancel(core);
-            }
+        let folded = Some(core.authority.events().len());
+        if std::mem::replace(&mut self.folded, folded) != folded {
+            self.follow_fold(core);
         }
         if !core.settled || !core.is_member() {
             return;
         }
-        for id in authority.heads().take(HEADS_CHECKED) {
-            let head = self.heads.entry(id).or_insert_with(|| {
+        for (id, head) in &mut self.heads {
+            head.drive(core, self.ids.get(id).copied(), &self.envelopes);
+        }
+        for (id, _) in self.heads.extract_if(.., |_, head| head.events.is_empty()) {
+            self.checked.insert(id);
+            self.envelopes.remove(&id);
+            (self.folded, core.net.stirred) = (None, true);
+        }
+    }
+
+    fn follow_fold(&mut self, core: &mut Core) {
+        let heads = BTreeSet::from_iter(core.authority.heads());
+        self.checked.retain(|id| heads.contains(id));
+        self.ids.retain(|id, _| heads.contains(id));
+        self.envelopes.retain(|id, _| heads.contains(id));
+        for (_, head) in self.heads.extract_if(.., |id, _| !heads.contains(id)) {
+            if let Check::Asking(look) = head.check {
+                look.cancel(core);
+            }
+        }
+        for &id in heads.difference(&self.checked) {
+            if self.heads.len() < HEADS_CHECKED && !self.heads.contains_key(&id) {
                 let spread = core.crowd_delay(Duration::MAX) * ROTATION_CHECK_SPREAD;
                 let check = Check::Due(core.io.now + HEAD_CHECK.0 + spread);
-                Head { check, checks: 0, events: vec![id], past: BTreeSet::new() }
-            });
-            head.drive(core, &self.envelopes);
+                let past = BTreeSet::new();
+                self.heads.insert(id, Head { check, checks: 0, events: vec![id], past });
+            }
         }
     }
 }
 
 impl Head {
-    fn drive(&mut self, core: &mut Core, envelopes: &BTreeMap<EventId, Received>) {
+    fn drive(
+        &mut self,
+        core: &mut Core,
+        came_in: Option<NostrId>,
+        envelopes: &BTreeMap<EventId, Received>,
+    ) {
         let Some(&event) = self.events.last() else { return };
         let envelope = envelopes.get(&event);
         match &mut self.check {
             Check::Due(time) if core.io.due(*time) => {
                 // Usually every relay has announced it, and none need be asked.
-                let named_by = envelope.map(|envelope| core.net.named_by(envelope).len());
-                if named_by.is_some_and(|relays| relays > core.net.most_liars()) {
+                let is_known = |id| core.net.named_by(id).len() > core.net.most_liars();
+                if self.checks == 0 && self.past.is_empty() && came_in.is_some_and(is_known) {
                     return self.events.clear();
                 }
                 self.check = Check::Asking(Look::start(core, event, core.net.open()));
@@ -92,10 +122,13 @@ impl Head {
                 let Some(found) = look.finished(core) else { return };
                 let lacking = found.answered - found.holders;
                 let mut due = core.io.now;
-                if found.holders.len() > core.net.most_liars() {
+                // A relay that lacks the start of the log is known by that, and only a refill may give it that.
+                let is_start =
+                    [core.address.community.genesis(), refill::marker(core)].contains(&event);
+                if found.holders.len() > core.net.most_liars() || is_start {
                     self.events.pop();
                 } else {
-                    if !lacking.is_empty() && core.may_pass_on(event) {
+                    if !lacking.is_empty() {
                         hand_round(core, event, envelope, lacking);
                         self.take_up_parents(core, event);
                     }
