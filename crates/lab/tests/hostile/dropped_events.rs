@@ -13,6 +13,14 @@ fn push_nothing_to_yul(moot: &mut Moot) {
     });
 }
 
+/// Yul has just connected, so it is 20 s before she next asks for all control events.
+fn freshly_checked() -> Moot {
+    let mut moot = Moot::on(8, false);
+    moot.restart_with_records(YUL);
+    moot.wait(1);
+    moot
+}
+
 fn bury_rotations(moot: &mut Moot, key: &SecretKey) {
     let address = [moot.address.control.address(Place::Rotations)];
     for n in 0..8 {
@@ -25,7 +33,7 @@ fn bury_rotations(moot: &mut Moot, key: &SecretKey) {
 fn a_rotation_is_found_before_a_send_whoever_has_buried_it() {
     for is_talking in [false, true] {
         for burier in [None, Some(XAN), Some(MEG)] {
-            let mut moot = Moot::on(8, false);
+            let mut moot = freshly_checked();
             push_nothing_to_yul(&mut moot);
             if is_talking {
                 say(&mut moot, YUL);
@@ -48,7 +56,7 @@ fn a_rotation_is_found_before_a_send_whoever_has_buried_it() {
 
 #[test]
 fn a_rotation_is_found_after_junk_has_paused_the_subscription_to_them() {
-    let mut moot = Moot::on(8, false);
+    let mut moot = freshly_checked();
     let (address, key) = ([moot.address.control.address(Place::Rotations)], moot.secret_key(XAN));
     for n in 0..4 {
         let junk = Envelope::new(&key, KIND, moot.unix_s(), &address, &[n; 20_000]);

@@ -112,7 +112,10 @@ fn a_moderator_who_buries_her_rotations_stops_neither_messages_nor_her_ban() {
                 (0..5).for_each(|_| moot.tick());
             }
         };
-        meg_goes_on(&mut moot, 1);
+        // They have heard of the rotation when they start again.
+        [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+        meg_goes_on(&mut moot, 2);
+        moot.members[OWNER].running = false;
         moot.restart_with_records(YUL);
         say(&mut moot, YUL);
         meg_goes_on(&mut moot, 10);
