@@ -64,7 +64,7 @@ fn a_moderators_junk_does_not_crowd_out_an_equals_ban() {
     };
     for feeds in BOTH_KINDS {
         assert!(is_safe(feeds, 0));
-        known_bug("crowded-out", is_safe(feeds, 20));
+        assert!(is_safe(feeds, 20));
     }
 }
 
