@@ -14,6 +14,8 @@ use crate::steward::Steward;
 pub struct Upkeep {
     links: BTreeMap<RelayId, Link>,
     watches: BTreeMap<Subject, Watch>,
+    /// The Unix second at which our last connection to each relay ended.
+    ended_s: BTreeMap<RelayId, u64>,
 }
 
 impl Upkeep {
@@ -82,13 +84,18 @@ impl Upkeep {
         for relay in (core.net.all() | core.net.former()).iter() {
             let connection = core.net.connection(relay);
             if connection != self.links.get(&relay).map(|link| link.connection) {
-                self.links.remove(&relay);
+                if self.links.remove(&relay).is_some() {
+                    self.ended_s.insert(relay, core.io.unix_s());
+                }
                 let since = core.io.now;
                 self.links.extend(connection.map(|connection| (relay, Link { connection, since })));
                 self.watches.values_mut().for_each(|watch| watch.reconnected(core, relay));
             }
         }
-        let lost = core.net.take_lost();
-        self.doubt(core, lost);
+        // Its disk is from before our connection ended. So a later mark is by someone who got back sooner and has refilled it.
+        for relay in core.net.take_lost().iter() {
+            let second = self.ended_s.get(&relay).copied().unwrap_or(core.io.unix_s());
+            self.watches.values_mut().for_each(|watch| watch.doubt_before(core, relay, second));
+        }
     }
 }

@@ -207,8 +207,13 @@ impl Watch {
 
     /// Stops believing the marks that a relay has now.
     pub fn doubt(&mut self, core: &Core, relay: RelayId) {
+        self.doubt_before(core, relay, core.io.unix_s());
+    }
+
+    /// The same for those from before a Unix second.
+    pub fn doubt_before(&mut self, core: &Core, relay: RelayId, second: u64) {
         let target = self.targets.entry(relay).or_default();
-        (target.covered, target.doubted_s) = (Covered::new(), Some(core.io.unix_s()));
+        (target.covered, target.doubted_s) = (Covered::new(), Some(second));
         self.call(core.io.now);
     }
 
