@@ -184,7 +184,7 @@ fn a_member_is_heard_while_a_strangers_feeds_search_the_whole_log() {
     fruitless.authors.insert(Key::from(&keys(9)));
     let search = |feed| open(feed, WHOLE, Start::Beginning, fruitless.clone());
     let mut requests = Vec::from_iter((1..=30).map(search));
-    let (priority, start) = (Priority::Control, Start::Continue);
+    let (priority, start) = (Priority::Rotation, Start::Continue);
     requests.push(Request::Open {
         feed: 0,
         priority,
