@@ -64,6 +64,8 @@ struct Target {
     covered: Covered,
     /// `covered` says more than its marks do.
     is_ahead: bool,
+    /// Its marks have been spot-checked, or it has been compared in full.
+    is_checked: bool,
     /// It has been seen to lack what its marks from before this Unix second promise. Anyone can publish an old mark again.
     doubted_s: Option<u64>,
     /// Our last mark, which must not reach it on another connection.
@@ -139,8 +141,8 @@ pub struct Watch {
     /// The dates of the newest mark that we have read, and of the newest that we have written.
     read_s: u64,
     written_s: u64,
-    /// When to skim and spot-check next. Unset after a new connection, which gets a spot check at once.
-    routine_at: Option<Duration>,
+    /// The first look from then on also skims and spot-checks.
+    routine_at: Duration,
 }
 
 impl Watch {
@@ -157,7 +159,7 @@ impl Watch {
             running: BTreeMap::new(),
             read_s: 0,
             written_s: 0,
-            routine_at: None,
+            routine_at: now + LOOK_EVERY / 2,
         }
     }
 
@@ -194,7 +196,6 @@ impl Watch {
         if core.net.reachable().contains(relay) {
             let accounts = self.accounts.iter_mut().filter(|((_, other), _)| *other == relay);
             accounts.for_each(|(_, account)| account.retry_at = Duration::ZERO);
-            self.routine_at = None;
             self.call(core.io.now);
             // A member lets the stewards go first, but a relay that keeps reconnecting must not put that off for ever.
             if let Look::Due { called, at } = &mut self.look
@@ -399,29 +400,50 @@ impl Watch {
         self.start(context, Reason::Targets, (reachable, unmarked), Some(0));
         self.start(context, Reason::Targets, (reachable, behind), behind_s);
         self.start(context, Reason::Sources, (left_out, short), short_s);
-        let is_comparing = !(unmarked | behind).is_empty() && self.role != Role::Member;
-        let is_sampling = self.running.values().any(|running| running.reason >= Reason::Skim);
-        if self.routine_at.is_none() && !is_sampling {
-            // Marks that are fresh cannot be old ones published again, so members leave those to the stewards.
-            let is_old = |&relay: &RelayId| self.targets[&relay].compared_s() + STALE_S < now_s;
-            let is_checked = |relay: &RelayId| self.role != Role::Member || is_old(relay);
-            let checked = (behind | steady).iter().filter(is_checked).collect();
-            self.start(context, Reason::SpotCheck, (reachable, checked), behind_s.or(steady_s));
-            self.routine_at = Some(now + LOOK_EVERY / 2);
-        } else if self.routine_at <= Some(now) && !is_sampling {
+        let is_routine = self.routine_at <= now;
+        // The members are about to look too, and should not have to compare the relays that stayed.
+        let spares_members = self.role != Role::Member
+            && !(unmarked | behind).is_empty()
+            && steady_s.is_some_and(|steady_s| steady_s + MARK_SLACK_S < now_s);
+        if (is_routine || spares_members) && !self.is_running(Reason::Skim) {
             self.move_on(context, steady);
             self.start(context, Reason::Skim, (reachable, steady), steady_s);
+        }
+        self.check_new_connections(context, behind | steady, behind_s.or(steady_s));
+        if is_routine && !self.is_running(Reason::SpotCheck) {
             let founded_s = context.core.authority.genesis().map_or(0, |genesis| genesis.at());
-            let anywhere_s = steady_s
-                .map(|newest| context.core.io.rng.random_range(founded_s.min(newest)..=newest));
+            let rng = &mut context.core.io.rng;
+            let anywhere_s =
+                steady_s.map(|newest| rng.random_range(founded_s.min(newest)..=newest));
             self.start(context, Reason::SpotCheck, (reachable, steady), anywhere_s);
-            self.routine_at = Some(now + LOOK_EVERY / 2);
         }
-        if is_comparing && steady_s.is_some_and(|steady_s| steady_s + MARK_SLACK_S < now_s) {
-            // The members are about to look too, and need not compare the relays that stayed.
-            self.move_on(context, steady);
-            self.start(context, Reason::Skim, (reachable, steady), steady_s);
+        if is_routine {
+            self.routine_at = now + LOOK_EVERY / 2;
         }
+    }
+
+    fn is_running(&self, reason: Reason) -> bool {
+        self.running.values().any(|running| running.reason == reason)
+    }
+
+    /// Spot-checks the marks that each relay has shown, once for each connection.
+    fn check_new_connections(
+        &mut self,
+        context: &mut Context<'_>,
+        marked: RelaySet,
+        from_s: Option<u64>,
+    ) {
+        let (now, now_s) = (context.core.io.now, context.core.io.unix_s());
+        let mut unchecked = RelaySet::default();
+        for relay in marked.iter() {
+            let target = &self.targets[&relay];
+            // Marks that are fresh are seldom old ones published again, so members leave those to the stewards.
+            let is_fresh = self.role == Role::Member && target.compared_s() + STALE_S >= now_s;
+            if !target.is_checked && !is_fresh && self.may_cause(now, Reason::SpotCheck, relay) {
+                unchecked.insert(relay);
+            }
+        }
+        self.start(context, Reason::SpotCheck, (context.core.net.reachable(), unchecked), from_s);
     }
 
     /// Takes relays that have stayed connected since they were compared to have been sent what was said since.
@@ -449,17 +471,31 @@ impl Watch {
             Reason::Skim => {
                 (from_s, Some(context.core.io.unix_s() - RESUME_SLACK_S), Reach::WhileLacking)
             }
-            Reason::SpotCheck => (0, Some(before_marks_s), Reach::OnePage),
+            Reason::SpotCheck => (0, Some(before_marks_s), self.spots()),
         };
-        let some_are_marked = self.targets.values().any(|target| target.compared_s() > 0);
+        let newest_s = self.targets.values().map(Target::compared_s).max().unwrap_or_default();
         let is_doubted = targets.iter().any(|relay| self.targets[&relay].doubted_s.is_some());
-        let has_lost = reason == Reason::Targets && from_s == 0 && (some_are_marked || is_doubted);
+        let has_lost = reason == Reason::Targets
+            && (from_s + STALE_S < newest_s || (from_s == 0 && is_doubted));
         let is_thrifty = self.role == Role::Member && !has_lost;
         let terms =
             Terms { subject: self.subject, since, until, reach, is_requested: false, is_thrifty };
         let ticket = context.comparisons.start(context.core, terms, sources, targets);
+        if reason == Reason::SpotCheck || (reason == Reason::Targets && from_s == 0) {
+            let checked = self.targets.iter_mut().filter(|(relay, _)| targets.contains(**relay));
+            checked.for_each(|(_, target)| target.is_checked = true);
+        }
         let counts = context.core.settled;
         self.running.insert(ticket, Running { reason, sources, targets, from_s, counts });
+    }
+
+    fn spots(&self) -> Reach {
+        let (bytes, skips) = match (self.role, self.subject.scope()) {
+            (Role::Member, Scope::Community) => (MEMBERS_SPOT_CHECK_BYTES, 0),
+            (Role::Member, Scope::Channel(_)) => (PRIVATE_SPOT_CHECK_BYTES, SPOT_CHECK_SKIPS),
+            _ => (STEWARDS_SPOT_CHECK_BYTES, SPOT_CHECK_SKIPS),
+        };
+        Reach::Spots { bytes, skips }
     }
 
     fn follow_comparisons(&mut self, context: &mut Context<'_>) {
@@ -584,6 +620,8 @@ impl Watch {
             }
             Reason::Skim => {}
             Reason::SpotCheck => {
+                let share = bytes / targets.len().max(1);
+                targets.iter().for_each(|relay| self.settle(core, reason, relay, share, true));
                 let lacked_much = copied.copies.iter().filter(|&(relay, &copies)| {
                     SPOT_CHECK_SHARE * copies
                         > copied.listed.get(relay).copied().unwrap_or_default()

@@ -77,7 +77,7 @@ fn refilled_beside(liar: impl Fn(&mut Moot)) -> usize {
 #[test]
 fn one_liar_cannot_make_a_refill_go_through_history_a_second_at_a_time() {
     assert_eq!(refilled_beside(|_| {}), 5);
-    known_bug("liar-slows-a-refill", refilled_beside(crawl) == 5);
+    assert_eq!(refilled_beside(crawl), 5);
 }
 
 /// Whether a member gives a restored relay what it lacks, when so many messages have been said since it came back.
@@ -101,7 +101,7 @@ fn member_refills_below(feeds: bool, later: usize) -> bool {
 fn a_member_refills_a_restored_relay_though_much_has_been_said_since() {
     assert!(member_refills_below(true, 10));
     for feeds in BOTH_KINDS {
-        known_bug("member-refill-crawls", member_refills_below(feeds, 3_000));
+        assert!(member_refills_below(feeds, 3_000), "feeds: {feeds}");
     }
 }
 
@@ -129,7 +129,7 @@ fn a_stranger_cannot_make_a_wiped_relay_look_whole_with_its_marks_and_its_newest
             kept.for_each(|json| moot.publish_to(relay, &format!("[\"EVENT\",{json}]")));
             visit(&mut moot, OWNER, 60);
         }
-        known_bug("replayed-marks", posts_on(&mut moot, 0) == 1_300);
+        assert_eq!(posts_on(&mut moot, 0), 1_300, "feeds: {feeds}");
     }
 }
 
@@ -156,4 +156,21 @@ fn a_member_without_history_leaves_no_mark_that_misleads_those_with_it() {
         }
         assert_eq!(read_afresh(&mut moot, channel), ["later", "saved"], "feeds: {feeds}");
     }
+}
+
+#[test]
+fn one_old_message_cannot_be_kept_from_a_wiped_relay_by_publishing_all_the_rest_again() {
+    let mut moot = Moot::on(3, false);
+    post_many(&mut moot, 8_000);
+    moot.wait(1_500);
+    stop_all_but(&mut moot, &[]);
+    let address = general_address(&mut moot).to_string();
+    let mut held = Vec::from_iter(moot.relays[2].as_ref().unwrap().events().map(String::from));
+    let posts = held.iter().enumerate().filter(|(_, json)| json.contains(&address));
+    let (old, _) = posts.rev().nth(2_000).unwrap();
+    held.remove(old);
+    wipe(&mut moot, 2);
+    held.iter().for_each(|json| moot.publish_to(2, &format!("[\"EVENT\",{json}]")));
+    visit(&mut moot, OWNER, 60);
+    known_bug("replayed-marks", posts_on(&mut moot, 2) == 8_000);
 }
