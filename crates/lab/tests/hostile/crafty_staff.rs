@@ -41,7 +41,7 @@ fn a_moderator_who_hides_a_past_and_then_resigns_does_not_hide_a_ban() {
     };
     for feeds in BOTH_KINDS {
         assert!(is_safe(feeds, false));
-        known_bug("hider-resigns", is_safe(feeds, true));
+        assert!(is_safe(feeds, true));
     }
 }
 
