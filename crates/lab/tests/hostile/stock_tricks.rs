@@ -1,0 +1,180 @@
+//! Turning what a client asks of stock relays, and what it lets them send for free, against it.
+
+use std::time::Duration;
+
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, KIND, Place, Tag};
+
+use crate::flooder::{Flooder, calm};
+use crate::hidden_pasts::*;
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::shut_out::{can_ban_meg_within, everywhere, is_saved_within, with_another_tag};
+use crate::traffic::general_address;
+
+/// Meg's envelopes at the addresses of control events and of rotations, with dates that are still to come.
+fn junk_dated_ahead(moot: &Moot, count: u8, bytes: usize) -> Vec<String> {
+    let addresses = [Place::Control, Place::Rotations].map(|at| moot.address.control.address(at));
+    let (key, date) = (moot.secret_key(MEG), moot.unix_s() + 800);
+    let junk = |n| Envelope::new(&key, KIND, date + u64::from(n / 4), &addresses, &vec![n; bytes]);
+    (0..count).map(|n| junk(n).frame.to_string()).collect()
+}
+
+fn sends_only_under(moot: &mut Moot, epoch: EventId) -> bool {
+    say(moot, YUL);
+    moot.wait(20);
+    sealed_under(moot, YUL) == [epoch]
+}
+
+#[test]
+fn a_moderators_large_envelopes_do_not_fill_a_slow_line_at_every_sync() {
+    let goes_on = |bytes| {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[OWNER, YUL]);
+        moot.members.iter_mut().for_each(|member| member.line = Some(125_000));
+        junk_dated_ahead(&moot, 4, bytes).iter().for_each(|junk| everywhere(&mut moot, junk));
+        moot.wait(200);
+        is_saved_within(&mut moot, YUL, 30) && can_ban_meg_within(&mut moot, 30)
+    };
+    assert!(goes_on(50));
+    known_bug("heavy-syncs", goes_on(45_000));
+}
+
+#[test]
+fn an_equals_junk_does_not_hide_a_rotation_that_was_not_pushed() {
+    let is_safe = |count| {
+        let mut moot = with_two_moderators(false);
+        only_run(&mut moot, &[MAX, YUL]);
+        junk_dated_ahead(&moot, count, 50).iter().for_each(|junk| everywhere(&mut moot, junk));
+        moot.wait(5);
+        moot.tamper =
+            Box::new(|p| if p.member == YUL && p.live { Vec::new() } else { vec![p.frame] });
+        let epoch = max_locks_xan_out(&mut moot);
+        sends_only_under(&mut moot, epoch)
+    };
+    assert!(is_safe(0));
+    known_bug("buried-at-sync", is_safe(8));
+}
+
+#[test]
+fn an_equals_events_that_are_not_envelopes_do_not_hide_a_ban_from_a_returner() {
+    let is_safe = |count| {
+        let mut moot = with_two_moderators(false);
+        only_run(&mut moot, &[MAX]);
+        let epoch = max_locks_xan_out(&mut moot);
+        only_run(&mut moot, &[]);
+        for junk in junk_dated_ahead(&moot, count, 50) {
+            let odd = with_another_tag(&junk, &moot.secret_key(MEG));
+            everywhere(&mut moot, &odd);
+        }
+        moot.wait(20);
+        moot.restart_with_records(YUL);
+        sends_only_under(&mut moot, epoch)
+    };
+    assert!(is_safe(0));
+    assert!(is_safe(40));
+}
+
+/// A list takes a tier's newest 16 envelopes, but events that are not envelopes do not count toward those.
+#[test]
+fn a_moderators_heap_of_odd_events_does_not_put_off_her_ban_after_a_start() {
+    let is_banned = |are_envelopes| {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[]);
+        moot.members[OWNER].line = Some(1_000_000);
+        for junk in junk_dated_ahead(&moot, 200, 45_000) {
+            let odd = with_another_tag(&junk, &moot.secret_key(MEG));
+            everywhere(&mut moot, if are_envelopes { &junk } else { &odd });
+        }
+        moot.wait(1_200);
+        moot.restart_with_records(OWNER);
+        can_ban_meg_within(&mut moot, 60)
+    };
+    assert!(is_banned(true));
+    known_bug("odd-heap", is_banned(false));
+}
+
+#[test]
+fn a_ban_that_one_member_was_shown_in_an_envelope_that_no_relay_stores_reaches_the_others() {
+    let reaches_owner = |kind, seconds_ahead: u64| {
+        let mut moot = Moot::on(8, false);
+        moot.members[MEG].running = false;
+        let (key, date) = (moot.secret_key(MEG), moot.unix_s());
+        let ban = Action::Ban { targets: vec![moot.key(YUL)], purge: false, reason: None };
+        let event = moot.draft(MEG, ban).sign(&key).unwrap();
+        let publisher = Publisher { control: &moot.address.control, key: &key, date };
+        let usual = publisher.control(&event, 0, &mut moot.rng).compact().clone();
+        let addresses = Vec::from_iter(usual.addresses.iter().map(|address| Tag(address.0)));
+        let envelope = Envelope::new(&key, kind, date + seconds_ahead, &addresses, &usual.content);
+        let hears_meg = |asked: &&Asked| {
+            let text = asked.text();
+            text.contains(&hex::encode(key.public().0)) && text.contains("\"limit\":0")
+        };
+        let feed = moot.requests(0, XAN).filter(hears_meg).last().unwrap();
+        let said = feed.answer(envelope.compact().clone());
+        moot.inject(0, XAN, said);
+        moot.wait(120);
+        assert!(moot.fold(XAN).is_banned(moot.key(YUL)));
+        moot.fold(OWNER).is_banned(moot.key(YUL))
+    };
+    assert!(reaches_owner(KIND, 0));
+    known_bug(
+        "unstorable-envelope",
+        reaches_owner(EPHEMERAL_KIND, 0) && reaches_owner(KIND, 100_000),
+    );
+}
+
+/// The relay answers every request for four envelopes with events that are none, and hangs up every 20 s.
+#[test]
+fn one_liar_cannot_fill_its_answers_with_odd_events_for_ever() {
+    let bytes_in_fourth_minute = |bytes| {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[YUL]);
+        moot.members[YUL].lag = Duration::from_millis(200);
+        let content = "x".repeat(bytes);
+        moot.tamper = Box::new(move |p| {
+            if p.relay != 0 || !p.cause.text().contains(r#""limit":4"#) {
+                return vec![p.frame];
+            } else if !p.frame.is_end() {
+                return Vec::new();
+            }
+            let number = p.cause.number().unwrap();
+            let odd = format!(
+                r#"["EVENT","{number}",{{"created_at":1800000000,"content":"{content}"}}]"#
+            );
+            vec![odd.into(); 4].into_iter().chain([p.frame]).collect()
+        });
+        let rounds = (0..12).map(|_| {
+            moot.reconnect(YUL, 0);
+            calm(&mut moot, 20, YUL)
+        });
+        Vec::from_iter(rounds)[9..].iter().sum::<usize>()
+    };
+    assert!(bytes_in_fourth_minute(1) < 1 << 20);
+    known_bug("free-answers", bytes_in_fourth_minute(60_000) < 1 << 20);
+}
+
+#[test]
+fn a_members_flood_in_a_channel_does_not_cut_others_off() {
+    let always_sends = |bytes| {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[YUL]);
+        moot.members[YUL].lag = Duration::from_millis(200);
+        let address = general_address(&mut moot);
+        let view = moot.members[XAN].client.view();
+        let write_key = view.keyring().text_key(moot.epoch()).unwrap().write_key();
+        let flooder = Flooder { bytes, ..Flooder::at(&mut moot, vec![address], Some(write_key)) };
+        (1..=12).all(|count| {
+            say(&mut moot, YUL);
+            for _ in 0..10 {
+                (0..2).for_each(|_| flooder.strike(&mut moot));
+                moot.wait(1);
+            }
+            sealed_under(&moot, YUL).len() >= count
+        })
+    };
+    assert!(always_sends(50));
+    known_bug("flood-cuts-off", always_sends(45_000));
+}
