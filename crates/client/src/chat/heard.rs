@@ -2,12 +2,14 @@
 //!
 //! The caller stores one date with its messages, and gives it back at the next start. A relay that is out of reach must not
 //! hold that date back for ever, yet it may be the only honest one with some message. So we store its own date apart.
+//! That goes for former relays too, which alone may hold a channel that has not been copied yet.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::ChannelId;
 
+use crate::Event;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::RelayId;
@@ -26,7 +28,9 @@ pub struct Heard {
     answers: Vec<(RelayId, Duration)>,
     until: Option<u64>,
     /// For each followed channel, the relays that an earlier run left lagging.
-    lagging: BTreeMap<ChannelId, BTreeMap<RelayId, u64>>,
+    lagging: BTreeMap<ChannelId, Stored>,
+    /// For each followed channel, the Unix second from which this run reads it.
+    began: BTreeMap<ChannelId, u64>,
 }
 
 impl Heard {
@@ -39,25 +43,24 @@ impl Heard {
         self.until
     }
 
-    pub fn lagging(&self, channel: ChannelId) -> BTreeMap<RelayId, u64> {
-        self.lagging.get(&channel).cloned().unwrap_or_default()
+    pub fn lagging(&self, core: &Core, channel: ChannelId) -> BTreeMap<RelayId, u64> {
+        self.lagging.get(&channel).map(|stored| by_number(core, stored)).unwrap_or_default()
     }
 
     /// `resumes` says that `since` is where an earlier run stopped.
-    pub fn start(&mut self, core: &Core, channel: ChannelId, since: u64, resumes: bool) {
-        let stored = self.stored.get(&channel).filter(|_| resumes).into_iter().flatten();
-        let stored: BTreeMap<_, _> = stored.cloned().collect();
-        let lagging = core.net.urls().filter_map(|(relay, url)| Some((relay, *stored.get(&url)?)));
-        self.lagging.insert(channel, lagging.collect());
-        let from = |url: &String| stored.get(url).map_or(since, |&earlier| earlier.min(since));
-        self.unread_from
-            .insert(channel, core.net.urls().map(|(_, url)| (url.clone(), from(&url))).collect());
+    pub fn start(&mut self, channel: ChannelId, since: u64, resumes: bool) {
+        let stored = self.stored.get(&channel).filter(|_| resumes).cloned().unwrap_or_default();
+        let unread_from = stored.iter().map(|(url, from)| (url.clone(), since.min(*from)));
+        self.unread_from.insert(channel, unread_from.collect());
+        self.lagging.insert(channel, stored);
+        self.began.insert(channel, since);
         self.until = None;
     }
 
     pub fn stop(&mut self, channel: ChannelId) {
         self.unread_from.remove(&channel);
         self.lagging.remove(&channel);
+        self.began.remove(&channel);
     }
 
     pub fn update(&mut self, core: &mut Core) {
@@ -70,18 +73,25 @@ impl Heard {
         let date = |at: Duration| core.io.unix_s().saturating_sub((core.io.now - at).as_secs());
         let dates: BTreeMap<_, _> =
             self.answers.iter().map(|&(relay, at)| (relay, date(at))).collect();
-        let mut newest_first: Vec<u64> = dates.values().copied().collect();
+        let listed = dates.iter().filter(|&(&relay, _)| core.net.all().contains(relay));
+        let mut newest_first: Vec<u64> = listed.map(|(_, &date)| date).collect();
         newest_first.sort_unstable_by(|a, b| b.cmp(a));
         let Some(&quorum) = newest_first.get(core.quorum.saturating_sub(1)) else { return };
-        let until =
-            newest_first.into_iter().rfind(|date| date + LAGGING_S >= quorum).unwrap_or(quorum);
+        let prompt = dates.values().copied().filter(|date| date + LAGGING_S >= quorum);
+        let until = prompt.min().unwrap_or(quorum);
         let heard: BTreeMap<_, _> =
-            core.net.urls().map(|(relay, url)| (url, dates.get(&relay).copied())).collect();
+            core.net.all_urls().map(|(relay, url)| (url, dates.get(&relay).copied())).collect();
+        let mut has_gap = false;
         for (&channel, unread_from) in &mut self.unread_from {
+            // What a relay held may have been copied to the others since, but we have read on past its date there.
+            let stored = self.stored.get(&channel).into_iter().flatten();
+            has_gap |= stored
+                .filter(|(url, _)| !heard.contains_key(url))
+                .any(|(url, _)| unread_from.contains_key(url));
+            unread_from.retain(|url, _| heard.contains_key(url));
             let mut lagging = Stored::new();
             for (url, &date) in &heard {
-                let from =
-                    unread_from.entry(url.clone()).or_insert(until.saturating_sub(RESUME_SLACK_S));
+                let from = unread_from.entry(url.clone()).or_insert(self.began[&channel]);
                 *from = date.map_or(*from, |date| date.saturating_sub(RESUME_SLACK_S).max(*from));
                 lagging.extend((*from + RESUME_SLACK_S < until).then(|| (url.clone(), *from)));
             }
@@ -90,6 +100,17 @@ impl Heard {
                 self.stored.insert(channel, lagging);
             }
         }
+        if has_gap {
+            core.io.emit(Event::Gap { until: core.io.unix_s() });
+        }
         self.until = Some(until);
     }
+}
+
+/// The numbers are those of the present list, which has others than the list before it.
+pub fn by_number(core: &Core, lagging: &[(String, u64)]) -> BTreeMap<RelayId, u64> {
+    let dated = core.net.all_urls().filter_map(|(relay, url)| {
+        lagging.iter().find(|(each, _)| *each == url).map(|&(_, from)| (relay, from))
+    });
+    dated.collect()
 }

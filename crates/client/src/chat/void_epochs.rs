@@ -59,6 +59,17 @@ pub fn may_have_rotated(
     })
 }
 
+/// Those who have rotated under a grant that the end of someone else's term made void. Messages may have been saved under their keys.
+pub fn void_appointees(authority: &Authority) -> impl Iterator<Item = MemberKey> {
+    let channels = authority.private_channels().map(Scope::Channel);
+    let scopes = [Scope::Community].into_iter().chain(channels);
+    let void = scopes.flat_map(|scope| authority.rotations(scope)).filter(|rotation| {
+        rotation.verdict == Verdict::Void(Void::GrantIsVoid)
+            && ended_term(authority, rotation.event).is_some()
+    });
+    void.map(|rotation| rotation.event.signer())
+}
+
 /// The grant and the ending of the term whose end made `event` void. That may be the term of whoever appointed its signer.
 fn ended_term<'a>(
     authority: &'a Authority,

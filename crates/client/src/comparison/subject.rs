@@ -7,7 +7,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::KeyRef;
 use folkmoot_protocol::wire::{Place, Received, Tag};
 
-use crate::chat::write_keys;
+use crate::chat::{void_appointees, write_keys};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Purpose, Search};
@@ -72,7 +72,9 @@ impl Subject {
         match self {
             Self::Log => {
                 let staff = core.authority.staff().into_iter().map(|(key, _)| key);
-                let mut authors = Vec::from_iter(staff.chain(rules::former_staff(&core.authority)));
+                let former = rules::former_staff(&core.authority);
+                let void = void_appointees(&core.authority);
+                let mut authors = Vec::from_iter(staff.chain(former).chain(void));
                 authors.sort_unstable();
                 authors.dedup();
                 search.by(authors)

@@ -124,7 +124,7 @@ fn a_move_keeps_the_keys_of_a_rotation_by_someone_whose_appointment_is_void() {
     moot.restart_with_records(OWNER);
     moot.wait(2);
     Move::new(&mut moot).in_full();
-    known_bug("copy-skips-void-appointees", is_read(&mut moot, "meanwhile"));
+    assert!(is_read(&mut moot, "meanwhile"));
 }
 
 #[test]
@@ -134,12 +134,20 @@ fn refills_keep_the_keys_of_a_rotation_by_someone_whose_appointment_is_void() {
         wipe(&mut moot, relay);
         visit(&mut moot, OWNER, 120);
     }
-    known_bug("copy-skips-void-appointees", is_read(&mut moot, "meanwhile"));
+    assert!(is_read(&mut moot, "meanwhile"));
 }
 
-/// Yul is away while something is said in a channel that nobody copies. She runs once while the former relays are down,
-/// and they come back, during that run or before the next.
-fn follower_is_shown_it_or_a_gap(restarts: bool) -> bool {
+/// What becomes of former relays that were down.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Return {
+    DuringHerRun,
+    BeforeHerNextRun,
+    CopiedAndRetired,
+}
+
+/// What Yul is shown, and how many gaps, if she was away while something was said in a channel that nobody has copied.
+/// She then runs once while the former relays are down.
+fn followed_past_former_relays(then: Return) -> (Vec<String>, usize) {
     let mut moot = with_a_private_channel(true);
     moot.command(YUL, Command::Follow { channel: VAULT, since_ms: None });
     moot.wait(100);
@@ -160,16 +168,34 @@ fn follower_is_shown_it_or_a_gap(restarts: bool) -> bool {
         since_ms = moot.members[YUL].client.followed_until_ms().or(since_ms);
     }
     moot.relays.splice(OLD, former);
-    if restarts {
+    if then == Return::CopiedAndRetired {
+        stop(&mut moot, [YUL]);
+        moot.restart_with_records(ANN);
+        moot.wait(60);
+        assert_eq!(Move::new(&mut moot).retire(), []);
+    }
+    if then != Return::DuringHerRun {
         moot.restart_with_records(YUL);
         moot.command(YUL, Command::Follow { channel: VAULT, since_ms });
     }
     moot.wait(1_500);
-    moot.shown(YUL) == ["while away"] || gaps(&moot) > 0
+    (moot.shown(YUL).into_iter().map(str::to_owned).collect(), gaps(&moot))
 }
 
 #[test]
 fn a_follower_does_not_pass_what_only_absent_former_relays_hold() {
-    assert!(follower_is_shown_it_or_a_gap(false));
-    known_bug("follower-passes-former-relays", follower_is_shown_it_or_a_gap(true));
+    for then in [Return::DuringHerRun, Return::BeforeHerNextRun] {
+        assert_eq!(followed_past_former_relays(then), (vec!["while away".into()], 0), "{then:?}");
+    }
+    let (_, gaps) = followed_past_former_relays(Return::CopiedAndRetired);
+    assert!((1..=2).contains(&gaps), "{gaps} gaps");
+}
+
+#[test]
+fn a_calm_change_of_relays_gives_a_follower_no_gap() {
+    let mut moot = Moot::on(OLD.end, true);
+    moot.wait(100);
+    Move::new(&mut moot).in_full();
+    moot.wait(700);
+    assert_eq!(gaps(&moot), 0);
 }
