@@ -31,6 +31,8 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `whole_pages.rs` demands a whole page under a rotation whose past is lost, and has no steward cite the void rotation | Stricter | A marked page no longer passes, and nothing helps the reader's own search |
 | A new test of a mention on two relays keeps the steward away | As strict | A steward now copies the mention, which took away the case. It also asserts that nothing is shown early |
 | `hidden_pasts.rs` buries a ban under a stranger's junk too, with and without a restart | Stricter | It has twice the cases, and the same assertion |
+| `one_address.rs` reads its ephemeral envelope at priority 0 | As strict | Priority 1 no longer carries those. Both are above the searches, and both assertions stay |
+| `dropped_events.rs` and `holding.rs` set their scenes so that the guarded code is reached | Stricter | The assertions are the same |
 
 ## Tests that had been made weaker, and are strict again
 
