@@ -33,6 +33,7 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `hidden_pasts.rs` buries a ban under a stranger's junk too, with and without a restart | Stricter | It has twice the cases, and the same assertion |
 | `one_address.rs` reads its ephemeral envelope at priority 0 | As strict | Priority 1 no longer carries those. Both are above the searches, and both assertions stay |
 | `dropped_events.rs` and `holding.rs` set their scenes so that the guarded code is reached | Stricter | The assertions are the same |
+| `stock_tricks.rs` narrows a liar's odd events to its proofs | As strict | It shows an open bug. The wider lie is now paid for, so it had stopped showing the part that is left |
 
 ## Tests that had been made weaker, and are strict again
 
