@@ -34,6 +34,8 @@ struct Head {
     events: Vec<EventId>,
     /// The events of its past that have been taken up.
     past: BTreeSet<EventId>,
+    /// Those that have been handed round.
+    offered: BTreeSet<EventId>,
 }
 
 /// Sees to it that the relays have the heads of our log.
@@ -93,8 +95,8 @@ impl Heads {
             if self.heads.len() < HEADS_CHECKED && !self.heads.contains_key(&id) {
                 let spread = core.crowd_delay(Duration::MAX) * ROTATION_CHECK_SPREAD;
                 let check = Check::Due(core.io.now + HEAD_CHECK.0 + spread);
-                let past = BTreeSet::new();
-                self.heads.insert(id, Head { check, checks: 0, events: vec![id], past });
+                let (past, offered) = Default::default();
+                self.heads.insert(id, Head { check, checks: 0, events: vec![id], past, offered });
             }
         }
     }
@@ -129,7 +131,8 @@ impl Head {
                     self.events.pop();
                 } else {
                     if !lacking.is_empty() {
-                        hand_round(core, event, envelope, lacking);
+                        let is_repeat = !self.offered.insert(event);
+                        hand_round(core, event, envelope, lacking, is_repeat);
                         self.take_up_parents(core, event);
                     }
                     if self.events.last() == Some(&event) {
@@ -155,13 +158,22 @@ impl Head {
     }
 }
 
-fn hand_round(core: &mut Core, event: EventId, envelope: Option<&Received>, relays: RelaySet) {
+fn hand_round(
+    core: &mut Core,
+    event: EventId,
+    envelope: Option<&Received>,
+    relays: RelaySet,
+    is_repeat: bool,
+) {
     let original = envelope.and_then(|envelope| envelope.authenticate().ok());
+    // Its signer may have made the original so that no relay stores it.
+    let needs_copy = original.is_none() || is_repeat;
     // Readers listen only to the staff's envelopes, so a steward must publish a member's again.
-    if original.is_none() && !rules::is_staff(&core.authority, core.key()) {
+    if needs_copy && !rules::is_staff(&core.authority, core.key()) {
         core.ask(Ask::Stuck { events: vec![event] });
     }
-    if let Some(envelope) = original.or_else(|| envelope_from_disk(core, event)) {
+    let copy = needs_copy.then(|| envelope_from_disk(core, event)).flatten();
+    for envelope in original.into_iter().chain(copy) {
         core.net.post(Priority::Control, envelope, relays, core.io.now + CONTROL_LIFETIME);
     }
 }

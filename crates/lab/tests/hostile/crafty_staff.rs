@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use folkmoot_protocol::control::{Action, Draft};
-use folkmoot_protocol::ids::EventId;
+use folkmoot_client::{Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Draft, Field};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place};
 
 use crate::hidden_pasts::*;
@@ -93,4 +94,29 @@ fn a_withheld_parent_below_a_long_chain_does_not_hold_messages() {
     };
     assert!(is_sent(1));
     known_bug("long-chain", is_sent(700));
+}
+
+/// Ann and Yul are in a private channel. The owner is not, but her steward is online.
+#[test]
+fn a_withheld_parent_in_a_private_channel_does_not_hold_its_members_public_messages() {
+    let is_sent = |is_private| {
+        let mut moot = Moot::on(8, true);
+        let channel = ChannelId::random(true, &mut moot.rng);
+        moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+        let members = vec![moot.key(ANN), moot.key(YUL)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel, members });
+        only_run(&mut moot, &[OWNER, YUL]);
+        (0..2).for_each(|relay| _ = moot.stop_relay(relay));
+        let mut draft = rotation_without_keys(&mut moot, MEG);
+        if let Action::Rotate { scope, .. } = &mut draft.action {
+            *scope = if is_private { channel.scope() } else { Scope::Community };
+        }
+        moot.forge(MEG, Draft { parents: vec![EventId([7; 32])], ..draft });
+        moot.wait(1);
+        say(&mut moot, YUL);
+        moot.wait(90);
+        !sealed_under(&moot, YUL).is_empty()
+    };
+    assert!(is_sent(false));
+    known_bug("private-orphan", is_sent(true));
 }

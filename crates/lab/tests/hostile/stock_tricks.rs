@@ -120,10 +120,8 @@ fn a_ban_that_one_member_was_shown_in_an_envelope_that_no_relay_stores_reaches_t
         moot.fold(OWNER).is_banned(moot.key(YUL))
     };
     assert!(reaches_owner(KIND, 0));
-    known_bug(
-        "unstorable-envelope",
-        reaches_owner(EPHEMERAL_KIND, 0) && reaches_owner(KIND, 100_000),
-    );
+    assert!(reaches_owner(EPHEMERAL_KIND, 0));
+    assert!(reaches_owner(KIND, 100_000));
 }
 
 /// The relay answers every request for four envelopes with events that are none, and hangs up every 20 s.
