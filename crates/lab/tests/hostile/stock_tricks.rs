@@ -39,7 +39,7 @@ fn a_moderators_large_envelopes_do_not_fill_a_slow_line_at_every_sync() {
         is_saved_within(&mut moot, YUL, 30) && can_ban_meg_within(&mut moot, 30)
     };
     assert!(goes_on(50));
-    known_bug("heavy-syncs", goes_on(45_000));
+    assert!(goes_on(45_000));
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn an_equals_junk_does_not_hide_a_rotation_that_was_not_pushed() {
         sends_only_under(&mut moot, epoch)
     };
     assert!(is_safe(0));
-    known_bug("buried-at-sync", is_safe(8));
+    assert!(is_safe(8));
 }
 
 #[test]

@@ -4,8 +4,11 @@
 //! sync asks it for the rotations that it has stored since the last one, and now and then for the other control events.
 //!
 //! The question for anyone's rotations is short, and usually all that is needed. But anyone can fill its answer. Then each
-//! tier of staff is asked about by name, and nobody can bury a senior's rotation.
+//! tier of staff is asked about by name, and nobody can bury a senior's rotation. Whoever fills a tier's answer, or makes it
+//! large, is left out of it, and asked about apart from the date of what we have seen. So it does not all come again.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +23,12 @@ const NEWEST: usize = 4;
 
 /// An answer with more bytes than this has something in it other than rotations.
 const USUAL_BYTES: usize = 8 << 10;
+
+/// Times that one sync asks about a tier again without whoever filled the answer.
+const PASSED_OVER: usize = 3;
+
+/// Authors that one sync asks about apart, seniors first.
+const APART: usize = 4;
 
 /// How long the short question is left out after its answer was crowded.
 const CROWDED: Duration = Duration::from_secs(120);
@@ -36,11 +45,19 @@ pub struct Checked {
     pub control: Vec<(u32, Arc<Filter>)>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    AnyonesRotations,
+    Rotations,
+    Control,
+}
+
 #[derive(Debug)]
 struct Question {
+    subject: Subject,
     feed: u32,
     filter: Filter,
-    is_for_anyone: bool,
+    passed_over: usize,
 }
 
 /// How far the answered syncs of a connection have reached.
@@ -51,6 +68,19 @@ pub struct Rechecked {
     /// The same of the last that asked for all control events, and by our other clock too.
     swept: Option<(u64, Duration)>,
     crowded_until: Duration,
+    /// Those who have crowded an answer, with the date of the newest that they had in it.
+    busy: BTreeMap<(Subject, Key), u64>,
+}
+
+impl Rechecked {
+    /// For an event by staff that has come in another way. If it is large, no sync need bring it again.
+    pub fn note(&mut self, seen: Seen, is_among_rotations: bool) {
+        let subjects = [Some(Subject::Control), is_among_rotations.then_some(Subject::Rotations)];
+        for subject in subjects.into_iter().flatten().filter(|_| seen.bytes > USUAL_BYTES) {
+            let newest = self.busy.entry((subject, seen.author)).or_default();
+            *newest = seen.date.max(*newest);
+        }
+    }
 }
 
 /// The questions of one sync.
@@ -65,65 +95,82 @@ pub struct Recheck {
     limit: usize,
     /// The last is the one that has been asked.
     questions: Vec<Question>,
-    answer: Answer,
+    answer: Vec<Seen>,
 }
 
-/// What has come for one question.
-#[derive(Debug, Default)]
-struct Answer {
-    count: usize,
-    bytes: usize,
-    has_stranger: bool,
+/// An event in an answer.
+#[derive(Debug, Clone, Copy)]
+pub struct Seen {
+    pub author: Key,
+    pub date: u64,
+    pub bytes: usize,
 }
 
 impl Recheck {
-    pub fn new(
-        streams: Checked,
-        page_size: usize,
-        done: &mut Rechecked,
-        context: &Context,
-    ) -> Self {
+    pub fn new(streams: Checked, page_size: usize, done: &mut Rechecked, context: &Context) -> Self {
         let checked_ms = *done.checked_ms.get_or_insert(context.unix_ms);
         let (swept_ms, swept_at) = *done.swept.get_or_insert((context.unix_ms, context.now));
         let authors: usize = streams.control.iter().map(|(_, each)| each.authors.len()).sum();
         let sweeps = context.now >= swept_at + SWEEP.max(SWEEP_PER_AUTHOR * authors as u32);
-        let questions = streams.control.iter().filter(|_| sweeps).map(|(feed, filter)| Question {
-            feed: *feed,
-            filter: Filter { since: since(swept_ms, context), ..Filter::clone(filter) },
-            is_for_anyone: false,
-        });
         let mut recheck = Self {
             asked_ms: context.unix_ms,
             sweeps: sweeps.then_some(context.now),
+            streams,
             since: since(checked_ms, context),
             limit: NEWEST.min(page_size),
-            questions: questions.collect(),
-            answer: Answer::default(),
-            streams,
+            questions: Vec::new(),
+            answer: Vec::new(),
         };
+        if sweeps {
+            recheck.ask_each_tier(Subject::Control, since(swept_ms, context), done, context);
+        }
+        let is_busy = |(&(subject, _), &date): (&(Subject, Key), &u64)| {
+            subject == Subject::Rotations && date >= recheck.since
+        };
+        let is_crowded = context.now < done.crowded_until || done.busy.iter().any(is_busy);
         match &recheck.streams.rotations {
-            Some((Some(feed), filter)) if context.now >= done.crowded_until => {
-                let filter = Filter { since: recheck.since, ..Filter::clone(filter) };
-                recheck.questions.push(Question { feed: *feed, filter, is_for_anyone: true });
-            }
-            _ => recheck.ask_each_tier(),
+            Some((Some(feed), filter)) if !is_crowded => recheck.questions.push(Question {
+                subject: Subject::AnyonesRotations,
+                feed: *feed,
+                filter: Filter { since: recheck.since, ..Filter::clone(filter) },
+                passed_over: 0,
+            }),
+            _ => recheck.ask_each_tier(Subject::Rotations, recheck.since, done, context),
         }
         recheck
     }
 
-    fn ask_each_tier(&mut self) {
-        let Some((_, rotations)) = &self.streams.rotations else { return };
-        let since = self.since;
-        self.questions.extend(self.streams.control.iter().map(|(feed, tier)| Question {
-            feed: *feed,
-            filter: Filter { since, authors: tier.authors.clone(), ..Filter::clone(rotations) },
-            is_for_anyone: false,
-        }));
+    fn ask_each_tier(&mut self, subject: Subject, since: u64, done: &mut Rechecked, context: &Context) {
+        done.busy.retain(|&(of, _), date| of != subject || *date >= since);
+        let latest = context.unix_ms / 1000 + context.config.clock_slack.as_secs();
+        let mut apart = Vec::new();
+        for (feed, tier) in &self.streams.control {
+            let place = match (subject, &self.streams.rotations) {
+                (Subject::Control, _) => tier,
+                (_, Some((_, rotations))) => rotations,
+                (_, None) => return,
+            };
+            let question = |since, authors| {
+                let filter = Filter { since, authors, ..Filter::clone(place) };
+                Question { subject, feed: *feed, filter, passed_over: 0 }
+            };
+            let mut rest = tier.authors.clone();
+            for (&(_, author), &date) in done.busy.iter().filter(|((of, _), _)| *of == subject) {
+                // Whoever dates things far ahead hides nothing but their own events.
+                if rest.remove(&author) && date < latest && apart.len() < APART {
+                    apart.push(question(date + 1, [author].into()));
+                }
+            }
+            if !rest.is_empty() || tier.authors.is_empty() {
+                self.questions.push(question(since, rest));
+            }
+        }
+        self.questions.extend(apart);
     }
 
     /// The next `REQ`.
     pub fn ask(&mut self, subscription: u64) -> String {
-        self.answer = Answer::default();
+        self.answer.clear();
         let Some(Question { filter, .. }) = self.questions.last() else {
             return frames::nothing(subscription);
         };
@@ -131,29 +178,63 @@ impl Recheck {
         frames::stored(subscription, filter, &slice)
     }
 
-    /// Counts an event of the answer. Gives the feed that should have brought it, unless it is more than was asked for.
-    pub fn count(&mut self, author: Option<Key>, bytes: usize) -> Option<u32> {
-        let feed = self.questions.last().filter(|_| self.answer.count < self.limit)?.feed;
-        let is_staff = |key| self.streams.control.iter().any(|(_, of)| of.authors.contains(&key));
-        self.answer.has_stranger |= !author.is_some_and(is_staff);
-        self.answer.count += 1;
-        self.answer.bytes += bytes;
-        Some(feed)
+    /// Counts an event of the answer. Gives the feed that should have brought it, unless it was not asked for.
+    pub fn count(&mut self, seen: Seen) -> Option<u32> {
+        let Question { feed, filter, .. } = self.questions.last()?;
+        let is_asked_for = self.answer.len() < self.limit
+            && seen.date >= filter.since
+            && (filter.authors.is_empty() || filter.authors.contains(&seen.author));
+        is_asked_for.then(|| {
+            self.answer.push(seen);
+            *feed
+        })
     }
 
     /// An answer has ended. Returns whether there is more to ask.
     pub fn answered(&mut self, done: &mut Rechecked, context: &Context) -> bool {
-        let Answer { count, bytes, has_stranger } = self.answer;
-        let is_crowded = count == self.limit || bytes > USUAL_BYTES || has_stranger;
-        if self.questions.pop().is_some_and(|question| question.is_for_anyone) && is_crowded {
-            done.crowded_until = context.now + CROWDED;
-            self.ask_each_tier();
+        let is_full = self.answer.len() == self.limit;
+        let is_large = self.answer.iter().map(|seen| seen.bytes).sum::<usize>() > USUAL_BYTES;
+        let is_staff = |seen: &Seen| {
+            self.streams.control.iter().any(|(_, tier)| tier.authors.contains(&seen.author))
+        };
+        let has_stranger = !self.answer.iter().all(is_staff);
+        match self.questions.pop() {
+            Some(Question { subject: Subject::AnyonesRotations, .. }) => {
+                if is_full || is_large || has_stranger {
+                    done.crowded_until = context.now + CROWDED;
+                    self.ask_each_tier(Subject::Rotations, self.since, done, context);
+                }
+            }
+            Some(question) if is_full || is_large => self.pass_over(question, is_full, done),
+            _ => {}
         }
         if self.questions.is_empty() {
             done.checked_ms = Some(self.asked_ms);
             done.swept = self.sweeps.map(|at| (self.asked_ms, at)).or(done.swept);
         }
         !self.questions.is_empty()
+    }
+
+    /// Sets apart whoever did most to crowd an answer. If it was full, the rest are asked about again.
+    fn pass_over(&mut self, mut question: Question, is_full: bool, done: &mut Rechecked) {
+        let mut shares = BTreeMap::<Key, (usize, u64)>::new();
+        for seen in &self.answer {
+            let (share, newest) = shares.entry(seen.author).or_default();
+            *share += if is_full { 1 } else { seen.bytes };
+            *newest = seen.date.max(*newest);
+        }
+        let busiest = shares.iter().min_by_key(|(_, share)| Reverse(**share));
+        let Some((&author, &(_, newest))) = busiest else { return };
+        if !question.filter.authors.remove(&author) {
+            return;
+        }
+        done.busy.insert((question.subject, author), newest);
+        // Enough different authors have had the last word for one of them to cite what lies below.
+        let heard = question.passed_over + shares.len();
+        if is_full && heard <= PASSED_OVER && !question.filter.authors.is_empty() {
+            question.passed_over += 1;
+            self.questions.push(question);
+        }
     }
 }
 
