@@ -107,7 +107,12 @@ pub struct Seen {
 }
 
 impl Recheck {
-    pub fn new(streams: Checked, page_size: usize, done: &mut Rechecked, context: &Context) -> Self {
+    pub fn new(
+        streams: Checked,
+        page_size: usize,
+        done: &mut Rechecked,
+        context: &Context,
+    ) -> Self {
         let checked_ms = *done.checked_ms.get_or_insert(context.unix_ms);
         let (swept_ms, swept_at) = *done.swept.get_or_insert((context.unix_ms, context.now));
         let authors: usize = streams.control.iter().map(|(_, each)| each.authors.len()).sum();
@@ -140,7 +145,13 @@ impl Recheck {
         recheck
     }
 
-    fn ask_each_tier(&mut self, subject: Subject, since: u64, done: &mut Rechecked, context: &Context) {
+    fn ask_each_tier(
+        &mut self,
+        subject: Subject,
+        since: u64,
+        done: &mut Rechecked,
+        context: &Context,
+    ) {
         done.busy.retain(|&(of, _), date| of != subject || *date >= since);
         let latest = context.unix_ms / 1000 + context.config.clock_slack.as_secs();
         let mut apart = Vec::new();
