@@ -133,7 +133,9 @@ fn one_liar_cannot_fill_its_answers_with_odd_events_for_ever() {
         moot.members[YUL].lag = Duration::from_millis(200);
         let content = "x".repeat(bytes);
         moot.tamper = Box::new(move |p| {
-            if p.relay != 0 || !p.cause.text().contains(r#""limit":4"#) {
+            // It answers syncs honestly, since there such events count as waste.
+            let is_sync = p.cause.text().contains("since");
+            if p.relay != 0 || is_sync || !p.cause.text().contains(r#""limit":4"#) {
                 return vec![p.frame];
             } else if !p.frame.is_end() {
                 return Vec::new();
