@@ -12,7 +12,11 @@ The code is `crates/pool/src/stock/recheck.rs`.
 Listing the rotations after the sync was tried first, and an idle member's send won the race. The next fix asked only for anyone's two newest rotations. Two envelopes of junk defeated it,
 and each repeat of a real rotation was charged to the relay as junk.
 
-**Tests.** `hostile::dropped_events`, and the stories `history/stock_relays_drop_a_rotation` and `history/stock_relays_drop_it_for_a_talker`.
+An independent review then broke the questions by tier in two ways. A moderator's junk filled her tier's answer and hid an equal's rotation (`buried-at-sync`). And four large envelopes, dated ahead,
+came again with every sync until a slow line carried nothing else (`heavy-syncs`). Now whoever fills an answer or has a large envelope is left out of it, and is asked about apart from the date of what was seen.
+The first sync of a connection asks for nothing, since it waits for the newest events to be listed anyway.
+
+**Tests.** `hostile::dropped_events`, `hostile::stock_tricks` (`a_moderators_large_*` and `an_equals_junk_*`), and the stories `history/stock_relays_drop_a_rotation` and `history/stock_relays_drop_it_for_a_talker`.
 
 **The cost.** For a minute after a rotation, each sync with a stock relay downloads it again. Under junk a sync takes a round trip for each tier, and uploads 67 bytes for each member of staff.
 The question for all control events costs the same, and so is asked less often where the staff is large: every two minutes for 230.
