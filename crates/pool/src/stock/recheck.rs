@@ -210,11 +210,11 @@ impl Recheck {
         };
         let has_stranger = !self.answer.iter().all(is_staff);
         match self.questions.pop() {
-            Some(Question { subject: Subject::AnyonesRotations, .. }) => {
-                if is_full || is_large || has_stranger {
-                    done.crowded_until = context.now + CROWDED;
-                    self.ask_each_tier(Subject::Rotations, self.since, done, context);
-                }
+            Some(Question { subject: Subject::AnyonesRotations, .. })
+                if is_full || is_large || has_stranger =>
+            {
+                done.crowded_until = context.now + CROWDED;
+                self.ask_each_tier(Subject::Rotations, self.since, done, context);
             }
             Some(question) if is_full || is_large => self.pass_over(question, is_full, done),
             _ => {}
