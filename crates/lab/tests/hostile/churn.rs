@@ -6,6 +6,7 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::{Ask, Endorsement};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// An account that returns needs a new epoch if the current one was made without it. Each puppet leaves again as soon as
@@ -123,4 +124,18 @@ fn an_invite_that_expired_long_ago_cannot_fill_the_approval_queue() {
         moot.wait(3);
         assert_eq!(moot.members[OWNER].client.applicants().len(), queued, "after {hours} h");
     }
+}
+
+/// The app and the command line offer to revoke that invite, but do so unasked only for a raid.
+#[test]
+fn someone_who_is_banned_cannot_come_back_by_the_same_invite_under_a_new_identity() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    let raider = moot.arrive(&invite);
+    moot.wait(5);
+    moot.ban(OWNER, moot.key(raider));
+    let disguise = moot.arrive(&invite);
+    moot.wait(10);
+    let is_kept_out = !moot.fold(OWNER).is_member(Scope::Community, moot.key(disguise));
+    known_bug("invite-outlives-ban", is_kept_out);
 }
