@@ -7,7 +7,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::KeyRef;
 use folkmoot_protocol::wire::{Place, Received, Tag};
 
-use crate::chat::{void_appointees, write_keys};
+use crate::chat::void_appointees;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Purpose, Search};
@@ -80,8 +80,10 @@ impl Subject {
                 search.by(authors)
             }
             Self::Chat(scope) if self.unknown(core) == NOTHING_UNKNOWN => {
-                let keys = write_keys::of(core, scope);
-                search.under(keys.map(|key| (key.key, WriteKey::Open)).collect())
+                // A reader names only some of the void epochs' keys, but a copy must leave out none.
+                let epochs = core.authority.rotations(scope).map(|rotation| rotation.event.id());
+                let keys = epochs.filter_map(|epoch| core.keyring.write_key(epoch));
+                search.under(keys.map(|key| (key.into(), WriteKey::Open)).collect())
             }
             Self::Chat(_) => search,
         }

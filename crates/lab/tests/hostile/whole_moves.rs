@@ -137,6 +137,25 @@ fn refills_keep_the_keys_of_a_rotation_by_someone_whose_appointment_is_void() {
     assert!(is_read(&mut moot, "meanwhile"));
 }
 
+#[test]
+fn a_move_keeps_what_was_said_under_the_first_of_many_void_rotations() {
+    let mut moot = Moot::on(OLD.end, true);
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(MEG) });
+    stop(&mut moot, [OWNER, YUL]);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    moot.post(XAN, "meanwhile", moot.now().unix_ms);
+    (0..40).for_each(|_| _ = moot.order(MEG, StaffCommand::Rotate(Scope::Community)));
+    stop(&mut moot, ANN..=XAN);
+    moot.forge(OWNER, demotion);
+    moot.restart_with_records(OWNER);
+    moot.wait(100);
+    assert!(is_read(&mut moot, "meanwhile"));
+    moot.restart_with_records(OWNER);
+    moot.wait(2);
+    Move::new(&mut moot).in_full();
+    assert!(is_read(&mut moot, "meanwhile"));
+}
+
 /// What becomes of former relays that were down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Return {
