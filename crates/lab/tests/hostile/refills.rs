@@ -1,5 +1,7 @@
 //! Stewards and members putting back, unasked, what a relay has lost.
 
+use std::time::Duration;
+
 use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_feeds::{Priority, Reply, Request, ShortId};
 use folkmoot_protocol::control::Field;
@@ -361,4 +363,26 @@ fn relays_of_both_kinds_that_each_hold_a_random_part_all_end_up_with_everything(
         moot.wait(30);
         assert_eq!([0, 1, 2, 3].map(|relay| posts_on(&mut moot, relay)), [posts; 4], "seed {seed}");
     }
+}
+
+/// The comparisons of the log and of each channel take turns on every connection, which must not be taken for a slow line.
+#[test]
+fn a_refill_from_far_away_stock_relays_is_not_slowed_by_the_other_comparisons() {
+    let mut moot = Moot::on(8, false);
+    for number in 0..4 {
+        let channel = ChannelId([0x81 + number; 16]);
+        moot.set(OWNER, Field::ChannelName(channel), Setting::Text(number.to_string()));
+        moot.order(OWNER, StaffCommand::AddToChannel { channel, members: vec![moot.key(OWNER)] });
+        moot.order(OWNER, StaffCommand::Rotate(channel.scope()));
+    }
+    stop_all_but(&mut moot, &[]);
+    for number in 0..1_500 {
+        moot.post(XAN, "hello", moot.now().unix_ms);
+        moot.wait(u64::from(number % 15 == 0));
+    }
+    moot.relay_lag.insert(4, Duration::from_millis(300));
+    wipe(&mut moot, 7);
+    moot.restart_with_records(OWNER);
+    moot.wait(35);
+    assert_eq!(posts_on(&mut moot, 7), 1_500);
 }
