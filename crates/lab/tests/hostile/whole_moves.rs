@@ -70,9 +70,8 @@ fn retiring_after_a_rescue_keeps_all(lag_ms: u64) -> bool {
 #[test]
 fn chat_under_a_rotation_that_only_former_relays_hold_is_copied_before_they_are_retired() {
     assert!(retiring_after_a_rescue_keeps_all(0));
-    for lag_ms in [300, 1_500] {
-        known_bug("move-outruns-the-log", retiring_after_a_rescue_keeps_all(lag_ms));
-    }
+    let keeps_all = [300, 1_500].into_iter().all(retiring_after_a_rescue_keeps_all);
+    known_bug("move-outruns-the-log", keeps_all);
 }
 
 #[test]
