@@ -158,8 +158,10 @@ async def moved_with_everything(w):
         w.fronts[i].lie([])
     await talker.start()
 
+    is_over = asyncio.Event()
+
     async def talk():
-        while True:
+        while not is_over.is_set():
             text = f"meanwhile {len(told)}"
             told[text] = await send(talker, text)
             await sleep(0.25)
@@ -175,7 +177,8 @@ async def moved_with_everything(w):
         print("with it back:", moved := await w.owner.cli("relays", "set", *urls))
     assert moved[0] == 0, "with every relay well and a member of each channel online, the change must succeed"
     await destroy(w, range(8))
-    talking.cancel()
+    is_over.set()
+    await talking
     await sleep(ADOPTION)
     w.address = (await w.owner.cli("address"))[1]["address"]
     await talker.stop()
