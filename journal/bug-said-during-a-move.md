@@ -7,10 +7,10 @@ time after which an old relay could be copied for the last time. The first fix w
 acknowledgement, and the old relays stayed listed, and went on saving messages, during the whole copy.
 
 **The fix.** An acknowledgement counts only if that relay has answered a sync within the last 8 s, which is the time that sending already allows, and no list that the sender holds drops it. So 8 s
-after a former relay has stored the list, it holds every message that it will ever have saved. The last copy begins then. A sender also no longer keeps
+after a former relay has stored the list, it holds every message that it will ever have saved. The last copy begins then. Staff actions are held to the same rule. A sender also no longer keeps
 acknowledgements across a change of the list, where an old relay's could pass for a new one's.
 
-**Tests.** `hostile::moves::what_is_said_during_a_change_of_relays_is_not_left_behind` and `an_acknowledgement_that_may_have_come_after_the_last_copy_saves_nothing`,
+**Tests.** `hostile::moves::what_is_said_during_a_change_of_relays_is_not_left_behind`, the two tests `an_acknowledgement_that_may_have_come_after_the_last_copy_`,
 and the story `delivery/said_during_a_move`.
 
 **The cost.** A move takes at least 8 s, and lists the history twice. A relay that acknowledges but does not answer syncs no longer counts toward saving a message. To avoid the 8 s,

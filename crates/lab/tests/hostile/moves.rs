@@ -287,29 +287,46 @@ fn what_is_said_during_a_change_of_relays_is_not_left_behind() {
 }
 
 #[test]
-fn an_acknowledgement_that_may_have_come_after_the_last_copy_saves_nothing() {
+fn an_acknowledgement_that_may_have_come_after_the_last_copy_saves_no_message() {
     let mut moot = Moot::on(OLD.end, true);
     // Each sealing that times out doubles the time for which the next one's acknowledgements are awaited.
     moot.swallowing = OLD.collect();
-    moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("slow") });
+    moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text("slow") });
     moot.wait(34);
     moot.swallowing.clear();
-    // From when the relays have the message, Xan hears nothing of them but that they are alive.
+    is_saved_only_on_the_new_relays(moot, |event| {
+        matches!(event, Event::Outbox { progress: Progress::Saved { .. }, .. })
+    });
+}
+
+#[test]
+fn an_acknowledgement_that_may_have_come_after_the_last_copy_saves_no_staff_action() {
+    let mut moot = Moot::on(OLD.end, true);
+    let timeout = (Field::Timeout(moot.key(XAN)), Setting::Number(moot.unix_s() + 3_600));
+    moot.command(MEG, Command::Staff(StaffCommand::Edit(vec![timeout])));
+    is_saved_only_on_the_new_relays(moot, |event| {
+        matches!(event, Event::Finished { result: Ok(Outcome::Saved(_)), .. })
+    });
+}
+
+/// Meg is about to publish something. The old relays' acknowledgements reach her only once the move is over.
+fn is_saved_only_on_the_new_relays(mut moot: Moot, says_saved: fn(&Event) -> bool) {
+    // Until then she hears nothing of them but that they are alive.
     let oks = Rc::new(RefCell::new(Vec::new()));
     let held = oks.clone();
     moot.tamper = Box::new(move |passing| match passing.member {
-        XAN if passing.frame.is_ok() => {
+        MEG if passing.frame.is_ok() => {
             held.borrow_mut().push((passing.relay, passing.frame));
             Vec::new()
         }
-        XAN if !held.borrow().is_empty() => Vec::new(),
+        MEG if !held.borrow().is_empty() => Vec::new(),
         _ => vec![passing.frame],
     });
     moot.wait(2);
     let mut change = Move::new(&mut moot);
     change.meanwhile = Box::new(|moot| {
         if moot.now().unix_ms.is_multiple_of(1_000) {
-            OLD.for_each(|relay| moot.inject(relay, XAN, r#"["NOTICE","alive"]"#.to_owned()));
+            OLD.for_each(|relay| moot.inject(relay, MEG, r#"["NOTICE","alive"]"#.to_owned()));
         }
     });
     let mut change = change.begin();
@@ -317,15 +334,12 @@ fn an_acknowledgement_that_may_have_come_after_the_last_copy_saves_nothing() {
     drop(change);
 
     assert_eq!(oks.borrow().len(), OLD.len());
-    oks.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, XAN, frame));
+    oks.take().into_iter().for_each(|(relay, frame)| moot.inject(relay, MEG, frame));
     moot.tick();
-    let is_saved = |moot: &Moot| {
-        let mut events = moot.members[XAN].events.iter();
-        events.any(|event| matches!(event, Event::Outbox { progress: Progress::Saved { .. }, .. }))
-    };
+    let is_saved = |moot: &Moot| moot.members[MEG].events.iter().any(says_saved);
     assert!(!is_saved(&moot));
     moot.tamper = Box::new(|passing| vec![passing.frame]);
-    moot.wake(XAN);
+    moot.wake(MEG);
     moot.wait(60);
     assert!(is_saved(&moot));
 }

@@ -2,14 +2,19 @@
 
 use std::io::{self, IsTerminal};
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use folkmoot_client::Refusal;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_session::status::{COPY_UNFINISHED, RESCUE_RISK, still_owed};
+use tokio::time::timeout;
 
 use super::Session;
 use super::output::note;
+
+/// How long a change may be between two of its steps before it is taken to be stuck.
+const RECONNECTING: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Change {
@@ -143,8 +148,14 @@ async fn finish<T>(
         if let Some(done) = session.wait(session.patience(), &mut change).await? {
             return Ok(done?);
         }
+        // Each step of a change begins on new connections.
+        let is_copying = session.community.until(|status| status.busy && status.caught_up);
+        let is_copying = tokio::select! {
+            done = &mut change => return Ok(done?),
+            seen = timeout(RECONNECTING, is_copying) => seen.is_ok(),
+        };
         let status = session.community.status().await?;
-        if !(status.busy && status.caught_up) {
+        if !is_copying {
             let lost = status.relays.iter().filter(|relay| !relay.connected);
             bail!(
                 "the change is unfinished; give it again when the relays are in reach ({}). \
