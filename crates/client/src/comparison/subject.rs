@@ -60,7 +60,10 @@ impl Subject {
             _ => None,
         });
         let (channels, mut tags) = (Vec::from_iter(channels), Vec::new());
-        for (_, secret) in core.keyring.addresses(&core.authority, scope).iter().rev() {
+        let placed = core.keyring.addresses(&core.authority, scope);
+        let placed = Vec::from_iter(placed.iter().rev().map(|(_, secret)| secret));
+        let unplaced = core.unplaced.addresses(scope).filter(|secret| !placed.contains(secret));
+        for secret in placed.iter().copied().chain(unplaced) {
             tags.extend(channels.iter().map(|&channel| Tag::channel(secret, channel)));
         }
         tags
@@ -83,6 +86,7 @@ impl Subject {
                 // A reader names only some of the void epochs' keys, but a copy must leave out none.
                 let epochs = core.authority.rotations(scope).map(|rotation| rotation.event.id());
                 let keys = epochs.filter_map(|epoch| core.keyring.write_key(epoch));
+                let keys = keys.chain(core.unplaced.write_keys(scope));
                 search.under(keys.map(|key| (key.into(), WriteKey::Open)).collect())
             }
             Self::Chat(_) => search,

@@ -9,7 +9,6 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Place;
 
 use crate::held_messages::gaps;
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::*;
 use crate::refills::wipe;
@@ -24,9 +23,9 @@ fn is_read(moot: &mut Moot, text: &str) -> bool {
     read.contains(text)
 }
 
-/// Has the owner retire the former relays, and says whether that either was refused or has kept `text`.
+/// Has the owner retire the former relays, and says whether that has succeeded and kept `text`.
 fn retiring_keeps(moot: &mut Moot, text: &str) -> bool {
-    !Move::new(moot).retire().is_empty() || is_read(moot, text)
+    Move::new(moot).retire().is_empty() && is_read(moot, text)
 }
 
 fn moderate(moot: &mut Moot, by: usize) {
@@ -70,8 +69,9 @@ fn retiring_after_a_rescue_keeps_all(lag_ms: u64) -> bool {
 #[test]
 fn chat_under_a_rotation_that_only_former_relays_hold_is_copied_before_they_are_retired() {
     assert!(retiring_after_a_rescue_keeps_all(0));
-    let keeps_all = [300, 1_500].into_iter().all(retiring_after_a_rescue_keeps_all);
-    known_bug("move-outruns-the-log", keeps_all);
+    for lag_ms in [300, 1_500] {
+        assert!(retiring_after_a_rescue_keeps_all(lag_ms), "{lag_ms} ms away");
+    }
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn a_move_keeps_what_was_said_under_a_rotation_whose_past_is_lost() {
     moot.restart_with_records(OWNER);
     moot.wait(200);
     Move::new(&mut moot).begin();
-    known_bug("copy-skips-unplaced-rotations", retiring_keeps(&mut moot, "after"));
+    assert!(retiring_keeps(&mut moot, "after"));
 }
 
 /// Ann appoints Xan, who rotates, and Meg speaks. Then Ann's demotion arrives, which was signed before all that.
