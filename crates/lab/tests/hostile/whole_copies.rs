@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use folkmoot_client::{Command, InviteTerms, Outcome, StaffCommand};
+use folkmoot_client::{Command, Event, InviteTerms, Outcome, Progress, StaffCommand};
 use folkmoot_feeds::{Cursor, DateCursor, Priority, Range, Reply, Request, ShortId};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::message::Body;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
+use crate::flooder::Flooder;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::refills::*;
@@ -173,4 +176,86 @@ fn one_old_message_cannot_be_kept_from_a_wiped_relay_by_publishing_all_the_rest_
     held.iter().for_each(|json| moot.publish_to(2, &format!("[\"EVENT\",{json}]")));
     visit(&mut moot, OWNER, 60);
     known_bug("replayed-marks", posts_on(&mut moot, 2) == 8_000);
+}
+
+/// Whether a message survives each stock relay being restored in turn, with only a plain member online in between.
+/// So many envelopes of junk follow it, under the same write key.
+fn member_refills_under_junk(envelopes: usize) -> bool {
+    let mut moot = Moot::on(3, false);
+    let (channel, backups) = (moot.general(), back_up(&moot));
+    stop_all_but(&mut moot, &[XAN]);
+    moot.wait(100);
+    moot.command(XAN, Command::Send { channel, body: Body::text("saved") });
+    moot.wait(5);
+    stop_all_but(&mut moot, &[]);
+    let (address, write_key) = (general_address(&mut moot), moot.seal(XAN, "", 0).2.write_key);
+    let flooder = Flooder::at(&mut moot, vec![address], Some(write_key));
+    for _ in 0..envelopes / 10 {
+        (0..10).for_each(|_| flooder.strike(&mut moot));
+        moot.wait(1);
+    }
+    for (relay, backup) in backups.iter().enumerate() {
+        restore(&mut moot, relay, backup);
+        visit(&mut moot, XAN, 300);
+    }
+    read_afresh(&mut moot, channel) == ["saved"]
+}
+
+#[test]
+fn junk_does_not_keep_a_member_from_refilling_a_restored_relay() {
+    assert!(member_refills_under_junk(0));
+    known_bug("junk-stops-a-members-refill", member_refills_under_junk(300));
+}
+
+/// Twelve times, Xan speaks while some relays drop events, and then a relay is wiped or restored from any earlier backup.
+/// Someone may be online for a few seconds after that, and then one member of both channels is for a minute.
+fn lost_with_random_disks(seed: u64) -> usize {
+    let mut rng = ChaCha20Rng::seed_from_u64(seed);
+    let mut moot = Moot::on(5, rng.random());
+    open_vault(&mut moot);
+    let (channels, mut backups) = ([moot.general(), VAULT], vec![back_up(&moot)]);
+    for relay in (0..5).cycle().take(12) {
+        for member in [XAN, ANN, OWNER].into_iter().filter(|&each| each == XAN || rng.random()) {
+            moot.restart_with_records(member);
+        }
+        moot.wait(3);
+        if moot.members[ANN].running && rng.random() {
+            moot.order(ANN, StaffCommand::Rotate(channels[rng.random_range(0..2)].scope()));
+        }
+        moot.swallowing = (0..2).map(|_| rng.random_range(0..8)).collect();
+        for _ in 0..rng.random_range(0..8) {
+            let channel = channels[rng.random_range(0..2)];
+            moot.command(XAN, Command::Send { channel, body: Body::text("hello") });
+            moot.wait(1);
+        }
+        moot.swallowing.clear();
+        moot.wait([1, 40, 700][rng.random_range(0..3)]);
+        backups.push(back_up(&moot));
+        match backups.get(rng.random_range(0..backups.len() + 2)) {
+            Some(backup) => restore(&mut moot, relay, &backup[relay]),
+            None => wipe(&mut moot, relay),
+        }
+        visit(&mut moot, rng.random_range(OWNER..=YUL), rng.random_range(0..12));
+        visit(&mut moot, [ANN, XAN][rng.random_range(0..2)], 60);
+    }
+    let mut lost =
+        BTreeSet::from_iter(moot.members[XAN].events.iter().filter_map(|event| match event {
+            Event::Outbox { id, progress: Progress::Saved { .. }, .. } => Some(*id),
+            _ => None,
+        }));
+    assert!(!lost.is_empty());
+    for channel in channels {
+        read_afresh(&mut moot, channel);
+        for event in &moot.members[YUL].events {
+            if let Event::Message(post) = event {
+                lost.remove(&post.message.id);
+            }
+        }
+    }
+    lost.len()
+}
+
+#[test]
+fn relays_that_are_wiped_and_restored_at_random_lose_nothing() {
+    assert_eq!([0, 1, 2, 3].map(lost_with_random_disks), [0; 4]);
 }
