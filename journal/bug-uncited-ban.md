@@ -14,7 +14,8 @@ But one signer's events lead only to that signer's past, and not to a colleague'
 - If fewer than four signers fill a tier's page, the list goes on without the busiest, until four have been heard or there is no more. In the last tier it goes on through them all.
 - A steward asks for the newest events of each member of staff in turn, on every new connection, and cites what it finds.
 
-So an event can still be missed while no steward is online, if four of its signer's equals have each signed later events without citing it, or if its signer has signed 16 on another device. The next steward finds the first of these.
+So an event can still be missed while no steward is online, if four of its signer's equals have each signed later events without citing it, or if its signer has signed 16 on another device. That is the open bug `uncited-at-start`.
+A steward finds the first by its questions, and the second when it compares the relays, if some lack the event. To close it, every returner would have to list the whole log since its last visit.
 
 **Tests.** `hostile::eclipse` (`by_accident_*`, `by_an_equal_*`, `by_a_junior_*` and `looking_for_it_*`), `hostile::uncited::a_steward_finds_*`, and the story `history/uncited_ban`.
 

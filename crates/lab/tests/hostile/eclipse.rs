@@ -7,6 +7,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::witnesses::{start, stop, stop_everyone};
 
@@ -161,8 +162,8 @@ fn by_a_junior_and_her_puppets_where_there_are_more_ranks_than_tiers() {
 }
 
 /// Ann's ban is saved, and nothing cites it. `writer` has not heard of it, and signs `count` topics of `bytes` each. Yul gets
-/// those, and then starts again with every relay in reach. Gives whether she learns of the ban, and what she downloads.
-fn after_an_uncited_ban(feeds: bool, writer: usize, count: usize, bytes: usize) -> (bool, usize) {
+/// those. Then everyone is away, and every relay is in reach again.
+fn with_an_uncited_ban(feeds: bool, writer: usize, count: usize, bytes: usize) -> Moot {
     let mut moot = Moot::on(8, feeds);
     grant(&mut moot, MEG, Rank::ADMIN);
     stop_everyone(&mut moot);
@@ -187,6 +188,12 @@ fn after_an_uncited_ban(feeds: bool, writer: usize, count: usize, bytes: usize) 
     let events = moot.relays[0].as_ref().unwrap().events();
     let frames = Vec::from_iter(events.map(|json| format!("[\"EVENT\",{json}]")));
     (2..5).for_each(|relay| frames.iter().for_each(|frame| moot.publish_to(relay, frame)));
+    moot
+}
+
+/// Gives whether Yul learns of that ban as she starts, and what she downloads.
+fn after_an_uncited_ban(feeds: bool, writer: usize, count: usize, bytes: usize) -> (bool, usize) {
+    let mut moot = with_an_uncited_ban(feeds, writer, count, bytes);
     let before = moot.members[YUL].received_bytes;
     moot.restart_with_records(YUL);
     moot.wait(1);
@@ -210,4 +217,15 @@ fn looking_for_it_does_not_download_the_large_events_that_are_held() {
     let [(_, small), (_, large)] =
         [9, 1990].map(|bytes| after_an_uncited_ban(true, MEG, 20, bytes));
     assert!(large < small + 4_000, "{large} bytes against {small}");
+}
+
+#[test]
+fn by_accident_under_a_page_that_its_signer_wrote_on_another_device() {
+    for feeds in [false, true] {
+        let mut moot = with_an_uncited_ban(feeds, ANN, 20, 9);
+        [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+        moot.wait(30);
+        assert!(moot.fold(YUL).is_banned(moot.key(XAN)), "{feeds}");
+        known_bug("uncited-at-start", after_an_uncited_ban(feeds, ANN, 20, 9).0);
+    }
 }
