@@ -176,5 +176,5 @@ fn a_members_flood_in_a_channel_does_not_cut_others_off() {
         })
     };
     assert!(always_sends(50));
-    known_bug("flood-cuts-off", always_sends(45_000));
+    assert!(always_sends(45_000));
 }
