@@ -10,4 +10,4 @@ The first fix stopped waiting only for the target, and only in a client that had
 
 **Tests.** `security/drip_feed`, `security/drip_feed_at_start`, and in `hostile::obstruction` `feeding_the_log` and the two `nor_does` tests. A puppet's flood has no test.
 
-**Cost.** Under attack a ban takes about 15 s, or 30 s from the command line. What the target did in the unread part is void. Messages are held until the feeder is removed.
+**Cost.** Under attack a ban takes about 15 s, or 30 s from the command line. What the target did in the unread part is void. Messages are held until the search [gives up on the feeder](bug-withheld-parent.md), or, if she has help from other staff, until she is removed.

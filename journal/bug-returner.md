@@ -8,4 +8,4 @@
 
 **Tests.** `security/returner`, and `hostile::hidden_pasts::a_banned_moderators_long_branch`.
 
-**Cost.** Sitting staff can hold messages for as long as they feed a chain. Members are shown who, and [their removal does not wait for it](bug-drip-feed.md).
+**Cost.** One of the staff who feeds a chain holds messages for [some sixteen searches](bug-withheld-parent.md), and two together for as long as they like. Members are shown who, and [their removal does not wait for it](bug-drip-feed.md).

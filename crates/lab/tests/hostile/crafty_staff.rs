@@ -93,7 +93,7 @@ fn a_withheld_parent_below_a_long_chain_does_not_hold_messages() {
         !sealed_under(&moot, YUL).is_empty()
     };
     assert!(is_sent(1));
-    known_bug("long-chain", is_sent(700));
+    assert!(is_sent(700));
 }
 
 /// Ann and Yul are in a private channel. The owner is not, but her steward is online.

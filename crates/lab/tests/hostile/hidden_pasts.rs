@@ -196,6 +196,17 @@ pub fn branch(moot: &Moot, member: usize, actions: Vec<Action>) -> Vec<(Arc<Cont
     actions.into_iter().map(sign).collect()
 }
 
+/// Meg publishes a 5 MB branch from what she last saw.
+fn publish_a_long_branch(moot: &mut Moot) {
+    let actions = Vec::from_iter((0..115).map(|_| long_ban(moot, 44_000)));
+    let mut fold = (*moot.fold(MEG)).clone();
+    for (event, _) in branch(moot, MEG, actions) {
+        fold.insert(event.clone()).unwrap();
+        moot.publish(MEG, |publisher, rng| publisher.packs(&[event], &fold, rng).remove(0));
+    }
+    moot.wait(17);
+}
+
 #[test]
 fn a_banned_moderators_long_branch_does_not_hide_her_ban_from_a_returner() {
     let mut moot = Moot::on(8, true);
@@ -204,17 +215,29 @@ fn a_banned_moderators_long_branch_does_not_hide_her_ban_from_a_returner() {
     moot.ban(OWNER, moot.key(MEG));
     moot.wait(5);
     only_run(&mut moot, &[]);
-    let actions = Vec::from_iter((0..115).map(|_| long_ban(&mut moot, 44_000)));
-    let mut fold = (*moot.fold(MEG)).clone();
-    for (event, _) in branch(&moot, MEG, actions) {
-        fold.insert(event.clone()).unwrap();
-        moot.publish(MEG, |publisher, rng| publisher.packs(&[event], &fold, rng).remove(0));
-    }
-    moot.wait(17);
+    publish_a_long_branch(&mut moot);
     moot.restart_with_records(YUL);
     say(&mut moot, YUL);
     moot.wait(30);
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
+/// His own chain then comes one event at a time, as one that he had made up would.
+#[test]
+fn nor_does_it_make_an_honest_moderator_seem_to_withhold_his_past() {
+    for feeds in [false, true] {
+        let mut moot = with_two_moderators(feeds);
+        only_run(&mut moot, &[MAX]);
+        let field = Field::ChannelSlowMode(moot.general());
+        (0..100).for_each(|_| moot.set(MAX, field, Setting::Number(0)));
+        let epoch = max_locks_xan_out(&mut moot);
+        only_run(&mut moot, &[]);
+        publish_a_long_branch(&mut moot);
+        [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+        say(&mut moot, YUL);
+        moot.wait(40);
+        assert_eq!(sealed_under(&moot, YUL), [epoch], "feeds: {feeds}");
+    }
 }
 
 #[test]
