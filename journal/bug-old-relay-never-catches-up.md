@@ -17,6 +17,9 @@ written last, says how far that has been done for each source. A backup brings b
 | Keep how far we got on the steward's disk | It cannot tell that a stock relay was restored |
 | Believe only one's own marks | Nobody could forge one, but every member would list all history once |
 
+Our first version was too slow beside a stock relay. Pages there start small and grow while they are quick, but the comparisons take turns on each connection, so none was quick and all stayed at 16 envelopes.
+The time allowed now grows with their number (`a_refill_from_far_away_stock_relays_…`).
+
 **Tests.** In `hostile::refills`: `restoring_every_relay_in_turn_…`, `a_relay_that_was_only_down_…`, `what_only_an_absent_relay_held_…` and
 `relays_of_both_kinds_…`. Others there try liars and a stranger who publishes old marks again. The story is `promises/old-relay-never-catches-up`.
 

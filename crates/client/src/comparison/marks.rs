@@ -22,10 +22,28 @@ use crate::rules;
 /// For each source, the Unix second up to which a relay has been given what that source held.
 pub type Covered = BTreeMap<RelayId, u64>;
 
+/// The dates of a scope's counting rotations. A comparison that did not know of one has passed over the chat under it.
+#[derive(Debug, Default)]
+pub struct Rotations(Vec<u64>);
+
+impl Rotations {
+    pub fn of(core: &Core, subject: Subject) -> Self {
+        let Subject::Chat(scope) = subject else { return Self::default() };
+        let counting = core.authority.rotations(scope).filter(|rotation| rotation.verdict.counts());
+        Self(counting.map(|rotation| rotation.event.at()).collect())
+    }
+
+    /// How many of them should have reached everyone by this Unix second.
+    pub fn old_at(&self, second: u64) -> u32 {
+        let old = self.0.iter().filter(|&&at| at.saturating_add(MARK_SLACK_S) < second);
+        old.count().try_into().unwrap_or(u32::MAX)
+    }
+}
+
 /// Where the marks of one subject are, and who signs them, for as long as its keys do not change.
 #[derive(Debug)]
 pub struct Marks {
-    scope: Scope,
+    subject: Subject,
     /// For each relay, the name of its marks' place, and its own name in the marks of others.
     names: BTreeMap<RelayId, ([u8; 16], [u8; 8])>,
     /// Unset for staff.
@@ -52,7 +70,7 @@ impl Marks {
         });
         let members_key = (!rules::is_staff(authority, core.key()))
             .then(|| SecretKey::from_seed(&chat_key.derive("folkmoot/1/mark-key", &[])));
-        Some(Self { scope, names: names.collect(), members_key, unknown: subject.unknown(core) })
+        Some(Self { subject, names: names.collect(), members_key, unknown: subject.unknown(core) })
     }
 
     /// For what was compared before we came by more keys.
@@ -80,17 +98,19 @@ impl Marks {
     pub fn is_believed(&self, core: &Core, event: &Received) -> bool {
         let is_members =
             |author: MemberKey| self.members_key.as_ref().is_some_and(|key| key.public() == author);
-        (is_members(event.pubkey) || core.authority.is_member(self.scope, event.pubkey))
+        (is_members(event.pubkey) || core.authority.is_member(self.subject.scope(), event.pubkey))
             && event.is_signed()
     }
 
     /// What a believed mark says. One whose writer may have known less than we do says nothing.
     pub fn read(&self, core: &Core, event: &Received) -> Covered {
-        let Ok(Payload::Mark { unknown, sources }) = core.address.control.open(&event.content)
+        let Ok(Payload::Mark { unknown, rotations, sources }) =
+            core.address.control.open(&event.content)
         else {
             return Covered::new();
         };
-        let is_enough = unknown == NOTHING_UNKNOWN || unknown == self.unknown;
+        let is_enough = (unknown == NOTHING_UNKNOWN || unknown == self.unknown)
+            && rotations >= Rotations::of(core, self.subject).old_at(event.created_at);
         let covered = self.names.iter().filter(|_| is_enough).filter_map(|(&relay, (_, name))| {
             let &(_, until) = sources.iter().find(|(source, _)| source == name)?;
             Some((relay, until.min(event.created_at).saturating_sub(MARK_CLOCKS_S)))
@@ -101,7 +121,8 @@ impl Marks {
     pub fn write(&self, core: &mut Core, relay: RelayId, covered: &Covered) -> Option<Envelope> {
         let named =
             covered.iter().filter_map(|(source, &until)| Some((self.names.get(source)?.1, until)));
-        let mark = Payload::Mark { unknown: self.unknown, sources: named.collect() };
+        let rotations = Rotations::of(core, self.subject).old_at(core.io.unix_s());
+        let mark = Payload::Mark { unknown: self.unknown, rotations, sources: named.collect() };
         let place = Place::Mark(self.names.get(&relay)?.0);
         let (publisher, rng) = core.as_staff();
         let publisher =

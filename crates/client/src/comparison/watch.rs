@@ -14,7 +14,7 @@ use folkmoot_protocol::wire::NostrId;
 use rand::Rng;
 use tracing::debug;
 
-use super::marks::{Covered, Marks};
+use super::marks::{Covered, Marks, Rotations};
 use super::subject::NOTHING_UNKNOWN;
 use super::{Comparisons, Copied, Reach, Subject, Terms, Ticket};
 use crate::Connection;
@@ -135,6 +135,8 @@ pub struct Watch {
     marks: Option<Marks>,
     /// How many epochs the keyring knew when we last checked whether it leads to more addresses.
     known_epochs: usize,
+    /// The scope's rotations, and how long the log was when we took them from it.
+    rotations: (Rotations, usize),
     targets: BTreeMap<RelayId, Target>,
     accounts: BTreeMap<(Reason, RelayId), Account>,
     running: BTreeMap<Ticket, Running>,
@@ -154,6 +156,7 @@ impl Watch {
             gathering: None,
             marks: None,
             known_epochs: 0,
+            rotations: Default::default(),
             targets: BTreeMap::new(),
             accounts: BTreeMap::new(),
             running: BTreeMap::new(),
@@ -259,6 +262,7 @@ impl Watch {
         {
             self.look = Look::Called(called);
         }
+        self.follow_rotations(context.core);
         self.follow_comparisons(context);
         self.gather(context);
         let core = &mut *context.core;
@@ -287,6 +291,21 @@ impl Watch {
         }
     }
 
+    /// Forgets what has been compared, if an old rotation has turned up.
+    fn follow_rotations(&mut self, core: &Core) {
+        let (events, now_s) = (core.authority.events().len(), core.io.unix_s());
+        if self.marks.is_none() || events == self.rotations.1 {
+            return;
+        }
+        let (before, _) =
+            std::mem::replace(&mut self.rotations, (Rotations::of(core, self.subject), events));
+        if self.rotations.0.old_at(now_s) > before.old_at(now_s) {
+            self.targets.values_mut().for_each(|target| target.covered.clear());
+            self.running.values_mut().for_each(|running| running.counts = false);
+            self.call(core.io.now);
+        }
+    }
+
     fn read_marks(&mut self, Context { core, epochs, .. }: &mut Context<'_>) {
         let Some(marks) = Marks::of(core, self.subject) else { return };
         if self.subject != Subject::Log
@@ -303,6 +322,7 @@ impl Watch {
                 *reading = Some(core.net.search(marks.search(core, relay).patient(true), &core.io));
             }
         }
+        self.rotations = (Rotations::of(core, self.subject), core.authority.events().len());
         (self.marks, self.gathering) = (Some(marks), Some(None));
         (self.look, core.net.stirred) = (Look::Called(core.io.now + LOOK_EVERY), true);
     }

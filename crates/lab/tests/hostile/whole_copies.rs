@@ -6,7 +6,9 @@ use std::time::Duration;
 use folkmoot_client::{Command, Event, InviteTerms, Outcome, Progress, StaffCommand};
 use folkmoot_feeds::{Cursor, DateCursor, Priority, Range, Reply, Request, ShortId};
 use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::{Place, Received};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -258,4 +260,49 @@ fn lost_with_random_disks(seed: u64) -> usize {
 #[test]
 fn relays_that_are_wiped_and_restored_at_random_lose_nothing() {
     assert_eq!([0, 1, 2, 3].map(lost_with_random_disks), [0; 4]);
+}
+
+/// Relays 0 and 1 alone hold a rotation and a message under it. The steward compares their chat before it has that rotation.
+#[test]
+fn chat_under_a_rotation_that_is_learned_after_a_comparison_is_copied_too() {
+    let by_xan = |moot: &Moot| {
+        let stored = moot.relays[4].as_ref().unwrap().events();
+        stored.filter(|json| Received::parse(json).unwrap().pubkey == moot.key(XAN)).count()
+    };
+    for restarts in [false, true] {
+        let mut moot = Moot::on(5, true);
+        post_many(&mut moot, 1);
+        stop_all_but(&mut moot, &[ANN, XAN]);
+        let backups = back_up(&moot);
+        moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+        let rotation = moot.fold(ANN).epoch(Scope::Community).unwrap();
+        moot.post(XAN, "under the new key", moot.now().unix_ms);
+        stop_all_but(&mut moot, &[]);
+        moot.wait(1_000);
+        (2..5).for_each(|relay| restore(&mut moot, relay, &backups[relay]));
+        // The holders are slow to show her their log, but list their chat at once.
+        let hidden = moot.address.control.address(Place::Event(rotation));
+        let held = Vec::from_iter(moot.relays[0].as_ref().unwrap().events().map(String::from));
+        let is_late = |json: &&String| json.contains(&hidden.to_string());
+        for relay in 0..2 {
+            wipe(&mut moot, relay);
+            let early = held.iter().filter(|json| !is_late(json));
+            early.for_each(|json| moot.publish_to(relay, &format!("[\"EVENT\",{json}]")));
+        }
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        assert_eq!(by_xan(&moot), 1);
+        if restarts {
+            stop_all_but(&mut moot, &[]);
+        }
+        for json in held.iter().filter(is_late) {
+            (0..2).for_each(|relay| moot.publish_to(relay, &format!("[\"EVENT\",{json}]")));
+        }
+        if restarts {
+            moot.restart_with_records(OWNER);
+        }
+        moot.wait(30);
+        assert_eq!(moot.epoch(), rotation);
+        assert_eq!(by_xan(&moot), 2, "restarts: {restarts}");
+    }
 }

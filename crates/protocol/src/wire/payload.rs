@@ -65,6 +65,8 @@ pub enum Payload {
     Mark {
         /// A hash of the epochs whose addresses the writer did not know, and so could not compare.
         unknown: [u8; 8],
+        /// How many counting rotations of the scope it knew of, that were not new.
+        rotations: u32,
         sources: Vec<([u8; 8], u64)>,
     },
     /// The member whose receipt key signed the envelope has copied all of `scope` from these former relays to a majority
@@ -83,7 +85,7 @@ codec_enum!(Payload {
     4 => Request(sealed),
     5 => Presence { device, claim_ms },
     6 => Copies(ids),
-    7 => Mark { unknown, sources },
+    7 => Mark { unknown, rotations, sources },
     8 => Receipt { scope, from },
 });
 
