@@ -5,6 +5,7 @@
 //! tell. If any other has come, we ask again for the staff's newest, and for its publisher's apart, until no new one comes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::Action;
@@ -29,6 +30,8 @@ pub struct Crowding {
     /// Those of them who have been looked past since we last connected.
     passed: BTreeSet<Publisher>,
     searches: Vec<SearchId>,
+    /// When a majority had answered all of them.
+    majority_at: Option<Duration>,
     /// Nothing was left to look past after we last connected. What has come since then has pushed nothing out.
     is_done: bool,
 }
@@ -65,9 +68,11 @@ impl Crowding {
         if !has_answers {
             self.searches.drain(..).for_each(|search| core.net.cancel(search));
             self.passed.clear();
+            self.majority_at = None;
             return self.is_done = false;
         }
         self.searches.retain(|&search| core.net.finished(search).is_none());
+        self.leave_stragglers(core);
         self.judge(core);
         if self.is_done || self.is_searching() {
             return;
@@ -86,6 +91,18 @@ impl Crowding {
             self.searches.push(core.net.search(search, &core.io));
         }
         self.passed.clone_from(&self.suspects);
+    }
+
+    /// The other relays get as long as after a start. A liar could drag a search out for half a minute.
+    fn leave_stragglers(&mut self, core: &mut Core) {
+        let has_majority = |&search: &SearchId| {
+            core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.majority())
+        };
+        let is_waiting = self.is_searching() && self.searches.iter().all(has_majority);
+        self.majority_at = self.majority_at.or(Some(core.io.now)).filter(|_| is_waiting);
+        if self.majority_at.take_if(|at| core.io.due(*at + SLOWER_RELAYS_WAIT)).is_some() {
+            self.searches.drain(..).for_each(|search| core.net.cancel(search));
+        }
     }
 
     fn judge(&mut self, core: &Core) {

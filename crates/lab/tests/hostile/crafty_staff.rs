@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Setting, StaffCommand};
+use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Draft, Field};
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
+use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place};
 
 use crate::hidden_pasts::*;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::obstruction::rotation_without_keys;
-use crate::traffic::BOTH_KINDS;
+use crate::traffic::{BOTH_KINDS, junk, lists, withhold};
 
 /// The owner and Yul come back while Max is away. Says whether Yul uses no key but that of `epoch`.
 fn returner_keeps_to(moot: &mut Moot, epoch: EventId) -> bool {
@@ -105,6 +106,8 @@ fn a_withheld_parent_in_a_private_channel_does_not_hold_its_members_public_messa
         moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
         let members = vec![moot.key(ANN), moot.key(YUL)];
         moot.order(ANN, StaffCommand::AddToChannel { channel, members });
+        moot.order(ANN, StaffCommand::Rotate(channel.scope()));
+        moot.wait(2);
         only_run(&mut moot, &[OWNER, YUL]);
         (0..2).for_each(|relay| _ = moot.stop_relay(relay));
         let mut draft = rotation_without_keys(&mut moot, MEG);
@@ -115,8 +118,39 @@ fn a_withheld_parent_in_a_private_channel_does_not_hold_its_members_public_messa
         moot.wait(1);
         say(&mut moot, YUL);
         moot.wait(90);
-        !sealed_under(&moot, YUL).is_empty()
+        assert_eq!(sealed_under(&moot, YUL).len(), 1, "private: {is_private}");
+
+        moot.command(YUL, Command::Send { channel, body: Body::text("secret") });
+        moot.wait(10);
+        sealed_under(&moot, YUL).len() == 2
     };
     assert!(is_sent(false));
-    known_bug("private-orphan", is_sent(true));
+    assert!(!is_sent(true), "the channel itself may have a newer key");
+}
+
+/// Junk among the newest rotations makes a client look past it before it sends. One relay never ends that answer.
+#[test]
+fn one_liar_cannot_drag_out_the_look_past_junk() {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[]);
+    let address = moot.address.control.address(Place::Rotations);
+    let is_the_look = move |asked: &Asked| {
+        lists(asked, address) && asked.filter().is_some_and(|filter| !filter.authors.is_empty())
+    };
+    let lies = withhold(&mut moot, move |p| p.relay == 0 && is_the_look(p.cause));
+    let date = moot.unix_s();
+    let first = junk(&mut moot, address, date);
+    moot.publish_to(0, &first.frame);
+    moot.wait(20);
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    for _ in 0..8 {
+        (0..25).for_each(|_| moot.tick());
+        let look = moot.requests(0, YUL).filter(|asked| is_the_look(asked)).last().unwrap().clone();
+        let mut forged = junk(&mut moot, address, date).compact().clone();
+        forged.author = moot.key(OWNER).into();
+        moot.inject(0, YUL, look.answer(forged));
+    }
+    lies.assert_told();
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
 }
