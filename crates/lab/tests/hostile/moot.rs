@@ -582,6 +582,22 @@ impl Moot {
             .for_each(|link| self.hang_up(link));
     }
 
+    /// Frees a member's line of what was queued for connections that it has closed, as a real line would be.
+    pub fn drop_frames_of_closed_links(&mut self, member: usize) {
+        let now = self.elapsed;
+        let Member { on_the_way, line, .. } = &mut self.members[member];
+        let rate = line.expect("only a limited line has a queue");
+        let mut saved = Duration::ZERO;
+        on_the_way.retain_mut(|(due, connection, frame)| {
+            let is_open = self.links[self.numbers[&(member, *connection)]].open;
+            if !is_open {
+                saved += Duration::from_secs(frame.size() as u64) / rate;
+            }
+            *due = due.saturating_sub(saved).max(now);
+            is_open
+        });
+    }
+
     /// Closes links, and tells both ends.
     fn cut(&mut self, links: Vec<usize>) {
         for link in links {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::EventId;
+use folkmoot_client::{Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, KIND, Place, Tag};
 
@@ -12,7 +13,7 @@ use crate::hidden_pasts::*;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::shut_out::{can_ban_meg_within, everywhere, is_saved_within, with_another_tag};
-use crate::traffic::general_address;
+use crate::traffic::{Lies, general_address};
 
 /// Meg's envelopes at the addresses of control events and of rotations, with dates that are still to come.
 fn junk_dated_ahead(moot: &Moot, count: u8, bytes: usize) -> Vec<String> {
@@ -77,23 +78,87 @@ fn an_equals_events_that_are_not_envelopes_do_not_hide_a_ban_from_a_returner() {
     assert!(is_safe(40));
 }
 
-/// A list takes a tier's newest 16 envelopes, but events that are not envelopes do not count toward those.
+/// Meg leaves 12 MB of events that are not envelopes on each relay, and `member` starts on a line of 8 Mbit/s.
+fn start_under_odd_events(member: usize, are_in_one_second: bool) -> Moot {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[]);
+    moot.members[member].line = Some(1_000_000);
+    let (key, address) = (moot.secret_key(MEG), moot.address.control.address(Place::Control));
+    for number in 0..200 {
+        let date = moot.unix_s() + if are_in_one_second { 0 } else { u64::from(number) };
+        let junk = Envelope::new(&key, KIND, date, &[address], &[number; 45_000]);
+        everywhere(&mut moot, &with_another_tag(&junk.frame, &key));
+    }
+    moot.wait(1_200);
+    moot.restart_with_records(member);
+    moot
+}
+
 #[test]
 fn a_moderators_heap_of_odd_events_does_not_put_off_her_ban_after_a_start() {
-    let is_banned = |are_envelopes| {
+    for are_in_one_second in [false, true] {
+        let mut moot = start_under_odd_events(OWNER, are_in_one_second);
+        assert!(can_ban_meg_within(&mut moot, 60), "in one second: {are_in_one_second}");
+    }
+}
+
+#[test]
+fn a_moderators_heap_of_odd_events_is_not_all_downloaded_before_a_message() {
+    for are_in_one_second in [false, true] {
+        let mut moot = start_under_odd_events(YUL, are_in_one_second);
+        assert!(is_saved_within(&mut moot, YUL, 20), "in one second: {are_in_one_second}");
+    }
+}
+
+/// She keeps within what staff may publish, but eight copies of it are more than the owner's line carries.
+#[test]
+fn a_moderators_steady_stream_does_not_put_off_her_ban_on_a_slow_line() {
+    let is_banned = |bytes| {
         let mut moot = Moot::on(8, false);
-        only_run(&mut moot, &[]);
-        moot.members[OWNER].line = Some(1_000_000);
-        for junk in junk_dated_ahead(&moot, 200, 45_000) {
-            let odd = with_another_tag(&junk, &moot.secret_key(MEG));
-            everywhere(&mut moot, if are_envelopes { &junk } else { &odd });
+        only_run(&mut moot, &[OWNER]);
+        moot.members[OWNER].line = Some(125_000);
+        let (key, address) = (moot.secret_key(MEG), moot.address.control.address(Place::Control));
+        for second in 0..160 {
+            let junk = Envelope::new(&key, KIND, moot.unix_s(), &[address], &vec![second; bytes]);
+            everywhere(&mut moot, &junk.frame);
+            if second == 40 {
+                can_ban_meg_within(&mut moot, 0);
+            }
+            moot.wait(1);
+            moot.drop_frames_of_closed_links(OWNER);
         }
-        moot.wait(1_200);
-        moot.restart_with_records(OWNER);
-        can_ban_meg_within(&mut moot, 60)
+        moot.fold(OWNER).is_banned(moot.key(MEG))
     };
-    assert!(is_banned(true));
-    known_bug("odd-heap", is_banned(false));
+    assert!(is_banned(500));
+    known_bug("steady-stream", is_banned(15_000));
+}
+
+/// A ban makes the steward rotate the community and a dozen private channels in one second, and none of those cites another.
+#[test]
+fn a_rotation_that_was_not_pushed_is_found_among_many() {
+    let is_safe = |channels| {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[OWNER, YUL]);
+        for _ in 0..channels {
+            let channel = ChannelId::random(true, &mut moot.rng);
+            moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
+            let members = vec![moot.key(OWNER), moot.key(XAN)];
+            moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
+        }
+        moot.wait(100);
+        moot.restart_with_records(YUL);
+        moot.wait(1);
+        moot.tamper =
+            Box::new(|p| if p.member == YUL && p.live { Vec::new() } else { vec![p.frame] });
+        moot.ban(OWNER, moot.key(XAN));
+        only_run(&mut moot, &[YUL]);
+        moot.wait(11);
+        let epoch = moot.epoch();
+        sends_only_under(&mut moot, epoch)
+    };
+    assert!(is_safe(0));
+    // Relays list the envelopes of one second by id, so each count is another draw.
+    known_bug("many-rotations", (10..16).all(is_safe));
 }
 
 #[test]
@@ -124,36 +189,41 @@ fn a_ban_that_one_member_was_shown_in_an_envelope_that_no_relay_stores_reaches_t
     assert!(reaches_owner(KIND, 100_000));
 }
 
-/// The relay answers every request for four envelopes with events that are none, and hangs up every 20 s.
+/// The relay answers every request for proof of a rotation with four large events, and hangs up every 20 s.
 #[test]
-fn one_liar_cannot_fill_its_answers_with_odd_events_for_ever() {
-    let bytes_in_fourth_minute = |bytes| {
+fn one_liar_cannot_fill_its_answers_with_odd_or_forged_events_for_ever() {
+    for is_forged in [false, true] {
         let mut moot = Moot::on(8, false);
         only_run(&mut moot, &[YUL]);
         moot.members[YUL].lag = Duration::from_millis(200);
-        let content = "x".repeat(bytes);
+        let address = moot.address.control.address(Place::Event(moot.epoch()));
+        let (key, date) = (moot.secret_key(9), moot.unix_s());
+        let mut forged =
+            Envelope::new(&key, KIND, date, &[address], &[0; 45_000]).compact().clone();
+        forged.author = moot.key(OWNER).into();
+        let (lies, content) = (Lies::default(), "x".repeat(60_000));
+        let told = lies.clone();
         moot.tamper = Box::new(move |p| {
-            // It answers syncs honestly, since there such events count as waste.
-            let is_sync = p.cause.text().contains("since");
-            if p.relay != 0 || is_sync || !p.cause.text().contains(r#""limit":4"#) {
+            if !told.tell_if(p.relay == 0 && p.cause.reads(address)) {
                 return vec![p.frame];
             } else if !p.frame.is_end() {
                 return Vec::new();
             }
             let number = p.cause.number().unwrap();
-            let odd = format!(
-                r#"["EVENT","{number}",{{"created_at":1800000000,"content":"{content}"}}]"#
-            );
-            vec![odd.into(); 4].into_iter().chain([p.frame]).collect()
+            let odd =
+                format!(r#"["EVENT","{number}",{{"created_at":{date},"content":"{content}"}}]"#);
+            let event = if is_forged { p.cause.answer(forged.clone()) } else { odd.into() };
+            let count = if p.cause.text().contains(r#""limit":4"#) { 4 } else { 0 };
+            vec![event; count].into_iter().chain([p.frame]).collect()
         });
         let rounds = (0..12).map(|_| {
             moot.reconnect(YUL, 0);
             calm(&mut moot, 20, YUL)
         });
-        Vec::from_iter(rounds)[9..].iter().sum::<usize>()
-    };
-    assert!(bytes_in_fourth_minute(1) < 1 << 20);
-    known_bug("free-answers", bytes_in_fourth_minute(60_000) < 1 << 20);
+        let fourth_minute: usize = Vec::from_iter(rounds)[9..].iter().sum();
+        lies.assert_told();
+        assert!(fourth_minute < 1 << 20, "{fourth_minute} bytes, forged: {is_forged}");
+    }
 }
 
 #[test]
