@@ -9,7 +9,6 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place};
 
 use crate::hidden_pasts::*;
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::obstruction::rotation_without_keys;
 use crate::traffic::{BOTH_KINDS, junk, lists, withhold};
