@@ -34,6 +34,8 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `one_address.rs` reads its ephemeral envelope at priority 0 | As strict | Priority 1 no longer carries those. Both are above the searches, and both assertions stay |
 | `dropped_events.rs` and `holding.rs` set their scenes so that the guarded code is reached | Stricter | The assertions are the same |
 | `stock_tricks.rs` narrows a liar's odd events to its proofs | As strict | It shows an open bug. The wider lie is now paid for, so it had stopped showing the part that is left |
+| The talkers of `moved_with_everything` and `said_during_a_move` finish their last call | As strict | One more message may be judged, and none is left out |
+| The test of a late acknowledgement in `moves.rs` has a moderator send | As strict | It keeps its assertions, and gains a twin for staff actions |
 
 ## Tests that had been made weaker, and are strict again
 
