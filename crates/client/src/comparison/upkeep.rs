@@ -23,6 +23,11 @@ impl Upkeep {
         self.watches.values_mut().for_each(|watch| watch.receive(core, incoming));
     }
 
+    /// Whether marks are being read, after which a comparison may begin.
+    pub fn is_looking(&self) -> bool {
+        self.watches.values().any(Watch::is_reading)
+    }
+
     /// For relays that have been seen to lose something. They are compared in full, whatever their marks say.
     pub fn doubt(&mut self, core: &Core, relays: RelaySet) {
         for relay in relays.iter() {

@@ -74,8 +74,7 @@ fn chat_under_a_rotation_that_only_former_relays_hold_is_copied_before_they_are_
     }
 }
 
-#[test]
-fn a_move_keeps_what_was_said_under_a_rotation_whose_past_is_lost() {
+fn with_talk_under_a_rotation_whose_past_is_lost() -> Moot {
     let mut moot = Moot::on(OLD.end, true);
     stop(&mut moot, [OWNER, YUL]);
     moot.set(ANN, Field::Description, Setting::Text("lost".into()));
@@ -92,6 +91,22 @@ fn a_move_keeps_what_was_said_under_a_rotation_whose_past_is_lost() {
         kept.iter().for_each(|frame| moot.publish_to(relay, frame));
     }
     assert!(is_read(&mut moot, "after"));
+    moot
+}
+
+#[test]
+fn refills_keep_what_was_said_under_a_rotation_whose_past_is_lost() {
+    let mut moot = with_talk_under_a_rotation_whose_past_is_lost();
+    for relay in OLD {
+        wipe(&mut moot, relay);
+        visit(&mut moot, OWNER, 120);
+    }
+    assert!(is_read(&mut moot, "after"));
+}
+
+#[test]
+fn a_move_keeps_what_was_said_under_a_rotation_whose_past_is_lost() {
+    let mut moot = with_talk_under_a_rotation_whose_past_is_lost();
     moot.restart_with_records(OWNER);
     moot.wait(200);
     Move::new(&mut moot).begin();
