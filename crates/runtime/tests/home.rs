@@ -180,3 +180,21 @@ async fn a_move_that_another_has_overtaken_does_not_drop_the_others_relays() -> 
     assert_eq!(owner.view().await?.relays(), [second.url()]);
     Ok(())
 }
+
+#[tokio::test]
+async fn of_two_moves_at_once_only_one_signs_a_list() -> Result<()> {
+    let folder = tempfile::tempdir().unwrap();
+    let relay = |name| Relay::start(Config::new(folder.path().join(name))).unwrap();
+    let [old, first, second] = ["old", "first", "second"].map(relay);
+    let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
+    let owner = home.found("Commons", vec![old.url()], Duty::Steward).await?;
+    owner.until(|status| status.unsaved == 0 && status.hold.is_none()).await?;
+    let before = owner.view().await?.authority().events().len();
+    let ended = tokio::join!(
+        owner.set_relays(vec![old.url(), first.url()]),
+        owner.set_relays(vec![old.url(), second.url()])
+    );
+    assert!(ended.0.is_ok() != ended.1.is_ok(), "{ended:?}");
+    assert_eq!(owner.view().await?.authority().events().len(), before + 1);
+    Ok(())
+}
