@@ -13,6 +13,7 @@ those marked *own* below, and nobody has attacked them since.
 | Comparing relays | 600 KB of junk stops a member's refill of a restored relay (`junk-stops-a-members-refill`) | See [TODO.md](../TODO.md) |
 | Marks | A stranger publishes a wiped relay's marks and newest messages again (`replayed-marks`) | Partly fixed |
 | Receipts for a move | The chat is copied before the copier has heard of a rotation that only the former relays hold (`move-outruns-the-log`) | Fixed |
+| Receipts for a move | A member of a private channel signs one without copying (`false-receipt`) | Open |
 | Moves and refills | Chat under a rotation whose past is lost (`copy-skips-unplaced-rotations`) | Fixed. For refills, *own* |
 | Moves and refills | The keys of a rotator whose appointment is void (`copy-skips-void-appointees`) | Fixed, *own* |
 | Moves and refills | Chat under the first of 41 void rotations (`copy-skips-many-void-epochs`) | Fixed, *own* |
@@ -22,7 +23,7 @@ those marked *own* below, and nobody has attacked them since.
 
 The tests are `hostile::whole_copies`, `hostile::whole_moves`, `hostile::whole_pages::a_void_rotation_by_an_appointee` and `damage_to_the_framing` in the relay.
 
-Five of these have one cause. A reader and a copier each worked out for themselves which keys and addresses a scope has, and each fix to reading left the copier behind.
+Four of these have one cause. A reader and a copier each worked out for themselves which keys and addresses a scope has, and each fix to reading left the copier behind.
 Whoever teaches readers a new place to look should add a test that moves the relays afterwards.
 
 ## What held
@@ -55,4 +56,4 @@ Only the two that name a test were kept.
 
 ## Not tried
 
-Real processes were used only to run the existing stories and `e2e::relays`. No attack used a wrong clock, a mention, the app, more than eight relays, or a member of a private channel who signs a false receipt.
+Real processes were used only to run the existing stories and `e2e::relays`. No attack used a wrong clock, the app, or more than eight relays.

@@ -6,12 +6,16 @@ use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
-use folkmoot_protocol::wire::Place;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::held_messages::gaps;
+use crate::known_bug::known_bug;
+use crate::mentions::mention_yul;
 use crate::moot::*;
 use crate::moves::*;
 use crate::refills::wipe;
+use crate::traffic::general_address;
 use crate::whole_copies::visit;
 
 /// Whether Yul reads `text` on a new device, while nobody else is online.
@@ -26,6 +30,14 @@ fn is_read(moot: &mut Moot, text: &str) -> bool {
 /// Has the owner retire the former relays, and says whether that has succeeded and kept `text`.
 fn retiring_keeps(moot: &mut Moot, text: &str) -> bool {
     Move::new(moot).retire().is_empty() && is_read(moot, text)
+}
+
+/// Takes what is at `address` off a relay.
+fn lose(moot: &mut Moot, relay: usize, address: &str) {
+    let kept = moot.relays[relay].as_ref().unwrap().events().filter(|json| !json.contains(address));
+    let kept = Vec::from_iter(kept.map(|json| format!("[\"EVENT\",{json}]")));
+    wipe(moot, relay);
+    kept.iter().for_each(|frame| moot.publish_to(relay, frame));
 }
 
 fn moderate(moot: &mut Moot, by: usize) {
@@ -83,13 +95,7 @@ fn with_talk_under_a_rotation_whose_past_is_lost() -> Moot {
     moot.post(XAN, "after", moot.now().unix_ms);
     stop(&mut moot, OWNER..=XAN);
     let lost = moot.address.control.address(Place::Event(lost)).to_string();
-    for relay in OLD {
-        let kept =
-            moot.relays[relay].as_ref().unwrap().events().filter(|json| !json.contains(&lost));
-        let kept = Vec::from_iter(kept.map(|json| format!("[\"EVENT\",{json}]")));
-        wipe(&mut moot, relay);
-        kept.iter().for_each(|frame| moot.publish_to(relay, frame));
-    }
+    OLD.for_each(|relay| lose(&mut moot, relay, &lost));
     assert!(is_read(&mut moot, "after"));
     moot
 }
@@ -231,4 +237,40 @@ fn a_calm_change_of_relays_gives_a_follower_no_gap() {
     Move::new(&mut moot).in_full();
     moot.wait(700);
     assert_eq!(gaps(&moot), 0);
+}
+
+#[test]
+fn a_mention_that_only_absent_former_relays_hold_comes_in_a_later_run() {
+    let mut moot = Moot::on(OLD.end, true);
+    stop(&mut moot, ANN..=YUL);
+    mention_yul(&mut moot, "@Yul");
+    moot.wait(600);
+    // The copy of the mention never reaches the new relays.
+    let address = general_address(&mut moot).to_string();
+    Move::new(&mut moot).begin();
+    stop(&mut moot, [OWNER]);
+    NEW.for_each(|relay| lose(&mut moot, relay, &address));
+    let former = Vec::from_iter(OLD.map(|relay| moot.stop_relay(relay)));
+    visit(&mut moot, YUL, 400);
+    assert!(moot.shown(YUL).is_empty());
+    moot.relays.splice(OLD, former);
+    visit(&mut moot, YUL, 60);
+    assert_eq!(moot.shown(YUL), ["@Yul"]);
+}
+
+/// Ann is away. Yul, who is in her channel, signs a receipt without having copied anything.
+#[test]
+fn one_members_false_receipt_does_not_lose_a_private_channel() {
+    let mut moot = with_a_private_channel(true);
+    stop(&mut moot, [ANN, YUL]);
+    Move::new(&mut moot).begin();
+    let list = moot.fold(OWNER).edition(Field::Relays).unwrap().1;
+    let tweak = moot.address.control.receipt_tweak(list, moot.key(YUL));
+    let key = moot.secret_key(YUL).tweaked(&tweak).unwrap();
+    let receipt = Payload::Receipt { scope: VAULT.scope(), from: urls(OLD) };
+    moot.publish(YUL, |publisher, rng| {
+        Publisher { key: &key, ..publisher }.payload(&receipt, &[Place::Receipts(list)], rng)
+    });
+    let is_owed = !Move::new(&mut moot).retire().is_empty();
+    known_bug("false-receipt", is_owed || read_afresh(&mut moot, VAULT).0.len() == 2);
 }
