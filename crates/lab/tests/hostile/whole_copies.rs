@@ -7,7 +7,7 @@ use folkmoot_client::{Command, Event, InviteTerms, Outcome, Progress, StaffComma
 use folkmoot_feeds::{Cursor, DateCursor, Priority, Range, Reply, Request, ShortId};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::Scope;
-use folkmoot_protocol::message::Body;
+use folkmoot_protocol::message::{Body, envelope_tweak};
 use folkmoot_protocol::wire::{Place, Received};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -180,10 +180,10 @@ fn one_old_message_cannot_be_kept_from_a_wiped_relay_by_publishing_all_the_rest_
     known_bug("replayed-marks", posts_on(&mut moot, 2) == 8_000);
 }
 
-/// Whether a message survives each stock relay being restored in turn, with only a plain member online in between.
-/// So many envelopes of junk follow it, under the same write key.
-fn member_refills_under_junk(envelopes: usize) -> bool {
-    let mut moot = Moot::on(3, false);
+/// Whether a message survives each relay being restored in turn, with only a plain member online in between.
+/// Junk follows it under the same write key, and may be signed with Meg's envelope key.
+fn member_refills_under_junk(feeds: bool, is_signed: bool) -> bool {
+    let mut moot = Moot::on(3, feeds);
     let (channel, backups) = (moot.general(), back_up(&moot));
     stop_all_but(&mut moot, &[XAN]);
     moot.wait(100);
@@ -191,8 +191,14 @@ fn member_refills_under_junk(envelopes: usize) -> bool {
     moot.wait(5);
     stop_all_but(&mut moot, &[]);
     let (address, write_key) = (general_address(&mut moot), moot.seal(XAN, "", 0).2.write_key);
-    let flooder = Flooder::at(&mut moot, vec![address], Some(write_key));
-    for _ in 0..envelopes / 10 {
+    let mut flooder = Flooder::at(&mut moot, vec![address], Some(write_key));
+    if is_signed {
+        let chat_key =
+            moot.members[MEG].client.view().keyring().chat_key(moot.epoch(), None).unwrap();
+        flooder.key =
+            moot.secret_key(MEG).tweaked(&envelope_tweak(&chat_key, moot.key(MEG))).unwrap();
+    }
+    for _ in 0..30 {
         (0..10).for_each(|_| flooder.strike(&mut moot));
         moot.wait(1);
     }
@@ -205,8 +211,9 @@ fn member_refills_under_junk(envelopes: usize) -> bool {
 
 #[test]
 fn junk_does_not_keep_a_member_from_refilling_a_restored_relay() {
-    assert!(member_refills_under_junk(0));
-    known_bug("junk-stops-a-members-refill", member_refills_under_junk(300));
+    for (feeds, is_signed) in [(false, false), (false, true), (true, false), (true, true)] {
+        assert!(member_refills_under_junk(feeds, is_signed), "feeds: {feeds}, signed: {is_signed}");
+    }
 }
 
 /// Twelve times, Xan speaks while some relays drop events, and then a relay is wiped or restored from any earlier backup.
