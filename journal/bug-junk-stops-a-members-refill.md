@@ -9,3 +9,4 @@
 **Test.** `hostile::whole_copies::junk_does_not_keep_a_member_…`.
 
 **Cost.** Such a comparison uploads those keys for each page. Where members times epochs is above 14,400 it covers only the newest epochs and writes no mark, so the rest waits for a steward.
+That part is open, and `a_member_refills_the_oldest_epochs_…` is expected to fail.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event, InviteTerms, Outcome, Progress, StaffCommand};
 use folkmoot_feeds::{Cursor, DateCursor, Priority, Range, Reply, Request, ShortId};
-use folkmoot_protocol::crypto;
+use folkmoot_protocol::control::{Action, Admission};
+use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{Body, envelope_tweak};
 use folkmoot_protocol::wire::{Place, Received};
@@ -312,4 +313,40 @@ fn chat_under_a_rotation_that_is_learned_after_a_comparison_is_copied_too() {
         assert_eq!(moot.epoch(), rotation);
         assert_eq!(by_xan(&moot), 2, "restarts: {restarts}");
     }
+}
+
+/// 205 members in 76 epochs have more envelope keys than a member asks for.
+fn member_refills_the_oldest_epoch(has_junk: bool) -> bool {
+    let mut moot = Moot::on(3, true);
+    let keys: BTreeSet<_> = (0..200).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
+    let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
+    let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
+    moot.forge(ANN, moot.draft(ANN, admit));
+    moot.wait(5);
+    let (channel, backups) = (moot.general(), back_up(&moot));
+    stop_all_but(&mut moot, &[ANN, XAN]);
+    moot.command(XAN, Command::Send { channel, body: Body::text("saved") });
+    moot.wait(5);
+    let address = general_address(&mut moot);
+    let saved = posts_on(&mut moot, 0);
+    let write_key = moot.seal(XAN, "", 0).2.write_key;
+    let flooder = Flooder::at(&mut moot, vec![address], Some(write_key));
+    (0..75).for_each(|_| _ = moot.order(ANN, StaffCommand::Rotate(Scope::Community)));
+    stop_all_but(&mut moot, &[]);
+    for _ in 0..100 {
+        (0..10).filter(|_| has_junk).for_each(|_| flooder.strike(&mut moot));
+        moot.wait(1);
+    }
+    restore(&mut moot, 2, &backups[2]);
+    visit(&mut moot, XAN, 600);
+    let held = moot.relays[2].as_ref().unwrap().events();
+    let posts = held.filter(|json| json.contains(&address.to_string())).count();
+    assert_eq!(saved, 1);
+    posts == saved
+}
+
+#[test]
+fn a_member_refills_the_oldest_epochs_of_a_large_community_under_junk() {
+    assert!(member_refills_the_oldest_epoch(false));
+    known_bug("junk-stops-a-members-refill", member_refills_the_oldest_epoch(true));
 }
