@@ -55,7 +55,8 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
         let from = if from.is_empty() { continue } else { from.join(", ") };
         lines.push(match *scope {
             Scope::Community if *lacks_keys => format!(
-                "- The public channels are not wholly copied from {from}: the owner lacks some of their keys."
+                "- The public channels are copied from {from}, but for anything under a rotation whose key the owner lacks. \
+                 It may come once its signer is online. If the rotation was made up, nothing is under it and --anyway loses nothing there."
             ),
             Scope::Community => format!(
                 "- The log and the public channels are not wholly copied from {from}: \

@@ -149,6 +149,6 @@ pub struct Owed {
     pub scope: Scope,
     /// The URLs of those relays.
     pub from: Vec<String>,
-    /// This member has tried, but lacks some of the keys that say where the messages are.
+    /// This member has copied all that it can find on those in reach, but lacks some of the keys that say where messages are.
     pub lacks_keys: bool,
 }

@@ -407,6 +407,18 @@ fn a_rotation_that_former_staff_make_up_leaves_history_whole() {
     known_bug("made-up-rotation-marks-pages", !is_in_doubt);
 }
 
+#[test]
+fn a_rotation_that_former_staff_make_up_does_not_hold_up_a_move() {
+    let mut moot = Moot::on(3, true);
+    moot.post(XAN, "said", moot.now().unix_ms);
+    let made_up = made_up_rotation(&moot);
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.forge(MEG, made_up);
+    let owed = crate::moves::Move::new(&mut moot).begin().retire();
+    assert!(owed.iter().all(|owed| owed.lacks_keys), "all else has been copied");
+    known_bug("made-up-rotation-holds-a-move", owed.is_empty());
+}
+
 /// Two honest relays and a liar saved a message. The two usually answer at once, but take so long over this page.
 fn reads_from_relays_that_take(seconds: u64) -> bool {
     let mut moot = Moot::on(8, true);
