@@ -2,14 +2,14 @@
 
 use folkmoot_client::{Command, Event, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
-use crate::witnesses::{start, stop, stop_everyone};
+use crate::witnesses::{say, sealed_under, start, stop, stop_everyone};
 
 /// More than a client asks for.
 const PAGE: u64 = 40;
@@ -227,5 +227,29 @@ fn by_accident_under_a_page_that_its_signer_wrote_on_another_device() {
         moot.wait(30);
         assert!(moot.fold(YUL).is_banned(moot.key(XAN)), "{feeds}");
         known_bug("uncited-at-start", after_an_uncited_ban(feeds, ANN, 20, 9).0);
+    }
+}
+
+/// The steward rotates the community and each of Xan's channels at once, and stops before she has cited them together.
+#[test]
+fn by_accident_among_the_rotations_of_many_private_channels() {
+    for (feeds, channels) in [(true, 40), (true, 41), (true, 42), (false, 40), (false, 41)] {
+        let mut moot = Moot::on(3, feeds);
+        (ANN..YUL).for_each(|member| moot.members[member].running = false);
+        for _ in 0..channels {
+            let channel = ChannelId::random(true, &mut moot.rng);
+            moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
+            let members = vec![moot.key(OWNER), moot.key(XAN)];
+            moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
+        }
+        moot.wait(100);
+        moot.members[YUL].running = false;
+        moot.ban(OWNER, moot.key(XAN));
+        stop_everyone(&mut moot);
+        moot.wait(11);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        moot.wait(5);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "{feeds} {channels}");
     }
 }

@@ -17,6 +17,7 @@ use folkmoot_feeds::{Filter, Key};
 use super::frames;
 use super::listing::Slice;
 use crate::context::Context;
+use crate::stream::{Seen, burst_page};
 
 /// The newest envelopes that one question takes. Control events lead to those before them.
 const NEWEST: usize = 4;
@@ -57,6 +58,7 @@ struct Question {
     subject: Subject,
     feed: u32,
     filter: Filter,
+    limit: usize,
     passed_over: usize,
 }
 
@@ -92,18 +94,10 @@ pub struct Recheck {
     streams: Checked,
     /// The date from which it asks for rotations.
     since: u64,
-    limit: usize,
+    page_size: usize,
     /// The last is the one that has been asked.
     questions: Vec<Question>,
     answer: Vec<Seen>,
-}
-
-/// An event in an answer.
-#[derive(Debug, Clone, Copy)]
-pub struct Seen {
-    pub author: Key,
-    pub date: u64,
-    pub bytes: usize,
 }
 
 impl Recheck {
@@ -122,7 +116,7 @@ impl Recheck {
             sweeps: sweeps.then_some(context.now),
             streams,
             since: since(checked_ms, context),
-            limit: NEWEST.min(page_size),
+            page_size,
             questions: Vec::new(),
             answer: Vec::new(),
         };
@@ -138,6 +132,7 @@ impl Recheck {
                 subject: Subject::AnyonesRotations,
                 feed: *feed,
                 filter: Filter { since: recheck.since, ..Filter::clone(filter) },
+                limit: NEWEST.min(page_size),
                 passed_over: 0,
             }),
             _ => recheck.ask_each_tier(Subject::Rotations, recheck.since, done, context),
@@ -154,7 +149,7 @@ impl Recheck {
     ) {
         done.busy.retain(|&(of, _), date| of != subject || *date >= since);
         let latest = context.unix_ms / 1000 + context.config.clock_slack.as_secs();
-        let mut apart = Vec::new();
+        let (mut apart, limit) = (Vec::new(), NEWEST.min(self.page_size));
         for (feed, tier) in &self.streams.control {
             let place = match (subject, &self.streams.rotations) {
                 (Subject::Control, _) => tier,
@@ -163,7 +158,7 @@ impl Recheck {
             };
             let question = |since, authors| {
                 let filter = Filter { since, authors, ..Filter::clone(place) };
-                Question { subject, feed: *feed, filter, passed_over: 0 }
+                Question { subject, feed: *feed, filter, limit, passed_over: 0 }
             };
             let mut rest = tier.authors.clone();
             for (&(_, author), &date) in done.busy.iter().filter(|((of, _), _)| *of == subject) {
@@ -182,17 +177,17 @@ impl Recheck {
     /// The next `REQ`.
     pub fn ask(&mut self, subscription: u64) -> String {
         self.answer.clear();
-        let Some(Question { filter, .. }) = self.questions.last() else {
+        let Some(Question { filter, limit, .. }) = self.questions.last() else {
             return frames::nothing(subscription);
         };
-        let slice = Slice { since: filter.since, until: None, buckets: None, limit: self.limit };
+        let slice = Slice { since: filter.since, until: None, buckets: None, limit: *limit };
         frames::stored(subscription, filter, &slice)
     }
 
     /// Counts an event of the answer. Gives the feed that should have brought it, unless it was not asked for.
     pub fn count(&mut self, seen: Seen) -> Option<u32> {
-        let Question { feed, filter, .. } = self.questions.last()?;
-        let is_asked_for = self.answer.len() < self.limit
+        let Question { feed, filter, limit, .. } = self.questions.last()?;
+        let is_asked_for = self.answer.len() < *limit
             && seen.date >= filter.since
             && (filter.authors.is_empty() || filter.authors.contains(&seen.author));
         is_asked_for.then(|| {
@@ -203,7 +198,8 @@ impl Recheck {
 
     /// An answer has ended. Returns whether there is more to ask.
     pub fn answered(&mut self, done: &mut Rechecked, context: &Context) -> bool {
-        let is_full = self.answer.len() == self.limit;
+        let is_full = self.questions.last().is_some_and(|asked| self.answer.len() == asked.limit);
+        let longer = burst_page(&self.answer).filter(|&longer| is_full && longer <= self.page_size);
         let is_large = self.answer.iter().map(|seen| seen.bytes).sum::<usize>() > USUAL_BYTES;
         let is_staff = |seen: &Seen| {
             self.streams.control.iter().any(|(_, tier)| tier.authors.contains(&seen.author))
@@ -215,6 +211,9 @@ impl Recheck {
             {
                 done.crowded_until = context.now + CROWDED;
                 self.ask_each_tier(Subject::Rotations, self.since, done, context);
+            }
+            Some(question @ Question { subject: Subject::Rotations, .. }) if longer.is_some() => {
+                self.questions.extend(longer.map(|limit| Question { limit, ..question }));
             }
             Some(question) if is_full || is_large => self.pass_over(question, is_full, done),
             _ => {}
@@ -243,7 +242,8 @@ impl Recheck {
         // Enough different authors have had the last word for one of them to cite what lies below.
         let heard = question.passed_over + shares.len();
         if is_full && heard <= PASSED_OVER && !question.filter.authors.is_empty() {
-            question.passed_over += 1;
+            (question.limit, question.passed_over) =
+                (NEWEST.min(self.page_size), question.passed_over + 1);
             self.questions.push(question);
         }
     }

@@ -11,13 +11,41 @@ use folkmoot_feeds::{Address, Filter, Key, ShortId};
 use super::{Backlog, Page, Progress};
 use crate::arrivals::Arrivals;
 
+/// Envelopes this close in their dates may have been signed together, with none citing another. A ban has its steward rotate
+/// the community and each of the account's private channels at once, and cite them all only after this long.
+const BURST_S: u64 = 5;
+
+/// What a page gains each time that it is asked for again to get past a burst, and the most that it grows to.
+const BURST_STEP: usize = 16;
+const LONGEST_BURST_PAGE: usize = 96;
+
+/// The bytes that the envelopes of such a page have on average, at most. Rotations are small, and a flood must not be read on.
+const BURST_ENVELOPE_BYTES: usize = 3 << 10;
+
+/// What we know of a control event's envelope without opening it.
+#[derive(Debug, Clone, Copy)]
+pub struct Seen {
+    pub author: Key,
+    pub date: u64,
+    pub bytes: usize,
+}
+
+/// The size of the page to ask for instead of this full one, if it may have ended in the middle of a burst.
+pub fn burst_page(page: &[Seen]) -> Option<usize> {
+    let dates = || page.iter().map(|seen| seen.date);
+    let is_burst = dates().max()? - dates().min()? <= BURST_S
+        && page.iter().map(|seen| seen.bytes).sum::<usize>() <= page.len() * BURST_ENVELOPE_BYTES;
+    let longer = (page.len() + BURST_STEP).min(LONGEST_BURST_PAGE);
+    (is_burst && longer > page.len()).then_some(longer)
+}
+
 /// A page after which the gap has more, and no more was wanted.
 #[derive(Debug)]
 struct FullPage {
     page: Page,
-    /// The envelopes that came as ids, and the authors of those that came whole.
+    /// The envelopes that came as ids, and those that came whole.
     ids: Vec<ShortId>,
-    authors: Vec<Key>,
+    whole: Vec<Seen>,
 }
 
 #[derive(Debug, Default)]
@@ -50,10 +78,13 @@ impl Newest {
         self.held.contains_key(id)
     }
 
-    pub fn note_full(&mut self, page: &Page, ids: &[ShortId], authors: &[Key], backlog: &Backlog) {
-        if page.filter.authors.len() > 1 && page.passed_over + 1 < backlog.authors {
-            let (page, ids, authors) = (page.clone(), ids.to_vec(), authors.to_vec());
-            self.full.push(FullPage { page, ids, authors });
+    pub fn note_full(&mut self, page: &Page, ids: &[ShortId], whole: &[Seen], backlog: &Backlog) {
+        if page.passed_over < backlog.authors {
+            self.full.push(FullPage {
+                page: page.clone(),
+                ids: ids.to_vec(),
+                whole: whole.to_vec(),
+            });
         }
     }
 
@@ -72,12 +103,24 @@ impl Newest {
         let has_come = |full: &mut FullPage| {
             full.ids.iter().all(|id| held.contains_key(id) || arrivals.has(id))
         };
-        for FullPage { page, ids, authors } in self.full.extract_if(.., has_come) {
-            let by_id = ids.iter().filter_map(|id| held.get(id).copied().or(arrivals.author(id)));
+        for FullPage { page, ids, mut whole } in self.full.extract_if(.., has_come) {
+            let fetched = ids.iter().filter(|id| !held.contains_key(id));
+            whole.extend(fetched.filter_map(|id| arrivals.seen(id)));
+            let authors = ids
+                .iter()
+                .filter_map(|id| held.get(id).copied())
+                .chain(whole.iter().map(|seen| seen.author));
             let mut counts = BTreeMap::<Key, usize>::new();
-            by_id.chain(authors).for_each(|author| *counts.entry(author).or_default() += 1);
-            if page.passed_over + counts.len() < backlog.authors
-                && let Some((&busiest, _)) = counts.iter().max_by_key(|&(_, count)| count)
+            authors.for_each(|author| *counts.entry(author).or_default() += 1);
+            if page.passed_over + counts.len() >= backlog.authors {
+                continue;
+            }
+            // What the caller holds was there at its last visit, and any burst would be above it.
+            let is_seen = page.passed_over == 0 && whole.len() >= page.limit as usize;
+            if let Some(longer) = burst_page(&whole).filter(|_| is_seen) {
+                progress.lengthen(&page, longer as u32);
+            } else if let Some((&busiest, _)) = counts.iter().max_by_key(|&(_, count)| count)
+                && page.filter.authors.len() > 1
             {
                 progress.pass_over(&page, busiest);
             }
