@@ -22,5 +22,6 @@ A steward finds the first by its questions, and the second when it compares the 
 
 **Tests.** `hostile::eclipse` (`by_accident_*`, `by_an_equal_*`, `by_a_junior_*` and `looking_for_it_*`), `hostile::uncited::a_steward_finds_*`, and the story `history/uncited_ban`.
 
-**The cost.** A start takes up to three more short lists for a tier that few signers fill, and one for each signer of large events. A stock relay cannot list ids, so from those a returner
+**The cost.** In `stampede` with a crowd of 60 (seed 51, one run each), the 99th percentile of a return was 812 KB before any fix, 1,128 KB with the first, and 836 KB now. The whole scenario has not been played on an idle machine since.
+A start takes up to three more short lists for a tier that few signers fill, and one for each signer of large events. A stock relay cannot list ids, so from those a returner
 does download each tier's newest 16 again. A steward makes one request for each member of staff, at the priority of history.
