@@ -158,7 +158,7 @@ fn a_rotation_that_was_not_pushed_is_found_among_many() {
     };
     assert!(is_safe(0));
     // Relays list the envelopes of one second by id, so each count is another draw.
-    known_bug("many-rotations", (10..16).all(is_safe));
+    assert!((10..16).all(is_safe));
 }
 
 #[test]

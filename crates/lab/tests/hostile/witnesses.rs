@@ -113,17 +113,14 @@ fn a_steward_who_is_behind_does_not_make_witnesses_of_emptied_relays() {
 #[test]
 fn relays_that_a_running_member_sees_come_back_from_a_backup_do_not_vouch() {
     let mut moot = Moot::on(8, true);
-    let backups = [3, 4].map(|relay| {
-        let events = moot.relays[relay].as_ref().unwrap().events();
-        (relay, Vec::from_iter(events.map(|json| format!("[\"EVENT\",{json}]"))))
-    });
+    let backups = Vec::from_iter([3, 4].map(|relay| (relay, moot.relays[relay].clone())));
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
     moot.wait(5);
     let holders = lose_a_rotation(&mut moot);
     let epoch = moot.epoch();
-    for (relay, backup) in backups {
-        backup.iter().for_each(|frame| moot.publish_to(relay, frame));
-    }
+    start(&mut moot, backups);
+    let restarted = stop(&mut moot, [3, 4]);
+    start(&mut moot, restarted);
     moot.wait(10);
     moot.wake(YUL);
     assert_yul_waits_for(&mut moot, holders, epoch);
@@ -182,4 +179,21 @@ fn waits_for_holders(lag: Duration) -> bool {
 fn a_rotation_that_only_slow_relays_hold_is_waited_for() {
     assert!(waits_for_holders(Duration::from_millis(100)));
     known_bug("slow-holders", waits_for_holders(Duration::from_secs(3)));
+}
+
+/// The steward refills them from her disk, so they lack the envelope of the rotation that Yul knew.
+#[test]
+fn a_member_who_slept_through_a_wipe_and_a_refill_can_send_with_a_relay_down() {
+    let mut moot = Moot::on(8, true);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(5);
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    wipe(&mut moot, 0..8);
+    moot.wait(60);
+    stop(&mut moot, [0]);
+    moot.wake(YUL);
+    say(&mut moot, YUL);
+    moot.wait(10);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
 }
