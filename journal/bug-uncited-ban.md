@@ -14,7 +14,7 @@ But one signer's events lead only to that signer's past, and not to a colleague'
 - If fewer than four signers fill a tier's page, the list goes on without the busiest, until four have been heard or there is no more. In the last tier it goes on through them all.
 - A steward asks for the newest events of each member of staff in turn, on every new connection, and cites what it finds.
 
-A ban has its steward rotate the community and each of the account's private channels at once, with none citing another, so 16 could miss the one that mattered (`many-rotations`). A full page of small envelopes from
+A ban has its steward rotate the community and each of the account's private channels at once, with none citing another, so a sync with stock relays could miss the one that mattered (`many-rotations`). We could not make a returner miss it, but its list is guarded in the same way. A full page of small envelopes from
 the same 5 s is now asked for again with more, up to 96. The steward cites them all 5 s later, so only more channels than that, and a steward who stops at once, still hide it.
 
 So an event can still be missed while no steward is online, if four of its signer's equals have each signed later events without citing it, or if its signer has signed 16 on another device. That is the open bug `uncited-at-start`.

@@ -243,8 +243,20 @@ fn by_accident_among_the_rotations_of_many_private_channels() {
             moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
         }
         moot.wait(100);
+        // Yul has the ban, so no gap will have her search the log.
+        moot.members[OWNER].running = false;
+        let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+        moot.forge(MEG, moot.draft(MEG, ban));
+        moot.wait(1);
         moot.members[YUL].running = false;
-        moot.ban(OWNER, moot.key(XAN));
+        let before = moot.epoch();
+        moot.members[OWNER].running = true;
+        let has_rotated = (0..60).any(|_| {
+            moot.wait(1);
+            moot.epoch() != before
+        });
+        assert!(has_rotated);
+        moot.wait(1);
         stop_everyone(&mut moot);
         moot.wait(11);
         moot.restart_with_records(YUL);
