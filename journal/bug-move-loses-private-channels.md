@@ -5,6 +5,8 @@ the same happened to a channel that she had just been added to.
 
 **The cause.** Only a channel's members know its addresses, and the owner's copy was taken for everything. A member who has just been added is on the channel's roster before
 she has its keys, and a copy searched only the addresses that it knew by then. It found nothing there, and that counted as complete.
+That second cause was found by reading, and a test on the virtual clock shows that it can happen. The rare loss on real processes did not return in 12 more runs of the old code,
+nor in 12 of the new, so it is not certain that this was its cause.
 
 **The fix.** The relays that go are kept as former ones, which everyone still reads. A member of each private channel copies it and signs a receipt, but only
 if it has all of the channel's keys. The owner retires the former relays when every channel has a receipt for each of them. Until then the command fails, and says what is owed and who can copy it.
