@@ -37,7 +37,7 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | The talkers of `moved_with_everything` and `said_during_a_move` finish their last call | As strict | One more message may be judged, and none is left out |
 | The test of a late acknowledgement in `moves.rs` has a moderator send | As strict | It keeps its assertions, and gains a twin for staff actions |
 | Several new tests of open bugs in `stock_tricks.rs`, `crafty_staff.rs` and `whole_copies.rs` became plain assertions | As strict | Each now demands what it showed to be broken, within the same limit. The liar of `free-answers` aims at the proof of a rotation, and the test requires that its lie was told |
-| A new test in `witnesses.rs` restores a real copy of a relay, where it had wiped one and published its events again | As strict | The two are now rightly told apart, and the test is about a backup |
+| A new test in `witnesses.rs` restores a real copy of a relay, where it had wiped one and published its events again | **Weaker, so restored** | The old form passed before that fix and fails after it. It is back beside the new one, as the open bug `replayed-relay-vouches` |
 
 ## Tests that had been made weaker, and are strict again
 

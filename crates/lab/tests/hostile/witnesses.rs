@@ -127,6 +127,30 @@ fn relays_that_a_running_member_sees_come_back_from_a_backup_do_not_vouch() {
 }
 
 #[test]
+fn wiped_relays_to_which_a_stranger_replays_their_old_events_do_not_vouch() {
+    let waits = |replays| {
+        let mut moot = Moot::on(8, true);
+        let copies = [3, 4].map(|relay| {
+            let events = moot.relays[relay].as_ref().unwrap().events();
+            (relay, Vec::from_iter(events.map(|json| format!("[\"EVENT\",{json}]"))))
+        });
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.wait(5);
+        lose_a_rotation(&mut moot);
+        for (relay, frames) in copies.into_iter().filter(|_| replays) {
+            frames.iter().for_each(|frame| moot.publish_to(relay, frame));
+        }
+        moot.wait(10);
+        moot.wake(YUL);
+        say(&mut moot, YUL);
+        moot.wait(60);
+        sealed_under(&moot, YUL).is_empty()
+    };
+    assert!(waits(false));
+    known_bug("replayed-relay-vouches", waits(true));
+}
+
+#[test]
 fn a_member_alone_can_send_once_every_relay_answers_or_half_have_their_disks() {
     for (wiped, down) in [(0..8, 0..0), (0..5, 0..0), (0..4, 0..3), (0..1, 1..4)] {
         for mut moot in communities() {
