@@ -3,6 +3,14 @@
 Each file records one design decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses.
 An entry describes the code as it was then, and may use [older names](../docs/glossary.md). Those under "Replaced" describe mechanisms that are gone.
 
+## Bugs
+
+- [Every bug, one to a file](bugs.md)
+- [Attacks on the fixes for lost messages](attacks-on-the-fixes-for-lost-messages.md)
+- [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
+- [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
+- [Changed tests, and who checked them](changed-tests.md)
+
 ## Authority and keys
 
 - [Ordering concurrent edits](ordering-concurrent-edits.md)

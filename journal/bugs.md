@@ -1,0 +1,162 @@
+# Bugs
+
+Each file tells how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+[TODO.md](../TODO.md) says what is left of those that are marked as open.
+
+## Changing relays
+
+- [A made-up rotation keeps the former relays from being retired](bug-made-up-rotation-holds-a-move.md) (open)
+- [The messages of those who had left were missing after a move](bug-departed-authors.md)
+- [A move dropped private channels](bug-move-loses-private-channels.md)
+- [Messages that were saved during a move were left behind](bug-said-during-a-move.md)
+- [A long move filled only the first new relay](bug-long-move-starves.md)
+- [A move succeeded without the history of slow or restarting relays](bug-move-drops-unread-relays.md)
+- [A move that was asked for while the old relays were down dropped them](bug-move-with-relays-down.md)
+- [A move copied the chat before it knew all the rotations](bug-move-outruns-the-log.md)
+- [A refill left out the chat under a rotation whose past was lost](bug-copy-skips-unplaced-rotations.md)
+- [A copy left out the keys of someone whose appointment was void](bug-copy-skips-void-appointees.md)
+- [A follower passed what only the former relays held](bug-follower-passes-former-relays.md)
+- [A copy left out the chat of all but 32 void epochs](bug-copy-skips-many-void-epochs.md)
+
+## Refilling a relay
+
+- [A relay that came back from a backup never got its chat back](bug-old-relay-never-catches-up.md)
+- [A half-filled relay looked whole for good](bug-refill-dies-with-its-steward.md)
+- [A refill left out the channels that the steward was not in](bug-refill-skips-private-channels.md)
+- [One liar made a refill go through history a second at a time](bug-liar-slows-a-refill.md)
+- [A member took hours to refill a restored relay](bug-member-refill-crawls.md)
+- [A stranger made a wiped relay look whole](bug-replayed-marks.md) (open)
+- [Junk kept a member from refilling a restored relay](bug-junk-stops-a-members-refill.md) (open)
+
+## Reading and following
+
+- [What was said under a void rotation was missing from a read](bug-void-rotation-forgotten.md) (open)
+- [A read missed a rotation by someone whose appointment was void](bug-void-grant-hides-a-rotation.md)
+- [A short command kept mentions from being reported](bug-short-command-swallows-mentions.md)
+- [A follower who restarted never saw what was waiting for its key](bug-restart-while-locked.md)
+- [Slow mode hid honest posts that arrived together](bug-slow-mode-hides-late-posts.md)
+- [A page gave up on relays that it had not yet asked](bug-page-gives-up-before-asking.md)
+- [Junk in one second hid all older history on stock relays](bug-heap-in-one-second.md)
+- [Junk hid a message that few honest relays held](bug-minority-history.md)
+- [Former staff could hide messages behind more void rotations](bug-ninth-void.md)
+- [A made-up rotation marks pages as incomplete for good (open)](bug-made-up-rotation-marks-pages.md) (open)
+- [A rotation whose past was lost left a hole in history](bug-rotation-without-its-past.md)
+- [Under junk, late messages were not found above 900 keys (partly fixed)](bug-many-epochs.md) (open)
+- [A follower with a fast clock missed what was sent while it was away](bug-fast-clock-skips-on-resume.md)
+- [Pages that waited for a key stopped all history from loading](bug-keyless-pages.md)
+- [Pages stayed partial long after relays had stopped sending junk](bug-junk-once-spoils-history.md)
+- [Backdated reactions got round a timeout](bug-backdated-reactions.md)
+- [A post that overtook its author's ban stayed on the page](bug-post-after-ban-stays.md)
+
+## The relay's disk
+
+- [A relay lost what it had confirmed after one failed sync](bug-failed-sync.md)
+- [One damaged byte made a relay delete every later event](bug-damaged-journal-is-cut-off.md)
+- [A relay never started again after a power cut](bug-torn-commit.md)
+- [A relay said OK to an event that a reader was never sent](bug-refused-event-returns.md)
+- [A relay on a failing disk never answered again](bug-writer-hangs.md)
+- [A relay that was killed during its first start never started again](bug-first-start.md)
+- [An upgraded relay hid its old data](bug-upgrade.md)
+
+## Sends under a stale key
+
+- [Wiped relays vouched for an old key](bug-empty-relays-vote.md)
+- [A rotation that stock relays did not push was not noticed](bug-stock-sync.md)
+- [A saved ban that nothing cited was never learned](bug-uncited-ban.md)
+- [A stranger's copy of a rotation kept it from being passed on](bug-strangers-copy.md)
+- [A moderator hid her own rotation, so that nobody could send or ban her](bug-irremovable.md)
+- [The relays that hold a rotation are slower than those that hide it](bug-slow-holders.md) (open)
+- [One member had a ban that nobody else got](bug-shown-to-one.md)
+
+## Hostile and former staff
+
+- [A ban was lost at the next restart](bug-undone-at-restart.md)
+- [A ban that followed a raced demotion never reached the owner](bug-raced-demotion.md)
+- [Returners could not place a ban, and sent under the old key](bug-hidden-past.md)
+- [A banned moderator's branch hid her ban from returners](bug-returner.md)
+- [A moderator put off her own ban without end](bug-drip-feed.md)
+- [Someone who was invited without history read it](bug-no-history.md)
+- [A removed member read on in a private channel](bug-private-channel-reopened.md)
+- [A former member of a private channel held its messages](bug-channel-hold.md)
+- [Former staff kept live chat from being shown](bug-muted.md)
+- [A banned moderator's void rotations kept clients busy](bug-void-rotations.md)
+- [Stewards signed junk that every newcomer had to download](bug-laundering.md)
+- [A liar's forged events were downloaded without limit](bug-forgeries.md)
+- [A rotation with no parent held everyone's messages](bug-withheld-parent.md) (open)
+- [Staff read and sent late while pardoned members waited](bug-stalled-stewards.md) (open)
+- [Pardoned members waited as long as puppets do](bug-slow-pardon.md)
+- [A moderator hid an equal's ban from returners](bug-crowded-out.md)
+- [A moderator hid the past of a ban and then resigned](bug-hider-resigns.md)
+- [A rotation on top of a long chain held every send](bug-long-chain.md)
+- [A flood of the log kept its author's ban from some members](bug-flood-outruns-ban.md) (open)
+- [Four large envelopes came again with every sync](bug-heavy-syncs.md)
+- [An equal's junk hid a rotation from a sync](bug-buried-at-sync.md)
+- [A steady stream from a moderator puts off her ban on a slow line](bug-steady-stream.md) (open)
+- [Every start downloaded all of a moderator's odd events](bug-odd-heap.md)
+- [A member handed round an envelope that no relay would store](bug-unstorable-envelope.md)
+- [A sync missed one rotation among a dozen of the same second](bug-many-rotations.md)
+- [One liar filled its answers with large events for free](bug-free-answers.md)
+- [A member's flood made readers hang up on every stock relay](bug-flood-cuts-off.md)
+- [One liar held the first message after every start for 30 s](bug-dragged-look.md)
+- [A private channel's rotation held its members' messages in every channel](bug-private-orphan.md)
+
+## Requests that never end
+
+- [A relay that dropped one request was never used again](bug-unanswered-once.md)
+- [What others published on an honest relay was held against that relay](bug-shut-out.md)
+- [One liar's endless answer kept a returner from sending](bug-endless-answers.md)
+- [A stranger's burst made a client hang up on honest relays](bug-closed-subscription-burst.md)
+
+## Stalling a relay
+
+- [One address could stall a relay](bug-relay-stalls.md)
+- [One address stalled a relay with feeds that its envelopes were checked against](bug-feed-matching-stall.md)
+- [A client downloaded a message that never ended](bug-endless-fragments.md)
+- [One liar kept a mirror from ending](bug-mirror-never-ends.md)
+
+## Losses and leaks
+
+- [A full disk hid messages](bug-full-disk-hides-messages.md)
+- [A power cut could lose mentions](bug-power-cut-loses-mentions.md)
+- [Words for a private channel went to everyone](bug-private-words-go-to-general.md)
+- [Undo let the thief in](bug-undo-lets-the-thief-in.md)
+- [A queued removal was left unfinished](bug-queued-removal-is-left-unfinished.md)
+- [An open tab gave the passphrase to whoever took the port](bug-open-tab-gives-the-passphrase.md) (open)
+- [The key was left in the clear](bug-key-left-in-the-clear.md)
+
+## Wrong answers
+
+- [The app's queued commands were not checked again](bug-app-queued-command-is-not-checked.md)
+- [A wrong clock spoiled staff commands](bug-wrong-clock-in-staff-commands.md)
+- [A command hit a namesake](bug-command-hits-a-namesake.md)
+- [A void ban was reported as done](bug-void-ban-reported.md)
+- [What was shown rolled back after a kill](bug-shown-state-rolls-back.md) (open)
+- [After a queued join, a message went to the previous community](bug-queued-join-sends-elsewhere.md)
+- [Deleted text was still shown](bug-deleted-text-still-shown.md) (open)
+- [A restored home did work that had been withdrawn](bug-restored-home-runs-withdrawn-work.md) (open)
+- [One flipped bit voided a moderator](bug-flipped-bit-voids-a-moderator.md)
+- [A fast clock froze an edit](bug-edit-is-frozen-by-a-fast-clock.md)
+- [One damaged community stopped all the others](bug-one-damaged-community-stops-all.md)
+- [A suspended process hung the rest](bug-suspended-process-hangs-the-rest.md)
+- [Smaller faults of the app and the command line](bug-smaller-app-faults.md)
+
+## Found by attacking those fixes
+
+- [A command hit the namesake of an account that had just gone](bug-namesake-outside-the-list.md)
+
+## The peak
+
+- [In a ban wave, sends waited for a moment without any gap](bug-overlapping-gaps-hold-sends.md) (open)
+- [One late NIP-11 answer multiplied a client's traffic](bug-late-document-disables-feeds.md)
+- [A new device downloaded the log again and again](bug-cold-start-digs-again.md)
+- [One relay that replayed control events caused most of idle members' traffic](bug-replaying-relay-is-asked-for-ever.md)
+- [A busy reader who was away filled the gap too slowly](bug-chat-gap-closes-slowly.md)
+- [A reader who reconnected during a siege missed messages](bug-siege-gap-starved.md) (open)
+
+## Promises that broke in random or large runs
+
+- [A reader who was away missed an edit from before a lockdown](bug-lockdown-hides-an-earlier-edit.md)
+
+## Others
+
+- [Five limits that the threat model only described](bug-limits-on-staff-keys-and-invites.md)
