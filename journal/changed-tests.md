@@ -38,6 +38,8 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | The test of a late acknowledgement in `moves.rs` has a moderator send | As strict | It keeps its assertions, and gains a twin for staff actions |
 | Several new tests of open bugs in `stock_tricks.rs`, `crafty_staff.rs` and `whole_copies.rs` became plain assertions | As strict | Each now demands what it showed to be broken, within the same limit. The liar of `free-answers` aims at the proof of a rotation, and the test requires that its lie was told |
 | A new test in `witnesses.rs` restores a real copy of a relay, where it had wiped one and published its events again | **Weaker, so restored** | The old form passed before that fix and fails after it. It is back beside the new one, as the open bug `replayed-relay-vouches` |
+| `eclipse.rs` gives the returner the ban before a burst of rotations | Stricter | No gap now leads her to the rotation. The old form still passes too |
+| `story.spec.ts` expects to be told that a dropped relay could not be copied | As strict | The steps are the same. It had required a success that is now a broken promise, and it still requires 7 of 7 relays |
 
 ## Tests that had been made weaker, and are strict again
 
