@@ -83,3 +83,24 @@ Another independent review read each of the changes in the section above.
 | Scarce runs are judged at their first end too | Stricter | A run must pass both judgements, and the second is the old one |
 | `no_rollback` looks across restarts | Stricter | Every pair that was compared still is |
 | The last reads of the notes are judged whatever they say of themselves | Stricter | It only adds cases |
+
+## A last review of the changes that had no verdict
+
+An independent review read the remaining changes since 8d005a7. It judged from the diffs, and ran only what the table says that it ran.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `story.spec.ts`, and the talkers of `moved_with_everything` and `said_during_a_move` | As strict | The verdicts above stand. An error in a talker now also fails its run |
+| Tests of open bugs in `whole_moves.rs` became plain assertions | Stricter | The scenes and lags are the same, each lag must hold, and a refusal to retire no longer passes |
+| The test of a member's refill under junk in `whole_copies.rs` became a plain assertion | Stricter | The same 300 envelopes are now played on both kinds of relay, signed and not. Only the control without junk is gone, and what is still open has its own test |
+| Other tests of open bugs in `crafty_staff.rs`, `stock_tricks.rs` and `whole_pages.rs` became plain assertions | As strict | Their arguments are the same. In `whole_pages.rs` a marked page no longer passes |
+| `Moot::drop_frames_of_closed_links` | Accepted | Only the new test of `steady-stream` calls it, and that still shows its bug. It is a little kinder than a real line, which would still carry what was already on its way |
+| `backdated_ban_escapes_undo` shares its steps with a new story | Stricter | An older, honest ban must now stay too |
+| The stories of withheld rotations and of an attacked relay take arguments | As strict | The old cases are the same |
+| `suite.py` plays stories, and expects open ones to fail | Stricter | Every plot that had to hold still must. An open story that holds, or cannot be played, fails the suite |
+| The new check `move_completes` | Stricter, with a gap | It only adds failures. But it judges nothing in a seed whose liars lie to the end. There a change of relays that never ends still passes, and no later deadline is judged |
+| The check under load excuses a hostile moderator's term, a lockdown and a small quorum | Accepted | Seeds below 2000 play none of these unless asked to, so they lose nothing. The lockdown's excuse is wide: a message that was called saved near one need not be kept |
+| The check under load excuses incomplete reads once a moderator rotates without keys | **Weaker** | It was added after a calm run failed. The threat model excuses only pages from the time when that epoch was current, but the check excuses every read of the run, even those made before the rotation. In the saved record `calm-with-extras`, `prompt_read` falls from 22 cases to none and `recovery` from 46 to 15. With all 147 reads marked as incomplete, that record still passes every check |
+
+The review also attacked the fix for `namesake-outside-the-list` with real commands. On a device that had read the impostor's post, `ban`, `kick`, `timeout` and `unban` all refused the name,
+and `name#key` worked. Two cases get past it, and are in [TODO.md](../TODO.md) as `approve-admits-a-namesake` and `namesake-on-an-unread-post`.
