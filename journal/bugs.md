@@ -17,6 +17,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A copy left out the keys of someone whose appointment was void](bug-copy-skips-void-appointees.md)
 - [A follower passed what only the former relays held](bug-follower-passes-former-relays.md)
 - [A copy left out the chat of all but 32 void epochs](bug-copy-skips-many-void-epochs.md)
+- [A change of relays that was set aside held up the next for ever](bug-set-aside-move-holds-the-next.md)
 
 ## Refilling a relay
 
