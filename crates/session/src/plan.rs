@@ -92,9 +92,7 @@ pub fn staff(
             } else {
                 Vec::new()
             };
-            let revocation = staff::revoke(view, &invites)?;
-            let ban = StaffCommand::Ban { targets, purge, reason };
-            return Ok(Work::Commands(revocation.into_iter().chain([ban]).collect()));
+            staff::revoking(StaffCommand::Ban { targets, purge, reason }, &invites)
         }
         StaffCall::Unban { members } => StaffCommand::Unban(bare(members)),
         StaffCall::Timeout { member, seconds: 0 } => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use folkmoot_client::{InviteInfo, Member, Refusal, Role, Setting, StaffCommand, View};
+use folkmoot_client::{InviteInfo, Member, Role, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, RoleId, Scope};
@@ -146,17 +146,13 @@ pub fn invites_used_by(view: &View, accounts: &[MemberKey]) -> Vec<InviteId> {
     invites.map(|invite| invite.id).filter(|id| used.contains(id)).collect()
 }
 
-/// The command that revokes these invites, if there are any. Give it before the removal that it goes with, so that
-/// nobody comes back in between.
-pub fn revoke(view: &View, invites: &[InviteId]) -> Result<Option<StaffCommand>> {
+/// A kick or a ban that also revokes these invites, if there are any.
+pub fn revoking(removal: StaffCommand, invites: &[InviteId]) -> StaffCommand {
     if invites.is_empty() {
-        return Ok(None);
-    }
-    if !view.may(Permissions::INVITES) {
-        return Err(Refusal::NotPermitted.into());
+        return removal;
     }
     let edits = invites.iter().map(|&invite| (Field::InviteRevoked(invite), Setting::Flag(true)));
-    Ok(Some(StaffCommand::Edit(edits.collect())))
+    StaffCommand::WithEdits { removal: Box::new(removal), edits: edits.collect() }
 }
 
 /// Picks out a raid: those who joined between two Unix times, or by one invite, or both.

@@ -143,6 +143,12 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
         StaffCommand::AddToChannel { .. } => permitted(Permissions::CHANNELS),
         StaffCommand::Invite(_) => permitted(Permissions::INVITES),
         StaffCommand::Approve(_) | StaffCommand::Decline(_) => permitted(Permissions::ADMIT),
+        StaffCommand::WithEdits { removal, edits } => match **removal {
+            StaffCommand::Kick { .. } | StaffCommand::Ban { .. } => {
+                check(core, removal).and_then(|()| check(core, &StaffCommand::Edit(edits.clone())))
+            }
+            _ => invalid("only a kick or a ban can have edits with it"),
+        },
     }
 }
 
@@ -168,6 +174,7 @@ pub fn ended_terms(core: &Core, command: &StaffCommand) -> Vec<MemberKey> {
             let targets = targets.iter().copied();
             targets.filter(|&target| rules::is_staff(&core.authority, target)).collect()
         }
+        StaffCommand::WithEdits { removal, .. } => ended_terms(core, removal),
         _ => Vec::new(),
     }
 }
@@ -238,6 +245,9 @@ pub fn actions(
         }
         StaffCommand::Resign => vec![Action::Resign],
         StaffCommand::Edit(ref edits) => editions(core, edits.iter().cloned())?,
+        StaffCommand::WithEdits { ref removal, ref edits } => {
+            [editions(core, edits.iter().cloned())?, actions(core, request_key, removal)?].concat()
+        }
         StaffCommand::AddToChannel { channel, ref members } => {
             let admit = |batch: Vec<MemberKey>| {
                 let members =

@@ -62,6 +62,7 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
         is_mine && (all.iter().all(|key| batch.contains(key)) || is_part())
     };
     match (command, action) {
+        (StaffCommand::WithEdits { removal, .. }, _) => overtakes(event, me, removal),
         (StaffCommand::Ban { targets, .. }, Action::Ban { targets: batch, .. }) => {
             is_batch_of(batch, targets)
         }

@@ -110,6 +110,10 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
         StaffCommand::Invite(_) => "make an invite".into(),
         StaffCommand::Approve(members) => format!("approve {}", who(members)),
         StaffCommand::Decline(members) => format!("decline {}", who(members)),
+        StaffCommand::WithEdits { removal, edits } => {
+            let edits = describe_command(view, &StaffCommand::Edit(edits.clone()));
+            format!("{}, and {edits}", describe_command(view, removal))
+        }
     }
 }
 
