@@ -1,12 +1,15 @@
 """Kinds of request and fault that are added to some runs. Each has checks of its own in extra_checks.py."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import time
 from asyncio import sleep
 
+import steps
 import wire
+import ws
 from stories.security.insider import merge, rotate
 
 from . import rogue
@@ -15,6 +18,9 @@ from .client import NOTES
 # How often a seed plays each. Seeds below FIRST_SEED play none unless asked to, so that they keep the plans they had.
 EXTRAS = {"edits": 0.6, "restrictions": 0.35, "former-staff": 0.3, "hostile-staff": 0.25, "small-quorum": 0.15}
 FIRST_SEED = 2000
+# These came later, and are drawn apart for the same reason.
+LATER_EXTRAS = {"replays": 0.3, "flooding-staff": 0.2}
+FIRST_LATER_SEED = 6000
 WRITERS = ["m0", "m2", "m3", "m4"]  # Nobody who has the right to ever removes them.
 SMALL_QUORUM = 3
 
@@ -26,6 +32,10 @@ class Extras:
         self.stage, args = stage, stage.args
         self.plan, self.noise = random.Random(f"extras {args.seed}"), stage.noise
         drawn = [name for name, share in EXTRAS.items() if self.plan.random() < share and args.seed >= FIRST_SEED]
+        later = self.later_plan = random.Random(f"later extras {args.seed}")
+        drawn += [
+            name for name, share in LATER_EXTRAS.items() if later.random() < share and args.seed >= FIRST_LATER_SEED
+        ]
         self.chosen = drawn if args.also is None else args.also
         self.notes, self.numbers = [], itertools.count(1)
 
@@ -55,10 +65,13 @@ class Extras:
         starts = [3, 12, 45] if stage.args.calm else starts  # One after another, so that each check has cases.
         if "restrictions" in self.chosen:
             stage.job(self.restrict(starts[0], purge=self.plan.random() < 0.3 and not stage.args.calm))
-        if {"former-staff", "hostile-staff"} & set(self.chosen):
+        if {"former-staff", "hostile-staff", "flooding-staff"} & set(self.chosen):
             stage.job(self.betray(starts[1], keyless=self.plan.random() < 0.5))
         if "small-quorum" in self.chosen:
             stage.job(self.split(starts[2]))
+        if "replays" in self.chosen:
+            stage.replay = self.replay
+            stage.job(self.lose_a_rotation(self.later_plan.uniform(5, seconds * 0.8)))
         return [stage.task(self.write()), stage.task(self.read())] if self.chosen else []
 
     async def insist(self, method, target=None, **facts):
@@ -165,6 +178,11 @@ class Extras:
         if "hostile-staff" in self.chosen:
             stage.log("hostile", keyless=keyless)
             await self.disrupt(keyless)
+        if "flooding-staff" in self.chosen:
+            if "hostile-staff" not in self.chosen:
+                stage.log("hostile", keyless=False)
+            stage.job(self.flood_the_log())
+            await sleep(3)
         await self.insist("ban", "rex")
         stage.log("ousted")
         while "former-staff" in self.chosen:
@@ -189,6 +207,18 @@ class Extras:
         await rex.offer([rex.envelope(bytes([99, n]), [place], ahead) for n in range(4)], recorded=False)
         await sleep(3)
 
+    async def flood_the_log(self):
+        """For ten seconds, before and after his ban, he adds to one chain, withholds some of it, and sends odd envelopes."""
+        rex = self.rex
+        rex.read_log()
+        parents = rex.heads[:32]
+        for step in range(20):
+            if step == 12:  # Nobody can place what follows.
+                parents = [rex.sign(merge(packed=True), parents)]
+            parents = [await rex.act([merge()] * 3, parents)]
+            odd = rex.envelope(self.noise.randbytes(8000), [(wire.CONTROL,), (wire.ROTATIONS,)])
+            await asyncio.gather(rex.offer([odd], recorded=False), sleep(0.5))
+
     async def haunt(self, heads, since):
         """After his ban he signs as if it had not happened, or on top of it, and buries it under envelopes of his own."""
         rex, keys = self.rex, self.stage.keys
@@ -209,3 +239,28 @@ class Extras:
         relays, names = self.plan.sample(range(8), 8), self.plan.sample(sorted(stage.devices), len(stage.devices))
         sides = [(name, relays[SMALL_QUORUM:] if k % 2 else relays[:SMALL_QUORUM]) for k, name in enumerate(names)]
         await stage.cut([(name, i) for name, lost in sides for i in lost], "reset", 35)
+
+    # A stranger who replays
+
+    async def lose_a_rotation(self, start):
+        """Two relays lose their disks just after a rotation, while a member is away. No more than two ever lose one."""
+        await sleep(start)
+        stage = self.stage
+        if away := stage.pick(lambda c: c.name in WRITERS and not c.busy):
+            stage.job(stage.hurt_client(away, "kill", 6))
+        await stage.staff(50).act("rotate")
+        well = sorted(set(stage.listed) - stage.sick)
+        for i in self.noise.sample(well, min(len(well), max(0, 2 - stage.lost_disks))):
+            stage.lost_disks += 1
+            stage.sick.add(i)
+            stage.job(stage.hurt_relay(i, "wipe", 0))
+
+    async def replay(self, i):
+        """He makes a relay that lost its disk look whole, with the log and marks from before the newest rotation, and new chat."""
+        stage = self.stage
+        newest = max((k for k, e in enumerate(stage.hoard) if stage.is_rotation(e)), default=0)
+        is_chat = lambda e: any(tag[0] == "w" for tag in e["tags"])
+        old = [e for e in stage.hoard[:newest] if not is_chat(e)] + list(filter(is_chat, stage.hoard))[-30:]
+        with contextlib.suppress(*ws.GONE, TimeoutError):
+            accepted = await asyncio.wait_for(steps.publish(stage.fronts[i].backend, old), 2)
+            stage.log("replayed", relay=i, offered=len(old), accepted=accepted)
