@@ -10,6 +10,4 @@
 
 **The cost.** A liar that answers slowly can hold a page for longer, up to the existing 30 s.
 
-**What is left** is `page-leaves-two-slow-relays`. One or two relays that are silent for over a second after a majority has answered are still left out, with a warning and exit code 0.
-If a liar gave the third acknowledgement, the message is missing. Such relays look like liars who never answer, so any wait only moves the limit, and marking the page would let one hung relay
-spoil every read. `hostile::whole_pages::a_page_has_what_two_slow` shows it.
+[Relays that are merely slow](bug-page-leaves-two-slow-relays.md) are another bug.

@@ -192,6 +192,8 @@ impl PageSearch {
         let unplaced = core.unplaced.write_keys(scope).take(named);
         let keys = unplaced.map(|key| (key.into(), WriteKey::Open)).chain(keys);
         let search = Search::new(Purpose::History, tags.to_vec()).under(keys.collect());
+        // Junk under these keys narrows every relay's part in the search, so no relay may get away with making it up.
+        let search = if writers == Writers::KeyHolders { search.authentic() } else { search };
         let search = search.until(until).page(count).on(HistoryGuard::relays(&guard.in_time, core));
         let stage = Stage::Messages(core.net.search(search, &core.io));
         Self { until, count, writers, stage, unsearched: RelaySet::default() }

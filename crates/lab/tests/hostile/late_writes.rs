@@ -188,3 +188,30 @@ fn relays_that_sent_junk_once_are_soon_read_again() {
     moot.wait(30);
     assert_eq!(most_unanswered(&moot), Some(0));
 }
+
+/// Asking for every member's envelope keys is slow in a large community, so relays alone must not be able to cause it.
+#[test]
+fn junk_that_relays_make_up_does_not_start_a_search_by_members_keys() {
+    let mut moot = Moot::on(8, true);
+    (OWNER..=YUL).for_each(|member| moot.command(member, Command::Unfollow(moot.general())));
+    (0..400).for_each(|number| moot.post(XAN, &number.to_string(), moot.now().unix_ms));
+    moot.wait(30);
+    let address = general_address(&mut moot);
+    let (lies, by_keys) = (Lies::default(), Lies::default());
+    let (told, asked) = (lies.clone(), by_keys.clone());
+    moot.tamper = Box::new(move |p| {
+        let names_authors = p.cause.filter().is_some_and(|filter| !filter.authors.is_empty());
+        asked.tell_if(p.member == YUL && p.cause.reads(address) && names_authors);
+        let is_history = priority(p.cause) == Some(folkmoot_feeds::Priority::History);
+        let original = p.envelope().filter(|_| told.tell_if(p.relay < 3 && is_history));
+        let damaged = original.map(|mut envelope| {
+            envelope.content.resize(2_000, 7);
+            p.cause.answer(envelope)
+        });
+        damaged.into_iter().chain([p.frame]).collect()
+    });
+    read_on_a_new_device(&mut moot);
+    lies.assert_told();
+    assert_eq!(BTreeSet::from_iter(moot.shown(YUL)).len(), 400);
+    assert_eq!(by_keys.count(), 0);
+}

@@ -434,6 +434,58 @@ fn reads_from_relays_that_take(seconds: u64) -> bool {
 
 #[test]
 fn a_page_has_what_two_slow_relays_hold_or_says_that_it_may_not() {
-    assert!(reads_from_relays_that_take(0));
-    known_bug("page-leaves-two-slow-relays", reads_from_relays_that_take(3));
+    assert_eq!([0, 2, 3].map(reads_from_relays_that_take), [true; 3]);
+}
+
+/// They cannot be told from two liars who never answer, and those must not spoil every read.
+#[test]
+fn a_page_has_what_two_very_slow_relays_hold_or_says_that_it_may_not() {
+    known_bug("page-leaves-two-slow-relays", reads_from_relays_that_take(10));
+}
+
+#[test]
+fn relays_that_answer_no_page_delay_only_the_first_and_are_waited_for_once_they_do() {
+    let mut moot = Moot::on(8, true);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    let others = moot.relays.split_off(2);
+    moot.post(XAN, "slow", moot.now().unix_ms);
+    moot.relays.extend(others);
+    stop(&mut moot, OWNER..=XAN);
+    let seconds_to_read = |moot: &mut Moot| {
+        let began = moot.now().elapsed;
+        read_history(moot);
+        (moot.now().elapsed - began).as_secs()
+    };
+    let lies = withhold(&mut moot, |p| p.relay < 2 && is_of_history(p.cause));
+    assert!(seconds_to_read(&mut moot) <= 8);
+    assert!(seconds_to_read(&mut moot) <= 1);
+    lies.assert_told();
+    assert!(!is_doubted(&moot));
+
+    moot.tamper = Box::new(|p| vec![p.frame]);
+    moot.wait(30);
+    read_history(&mut moot);
+    moot.relay_lag = [0, 1].map(|relay| (relay, Duration::from_secs(3))).into();
+    assert!(seconds_to_read(&mut moot) >= 3);
+}
+
+/// The app gives a page 12 s. A page has several steps, and a relay may be almost too late for each.
+#[test]
+fn late_relays_do_not_make_a_page_outlast_the_apps_patience() {
+    for lag in [2, 4, 5, 6, 7] {
+        let mut moot = Moot::on(8, true);
+        moot.command(YUL, Command::Unfollow(moot.general()));
+        for number in 0..120 {
+            moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+            (0..10).for_each(|_| moot.tick());
+        }
+        moot.relay_lag = [0, 1].map(|relay| (relay, Duration::from_secs(lag))).into();
+        moot.wait(120);
+        moot.members[YUL].events.clear();
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(10);
+        let mut events = moot.members[YUL].events.iter();
+        assert!(events.any(|event| matches!(event, Event::Finished { .. })), "{lag} s");
+        assert!(moot.shown(YUL).len() >= 50 && !is_doubted(&moot), "{lag} s");
+    }
 }
