@@ -115,6 +115,11 @@ impl View {
         &self.authority
     }
 
+    /// Whether the client has changed neither its log nor its keys between the two.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.authority, &other.authority) && Arc::ptr_eq(&self.keyring, &other.keyring)
+    }
+
     pub fn keyring(&self) -> &Keyring {
         &self.keyring
     }

@@ -8,11 +8,15 @@ use crate::names;
 /// How many of a private channel's members are named as those who can copy it.
 const COPIERS_NAMED: usize = 5;
 
+pub const DISK_BEHIND: &str =
+    "the disk is full or has stalled, and changes to the community are not shown until it has them";
+
 /// What the client is waiting for.
 pub fn obstacle(status: &Status) -> String {
     let connected = status.relays.iter().filter(|relay| relay.connected).count();
     let refusal = status.relays.iter().find_map(|relay| relay.refusal.as_ref());
     match (status.membership, status.hold, refusal) {
+        _ if status.disk_behind => DISK_BEHIND.into(),
         (Membership::Joining(joining), None | Some(Hold::NotAdmitted), _) => joining.to_string(),
         (_, Some(hold), _) => hold.to_string(),
         (_, None, Some(refusal)) => {

@@ -12,6 +12,8 @@ pub struct Status {
     pub membership: Membership,
     /// A quorum of relays has been read, and nothing they showed is still being fetched.
     pub caught_up: bool,
+    /// The disk is full or has stalled, and the log is shown only as far as it has that. Whoever keeps the disk sets this.
+    pub disk_behind: bool,
     /// What a message to a public channel would wait for. `None` when the member can send and read.
     pub hold: Option<Hold>,
     pub epoch: Option<EventId>,

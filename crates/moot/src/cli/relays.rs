@@ -46,7 +46,7 @@ pub struct Urls {
 
 pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) -> Result<()> {
     let community = &session.community;
-    let mut relays = community.view().await?.relays();
+    let mut relays = community.latest_view().await?.relays();
     match change {
         Some(Change::Add(Urls { urls })) => set(session, [relays, urls].concat(), anyway).await?,
         Some(Change::Set(Urls { urls })) => set(session, urls, anyway).await?,
@@ -62,7 +62,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
         Some(Change::Copy) => copy(session).await?,
         None => {}
     }
-    let view = community.view().await?;
+    let view = community.latest_view().await?;
     for url in view.former_relays() {
         note(format_args!("{url} is a former relay, which is read until `moot relays retire`"));
     }
@@ -71,7 +71,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
 
 async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result<()> {
     let community = &session.community;
-    session.home.check_relays(&relays, &community.view().await?.relays()).await?;
+    session.home.check_relays(&relays, &community.latest_view().await?.relays()).await?;
     for old in community.status().await?.relays {
         if anyway && !old.connected && !relays.contains(&old.url) {
             note(format_args!(
@@ -90,7 +90,7 @@ async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result
 async fn copy(session: &Session<'_>) -> Result<()> {
     let community = &session.community;
     let mut owed = finish(session, community.copy_from_former_relays()).await?;
-    let (status, view) = (community.status().await?, community.view().await?);
+    let (status, view) = (community.status().await?, community.latest_view().await?);
     let authority = view.authority();
     owed.retain(|each| {
         authority.owner() == Some(view.me())
@@ -102,7 +102,7 @@ async fn copy(session: &Session<'_>) -> Result<()> {
 
 async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result<()> {
     let community = &session.community;
-    let (status, view) = (community.status().await?, community.view().await?);
+    let (status, view) = (community.status().await?, community.latest_view().await?);
     ensure!(community.address().await?.owner == community.me(), Refusal::NotPermitted);
     let old = [status.relays, status.former_relays].concat();
     let in_reach: Vec<_> = old.iter().filter(|old| old.answered).map(|old| &*old.url).collect();
@@ -125,7 +125,7 @@ async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result
     ));
     let owed = finish(session, community.copy_from_former_relays()).await?;
     if !owed.is_empty() {
-        note(still_owed(&community.view().await?, &community.status().await?, &owed));
+        note(still_owed(&community.latest_view().await?, &community.status().await?, &owed));
     }
     Ok(())
 }

@@ -69,7 +69,7 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
     }
 
     async fn connection(&mut self) -> Result<Connection> {
-        Ok(self.community.status().await?.into())
+        Ok(self.community.stored_snapshot().await?.status.into())
     }
 
     async fn stored(&mut self, page: Page, limit: usize) -> Result<Vec<Post>> {

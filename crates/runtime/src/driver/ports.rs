@@ -97,6 +97,9 @@ pub trait Storage: Send + Unpin + 'static {
 /// Hears the client's events. Called on the driver's task, so it must not block.
 pub trait Sink: Send + Unpin + 'static {
     fn event(&mut self, client: &Client, event: Event);
+
+    /// The client has nothing more to do for now, and its writes are about to be committed.
+    fn end_batch(&mut self, _client: &Client) {}
 }
 
 impl<F: FnMut(&Client, Event) + Send + Unpin + 'static> Sink for F {

@@ -102,6 +102,7 @@ impl<C: Connector, T: Clock, S: Storage, K: Sink> Driver<C, T, S, K> {
                 }
             }
         }
+        self.sink.end_batch(&self.client);
         self.storage.commit();
         let unflushed = std::mem::take(&mut self.unflushed);
         for (connection, link) in &mut self.links {

@@ -3,24 +3,39 @@
 mod read;
 mod staff;
 
+use std::future::ready;
+use std::sync::Arc;
+
 use anyhow::Result;
 use folkmoot_client::Command;
 use folkmoot_protocol::message::Body;
 use folkmoot_session::api::{ChatCall, bare};
 use folkmoot_session::plan;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, TryFutureExt};
 use serde_json::{Value, json};
 
 pub use self::read::read;
 pub use self::staff::staff;
 use super::seat::Seat;
 
-pub async fn chat(seat: &Seat, call: ChatCall) -> Result<Value> {
-    let command = async |command| Ok(seat.community.command(command).await.map(|_| Value::Null)?);
+/// The rest of a call that the client already has. It may wait for the disk.
+pub type Ending = BoxFuture<'static, Result<Value>>;
+
+pub fn ended() -> Ending {
+    ready(Ok(Value::Null)).boxed()
+}
+
+/// Returns once the client has the call, so that the next one can follow it without waiting for the disk.
+pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
+    let command = async |command| {
+        Ok(seat.community.begin_command(command).await?.map_ok(|_| Value::Null).err_into().boxed())
+    };
     let (channel, body) = match call {
-        ChatCall::Follow { channel } => return Ok(json!(seat.follow(channel.0).await?)),
-        ChatCall::Unfollow { channel } => return Ok(json!(seat.unfollow(channel.0).await?)),
+        ChatCall::Follow { channel } => return seat.follow(channel.0).await.map(|()| ended()),
+        ChatCall::Unfollow { channel } => return seat.unfollow(channel.0).await.map(|()| ended()),
         ChatCall::MarkRead { channel, at } => {
-            return Ok(json!(seat.mark_read(channel.0, at).await?));
+            return Ok(async move { Ok(json!(seat.mark_read(channel.0, at).await?)) }.boxed());
         }
         ChatCall::Typing => return command(Command::Typing).await,
         ChatCall::Cancel { post } => return command(Command::Cancel(post.0)).await,
@@ -30,7 +45,7 @@ pub async fn chat(seat: &Seat, call: ChatCall) -> Result<Value> {
         ChatCall::Send { channel, text, reply_to, mentions } => {
             let mut mentions = bare(mentions);
             if text.contains('@') {
-                let view = seat.community.view().await?;
+                let view = seat.community.latest_view().await?;
                 mentions = plan::mentions(&view, &seat.roster(), channel.0, &text, mentions)?;
             }
             (channel, Body::Post { text, reply_to: reply_to.map(|id| id.0), mentions })
@@ -41,5 +56,6 @@ pub async fn chat(seat: &Seat, call: ChatCall) -> Result<Value> {
         ChatCall::Edit { channel, post, text } => (channel, Body::Edit { of: post.0, text }),
         ChatCall::Delete { channel, post } => (channel, Body::Delete { of: post.0 }),
     };
-    Ok(json!(seat.community.send(channel.0, body).await?))
+    let sent = seat.community.begin_send(channel.0, body).await?;
+    Ok(sent.map_ok(|sent| json!(sent.id)).err_into().boxed())
 }

@@ -81,7 +81,7 @@ impl Seat {
     }
 
     pub async fn describer(&self) -> Result<Describer> {
-        Ok(Describer::new(self.community.view().await?, self.roster()))
+        Ok(Describer::new(self.community.stored_snapshot().await?.view, self.roster()))
     }
 
     /// Reads the posts that these reply to, which they quote.

@@ -82,9 +82,9 @@ impl Watcher<'_> {
         }
         let waiting =
             deliveries.iter().any(|(.., progress)| !matches!(progress, Progress::Saved { .. }));
-        let outbox = if waiting { seat.community.outbox().await? } else { Vec::new() };
+        let outbox = if waiting { seat.community.unsaved_contents().await? } else { Vec::new() };
         let outbox: HashMap<_, _> =
-            outbox.into_iter().map(|(content, _)| (content.id(), content)).collect();
+            outbox.into_iter().map(|content| (content.id(), content)).collect();
         for (id, channel, progress) in deliveries {
             let delivery = present::delivery(id, channel, outbox.get(&id), progress);
             seat.push(Push::Delivery { community, delivery });

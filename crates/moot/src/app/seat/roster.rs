@@ -13,8 +13,9 @@ use crate::app::limits::{ROSTER_REST, STATE_GAP};
 use crate::app::{blocking, lock};
 
 pub async fn read(community: &Community, revision: u64) -> Result<Roster> {
-    let roles = staff::roles(&community.view().await?);
-    let members = community.members().await?;
+    let view = community.stored_snapshot().await?.view;
+    let roles = staff::roles(&view);
+    let members = community.members_in(view).await?;
     blocking(move || Roster::new(revision, members, &roles)).await
 }
 

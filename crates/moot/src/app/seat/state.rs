@@ -6,10 +6,12 @@ use anyhow::Result;
 use foldhash::HashMap;
 use folkmoot_client::Command;
 use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use folkmoot_runtime::Snapshot;
 use folkmoot_session::api::{self, Id, Layout, Push, Unread, to_ms};
 use folkmoot_session::names;
 use folkmoot_session::present::Describer;
 use folkmoot_session::present::state::{Local, layout, summary};
+use folkmoot_session::status::DISK_BEHIND;
 use tokio::time::{sleep, timeout};
 
 use super::Seat;
@@ -50,14 +52,16 @@ pub async fn watch(seat: Arc<Seat>) {
 
 pub async fn push(seat: &Seat) -> Result<()> {
     let mut pushed = seat.pushed.lock().await;
-    let (status, describer) = (seat.community.status().await?, seat.describer().await?);
+    let Snapshot { status, view, .. } = seat.community.stored_snapshot().await?;
+    let describer = Describer::new(view, seat.roster());
+    let stalled = status.disk_behind.then(|| DISK_BEHIND.to_owned());
     let local = Local {
         id: seat.community.id(),
         known_as: seat.known_as.clone(),
         my_name: seat.home.name(),
         applicants: seat.community.applicants().await?.len(),
         clock_correction_ms: seat.community.clock_correction_ms().await?,
-        disk_trouble: lock(&seat.disk_trouble).clone(),
+        disk_trouble: lock(&seat.disk_trouble).clone().or(stalled),
     };
     let community = summary(&describer, status, local);
     let member = community.membership == api::Membership::Member;
