@@ -14,7 +14,7 @@ use folkmoot_protocol::text;
 use crate::core::Core;
 use crate::limits::CLOCK_TOLERANCE_MS;
 use crate::limits::STAFF_IN_LINKS;
-use crate::{Hidden, RelayList, Setting, invites, rules};
+use crate::{Act, Hidden, RelayList, Setting, invites, rules};
 
 /// A snapshot, cheap to take and to keep for a moment.
 #[derive(Debug, Clone)]
@@ -387,6 +387,24 @@ impl View {
         !self.authority.is_member(scope, author)
             && (self.authority.removals(scope, author).iter())
                 .any(|removal| removal.stands && precedes(removal.event))
+    }
+
+    /// Whether a message's own date puts it after its author's removal, or under a timeout, a lockdown or an
+    /// announcement-only channel. A reader who knew of that would not have taken it, but it may have come first.
+    pub fn rules_out(&self, author: MemberKey, channel: ChannelId, act: Act, at_ms: u64) -> bool {
+        let (authority, at) = (&*self.authority, at_ms / 1000);
+        let may_precede = |event: EventId| {
+            let latest = |event: u64| event.saturating_add(CLOCK_TOLERANCE_MS / 1000);
+            authority.event(event).is_some_and(|event| at <= latest(event.at()))
+        };
+        let may_be_by_staff =
+            || authority.term_endings(author).any(|endings| endings.into_iter().all(may_precede));
+        self.follows_removal(author, channel, at_ms)
+            || rules::restrictions_on(authority, author, channel, act).any(|restriction| {
+                restriction.period.contains(&at)
+                    && !may_precede(restriction.edit)
+                    && !(restriction.exempts_staff() && may_be_by_staff())
+            })
     }
 
     /// Whether staff have hidden a message since it was stored. Apply it whenever one is drawn.

@@ -24,6 +24,7 @@ pub struct Post {
     pub deleted: bool,
     /// Its author had been removed or restricted when this home fetched it. It claims to be from before that, but they
     /// could have backdated it, so show it with a warning. Such posts are never announced, and never count as unread.
+    /// A post also has this mark if its last edit is in doubt.
     pub unverified: bool,
     /// In the order of their emoji.
     pub reactions: Vec<Reaction>,

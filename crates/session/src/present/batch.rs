@@ -70,7 +70,13 @@ fn bears_on_posts(action: &Action) -> bool {
         Action::Edit { edits } => edits.iter().any(|edit| {
             matches!(
                 edit.field,
-                Field::MessageRemoved(..) | Field::RoleName(_) | Field::RoleColour(_)
+                Field::MessageRemoved(..)
+                    | Field::Timeout(_)
+                    | Field::Lockdown
+                    | Field::ChannelAnnouncementOnly(_)
+                    | Field::ChannelDeleted(_)
+                    | Field::RoleName(_)
+                    | Field::RoleColour(_)
             )
         }),
         Action::Admit { .. } | Action::Merge { .. } | Action::Resign => false,
