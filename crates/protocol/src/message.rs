@@ -30,6 +30,14 @@ impl Body {
         Self::Post { text: text.into(), reply_to: None, mentions: Vec::new() }
     }
 
+    /// The post that this edits or deletes.
+    pub fn amends(&self) -> Option<MessageId> {
+        match *self {
+            Self::Edit { of, .. } | Self::Delete { of } => Some(of),
+            Self::Post { .. } | Self::React { .. } => None,
+        }
+    }
+
     pub fn mentions(&self) -> &[MemberKey] {
         match self {
             Self::Post { mentions, .. } => mentions,

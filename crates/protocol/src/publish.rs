@@ -10,7 +10,7 @@ use crate::control::{Action, ControlEvent, Unverified};
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::{MemberKey, Scope};
 use crate::keys::{Piece, PieceName, Prefix};
-use crate::limits::{MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
+use crate::limits::{MAX_MENTIONS, MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
 use crate::message::Content;
 use crate::pack::pack;
 use crate::wire::{ControlKey, Envelope, KIND, OFFSET_BUCKET_BYTES, Payload, Place, Tag};
@@ -132,11 +132,24 @@ impl Publisher<'_> {
 
     /// `sealed` is a sealing of `content` for this publisher's key.
     pub fn message(&self, content: &Content, sealed: &[u8], to: &Destination) -> Envelope {
+        self.message_for(content, content.body.mentions(), sealed, to)
+    }
+
+    /// The same, also at the addresses of `mentioned`. For an edit or a deletion, those are the members that its post mentions.
+    pub fn message_for(
+        &self,
+        content: &Content,
+        mentioned: &[MemberKey],
+        sealed: &[u8],
+        to: &Destination,
+    ) -> Envelope {
         let Destination { address_secret, write_key } = to;
-        let mentioned =
-            content.body.mentions().iter().map(|&member| Tag::mentions(address_secret, member));
+        let amended = content.body.amends().map(|post| Tag::amendments(address_secret, post));
+        let mentioned = mentioned.iter().map(|&member| Tag::mentions(address_secret, member));
+        // Relays take no more than a post can have.
+        let further = amended.into_iter().chain(mentioned).take(MAX_MENTIONS);
         let addresses: Vec<_> =
-            [Tag::channel(address_secret, content.channel)].into_iter().chain(mentioned).collect();
+            [Tag::channel(address_secret, content.channel)].into_iter().chain(further).collect();
         Envelope::under(Some(write_key), self.key, KIND, self.date, &addresses, sealed)
     }
 }

@@ -125,6 +125,8 @@ pub enum Outcome {
     Invite(Box<Invite>),
     /// What may still be on the former relays alone. If there is nothing, they can be retired.
     Owed(Vec<Owed>),
+    /// Whatever the relays in reach had came before this, as [`Event::Message`].
+    Amendments,
     /// The messages came before this, as [`Event::Message`].
     History {
         /// The `until` for the next page, or `None` at the start of the channel.

@@ -1,7 +1,7 @@
 //! The keys that a member's messages are sealed and published with, derived once for each chat key.
 
 use folkmoot_protocol::crypto::{Secret, SecretKey};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::{KeyRef, Sealing, envelope_tweak};
 use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::wire::Envelope;
@@ -27,7 +27,12 @@ impl Writer {
         Some(Self { key, chat_key, envelope_key, destination })
     }
 
-    pub fn envelope(&self, core: &mut Core, sealing: &Sealing) -> Envelope {
+    pub fn envelope(
+        &self,
+        core: &mut Core,
+        sealing: &Sealing,
+        mentioned: &[MemberKey],
+    ) -> Envelope {
         let (control, key) = (&core.address.control, &self.envelope_key);
         let sealed = sealing.seal(
             &core.me,
@@ -38,6 +43,6 @@ impl Writer {
             &mut core.io.rng,
         );
         let publisher = Publisher { control, key, date: sealing.sent_ms / 1000 };
-        publisher.message(&sealing.content, &sealed, &self.destination)
+        publisher.message_for(&sealing.content, mentioned, &sealed, &self.destination)
     }
 }

@@ -42,7 +42,10 @@ impl Batch {
             Update::Changed(post) => {
                 let changed = &mut self.channels.entry(post.channel).or_default().changed;
                 changed.retain(|earlier| earlier.id != post.id);
-                !keep(changed, post)
+                // A screen may have it as a notification, and not follow its channel.
+                let is_rewritten_mention =
+                    (post.edited || post.deleted) && post.mentions.contains(&me);
+                !keep(changed, post) || is_rewritten_mention
             }
             Update::Outbox { id, channel, progress } => {
                 self.deliveries.push((id, channel, progress));
