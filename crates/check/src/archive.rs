@@ -110,7 +110,8 @@ impl Archive {
             | Payload::Presence { .. }
             | Payload::Copies(_)
             | Payload::Mark { .. }
-            | Payload::Receipt { .. } => {}
+            | Payload::Receipt { .. }
+            | Payload::Withdrawals(_) => {}
         }
     }
 

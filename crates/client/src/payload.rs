@@ -36,6 +36,7 @@ pub enum DecodedPayload {
     Copies,
     Mark,
     Receipt,
+    Withdrawals,
 }
 
 impl DecodedPayload {
@@ -57,6 +58,7 @@ impl DecodedPayload {
             Payload::Copies(_) => Self::Copies,
             Payload::Mark { .. } => Self::Mark,
             Payload::Receipt { .. } => Self::Receipt,
+            Payload::Withdrawals(_) => Self::Withdrawals,
         })
     }
 

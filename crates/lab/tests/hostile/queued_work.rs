@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use folkmoot_client::{Command, Event, Refusal, Setting, StaffCommand};
 use folkmoot_protocol::control::{ControlEvent, Field, Permissions, Rank};
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
@@ -25,7 +25,7 @@ fn queue(moot: &mut Moot, commands: Vec<StaffCommand>) -> Backup {
     commands.into_iter().for_each(|command| moot.command(ANN, Command::Staff(command)));
     moot.wait(1);
     moot.relays = relays;
-    Backup { log: moot.members[ANN].log.clone(), records: moot.members[ANN].records.clone() }
+    back_up(moot, ANN)
 }
 
 fn restore(moot: &mut Moot, Backup { log, records }: Backup) {
@@ -157,4 +157,79 @@ fn a_running_client_reports_once_what_another_on_its_disk_gave_up() {
     let [(content, _)] = &moot.members[YUL].client.outbox()[..] else { panic!("it is not listed") };
     moot.command(YUL, Command::Dismiss(content.id()));
     assert_eq!(told_after_reading(&mut moot), 0);
+}
+
+/// Ann cancels a ban while she is offline, and is online for a moment before her disk is rolled back.
+fn a_cancelled_ban_stays_cancelled(mut moot: Moot) {
+    let [xan, yul] = [XAN, YUL].map(|member| moot.key(member));
+    let backup = queue(&mut moot, vec![ban(xan), ban(yul)]);
+    let work = moot.members[ANN].client.queued_work()[0].id;
+    moot.command(ANN, Command::CancelWork(work));
+    moot.wait(10);
+    // Those that were first to hear are out of reach.
+    (0..3).for_each(|relay| _ = moot.stop_relay(relay));
+    restore(&mut moot, backup);
+    assert_eq!([xan, yul].map(|key| moot.fold(OWNER).is_banned(key)), [false, true]);
+    let listed = moot.members[ANN].client.queued_work();
+    assert!(listed.iter().any(|each| each.id == work && each.set_aside.is_some()));
+}
+
+#[test]
+fn a_rolled_back_disk_does_not_sign_a_cancelled_ban() {
+    a_cancelled_ban_stays_cancelled(Moot::on(8, true));
+}
+
+#[test]
+fn a_rolled_back_disk_does_not_sign_a_cancelled_ban_on_stock_relays() {
+    a_cancelled_ban_stays_cancelled(Moot::on(8, false));
+}
+
+#[test]
+fn a_rolled_back_disk_sends_only_the_messages_that_were_not_cancelled() {
+    let mut moot = Moot::new();
+    let channel = moot.general();
+    let relays: Vec<_> = (0..moot.relays.len()).map(|relay| moot.stop_relay(relay)).collect();
+    moot.wait(1);
+    for text in ["cancelled", "meant"] {
+        moot.command(ANN, Command::Send { channel, body: Body::text(text) });
+    }
+    moot.wait(1);
+    let backup = back_up(&moot, ANN);
+    let cancelled = moot.members[ANN].client.outbox()[0].0.id();
+    moot.command(ANN, Command::Cancel(cancelled));
+    moot.wait(1);
+    // The relays are told by a later run.
+    moot.restart_with_records(ANN);
+    moot.relays = relays;
+    moot.wait(30);
+    restore(&mut moot, backup);
+    let shown = moot.shown(YUL);
+    assert!(shown.contains(&"meant") && !shown.contains(&"cancelled"), "{shown:?}");
+}
+
+#[test]
+fn a_rolled_back_disk_does_not_readmit_a_member_who_has_left() {
+    let mut moot = Moot::new();
+    let invite = moot.invite();
+    let guest = moot.arrive(&invite);
+    moot.tick();
+    let Backup { log, records } = back_up(&moot, guest);
+    moot.wait(20);
+    let is_member = |moot: &Moot| moot.fold(OWNER).is_member(Scope::Community, moot.key(guest));
+    assert!(is_member(&moot));
+    moot.command(guest, Command::Leave);
+    moot.wait(90);
+    assert!(!is_member(&moot));
+    (moot.members[guest].log, moot.members[guest].records) = (log, records);
+    moot.restart_with_records(guest);
+    moot.wait(90);
+    assert!(!is_member(&moot));
+
+    moot.command(guest, Command::Join(Box::new(invite)));
+    moot.wait(90);
+    assert!(is_member(&moot));
+}
+
+fn back_up(moot: &Moot, member: usize) -> Backup {
+    Backup { log: moot.members[member].log.clone(), records: moot.members[member].records.clone() }
 }

@@ -7,7 +7,7 @@ use crate::codec::Codec;
 use crate::codec_enum;
 use crate::control::Unverified;
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{EventId, MemberKey, Scope};
+use crate::ids::{EventId, MemberKey, PublicKey, Scope};
 
 /// How much of the log shares an address. A returner downloads again up to this much that it already holds.
 pub const OFFSET_BUCKET_BYTES: u64 = 16 * 1024;
@@ -41,6 +41,8 @@ pub enum Place<'a> {
     Mark([u8; 16]),
     /// Receipts for what was copied from the former relays that this edit of the list names.
     Receipts(EventId),
+    /// One member's lists of the queued work that they have withdrawn, by the key that signs them.
+    Withdrawals(PublicKey),
 }
 
 /// What an envelope under the control key holds.
@@ -75,6 +77,8 @@ pub enum Payload {
         scope: Scope,
         from: Vec<String>,
     },
+    /// Queued work that must not be done, should an old disk bring it back. Only its author can tell what the names mean.
+    Withdrawals(Vec<[u8; 16]>),
 }
 
 codec_enum!(Payload {
@@ -87,6 +91,7 @@ codec_enum!(Payload {
     6 => Copies(ids),
     7 => Mark { unknown, rotations, sources },
     8 => Receipt { scope, from },
+    20 => Withdrawals(names),
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -113,6 +118,7 @@ impl ControlKey {
             Place::Copies(address) => (10, &address.0),
             Place::Mark(name) => (11, name),
             Place::Receipts(edit) => (12, &edit.0),
+            Place::Withdrawals(key) => (20, &key.0),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

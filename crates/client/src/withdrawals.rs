@@ -1,0 +1,174 @@
+//! Queued work that was cancelled or refused, and that a disk which is rolled back would bring back.
+//!
+//! Such a disk cannot know what came after it, but the relays can. So the member tells them of each withdrawal, and work that
+//! is read from a disk waits until they have been asked. Nothing is sent while no work is withdrawn or read back.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{NostrId, Payload, Place, Received};
+use tracing::debug;
+
+use crate::Refusal;
+use crate::core::Core;
+use crate::limits::{CONTROL_LIFETIME, SEARCH_AGAIN, WITHDRAWALS_IN_A_LIST};
+use crate::net::{Purpose, Search, SearchId};
+use crate::record::Key;
+
+/// Stands for one piece of work, and means nothing without the member's secret key.
+pub type Name = [u8; 16];
+
+/// Chooses pieces of work.
+pub type Picks = fn(&Core, Name) -> bool;
+
+pub fn name(core: &Core, work: &impl Codec) -> Name {
+    core.me.secret().tag("folkmoot/1/withdrawal", &[&work.to_bytes()])
+}
+
+/// Notes that some work must never be done.
+pub fn withdraw(core: &mut Core, name: Name) {
+    core.io.put(Key::Withdrawn(name), &true);
+    core.withdrawn.note(name);
+    core.net.stirred = true;
+}
+
+pub fn refusal() -> Refusal {
+    Refusal::Invalid(
+        "it was cancelled or refused before this home was put back to an earlier state".into(),
+    )
+}
+
+/// Signs the member's lists. Nobody else can tell whose it is.
+fn key(core: &Core) -> SecretKey {
+    SecretKey::from_seed(&core.me.secret().derive("folkmoot/1/withdrawals", &[]))
+}
+
+/// The withdrawals that this client knows of.
+#[derive(Debug, Default)]
+pub struct Withdrawn {
+    all: BTreeSet<Name>,
+    /// Those that are not on their way to the relays yet.
+    untold: BTreeSet<Name>,
+}
+
+impl Withdrawn {
+    /// Returns whether it is news.
+    pub fn note(&mut self, name: Name) -> bool {
+        self.all.insert(name) && self.untold.insert(name)
+    }
+
+    pub fn contains(&self, name: Name) -> bool {
+        self.all.contains(&name)
+    }
+}
+
+#[derive(Debug)]
+struct Telling {
+    envelope: NostrId,
+    names: Vec<Name>,
+    expires: Duration,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Check {
+    /// No work has been read from the disk since the relays were last asked.
+    #[default]
+    Done,
+    Due(Duration),
+    Asking(SearchId),
+}
+
+#[derive(Debug, Default)]
+pub struct Withdrawals {
+    telling: Option<Telling>,
+    check: Check,
+    failures: u32,
+}
+
+impl Withdrawals {
+    /// Some work has been read from a disk.
+    pub fn doubt(&mut self, core: &mut Core) {
+        if let Check::Asking(search) = std::mem::replace(&mut self.check, Check::Due(core.io.now)) {
+            core.net.cancel(search);
+        }
+    }
+
+    /// Whether queued work must wait.
+    pub fn is_in_doubt(&self) -> bool {
+        self.check != Check::Done
+    }
+
+    pub fn is_asking(&self) -> bool {
+        matches!(self.check, Check::Asking(_))
+    }
+
+    /// The pool has checked the envelope's signature.
+    pub fn receive(&mut self, core: &mut Core, event: &Received) {
+        match core.address.control.open(&event.content) {
+            Ok(Payload::Withdrawals(names)) if event.pubkey == key(core).public() => {
+                core.withdrawn.all.extend(names)
+            }
+            _ => debug!(envelope = %event.id, "dropping a list of withdrawals that is not ours"),
+        }
+    }
+
+    /// Returns true when a check ends. Queued work must then be compared with [`Core::withdrawn`] before any is done.
+    pub fn drive(&mut self, core: &mut Core) -> bool {
+        self.tell(core);
+        match self.check {
+            Check::Due(at) if core.net.open().len() >= core.quorum && core.io.due(at) => {
+                let key = key(core).public();
+                let search =
+                    Search::new(Purpose::Withdrawals, vec![core.at(Place::Withdrawals(key))]);
+                self.check = Check::Asking(core.net.search(search.by(vec![key]), &core.io));
+            }
+            Check::Asking(search) => match core.net.finished(search) {
+                Some(found) if found.answered.len() >= core.quorum => {
+                    (self.check, self.failures) = (Check::Done, 0);
+                    return true;
+                }
+                Some(_) => {
+                    let again = core.io.now + core.io.backoff(SEARCH_AGAIN, self.failures);
+                    core.io.wake_at(again);
+                    (self.check, self.failures) = (Check::Due(again), self.failures + 1);
+                }
+                None => {}
+            },
+            Check::Due(_) | Check::Done => {}
+        }
+        false
+    }
+
+    fn tell(&mut self, core: &mut Core) {
+        if let Some(Telling { envelope, names, expires }) = self.telling.take() {
+            if core.net.acks(&envelope) >= core.net.majority() {
+                names.into_iter().for_each(|name| core.io.delete(Key::Withdrawn(name)));
+                core.net.release(envelope, expires);
+            } else if core.io.due(expires) {
+                core.net.withdraw(&envelope);
+                core.withdrawn.untold.extend(names);
+            } else {
+                return self.telling = Some(Telling { envelope, names, expires });
+            }
+        }
+        // Until then we may have the wrong time, or the wrong relays.
+        if core.withdrawn.untold.is_empty() || !core.informed || core.net.open().is_empty() {
+            return;
+        }
+        let untold = std::iter::from_fn(|| core.withdrawn.untold.pop_first());
+        let names = Vec::from_iter(untold.take(WITHDRAWALS_IN_A_LIST));
+        let (key, list) = (key(core), Payload::Withdrawals(names.clone()));
+        let publisher =
+            Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
+        let envelope =
+            publisher.payload(&list, &[Place::Withdrawals(key.public())], &mut core.io.rng);
+        let (envelope, expires) =
+            (core.net.publish(Priority::Admission, envelope), core.io.now + CONTROL_LIFETIME);
+        core.io.wake_at(expires);
+        self.telling = Some(Telling { envelope, names, expires });
+    }
+}
