@@ -18,11 +18,12 @@ import { connect, onPush } from "./api/connection";
 import { notify } from "./state/notifications";
 import { applyPush, setLink } from "./state/store";
 import { isLauncher, Launcher } from "./welcome/Launcher";
+import { leave } from "./welcome/leave";
 
 if (!isLauncher) {
   onPush(applyPush);
   onPush(notify);
-  connect(setLink);
+  connect(setLink, leave);
 }
 
 createRoot(document.getElementById("app") as HTMLElement).render(

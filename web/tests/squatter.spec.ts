@@ -54,6 +54,7 @@ async function squat(world: World, { worker, cached }: { worker?: string; cached
   await ada.page.evaluate(() => localStorage.setItem("kept", "yes"));
   const script = await ada.page.locator("script[src]").getAttribute("src");
   await ada.app.kill();
+  await ada.hasLeft();
   const squatter = createServer(({ url }, reply) => {
     reply.setHeader("cache-control", cached ? "max-age=31536000, immutable" : "no-store");
     reply.setHeader("content-type", url?.endsWith(".js") ? "text/javascript" : "text/html");

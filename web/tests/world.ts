@@ -80,8 +80,14 @@ export class Member {
     await expect(this.dialog).toBeHidden();
   }
 
+  /** Waits until the tab has noticed that the app has stopped. */
+  async hasLeft() {
+    await expect(this.page).toHaveTitle("Folkmoot has stopped");
+  }
+
   /** Starts the app again after it was killed, and opens its new link. */
   async restart() {
+    await this.hasLeft();
     await this.app.start();
     this.bot = await Bot.connect(this.app);
     await openApp(this.page, this.app);

@@ -25,6 +25,8 @@ const TYPING_MS = 5000;
 /** By channel. Kept in memory only, since the browser's storage is not protected as the home is. */
 const drafts = new Map<string, Draft>();
 
+export const unsentDrafts = () => Array.from(drafts.values(), ({ text }) => text).filter((text) => text.trim());
+
 function barrier(
   { membership, me, timedOutUntil, lockedDown }: Community,
   channel: Channel,
