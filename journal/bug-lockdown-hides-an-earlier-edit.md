@@ -10,4 +10,4 @@ so that a removed account could not rewrite what it had said.
 **Tests.** `cargo test -p folkmoot-runtime a_marked_edit`, and the story `promises/lockdown-hides-an-earlier-edit`.
 
 **The cost.** A restricted member can change an old post by backdating, and readers then see it marked. Search finds such a post by its earlier words until the edit is
-fetched again without a mark. An edit that is first fetched after its author's kick or ban is still not applied to a post that the reader already had.
+fetched again without a mark. An edit that is first fetched after its author's kick or ban [only marks](bug-ban-hides-an-earlier-edit.md) a post that the reader already had.

@@ -6,8 +6,10 @@
 
 **Fix.** The server names itself with a secret that is new at each start, and the page accepts no other afterwards. The emoji names are fetched as data, so the page loads no script after it has started.
 
-**Still open.** A reload gets the other user's page. None of our code runs then, and a browser cannot tell two programs at one plain HTTP origin apart. A new host name at each start does not help, since the reload asks for the old one. A service worker of our own could answer a reload from its cache, but not a forced one, and the launcher refuses every service worker because it cannot tell whose it is. That has not been tried.
+A reload still got the other user's page. So a tab that loses the server, and does not get it back at the first try or within 2 s, now leaves the port for a `blob:` page in the browser's memory. That says how to start again, and shows what had been typed. No reload, forced or not, can fetch it from anywhere. A service worker was rejected: a forced reload bypasses it, and the browser would fetch its next version from whoever holds the port.
 
-**Tests.** The two tests "a tab that stays open…" in `web/tests/untrue.spec.ts`. "a tab that is reloaded…" is expected to fail.
+**Still open.** A tab that was not running when the app stopped, such as one that the browser restores, and a bookmark or the Back button. None of our code runs then, and a browser cannot tell two programs at one plain HTTP origin apart. Any unprivileged user can listen at any loopback address and free port, and a new host name does not help, since the old one is asked for. Never asking for the passphrase in our page would not stop theirs from asking.
 
-**Cost.** The local API has a new optional field, `identify`.
+**Tests.** "a tab that stays open…", "a tab that is reloaded…" and "a tab leaves the port…" in `web/tests/untrue.spec.ts`. "a restored tab…" is expected to fail.
+
+**Cost.** The local API has a new optional field, `identify`. The last screen can no longer be read once the app has stopped.

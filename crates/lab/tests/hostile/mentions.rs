@@ -1,6 +1,6 @@
 //! Mentions from while a client was not running are fetched when it starts, or reported as missing.
 
-use folkmoot_client::Event;
+use folkmoot_client::{Command, Event, Hidden};
 use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
@@ -43,4 +43,31 @@ fn more_mentions_than_are_fetched_are_reported_as_a_gap() {
     moot.wait(60);
     assert!(!moot.shown(YUL).contains(&"the first"));
     assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Gap { .. })));
+}
+
+#[test]
+fn a_deletion_from_before_a_ban_reaches_someone_who_was_mentioned_and_away() {
+    let mut moot = Moot::new();
+    let (channel, mentioned) = (moot.general(), vec![moot.key(YUL)]);
+    moot.command(YUL, Command::Unfollow(channel));
+    let body = Body::Post { text: "regretted".into(), reply_to: None, mentions: mentioned.clone() };
+    moot.command(XAN, Command::Send { channel, body });
+    moot.wait(5);
+    let arrivals = |moot: &Moot| {
+        Vec::from_iter(moot.members[YUL].events.iter().filter_map(|event| match event {
+            Event::Message(arrival) => Some(arrival.clone()),
+            _ => None,
+        }))
+    };
+    let body = Body::Delete { of: arrivals(&moot).pop().unwrap().message.id };
+    moot.members[YUL].running = false;
+    moot.command(XAN, Command::Amend { channel, body: body.clone(), mentioned });
+    moot.wait(5);
+    moot.ban(ANN, moot.key(XAN));
+    moot.wait(10);
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Unfollow(channel));
+    moot.wait(10);
+    let deletion = arrivals(&moot).into_iter().find(|each| each.message.content.body == body);
+    assert_eq!(deletion.map(|each| each.hidden), Some(Some(Hidden::Unverified)));
 }
