@@ -28,7 +28,7 @@ impl Snapshot {
     }
 
     /// This, with whatever comes from the log or the keys taken from an earlier snapshot.
-    fn as_far_as(self, stored: &Self, disk_behind: bool) -> Self {
+    fn limited_to(self, stored: &Self, disk_behind: bool) -> Self {
         let status = Status {
             membership: stored.status.membership,
             epoch: stored.status.epoch,
@@ -166,6 +166,6 @@ impl Snapshots {
             return reading.latest;
         }
         let is_stalled = state.stalls_at().is_some_and(|at| at <= Instant::now());
-        reading.latest.as_far_as(&state.stored, is_stalled)
+        reading.latest.limited_to(&state.stored, is_stalled)
     }
 }
