@@ -136,6 +136,7 @@ screenshots: browser
 	pngquant --force --ext .png docs/screenshots/*.png
 
 browser: tools web
+	@scripts/need ps procps
 	@[ -n "$$CHROMIUM" ] || scripts/need chromium chromium
 	cargo build --locked -p moot
 

@@ -1,8 +1,9 @@
 // Real `moot` processes, and a bot's connection to one.
 
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocket } from "ws";
 import type { AccountMethod, CommunityMethod, Params, Result } from "../src/api/connection.ts";
 import type { Account, Community, Layout, Push } from "../src/api/types.ts";
@@ -20,8 +21,11 @@ abstract class Process {
     throw new Error(`moot ${args.join(" ")} ended without a word`);
   }
 
-  pause() {
+  /** Waits for the signal to take hold. On a busy machine the other threads can go on answering for a while. */
+  async pause() {
     this.child?.kill("SIGSTOP");
+    const state = () => execFileSync("ps", ["-o", "stat=", "-p", String(this.child?.pid)], { encoding: "utf8" });
+    while (!state().includes("T")) await sleep(10);
   }
 
   /** As a crash would. */
