@@ -1,12 +1,11 @@
-# A made-up rotation keeps the former relays from being retired
-
-**This bug is open.** It is the price of [not copying by an incomplete log](bug-move-outruns-the-log.md).
+# A made-up rotation kept the former relays from being retired
 
 **How it showed.** In the check under load, a banned moderator published a rotation without keys. Every later `relays set` ended with the public channels still owed.
 
-**The cause.** The owner cannot tell that from a real rotation whose keys have not come, and under which members may have talked. So she signs no receipt.
+**The cause.** The owner could not tell that from a real rotation whose keys had not come, and under which members may have talked. So she [signed no receipt](bug-move-outruns-the-log.md).
 
-**What was done.** Ignoring such rotations would lose real messages without a word, which is worse. The command now says that everything else has been copied, so the owner
-knows how little `--anyway` gives up. A fix would need evidence that nobody ever had the key, which readers lack too.
+**The fix.** After the copy she asks for [attestations](bug-made-up-rotation-marks-pages.md) of each epoch that she could not open. If there are none, she signs for the former relays that answered that question.
 
-**Test.** `hostile::whole_pages::a_rotation_that_former_staff_make_up_does_not_hold_up_a_move`, which is expected to fail.
+**Tests.** `hostile::whole_pages::a_rotation_that_former_staff_make_up_does_not_hold_up_a_move`, and `hostile::attestations`.
+
+**The cost.** One more search in such a move. A member who attests falsely holds the move until they are removed.

@@ -12,4 +12,4 @@ The first fix only marked the page, and only until the signer was demoted. The s
 **Tests.** `hostile::whole_pages::what_was_said_under_a_rotation`, `hostile::whole_pages::a_rotation_without_its_past` and their neighbours, and the stories
 `history/rotation_without_its_past` and `promises/withheld-rotation-spoils-reads`.
 
-**The cost.** Staff can mark pages from their own term as incomplete with a well-formed rotation that nobody can open, as they [already could](bug-made-up-rotation-marks-pages.md). A run opens at most 64 of them.
+**The cost.** A run opens at most 64 such rotations. One that nobody could open marked pages for good, until [members attested to the real ones](bug-made-up-rotation-marks-pages.md).

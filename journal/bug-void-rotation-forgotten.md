@@ -17,5 +17,8 @@ A signer can also have stock relays delete her envelopes. So a steward cites eac
 **The cost.** In a community with former staff, each start makes two more searches, and a run's first page waits for them. That page also downloads all the rotations
 that they ever signed. Hostile ones can add about 256 KB each and 4 MB in all, plus the page that exceeds it. Each can also get 256 KB of void events cited.
 
-**What is left.** If the signer deletes the rotation before any steward has opened it, nothing on the relays shows that it existed, and a new device reads without a mark.
-`hostile::whole_pages::a_void_rotation_that_no_steward_saw` shows it.
+**If no steward saw it.** The signer could delete the rotation before any steward had opened it, and a new device then read without a mark. Each sender's [attestation](bug-made-up-rotation-marks-pages.md) now holds
+a copy of the rotation, and readers look there. The keys are deleted too, so the message cannot be read, but the page says so. That takes one more search at each start, if the community has former staff and a relay without feeds.
+`hostile::whole_pages::a_void_rotation_that_no_steward_saw` and `hostile::attestations::a_deleted_rotation` show it.
+
+It does not cover a signer with 16 accomplices who bury those attestations under their own, or one whose own grant was void and is deleted too. Above 1,000 members, a rotation that moved no channel is attested to only by the staff who are online.

@@ -111,7 +111,8 @@ impl Archive {
             | Payload::Copies(_)
             | Payload::Mark { .. }
             | Payload::Receipt { .. }
-            | Payload::Withdrawals(_) => {}
+            | Payload::Withdrawals(_)
+            | Payload::Attestation(_) => {}
         }
     }
 

@@ -175,13 +175,21 @@ impl Offers {
 /// Those that a rescue has left are mostly gone for good, so they count only if one that is in reach has failed too. But
 /// a page is incomplete if none has answered and the listed relays have nothing, as of a private channel that is not copied yet.
 pub fn with_unanswered(core: &Core, found: &Found, has_next: bool, listed: usize) -> usize {
-    let unfinished = if has_next { RelaySet::default() } else { found.former_continuing };
-    let silent = core.net.former() - (found.former_answered - unfinished);
+    let is_unseen = !core.net.former().is_empty()
+        && silent_former(core, found, has_next) == core.net.former()
+        && (found.holders & core.net.all()).is_empty();
+    with_silent(core, found, has_next, listed).max(if is_unseen { core.saved_acks() } else { 0 })
+}
+
+/// The same for a search that may well find nothing.
+pub fn with_silent(core: &Core, found: &Found, has_next: bool, listed: usize) -> usize {
+    let silent = silent_former(core, found, has_next);
     let lost =
         RelayList::of(&core.authority).filter(|_| (silent & core.net.reachable()).is_empty());
-    let counted = (silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default())).len();
-    let is_unseen = !silent.is_empty()
-        && silent == core.net.former()
-        && (found.holders & core.net.all()).is_empty();
-    (listed + counted).max(if is_unseen { core.saved_acks() } else { 0 })
+    listed + (silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default())).len()
+}
+
+fn silent_former(core: &Core, found: &Found, has_next: bool) -> RelaySet {
+    let unfinished = if has_next { RelaySet::default() } else { found.former_continuing };
+    core.net.former() - (found.former_answered - unfinished)
 }

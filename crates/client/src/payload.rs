@@ -37,6 +37,7 @@ pub enum DecodedPayload {
     Mark,
     Receipt,
     Withdrawals,
+    Attestation,
 }
 
 impl DecodedPayload {
@@ -59,6 +60,7 @@ impl DecodedPayload {
             Payload::Mark { .. } => Self::Mark,
             Payload::Receipt { .. } => Self::Receipt,
             Payload::Withdrawals(_) => Self::Withdrawals,
+            Payload::Attestation(_) => Self::Attestation,
         })
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Nothing here does I/O. Time and randomness are parameters. `docs/protocol.md` is the specification.
 
+pub mod attestation;
 pub mod authority;
 pub mod codec;
 pub mod control;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rand::CryptoRng;
 
+use crate::attestation::Attestation;
 use crate::authority::Authority;
 use crate::codec::Codec;
 use crate::control::{Action, ControlEvent, Unverified};
@@ -117,6 +118,15 @@ impl Publisher<'_> {
             self.payload(&Payload::Delivery(group), &places, rng)
         };
         groups.into_iter().map(envelope).collect()
+    }
+
+    /// One that staff publish under their member key is archived, so that it is copied with the log.
+    pub fn attestation(&self, attestation: Attestation, rng: &mut impl CryptoRng) -> Envelope {
+        let Attestation { rotation, member, .. } = &attestation;
+        let places = [Place::Attestations(rotation.id()), Place::Rotator(rotation.signer())];
+        let archive = (self.key.public() == *member).then_some(Place::Archive);
+        let places = Vec::from_iter(places.into_iter().chain(archive));
+        self.payload(&Payload::Attestation(Box::new(attestation)), &places, rng)
     }
 
     pub fn request(

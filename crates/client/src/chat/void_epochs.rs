@@ -14,12 +14,16 @@ use folkmoot_protocol::keys::SignedHeader;
 use crate::core::Core;
 use crate::limits::EPOCH_DATE_MARGIN;
 
-/// Whether a message from these Unix seconds may be at the address of a void rotation, which we do not know.
-pub fn may_hide_messages(core: &Core, scope: Scope, seconds: RangeInclusive<u64>) -> bool {
+/// The void rotations whose addresses we do not know, and at which a message from these Unix seconds may be.
+pub fn unlocated(
+    core: &Core,
+    scope: Scope,
+    seconds: RangeInclusive<u64>,
+) -> impl Iterator<Item = EventId> {
     let (authority, margin) = (&*core.authority, EPOCH_DATE_MARGIN.as_secs());
     let mut replacements = BTreeMap::new();
     let rotations = authority.rotations(scope).filter(|rotation| !rotation.verdict.counts());
-    rotations.map(|rotation| rotation.event).any(|void| {
+    let unlocated = rotations.map(|rotation| rotation.event).filter(move |void| {
         let Some((grant, ending)) = ended_term(authority, void) else { return false };
         let is_known = core.keyring.text_key(void.id()).is_some();
         if is_known || authority.in_past(ending.id(), void.id()) {
@@ -32,7 +36,8 @@ pub fn may_hide_messages(core: &Core, scope: Scope, seconds: RangeInclusive<u64>
             .or_insert_with(|| first_rotation_after(authority, ending.id()).map(|first| first.at()))
             .map_or(u64::MAX, |at| at.saturating_add(margin));
         first <= *seconds.end() && *seconds.start() <= last && SignedHeader::of(void).is_ok()
-    })
+    });
+    unlocated.map(|void| void.id())
 }
 
 /// Whether a rotation that `signer` made under a term that is over, and dated `at`, can have been current in these Unix seconds.

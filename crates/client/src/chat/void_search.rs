@@ -2,6 +2,7 @@
 //!
 //! Nothing cites them, so no gap in the log leads to them. But messages may have been saved under them, at addresses that
 //! only they give. So a reader lists the rotations of everyone whose term has ended, and fetches what those cite.
+//! A signer can have stock relays delete such a rotation, so the newest attestations of theirs are read too, which hold it.
 //! Former staff can publish any amount there. Whoever exceeds a budget is read no further, and pages from their term say so.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +15,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received, ShortId};
 use tracing::debug;
 
-use super::{Unplaced, void_epochs};
+use super::{AttestationSearch, Doubt, Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Purpose, Search, SearchId};
@@ -30,6 +31,8 @@ pub struct VoidSearch {
     /// The earliest that every signer has been listed from or given up at, as long as no signer is added.
     all_listed: Option<u64>,
     pass: Option<Pass>,
+    /// Beside the pass, the search for rotations that are left only in attestations.
+    attested: Option<AttestationSearch>,
     /// When to try again, after too few relays have answered.
     retry_at: Duration,
     /// Bytes other than rotations that count: those among each signer's rotations, and all together.
@@ -69,34 +72,34 @@ enum Stage {
 impl VoidSearch {
     /// Whether we may be about to learn of another address that the channels have had.
     pub fn is_running(&self) -> bool {
-        self.pass.is_some()
+        self.pass.is_some() || self.attested.is_some()
     }
 
     pub fn has_served(&self, key: MemberKey) -> bool {
         self.signers.contains(&key)
     }
 
-    /// Whether messages of `scope` from these Unix seconds may be under a void rotation that we have not found, or cannot place.
-    pub fn may_hide_messages(
-        &self,
-        core: &Core,
-        scope: Scope,
-        seconds: &RangeInclusive<u64>,
-    ) -> bool {
+    /// Whether messages of `scope` from these Unix seconds may be under a void rotation that we have not found, cannot place or
+    /// cannot open.
+    pub fn doubt(&self, core: &Core, scope: Scope, seconds: &RangeInclusive<u64>) -> Doubt {
         let authority = &*core.authority;
         let is_listed = |signer| self.listed.get(signer).is_some_and(|&from| from <= self.wanted);
-        let unlisted = self.signers.iter().filter(|signer| !is_listed(signer));
-        let waiting = authority.waiting().filter(|event| {
-            self.has_served(event.signer()) && Unplaced::may_have_moved(core, event, scope)
-        });
-        let mut earliest = BTreeMap::from_iter(unlisted.map(|&signer| (signer, 0)));
-        for event in waiting {
-            let at = earliest.entry(event.signer()).or_insert(u64::MAX);
-            *at = event.at().min(*at);
+        let mut unlisted = self.signers.iter().filter(|signer| !is_listed(signer));
+        let is_firm =
+            unlisted.any(|&signer| void_epochs::may_have_rotated(authority, signer, 0, seconds));
+        let mut waiting = BTreeMap::<_, Vec<_>>::new();
+        for event in authority.waiting() {
+            if self.has_served(event.signer()) && Unplaced::may_have_moved(core, event, scope) {
+                waiting.entry(event.signer()).or_default().push(event);
+            }
         }
-        earliest
-            .into_iter()
-            .any(|(signer, at)| void_epochs::may_have_rotated(authority, signer, at, seconds))
+        waiting.retain(|&signer, events| {
+            let earliest = events.iter().map(|event| event.at()).min().unwrap_or_default();
+            void_epochs::may_have_rotated(authority, signer, earliest, seconds)
+        });
+        let waiting = waiting.into_values().flatten().map(|event| event.id());
+        let placed = void_epochs::unlocated(core, scope, seconds.clone());
+        Doubt { is_firm, epochs: waiting.chain(placed).collect() }
     }
 
     /// Counts an envelope that one of our searches has brought, and the event in it if there is one.
@@ -129,12 +132,15 @@ impl VoidSearch {
         if std::mem::replace(&mut self.staff_version, version) != version {
             self.find_signers(core);
         }
+        if self.attested.take_if(|search| search.poll(core).is_some()).is_some() {
+            core.net.stirred = true;
+        }
         if let Some(pass) = self.pass.take() {
             self.advance(core, pass);
         }
         let since = since.saturating_sub(EPOCH_DATE_MARGIN.as_secs());
         self.wanted = since;
-        if self.pass.is_none() && self.all_listed.is_none_or(|listed| listed > since) {
+        if !self.is_running() && self.all_listed.is_none_or(|listed| listed > since) {
             let is_owed = |signer: &&MemberKey| {
                 self.may_read(signer) && self.listed.get(signer).is_none_or(|&from| from > since)
             };
@@ -143,6 +149,10 @@ impl VoidSearch {
             if signers.is_empty() {
                 self.all_listed = Some(since);
             } else if core.io.due(self.retry_at) {
+                // Only a relay without feeds lets a signer delete their envelopes.
+                if !(core.net.all() - core.net.with_feeds()).is_empty() {
+                    self.attested = Some(AttestationSearch::of_rotators(core, &signers, since));
+                }
                 self.begin(core, signers, since, Stage::Newest);
             }
         }

@@ -35,7 +35,7 @@ fn stop(moot: &mut Moot, members: impl IntoIterator<Item = usize>) {
 }
 
 /// What Yul reads on a new device, and whether she is told that something may be missing.
-fn read_afresh(moot: &mut Moot) -> (Vec<String>, bool) {
+pub fn read_afresh(moot: &mut Moot) -> (Vec<String>, bool) {
     moot.members[YUL].log.clear();
     moot.restart(YUL);
     moot.wait(5);
@@ -44,7 +44,7 @@ fn read_afresh(moot: &mut Moot) -> (Vec<String>, bool) {
     (moot.shown(YUL).into_iter().map(str::to_owned).collect(), is_doubted(moot))
 }
 
-fn whole(text: &str) -> (Vec<String>, bool) {
+pub fn whole(text: &str) -> (Vec<String>, bool) {
     (vec![text.into()], false)
 }
 
@@ -162,11 +162,11 @@ fn former_staff_cannot_hide_a_void_rotation_by_deleting_their_envelopes() {
 
 #[test]
 fn a_void_rotation_that_no_steward_saw_is_not_hidden_by_deleting_it() {
-    known_bug("void-rotation-forgotten", read_after_a_deletion(false) != (vec![], false));
+    assert_ne!(read_after_a_deletion(false), (vec![], false));
 }
 
 /// A rotation by Meg whose keys no relay has.
-fn made_up_rotation(moot: &Moot) -> Draft {
+pub fn made_up_rotation(moot: &Moot) -> Draft {
     let like = SignedHeader::of(moot.fold(OWNER).event(moot.epoch()).unwrap()).unwrap().header;
     let top = Some(Codec::from_bytes(&[7; size_of::<PieceName>()]).unwrap());
     let keys = Header { top, ..like }.to_bytes().into();
@@ -392,7 +392,7 @@ fn a_page_waits_for_its_turn_behind_one_long_request_of_another_page() {
     assert_eq!([0, 6].map(reads_behind_a_long_request), [true; 2]);
 }
 
-/// It looks just like a real one that raced the demotion, and whose keys have not come.
+/// It looks just like a real one that raced the demotion and whose keys have not come, but nobody has attested to it.
 #[test]
 fn a_rotation_that_former_staff_make_up_leaves_history_whole() {
     let mut moot = Moot::on(8, true);
@@ -404,7 +404,7 @@ fn a_rotation_that_former_staff_make_up_leaves_history_whole() {
     moot.forge(MEG, made_up);
     let (shown, is_in_doubt) = read_afresh(&mut moot);
     assert_eq!(shown, ["said"]);
-    known_bug("made-up-rotation-marks-pages", !is_in_doubt);
+    assert!(!is_in_doubt);
 }
 
 #[test]
@@ -416,7 +416,7 @@ fn a_rotation_that_former_staff_make_up_does_not_hold_up_a_move() {
     moot.forge(MEG, made_up);
     let owed = crate::moves::Move::new(&mut moot).begin().retire();
     assert!(owed.iter().all(|owed| owed.lacks_keys), "all else has been copied");
-    known_bug("made-up-rotation-holds-a-move", owed.is_empty());
+    assert_eq!(owed, []);
 }
 
 /// Two honest relays and a liar saved a message. The two usually answer at once, but take so long over this page.

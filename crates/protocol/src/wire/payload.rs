@@ -3,6 +3,7 @@
 use rand::CryptoRng;
 
 use super::{EPHEMERAL_KIND, Envelope, EnvelopeError, KIND, ShortId, Tag, pad, unpad};
+use crate::attestation::Attestation;
 use crate::codec::Codec;
 use crate::codec_enum;
 use crate::control::Unverified;
@@ -43,6 +44,10 @@ pub enum Place<'a> {
     Receipts(EventId),
     /// One member's lists of the queued work that they have withdrawn, by the key that signs them.
     Withdrawals(PublicKey),
+    /// The attestations of one epoch.
+    Attestations(EventId),
+    /// The attestations of all the epochs that one account has made.
+    Rotator(MemberKey),
 }
 
 /// What an envelope under the control key holds.
@@ -79,6 +84,7 @@ pub enum Payload {
     },
     /// Queued work that must not be done, should an old disk bring it back. Only its author can tell what the names mean.
     Withdrawals(Vec<[u8; 16]>),
+    Attestation(Box<Attestation>),
 }
 
 codec_enum!(Payload {
@@ -92,6 +98,7 @@ codec_enum!(Payload {
     7 => Mark { unknown, rotations, sources },
     8 => Receipt { scope, from },
     20 => Withdrawals(names),
+    9 => Attestation(attestation),
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -119,6 +126,8 @@ impl ControlKey {
             Place::Mark(name) => (11, name),
             Place::Receipts(edit) => (12, &edit.0),
             Place::Withdrawals(key) => (20, &key.0),
+            Place::Attestations(epoch) => (13, &epoch.0),
+            Place::Rotator(signer) => (14, &signer.0),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }
@@ -127,6 +136,11 @@ impl ControlKey {
     /// So only the member can sign with it, and relays cannot tell whose it is.
     pub fn receipt_tweak(&self, edit: EventId, member: MemberKey) -> Secret {
         self.0.derive("folkmoot/1/receipt", &[&edit.0, &member.0])
+    }
+
+    /// The same for the key that signs the envelopes of a member's attestations.
+    pub fn attestation_tweak(&self, member: MemberKey) -> Secret {
+        self.0.derive("folkmoot/1/attestation-key", &[&member.0])
     }
 
     pub fn seal(

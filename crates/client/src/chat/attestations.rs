@@ -1,0 +1,289 @@
+//! Finding out whether anyone has sent under an epoch that we cannot open.
+//!
+//! Present and former staff can make up rotations whose keys nobody has. Whoever really sends under an epoch attests to it
+//! (see [`super::attester`]), so one with no attestation hides nothing. A false attestation counts until its member is removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_protocol::attestation::Attestation;
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, Unverified};
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
+use folkmoot_protocol::wire::{Payload, Place, Received, ShortId};
+use tracing::debug;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Found, Purpose, Search, SearchId};
+use crate::rules;
+
+/// The owner makes up no rotations, so hers need no attestation.
+pub fn is_owners(core: &Core, epoch: EventId) -> bool {
+    core.authority.event(epoch).is_some_and(|event| event.signer() == core.address.owner)
+}
+
+/// In a larger scope, senders attest only to epochs that move the channels. Their envelopes speak for the rest.
+pub fn has_all_senders_attest(core: &Core, scope: Scope) -> bool {
+    core.authority.member_count(scope) <= ALL_SENDERS_ATTEST
+}
+
+/// Why messages may be missing, for want of a rotation or its key.
+#[derive(Debug, Clone, Default)]
+pub struct Doubt {
+    /// No search for attestations can lift it.
+    pub is_firm: bool,
+    /// Otherwise it goes if nobody has sent under any of these.
+    pub epochs: BTreeSet<EventId>,
+}
+
+impl Doubt {
+    pub fn stands(&self, unused: &BTreeSet<EventId>) -> bool {
+        self.is_firm || !self.epochs.is_subset(unused)
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.is_firm |= other.is_firm;
+        self.epochs.extend(other.epochs);
+    }
+
+    /// The epochs about which it is worth asking.
+    pub fn questions(&self) -> impl Iterator<Item = EventId> {
+        self.epochs.iter().copied().filter(|_| !self.is_firm)
+    }
+
+    /// For an envelope at a known address, which names an epoch of `scope` that we cannot open. Anyone can write one.
+    pub fn add_envelope(&mut self, core: &Core, scope: Scope, epoch: EventId) {
+        self.is_firm |=
+            !has_all_senders_attest(core, scope) || core.keyring.text_key(epoch).is_some();
+        self.epochs.insert(epoch);
+    }
+}
+
+#[derive(Debug)]
+struct Attested {
+    rotator: MemberKey,
+    scope: Scope,
+    /// Some of those who have attested, each with the envelopes in which they did.
+    members: BTreeMap<MemberKey, BTreeSet<ShortId>>,
+}
+
+/// What the searches of this run have brought.
+#[derive(Debug, Default)]
+pub struct Attestations {
+    epochs: BTreeMap<EventId, Attested>,
+    envelopes: usize,
+    junk_bytes: usize,
+    /// The key of each member's envelopes, once junk has made us ask for those alone, and the keys that have signed junk.
+    keys: BTreeMap<MemberKey, PublicKey>,
+    authors: BTreeSet<PublicKey>,
+    spoilers: BTreeSet<PublicKey>,
+}
+
+impl Attestations {
+    /// Gives the rotation, if the attestation counts. The pool has checked the envelope's signature.
+    pub fn receive(core: &mut Core, envelope: &Received) -> Option<Unverified> {
+        core.net.stirred = true;
+        core.attestations.envelopes += 1;
+        let rotation = open(core, envelope).and_then(|(scope, attestation)| {
+            let Attestation { rotation, member, .. } = attestation;
+            let new = Attested { rotator: rotation.signer(), scope, members: BTreeMap::new() };
+            let attested = core.attestations.epochs.entry(rotation.id()).or_insert(new);
+            let copies = attested.members.entry(member).or_default();
+            if copies.len() < ATTESTATION_COPIES {
+                copies.insert(envelope.id.short());
+            }
+            copies.contains(&envelope.id.short()).then_some(rotation)
+        });
+        if rotation.is_none() {
+            let Self { junk_bytes, authors, spoilers, .. } = &mut core.attestations;
+            *junk_bytes = junk_bytes.saturating_add(envelope.size());
+            spoilers.extend(authors.get(&envelope.pubkey));
+        }
+        rotation
+    }
+
+    /// Those who say that they hold an epoch's key, and whose word still counts.
+    pub fn attesters(core: &Core, epoch: EventId) -> impl Iterator<Item = MemberKey> {
+        core.attestations.epochs.get(&epoch).into_iter().flat_map(|attested| {
+            let members = attested.members.keys().copied();
+            members.filter(|&member| is_believed(&core.authority, attested.scope, member))
+        })
+    }
+
+    /// The keys under which those whose word counts publish, and whether a search has room for all. The staff's come first.
+    fn authors(core: &mut Core) -> (Vec<PublicKey>, bool) {
+        let (authority, control) = (&*core.authority, &core.address.control);
+        let believed = |&key: &MemberKey| is_believed(authority, Scope::Community, key);
+        let staff = authority.staff().into_iter().map(|(key, _)| key);
+        let staff =
+            BTreeSet::from_iter(staff.chain(rules::former_staff(authority)).filter(believed));
+        let left = authority.events().flat_map(|event| match event.action() {
+            Action::Kick { targets, left: true, .. } => &targets[..],
+            _ => &[],
+        });
+        let left = BTreeSet::from_iter(left.copied().filter(believed));
+        let Self { keys, authors, spoilers, .. } = &mut core.attestations;
+        let members = authority.members(Scope::Community).chain(left).filter_map(|member| {
+            let key = match keys.get(&member) {
+                Some(&key) => key,
+                None => member.tweaked(&control.attestation_tweak(member)).ok()?,
+            };
+            keys.insert(member, key);
+            Some(key)
+        });
+        let mut all = staff.into_iter().chain(members).filter(|key| !spoilers.contains(key));
+        let taken = Vec::from_iter(all.by_ref().take(ENVELOPE_KEYS));
+        let are_all = all.next().is_none();
+        authors.extend(&taken);
+        (taken, are_all)
+    }
+}
+
+fn open(core: &Core, envelope: &Received) -> Option<(Scope, Attestation)> {
+    let Ok(Payload::Attestation(attestation)) = core.address.control.open(&envelope.content) else {
+        return None;
+    };
+    let Attestation { rotation, member, .. } = &*attestation;
+    let Action::Rotate { scope, .. } = *rotation.action() else { return None };
+    let places =
+        [Place::Attestations(rotation.id()), Place::Rotator(rotation.signer()), Place::Archive];
+    let counts =
+        envelope.addresses.iter().all(|&at| places.iter().any(|&place| core.at(place) == at))
+            && is_believed(&core.authority, scope, *member)
+            && attestation.verify().is_ok();
+    counts.then_some((scope, *attestation))
+}
+
+/// A member, or one who left of their own accord. Those who were removed could attest to anything, for ever.
+fn is_believed(authority: &Authority, scope: Scope, member: MemberKey) -> bool {
+    authority.is_member(scope, member) || {
+        let removals = authority.removals(scope, member);
+        let mut standing = removals.iter().filter(|removal| removal.stands).peekable();
+        standing.peek().is_some()
+            && standing.all(|removal| rules::is_leave(removal.event.action()))
+            && !authority.admissions(scope, member).is_empty()
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Sought {
+    /// Any attestation of this epoch.
+    Epoch(EventId),
+    /// The newest attestations of this signer's rotations, which may bring one that the relays have deleted.
+    Rotator(MemberKey),
+}
+
+impl Sought {
+    fn is_found(self, core: &Core) -> bool {
+        match self {
+            Self::Epoch(epoch) => {
+                is_owners(core, epoch) || Attestations::attesters(core, epoch).next().is_some()
+            }
+            Self::Rotator(signer) => {
+                let epochs =
+                    core.attestations.epochs.values().filter(|each| each.rotator == signer);
+                let members = BTreeSet::from_iter(epochs.flat_map(|each| each.members.keys()));
+                members.len() >= ATTESTERS_OF_A_ROTATOR
+            }
+        }
+    }
+}
+
+/// How a search for attestations ended.
+#[derive(Debug, Default)]
+pub struct Answer {
+    /// The epochs to which nobody has attested, on the relays that `found` gives as having answered.
+    pub unused: BTreeSet<EventId>,
+    pub found: Found,
+}
+
+/// It asks for anyone's envelopes, and if it meets junk, for the members' alone.
+#[derive(Debug)]
+pub struct AttestationSearch {
+    sought: Vec<Sought>,
+    since: u64,
+    count: u32,
+    /// Set once it keeps to the members: whether it had room for all of them.
+    has_all_members: Option<bool>,
+    rounds: u32,
+    round: Option<Round>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Round {
+    search: SearchId,
+    /// The counts of [`Attestations`] when it began.
+    envelopes: usize,
+    junk_bytes: usize,
+}
+
+impl AttestationSearch {
+    pub fn of_epochs(core: &mut Core, epochs: impl IntoIterator<Item = EventId>) -> Self {
+        Self::begin(core, BTreeSet::from_iter(epochs).into_iter().map(Sought::Epoch).collect(), 0)
+    }
+
+    pub fn of_rotators(core: &mut Core, signers: &[MemberKey], since: u64) -> Self {
+        Self::begin(core, signers.iter().copied().map(Sought::Rotator).collect(), since)
+    }
+
+    fn begin(core: &mut Core, mut sought: Vec<Sought>, since: u64) -> Self {
+        sought.retain(|each| matches!(each, Sought::Rotator(_)) || !each.is_found(core));
+        let count = ATTESTATIONS_READ;
+        let mut search =
+            Self { sought, since, count, has_all_members: None, rounds: 0, round: None };
+        search.begin_round(core, false);
+        search
+    }
+
+    fn begin_round(&mut self, core: &mut Core, met_junk: bool) {
+        if self.sought.is_empty() {
+            return;
+        }
+        let places = self.sought.iter().map(|&sought| match sought {
+            Sought::Epoch(epoch) => core.at(Place::Attestations(epoch)),
+            Sought::Rotator(signer) => core.at(Place::Rotator(signer)),
+        });
+        let mut search = Search::new(Purpose::Attestations, places.collect());
+        if met_junk || self.has_all_members.is_some() {
+            debug!("a search for attestations keeps to the members' envelopes, because of junk");
+            let (authors, are_all) = Attestations::authors(core);
+            (search, self.has_all_members) = (search.by(authors), Some(are_all));
+        }
+        let search = core.net.search(search.since(self.since).sample(self.count), &core.io);
+        let Attestations { envelopes, junk_bytes, .. } = core.attestations;
+        self.round = Some(Round { search, envelopes, junk_bytes });
+        self.rounds += 1;
+    }
+
+    pub fn cancel(&mut self, core: &mut Core) {
+        self.round.take().into_iter().for_each(|round| core.net.cancel(round.search));
+    }
+
+    pub fn poll(&mut self, core: &mut Core) -> Option<Answer> {
+        let Some(round) = self.round else { return Some(Answer::default()) };
+        let junk = core.attestations.junk_bytes - round.junk_bytes;
+        let found = if junk > JUNK_NOTICED { None } else { Some(core.net.finished(round.search)?) };
+        self.cancel(core);
+        self.sought.retain(|each| !each.is_found(core));
+        // A relay that has more has filled its sample, so a liar cannot keep this going for nothing.
+        let is_full = core.attestations.envelopes - round.envelopes >= self.count as usize / 2;
+        let has_more = found.is_none_or(|found| {
+            is_full && !(found.continuing | found.former_continuing | found.truncated).is_empty()
+        });
+        if has_more && self.rounds < ATTESTATION_ROUNDS && !self.sought.is_empty() {
+            self.count *= if junk > 0 { 1 } else { 2 };
+            self.begin_round(core, junk > 0);
+            return None;
+        }
+        let Some(mut found) = found.filter(|_| self.has_all_members != Some(false)) else {
+            return Some(Answer::default());
+        };
+        found.answered = found.answered - found.continuing;
+        found.former_answered = found.former_answered - found.former_continuing;
+        let unused = self.sought.iter().filter_map(|&sought| match sought {
+            Sought::Epoch(epoch) => Some(epoch),
+            Sought::Rotator(_) => None,
+        });
+        Some(Answer { unused: unused.collect(), found })
+    }
+}

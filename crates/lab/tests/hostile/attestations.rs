@@ -1,0 +1,265 @@
+//! A rotation that nobody can open casts doubt only while a member who has not been removed says that it is real.
+
+use std::collections::BTreeSet;
+
+use folkmoot_client::{Command, Event, Progress, StaffCommand};
+use folkmoot_protocol::attestation::Attestation;
+use folkmoot_protocol::control::{Action, Admission, Draft};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::SignedHeader;
+use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::Place;
+
+use crate::flooder::*;
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::moves::{Move, stop};
+use crate::traffic::*;
+use crate::whole_pages::{made_up_rotation, read_afresh, whole};
+
+/// Has a member say that they hold the key of a rotation by Meg.
+pub fn attest(moot: &mut Moot, member: usize, rotation: Draft) {
+    let rotation = rotation.sign(&moot.secret_key(MEG)).unwrap();
+    let attestation = Attestation::new(&moot.secret_key(member), (*rotation).clone());
+    let tweak = moot.address.control.attestation_tweak(moot.key(member));
+    let key = moot.secret_key(member).tweaked(&tweak).unwrap();
+    moot.publish(member, |publisher, rng| {
+        Publisher { key: &key, ..publisher }.attestation(attestation, rng)
+    });
+}
+
+fn say(moot: &mut Moot, member: usize, text: &str) {
+    moot.command(member, Command::Send { channel: moot.general(), body: Body::text(text) });
+    moot.wait(2);
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum MadeUp {
+    Void,
+    Counting,
+    WithoutItsPast,
+}
+
+const ALL_KINDS: [MadeUp; 3] = [MadeUp::Void, MadeUp::Counting, MadeUp::WithoutItsPast];
+
+/// Xan speaks. Meg makes up a rotation, and is banned.
+fn with_a_made_up_rotation(relays: usize, feeds: bool, kind: MadeUp) -> (Moot, Draft) {
+    let mut moot = Moot::on(relays, feeds);
+    say(&mut moot, XAN, "said");
+    let mut draft = made_up_rotation(&moot);
+    if kind == MadeUp::WithoutItsPast {
+        draft.parents = vec![EventId([9; 32])];
+    }
+    if kind != MadeUp::Void {
+        moot.forge(MEG, draft.clone());
+        moot.wait(30);
+    }
+    moot.ban(OWNER, moot.key(MEG));
+    moot.forge(MEG, draft.clone());
+    moot.wait(60);
+    (moot, draft)
+}
+
+#[test]
+fn no_kind_of_made_up_rotation_marks_a_page_or_holds_a_move() {
+    for (kind, feeds) in
+        ALL_KINDS.into_iter().flat_map(|kind| BOTH_KINDS.map(|feeds| (kind, feeds)))
+    {
+        let (mut moot, draft) = with_a_made_up_rotation(3, feeds, kind);
+        attest(&mut moot, MEG, draft);
+        assert_eq!(read_afresh(&mut moot), whole("said"), "{kind:?}");
+        assert_eq!(Move::new(&mut moot).begin().retire(), [], "{kind:?}");
+        assert_eq!(read_afresh(&mut moot), whole("said"), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_false_attestation_counts_only_until_its_member_is_removed() {
+    for kind in ALL_KINDS {
+        let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
+        attest(&mut moot, XAN, draft);
+        assert!(read_afresh(&mut moot).1, "{kind:?}");
+        assert!(Move::new(&mut moot).begin().retire()[0].lacks_keys, "{kind:?}");
+        moot.ban(OWNER, moot.key(XAN));
+        moot.wait(60);
+        assert!(!read_afresh(&mut moot).1, "{kind:?}");
+        assert_eq!(Move::new(&mut moot).retire(), [], "{kind:?}");
+    }
+}
+
+#[test]
+fn the_word_of_a_member_who_has_left_still_counts() {
+    let (mut moot, draft) = with_a_made_up_rotation(3, true, MadeUp::Void);
+    attest(&mut moot, XAN, draft);
+    moot.command(XAN, Command::Leave);
+    moot.wait(60);
+    assert!(!moot.fold(OWNER).is_member(Scope::Community, moot.key(XAN)));
+    assert!(read_afresh(&mut moot).1);
+}
+
+fn flood(moot: &mut Moot, place: Place<'_>) {
+    let address = moot.address.control.address(place);
+    let flooder = Flooder::at(moot, vec![address], None);
+    let date = moot.unix_s();
+    (0..500).for_each(|number| flooder.strike_as_of(moot, date + 1 + number / 50));
+    moot.wait(20);
+}
+
+#[test]
+fn junk_neither_hides_an_attestation_nor_passes_for_one() {
+    for (is_attested, feeds) in
+        [false, true].into_iter().flat_map(|is| BOTH_KINDS.map(|feeds| (is, feeds)))
+    {
+        let (mut moot, draft) = with_a_made_up_rotation(8, feeds, MadeUp::Void);
+        if is_attested {
+            attest(&mut moot, XAN, draft.clone());
+        }
+        let id = draft.sign(&moot.secret_key(MEG)).unwrap().id();
+        flood(&mut moot, Place::Attestations(id));
+        assert_eq!(read_afresh(&mut moot), (vec!["said".into()], is_attested));
+    }
+}
+
+#[test]
+fn an_epoch_is_not_taken_for_unused_while_three_relays_have_not_said_so() {
+    for silent in [2, 3] {
+        let (mut moot, draft) = with_a_made_up_rotation(8, true, MadeUp::Void);
+        let id = draft.sign(&moot.secret_key(MEG)).unwrap().id();
+        let address = moot.address.control.address(Place::Attestations(id));
+        let lies = withhold(&mut moot, move |p| p.relay < silent && p.cause.reads(address));
+        assert_eq!(read_afresh(&mut moot).1, silent == 3);
+        lies.assert_told();
+    }
+}
+
+#[test]
+fn an_envelope_that_only_names_a_made_up_rotation_marks_no_page() {
+    for kind in ALL_KINDS {
+        let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
+        let (me, sent_ms) = (moot.secret_key(MEG), moot.now().unix_ms);
+        let epoch = draft.sign(&me).unwrap().id();
+        let (content, _, destination) = moot.seal(MEG, "", sent_ms);
+        let key = KeyRef { community: epoch_ref(epoch), channel: None };
+        let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(
+            &me,
+            me.public(),
+            moot.address.community,
+            &moot.address.control,
+            (key, &me.secret()),
+            &mut moot.rng,
+        );
+        moot.publish(MEG, |publisher, _| publisher.message(&content, &sealed, &destination));
+        assert_eq!(read_afresh(&mut moot), whole("said"), "{kind:?}");
+    }
+}
+
+/// Meg rotates and Xan speaks, with no other staff online. Meg is then banned by an owner who has seen none of that.
+fn talk_with_no_other_staff_online(moot: &mut Moot) -> EventId {
+    let ban = Action::Ban { targets: vec![moot.key(MEG)], purge: false, reason: None };
+    let ban = moot.draft(OWNER, ban);
+    stop(moot, [OWNER, ANN, YUL]);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    say(moot, XAN, "meanwhile");
+    assert_eq!(moot.shown(XAN), ["meanwhile"]);
+    stop(moot, [MEG, XAN]);
+    moot.forge(OWNER, ban);
+    moot.fold(XAN).epoch(Scope::Community).unwrap()
+}
+
+/// Admits so many accounts that not every sender attests to every epoch.
+fn grow(moot: &mut Moot) {
+    for _ in 0..3 {
+        let keys = BTreeSet::from_iter((0..400).map(|_| SecretKey::random(&mut moot.rng).public()));
+        let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
+        let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
+        moot.forge(OWNER, moot.draft(OWNER, admit));
+        moot.wait(2);
+    }
+    moot.wait(60);
+}
+
+#[test]
+fn a_senders_attestation_marks_the_page_and_holds_a_move_while_the_keys_are_withheld() {
+    for is_large in [false, true] {
+        let mut moot = Moot::on(3, true);
+        if is_large {
+            grow(&mut moot);
+        }
+        let epoch = talk_with_no_other_staff_online(&mut moot);
+        let header = SignedHeader::of(moot.fold(XAN).event(epoch).unwrap()).unwrap().header;
+        let top = moot.address.control.piece_address(header.top.unwrap());
+        let lies = withhold(&mut moot, move |p| p.cause.reads(top) && p.frame.offers_events());
+        assert_eq!(read_afresh(&mut moot), (vec![], true));
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        assert!(Move::new(&mut moot).begin().retire()[0].lacks_keys);
+        lies.assert_told();
+    }
+}
+
+#[test]
+fn a_deleted_rotation_is_found_in_a_senders_attestation_under_junk() {
+    let mut moot = Moot::on(8, false);
+    talk_with_no_other_staff_online(&mut moot);
+    let meg = moot.key(MEG);
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(meg));
+    flood(&mut moot, Place::Rotator(meg));
+    assert_eq!(read_afresh(&mut moot), (vec![], true));
+}
+
+/// How many envelopes a relay has in which Xan attests to Meg's rotations as a plain member.
+fn attestations_by_xan(moot: &Moot) -> usize {
+    let tweak = moot.address.control.attestation_tweak(moot.key(XAN));
+    let key = moot.key(XAN).tweaked(&tweak).unwrap().to_string();
+    moot.relays[0].as_ref().unwrap().events().filter(|json| json.contains(&key)).count()
+}
+
+#[test]
+fn a_member_attests_once_to_an_epoch_that_is_not_the_owners_and_only_to_send() {
+    let mut moot = Moot::on(3, true);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    say(&mut moot, XAN, "one");
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    assert_eq!(attestations_by_xan(&moot), 0);
+    say(&mut moot, XAN, "two");
+    moot.restart_with_records(XAN);
+    moot.wait(5);
+    say(&mut moot, XAN, "three");
+    assert_eq!((moot.shown(ANN).len(), attestations_by_xan(&moot)), (3, 1));
+}
+
+#[test]
+fn a_message_is_not_saved_before_its_attestation_is() {
+    let mut moot = Moot::on(3, true);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    // The attestation goes first, and its acknowledgements are the first to come.
+    let mut acknowledged = BTreeSet::new();
+    moot.tamper = Box::new(move |p| {
+        let is_lost = p.member == XAN && p.frame.is_ok() && acknowledged.insert(p.relay);
+        Vec::from_iter((!is_lost).then_some(p.frame))
+    });
+    let is_saved = |moot: &Moot| {
+        let mut events = moot.members[XAN].events.iter();
+        events.any(|event| matches!(event, Event::Outbox { progress: Progress::Saved { .. }, .. }))
+    };
+    say(&mut moot, XAN, "said");
+    assert_eq!((moot.shown(ANN), is_saved(&moot)), (vec!["said"], false));
+    moot.wait(120);
+    assert!(is_saved(&moot));
+}
+
+/// The listing of her rotations is given up, and it could have held one from before there were attestations.
+#[test]
+fn former_staff_cannot_mark_pages_with_junk_among_their_rotations() {
+    let (mut moot, _) = with_a_made_up_rotation(3, true, MadeUp::Void);
+    let address = moot.address.control.address(Place::Rotations);
+    let flooder =
+        Flooder { key: moot.secret_key(MEG), ..Flooder::at(&mut moot, vec![address], None) };
+    for _ in 0..50 {
+        (0..40).for_each(|_| flooder.strike(&mut moot));
+        moot.wait(1);
+    }
+    known_bug("former-staff-junk-marks-pages", read_afresh(&mut moot) == whole("said"));
+}
