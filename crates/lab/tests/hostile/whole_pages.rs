@@ -11,6 +11,7 @@ use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Place, Tag};
 
+use crate::attestations::attest;
 use crate::flooder::*;
 use crate::known_bug::known_bug;
 use crate::moot::*;
@@ -176,8 +177,9 @@ pub fn made_up_rotation(moot: &Moot) -> Draft {
 #[test]
 fn a_rotation_without_its_past_still_marks_pages_once_its_signer_is_demoted() {
     let mut moot = Moot::on(8, true);
-    let draft = made_up_rotation(&moot);
-    moot.forge(MEG, Draft { parents: vec![EventId([9; 32])], ..draft });
+    let draft = Draft { parents: vec![EventId([9; 32])], ..made_up_rotation(&moot) };
+    moot.forge(MEG, draft.clone());
+    attest(&mut moot, XAN, draft);
     moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
     assert!(read_afresh(&mut moot).1);
 }
@@ -189,7 +191,9 @@ fn a_backdated_rotation_without_keys_casts_no_doubt_on_the_time_before_its_past(
     let until = Some(moot.unix_s());
     moot.wait(700);
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    moot.forge(MEG, Draft { at: 1, ..made_up_rotation(&moot) });
+    let draft = Draft { at: 1, ..made_up_rotation(&moot) };
+    moot.forge(MEG, draft.clone());
+    attest(&mut moot, XAN, draft);
     moot.wait(60);
     for (until, is_in_doubt) in [(until, false), (None, true)] {
         moot.members[YUL].events.clear();
