@@ -96,9 +96,9 @@ fn work_that_nothing_has_overtaken_survives_a_restart() {
     let (xan, yul) = (moot.key(XAN), moot.key(YUL));
     let backup = queue(&mut moot, vec![ban(xan), StaffCommand::Unban(vec![xan]), ban(yul)]);
     moot.members[ANN].running = false;
-    // What somebody else does to an account does not save it from a ban.
-    moot.ban(OWNER, yul);
-    moot.order(OWNER, StaffCommand::Unban(vec![yul]));
+    // What a junior does to an account does not save it from a ban.
+    moot.ban(MEG, yul);
+    moot.order(MEG, StaffCommand::Unban(vec![yul]));
     restore(&mut moot, backup);
     assert_eq!(moot.members[ANN].client.queued_work(), []);
     assert_eq!(moot.fold(OWNER).banned().collect::<Vec<_>>(), [yul]);
