@@ -6,8 +6,8 @@
 
 **Fix.** What the thief made is withdrawn as a whole, and its terms are left alone. A grant counts as an unban, and a ban is repeated with its purge. Edits that the asker's role does not allow are left out, and listed as not undone. An altered client can backdate its entries, so `--since` also takes in whatever the asker or the owner had not yet seen when they first acted after that time.
 
-**Still open.** If neither of them acted between that time and the thief's entry, it is missed. Nothing in the log then tells it from a truly old entry that nobody has cited since. Counting an entry as no older than its parents does not help, because the thief chooses the parents too. Undoing every entry that nobody had cited by then would also undo honest old work in a quiet community. `--since 0` misses nothing.
+If neither of them acted between that time and the thief's entry, [the device's own record](bug-backdating-escapes-undo.md) is used.
 
-**Tests.** `app/undo-revives-invite`, `app/undo-opens-history`, `app/undo-misses-grant`, `app/undo-drops-purge`, `app/undo-is-refused-whole` and `disk/backdated_ban_is_undone`. `disk/backdated_ban_escapes_undo` is expected to fail.
+**Tests.** `app/undo-revives-invite`, `app/undo-opens-history`, `app/undo-misses-grant`, `app/undo-drops-purge`, `app/undo-is-refused-whole` and `disk/backdated_ban_is_undone`.
 
 **Cost.** If the owner or the asker once signed with a fast clock that no relay corrected, undo can reach further back than asked, by as much as that clock was wrong. `--dry-run` shows what it would do.

@@ -21,6 +21,7 @@ use crate::{Act, Hidden, RelayList, Setting, invites, rules};
 pub struct View {
     authority: Arc<Authority>,
     keyring: Arc<Keyring>,
+    backdated: Arc<BTreeMap<EventId, u64>>,
     me: MemberKey,
     relays: Vec<String>,
 }
@@ -91,7 +92,8 @@ impl Member {
 impl View {
     pub(crate) fn of(core: &Core) -> Self {
         let (authority, keyring) = (core.authority.clone(), core.keyring.clone());
-        Self { authority, keyring, me: core.key(), relays: core.address.relays.clone() }
+        let (backdated, relays) = (core.backdated.clone(), core.address.relays.clone());
+        Self { authority, keyring, backdated, me: core.key(), relays }
     }
 
     /// `address` with the present relays, senior staff and rotation.
@@ -126,6 +128,11 @@ impl View {
 
     pub fn me(&self) -> MemberKey {
         self.me
+    }
+
+    /// The Unix time that an event claims, or that of its arrival if this device knows that it is not so old.
+    pub fn date(&self, event: &ControlEvent) -> u64 {
+        self.backdated.get(&event.id()).copied().unwrap_or(event.at())
     }
 
     /// Opens the reason of a kick or a ban.

@@ -7,6 +7,11 @@ pub enum Error {
     Unknown { what: &'static str, name: String },
     #[error("{name:?} could be more than one {what}: {}", candidates.join(", "))]
     Ambiguous { what: &'static str, name: String, candidates: Vec<String> },
+    #[error(
+        "{name:?} has been the name of more than one {what}: {}. To mean the one that has it now, give {now}",
+        candidates.join(", ")
+    )]
+    ChangedHands { what: &'static str, name: String, now: String, candidates: Vec<String> },
     #[error("there is already a {what} called {name:?}")]
     Taken { what: &'static str, name: String },
     #[error(transparent)]

@@ -14,7 +14,9 @@ const SPANS = [10 * MINUTE, HOUR, DAY, 7 * DAY, 0].map(
 /** Reverses what a compromised or rogue member of staff did. */
 export function UndoDialog({ person }: { person: Person }) {
   const ask = useAsk();
-  const [opened] = useState(Date.now() + useCommunity().clockCorrection);
+  const [openedByDevice] = useState(Date.now);
+  // The correction comes from the relays, which may not have been in reach when the dialog opened.
+  const opened = openedByDevice + useCommunity().clockCorrection;
   const [span, setSpan] = useState(DAY);
   const [demote, setDemote] = useState(person.rank > 0);
   const which = { by: person.key, since: span ? opened - span * 1000 : 0 };

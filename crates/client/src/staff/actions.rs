@@ -14,7 +14,7 @@ use folkmoot_protocol::text;
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, rules};
+use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, View, rules};
 
 /// Whether the fold, as we have it, lets us do this.
 pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
@@ -57,6 +57,16 @@ pub fn check(core: &Core, command: &StaffCommand) -> Result<(), Refusal> {
             };
             authority.term_for(me, &grant).map_err(|_| Refusal::NotPermitted)?;
             above(to)?;
+            // The target of a lowering must not escape it by changing the role.
+            if let Some(id) = role.filter(|_| !only_takes_away(core, command)) {
+                match View::of(core).roles().into_iter().find(|role| role.id == id) {
+                    None => invalid("that role has been deleted")?,
+                    Some(role) if role.rank < *rank || !role.permissions.contains(*permissions) => {
+                        invalid("that role has since lost rank or permissions")?
+                    }
+                    Some(_) => {}
+                }
+            }
             if is_lowering(core, *to, *rank, *permissions) {
                 permitted(Permissions::DEMOTE)
             } else {
@@ -158,6 +168,14 @@ fn is_lowering(core: &Core, holder: MemberKey, rank: Rank, permissions: Permissi
         .terms(holder)
         .iter()
         .any(|term| term.rank > rank || !permissions.contains(term.permissions))
+}
+
+/// Whether the command is a grant that lowers its holder, and gives them nothing new.
+pub fn only_takes_away(core: &Core, command: &StaffCommand) -> bool {
+    let &StaffCommand::Grant { to, rank, permissions, .. } = command else { return false };
+    let terms = core.authority.terms(to);
+    is_lowering(core, to, rank, permissions)
+        && terms.iter().any(|term| term.rank >= rank && term.permissions.contains(permissions))
 }
 
 /// Those whose terms the command would end. If there are any, it must be signed only after reading a quorum afresh.

@@ -3,16 +3,20 @@
 //! The disk may be an old backup, whose commands were carried out long ago and have since been reversed. So a stored
 //! command remembers what the log held when it was given, and is checked against everything that came after.
 
+use std::collections::BTreeMap;
+
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
+use super::actions::only_takes_away;
 use crate::StaffCommand;
+use crate::core::Core;
 
 /// The control events that a command's author had taken into account.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Known {
     /// The newest events when the command was given. Their past is known too.
     heads: Vec<EventId>,
@@ -38,21 +42,84 @@ impl Known {
             || self.heads.iter().any(|&head| head == event || authority.in_past(event, head))
     }
 
+    /// The later events that count and pass `test`, newest first.
+    fn later<'a>(
+        &'a self,
+        authority: &'a Authority,
+        test: impl Fn(&ControlEvent) -> bool,
+    ) -> impl Iterator<Item = &'a ControlEvent> {
+        authority.events().rev().map(AsRef::as_ref).filter(move |event| {
+            test(event)
+                && authority.event_rank(event.id()).is_some()
+                && !self.includes(authority, event.id())
+        })
+    }
+
     /// A later event that has settled what `command` is about.
-    pub fn overtaken_by(
-        &self,
-        authority: &Authority,
-        me: MemberKey,
-        command: &StaffCommand,
-    ) -> Option<EventId> {
-        let later = authority.events().rev().filter(|event| overtakes(event, me, command));
-        later
-            .map(|event| event.id())
-            .find(|&id| authority.event_rank(id).is_some() && !self.includes(authority, id))
+    pub fn overtaken_by(&self, core: &Core, command: &StaffCommand) -> Option<EventId> {
+        let is_removal = only_takes_away(core, command);
+        let settles = |event: &ControlEvent| {
+            overtakes(event, core.key(), command) && (!is_removal || is_by_peer(core, event))
+        };
+        self.later(&core.authority, settles).next().map(|event| event.id())
+    }
+
+    /// The targets of a removal whom an equal or a senior has since decided to keep, each with that decision.
+    pub fn spared(&self, core: &Core, command: &StaffCommand) -> BTreeMap<MemberKey, EventId> {
+        let decides = |event: &ControlEvent| {
+            !reconsidered(event, core.key(), command).is_empty() && is_by_peer(core, event)
+        };
+        let mut spared = BTreeMap::new();
+        for event in self.later(&core.authority, decides) {
+            let kept = reconsidered(event, core.key(), command).into_iter().filter(|&target| {
+                // A removal is a decision to keep someone only once staff have let them back in.
+                !matches!(event.action(), Action::Kick { .. } | Action::Ban { .. })
+                    || core.authority.is_member(Scope::Community, target)
+            });
+            spared.extend(kept.map(|target| (target, event.id())));
+        }
+        spared
     }
 }
 
-/// A command that takes something away gives way only to the author's own signature of it, so that nobody else can
+/// Whether an event has our rank or a higher one. Nobody whom we can remove has that, nor anyone whom they appoint.
+fn is_by_peer(core: &Core, event: &ControlEvent) -> bool {
+    core.authority.event_rank(event.id()) >= Some(core.authority.rank(core.key()))
+}
+
+/// The targets of a removal on whom `event` is another decision.
+///
+/// An admission to the community is none, since stewards sign those unasked for whoever leaves and comes back.
+pub fn reconsidered(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> Vec<MemberKey> {
+    use StaffCommand::{Ban, Demote, Kick, Resign, WithEdits};
+    let among = |targets: &[MemberKey], decided: &[MemberKey]| {
+        Vec::from_iter(decided.iter().copied().filter(|key| targets.contains(key)))
+    };
+    match (command, event.action()) {
+        (WithEdits { removal, .. }, _) => reconsidered(event, me, removal),
+        (Ban { targets, .. }, Action::Unban { targets: pardoned }) => among(targets, pardoned),
+        (
+            Ban { targets, .. } | Kick { scope: Scope::Community, targets, .. },
+            Action::Grant { to, .. },
+        ) => among(targets, &[*to]),
+        (
+            Kick { scope: Scope::Community, targets, .. },
+            Action::Kick { scope: Scope::Community, targets: removed, left: false, .. }
+            | Action::Ban { targets: removed, .. },
+        ) => among(targets, removed),
+        (
+            Kick { scope: scope @ Scope::Channel(_), targets, .. },
+            Action::Admit { scope: admitted_to, members, .. },
+        ) if scope == admitted_to => {
+            among(targets, &Vec::from_iter(members.iter().map(|each| each.member)))
+        }
+        (Demote(target), Action::Grant { to, .. }) => among(&[*target], &[*to]),
+        (Resign, Action::Grant { to, .. }) => among(&[me], &[*to]),
+        _ => Vec::new(),
+    }
+}
+
+/// A command that takes something away is overtaken only by the author's own signature of it, so that its target cannot
 /// make it lapse. One that gives or sets something gives way to anyone's decision on the same account or setting.
 pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) -> bool {
     let (action, is_mine) = (event.action(), event.signer() == me);
@@ -93,6 +160,9 @@ pub fn overtakes(event: &ControlEvent, me: MemberKey, command: &StaffCommand) ->
             _,
         ) => decides_on(action, Scope::Community, members),
         (StaffCommand::Grant { to, .. }, _) => decides_on(action, Scope::Community, &[*to]),
+        (StaffCommand::AddToChannel { channel, .. }, Action::Edit { edits }) => {
+            edits.iter().any(|edit| edit.field == Field::ChannelDeleted(*channel))
+        }
         (StaffCommand::AddToChannel { channel, members }, _) => {
             decides_on(action, channel.scope(), members)
         }

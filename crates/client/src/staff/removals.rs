@@ -1,6 +1,6 @@
-//! Which queued kicks and bans can be signed as one event.
+//! Which queued kicks and bans can be signed as one event, and how one is divided.
 
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
 use super::actions::ended_terms;
@@ -33,4 +33,16 @@ pub fn add(shared: &mut StaffCommand, next: &StaffCommand) {
     {
         targets.extend(more);
     }
+}
+
+/// A kick or a ban of only those targets that `keep` accepts. Nothing if there are none, or it is another command.
+pub fn only(command: &StaffCommand, keep: impl Fn(&MemberKey) -> bool) -> Option<StaffCommand> {
+    let mut part = command.clone();
+    let removal = match &mut part {
+        StaffCommand::WithEdits { removal, .. } => &mut **removal,
+        removal => removal,
+    };
+    let (Ban { targets, .. } | Kick { targets, .. }) = removal else { return None };
+    targets.retain(keep);
+    (!targets.is_empty()).then_some(part)
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use folkmoot_client::{Command, Event, Refusal, Setting, StaffCommand};
-use folkmoot_protocol::control::{ControlEvent, Field, Permissions, Rank};
-use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Permissions, Rank};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
@@ -102,6 +102,140 @@ fn work_that_nothing_has_overtaken_survives_a_restart() {
     restore(&mut moot, backup);
     assert_eq!(moot.members[ANN].client.queued_work(), []);
     assert_eq!(moot.fold(OWNER).banned().collect::<Vec<_>>(), [yul]);
+}
+
+/// Ann's commands wait on her disk while `meanwhile` is done. Gives those that are then set aside.
+fn set_aside(
+    moot: &mut Moot,
+    commands: Vec<StaffCommand>,
+    meanwhile: impl FnOnce(&mut Moot),
+) -> Vec<StaffCommand> {
+    let backup = queue(moot, commands);
+    moot.members[ANN].running = false;
+    meanwhile(moot);
+    restore(moot, backup);
+    let work = moot.members[ANN].client.queued_work();
+    assert!(work.iter().all(|work| work.set_aside.is_some()), "some is still waiting: {work:?}");
+    work.into_iter().map(|work| work.command).collect()
+}
+
+fn grant(to: MemberKey, rank: u8, permissions: Permissions, role: Option<RoleId>) -> StaffCommand {
+    StaffCommand::Grant { to, rank: Rank(rank), permissions, role }
+}
+
+fn make_role(moot: &mut Moot, rank: u64, permissions: Permissions) -> RoleId {
+    let role = RoleId([7; 16]);
+    let edits = vec![
+        (Field::RoleName(role), Setting::Text("helper".into())),
+        (Field::RoleRank(role), Setting::Number(rank)),
+        (Field::RolePermissions(role), Setting::Number(permissions.bits().into())),
+    ];
+    moot.order(OWNER, StaffCommand::Edit(edits));
+    moot.wait(1);
+    role
+}
+
+#[test]
+fn a_seniors_pardon_spares_one_account_from_a_queued_ban_of_two() {
+    let mut moot = Moot::new();
+    let (xan, yul) = (moot.key(XAN), moot.key(YUL));
+    let both = StaffCommand::Ban { targets: vec![xan, yul], purge: false, reason: String::new() };
+    let aside = set_aside(&mut moot, vec![both], |moot| {
+        moot.ban(OWNER, yul);
+        moot.order(OWNER, StaffCommand::Unban(vec![yul]));
+    });
+    assert_eq!(aside, [ban(yul)]);
+    assert_eq!(moot.fold(OWNER).banned().collect::<Vec<_>>(), [xan]);
+}
+
+#[test]
+fn a_ban_that_is_queued_behind_its_authors_own_pardon_is_signed() {
+    let mut moot = Moot::new();
+    let xan = moot.key(XAN);
+    let commands = vec![ban(xan), StaffCommand::Unban(vec![xan]), ban(xan)];
+    assert_eq!(set_aside(&mut moot, commands, |_| {}), []);
+    assert!(moot.fold(OWNER).is_banned(xan));
+}
+
+#[test]
+fn a_queued_kick_spares_whom_a_senior_has_kicked_and_let_back_in() {
+    let mut moot = Moot::new();
+    let (xan, invite) = (moot.key(XAN), moot.invite());
+    let kick =
+        StaffCommand::Kick { scope: Scope::Community, targets: vec![xan], reason: String::new() };
+    let aside = set_aside(&mut moot, vec![kick.clone()], |moot| {
+        moot.order(OWNER, kick.clone());
+        moot.wait(5);
+        moot.command(XAN, Command::Join(Box::new(invite)));
+        moot.wait(10);
+        moot.order(OWNER, StaffCommand::Approve(vec![xan]));
+    });
+    assert_eq!(aside, [kick]);
+    assert!(moot.fold(OWNER).is_member(Scope::Community, xan));
+}
+
+#[test]
+fn leaving_and_coming_back_is_no_escape_from_a_queued_kick() {
+    let mut moot = Moot::new();
+    let (xan, invite) = (moot.key(XAN), moot.invite());
+    let kick =
+        StaffCommand::Kick { scope: Scope::Community, targets: vec![xan], reason: String::new() };
+    let aside = set_aside(&mut moot, vec![kick], |moot| {
+        for (command, is_in) in [(Command::Leave, false), (Command::Join(Box::new(invite)), true)] {
+            moot.command(XAN, command);
+            moot.wait(90);
+            assert_eq!(moot.fold(OWNER).is_member(Scope::Community, xan), is_in);
+        }
+    });
+    assert_eq!(aside, []);
+    assert!(!moot.fold(OWNER).is_member(Scope::Community, xan));
+}
+
+#[test]
+fn queued_work_on_a_private_channel_gives_way_to_newer_decisions() {
+    let mut moot = Moot::new();
+    let (channel, xan) = (ChannelId::random(true, &mut moot.rng), moot.key(XAN));
+    let add = |members| StaffCommand::AddToChannel { channel, members };
+    moot.set(OWNER, Field::ChannelName(channel), Setting::Text("plans".into()));
+    moot.order(OWNER, add(vec![moot.key(OWNER), xan]));
+    moot.wait(5);
+    let kick =
+        StaffCommand::Kick { scope: channel.scope(), targets: vec![xan], reason: String::new() };
+    let commands = vec![kick.clone(), add(vec![moot.key(YUL)])];
+    let aside = set_aside(&mut moot, commands.clone(), |moot| {
+        moot.order(OWNER, kick);
+        moot.order(OWNER, add(vec![xan]));
+        moot.set(OWNER, Field::ChannelDeleted(channel), Setting::Flag(true));
+    });
+    assert_eq!(aside, commands);
+}
+
+#[test]
+fn a_queued_grant_gives_no_permission_that_its_role_has_lost() {
+    let mut moot = Moot::new();
+    let role = make_role(&mut moot, 5, Permissions::BAN);
+    let commands = vec![grant(moot.key(XAN), 5, Permissions::BAN, Some(role))];
+    let weaken =
+        |moot: &mut Moot| moot.set(OWNER, Field::RolePermissions(role), Setting::Number(0));
+    assert_eq!(set_aside(&mut moot, commands.clone(), weaken), commands);
+}
+
+#[test]
+fn staff_cannot_make_their_own_queued_lowering_lapse() {
+    let mut moot = Moot::new();
+    let (meg, xan) = (moot.key(MEG), moot.key(XAN));
+    moot.order(OWNER, grant(meg, 40, Permissions::ADMIN, None));
+    let role = make_role(&mut moot, 5, Permissions::BAN);
+    let lowering = grant(meg, 5, Permissions::BAN, Some(role));
+    let aside = set_aside(&mut moot, vec![lowering], |moot| {
+        moot.set(MEG, Field::RoleDeleted(role), Setting::Flag(true));
+        moot.order(MEG, grant(xan, 30, Permissions::ADMIN, None));
+        moot.wait(1);
+        let puppets = moot.draft(XAN, Action::Unban { targets: vec![meg] });
+        moot.forge(XAN, puppets);
+        moot.wait(1);
+    });
+    assert_eq!((aside, moot.fold(OWNER).rank(meg)), (vec![], Rank(5)));
 }
 
 #[test]

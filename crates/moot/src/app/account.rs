@@ -207,7 +207,7 @@ impl Account {
     async fn backup(&self, home: Home, passphrase: String) -> Result<BackupSaved> {
         ensure!(!passphrase.is_empty(), "a backup needs a passphrase");
         let (mut ids, mut communities, listings) = (Vec::new(), Vec::new(), home.communities()?);
-        for Listing { id, name } in listings {
+        for Listing { id, name, .. } in listings {
             // One that could not be opened is left out, and the result says which are in.
             let Ok(seat) = self.seat(id) else { continue };
             let current = Some(seat.community.view().await?.name()).filter(|name| !name.is_empty());

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use folkmoot_client::{Applicant, InviteInfo, InviteTerms, Outcome, Setting, StaffCommand};
+use folkmoot_client::{Applicant, InviteInfo, InviteTerms, Member, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_session::names;
@@ -63,15 +63,12 @@ impl Whom {
     async fn keys(self, session: &Session<'_>) -> Result<Vec<MemberKey>> {
         let waiting = applicants(session).await?;
         ensure!(!waiting.is_empty(), "nobody is waiting for approval");
-        let named = || waiting.iter().map(|applicant| (applicant.name.as_str(), applicant.member));
         if self.all {
-            return Ok(named().map(|(_, key)| key).collect());
+            return Ok(waiting.iter().map(|applicant| applicant.member).collect());
         }
-        Ok(self
-            .who
-            .iter()
-            .map(|text| names::key("applicant", named(), text))
-            .collect::<Result<_, _>>()?)
+        let account = |one: Applicant| Member { name: one.name, ..Member::unknown(one.member) };
+        let accounts = Vec::from_iter(waiting.into_iter().map(account));
+        Ok(session.community.resolve_stored("applicant", &accounts, &self.who).await?)
     }
 }
 
