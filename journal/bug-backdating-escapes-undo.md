@@ -7,6 +7,8 @@
 **Fix.** The device knows more than the log does. If an entry arrives that claims to be over two minutes older than a time at which the device was caught up without it, the device stores when it arrived.
 `undo` and `log` go by that time, and now choose their entries by the same code. A device that was off uses the time up to which it last received mentions.
 
+An entry that the asker or the owner had cited before the given time is old, whenever it arrived. The first version of this fix lacked that, and took entries that were fetched again after damage to the disk for backdated ones.
+
 Dating every entry by its arrival would be wrong: after a week away, undoing the last hour would lift a week of honest bans.
 
 **What no device can know.** An entry that is dated within the device's own absence, or from before it was set up, looks exactly like an honest one of that date. It is caught only if the asker or the owner signed something in between.

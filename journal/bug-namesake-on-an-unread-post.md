@@ -9,7 +9,8 @@ It reads at most 32 channels and 1,000 posts in each, for at most 15 s. If there
 A key, or a name with the start of one, reads nothing and waits for nothing. The app and the local API go by keys.
 
 **Still open.** While the relays are out of reach or sends are held, the command goes by what the disk has. It warns if the relays are out of reach, and is queued.
-Refusing every name then would close this, but would keep a moderator who is offline from queuing a ban by name, which is promised too.
+Checking the name when the ban is finally signed is no cure: its target could then make it lapse, by having another account post under his name with an earlier date.
+Refusing every name while offline would close it. That has not been done, since a moderator could then not queue a ban by name, and many tests rely on that.
 A post in a private channel that the member is not in, or that a read cannot get because relays are down, is not seen either.
 
 **Tests.** `disk/namesake_on_an_unread_post` and `disk/namesake_under_a_flood`. `disk/namesake_unread_while_offline` is expected to fail.

@@ -76,6 +76,21 @@ fn an_honest_ban_that_arrives_after_an_absence_is_not_undone() {
 }
 
 #[test]
+fn an_honest_ban_that_is_fetched_again_after_damage_is_not_undone() {
+    let mut moot = Moot::new();
+    let ban = moot.ban(MEG, moot.key(XAN));
+    moot.wait(QUIET_S);
+    moot.restart_with_records(ANN);
+    moot.wait(10);
+    let stolen = moot.unix_s();
+    moot.members[ANN].log.retain(|event| event.id() != ban);
+    moot.restart_with_records(ANN);
+    moot.wait(30);
+    assert!(moot.fold(ANN).is_banned(moot.key(XAN)));
+    assert_eq!(undo(&moot, stolen), []);
+}
+
+#[test]
 fn an_honest_ban_that_arrives_after_an_outage_is_not_undone() {
     let mut moot = quiet();
     moot.tamper = Box::new(|passing| match passing.member {
