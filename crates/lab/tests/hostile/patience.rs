@@ -196,16 +196,16 @@ impl Siege {
 
     /// Has each primary in turn blamed for lacking what only a liar has, until four have failed and a liar's turn has come.
     fn frame_the_honest(&mut self) {
-        let mut replaced = 0;
-        for _ in 0..200 {
+        let (mut replaced, mut posts) = (0, BTreeMap::new());
+        for _ in 0..800 {
             let blamed = primary(&self.moot);
             if replaced >= 4 && self.liars.contains(&blamed) {
                 return;
             }
             let framer = self.liars.into_iter().find(|&liar| liar != blamed).unwrap();
-            let mut posts: BTreeMap<_, _> =
-                (0..FRAMING_POSTS).map(|_| self.post_for_liars()).collect();
-            announce(&mut self.moot, framer, self.chat, posts.keys().copied().collect());
+            let new: BTreeMap<_, _> = (0..FRAMING_POSTS).map(|_| self.post_for_liars()).collect();
+            announce(&mut self.moot, framer, self.chat, new.keys().copied().collect());
+            posts.extend(new);
             for _ in 0..10 {
                 self.pass(1);
                 for (liar, fetch) in self.take_fetches() {
