@@ -52,6 +52,10 @@ impl Upkeep {
                 match steward.is_staff().then(|| steward.place_in_line(core, subject.scope())) {
                     Some(Some(0)) => Role::FirstSteward,
                     Some(Some(1)) => Role::SecondSteward,
+                    Some(Some(_)) => {
+                        watch.give_way(core, comparisons);
+                        Role::Member
+                    }
                     _ => Role::Member,
                 };
             let refilling = if subject == Subject::Log { refilling } else { RelaySet::default() };

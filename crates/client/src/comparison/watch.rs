@@ -129,6 +129,8 @@ enum Look {
 pub struct Watch {
     subject: Subject,
     role: Role,
+    /// Whether the last look was made as one of the first stewards.
+    has_looked_as_steward: bool,
     look: Look,
     /// Set while the readings of a look have yet to be acted on. It has the time at which the first of them ended.
     gathering: Option<Option<Duration>>,
@@ -152,6 +154,7 @@ impl Watch {
         Self {
             subject,
             role: Role::Member,
+            has_looked_as_steward: false,
             look: Look::Called(now),
             gathering: None,
             marks: None,
@@ -172,6 +175,23 @@ impl Watch {
             .values()
             .filter_map(|target| target.reading)
             .for_each(|search| core.net.cancel(search));
+    }
+
+    /// Leaves what we began as one of the first stewards to those who have turned out to be ahead of us. Stewards who connect
+    /// together, or hear each other late, all take themselves for the first.
+    pub fn give_way(&mut self, core: &mut Core, comparisons: &mut Comparisons) {
+        if !std::mem::take(&mut self.has_looked_as_steward) {
+            return;
+        }
+        for (ticket, running) in std::mem::take(&mut self.running) {
+            comparisons.cancel(core, ticket);
+            let begun = self.targets.iter_mut().filter(|(id, _)| running.targets.contains(**id));
+            begun.for_each(|(_, target)| target.is_checked = false);
+        }
+        let readings = self.targets.values_mut().filter_map(|target| target.reading.take());
+        readings.for_each(|search| core.net.cancel(search));
+        self.gathering = None;
+        self.call(core.io.now);
     }
 
     pub fn is_reading(&self) -> bool {
@@ -324,6 +344,7 @@ impl Watch {
         }
         self.rotations = (Rotations::of(core, self.subject), core.authority.events().len());
         (self.marks, self.gathering) = (Some(marks), Some(None));
+        self.has_looked_as_steward = self.role != Role::Member;
         (self.look, core.net.stirred) = (Look::Called(core.io.now + LOOK_EVERY), true);
     }
 

@@ -50,6 +50,8 @@ pub struct Member {
     /// Its other records on disk.
     pub records: BTreeMap<Vec<u8>, Vec<u8>>,
     pub running: bool,
+    /// Whether it does a steward's work once it has been restarted.
+    pub is_steward: bool,
     pub received_bytes: usize,
     /// How long frames take to reach it.
     pub lag: Duration,
@@ -187,6 +189,7 @@ impl Moot {
             log: Vec::new(),
             records: BTreeMap::new(),
             running: true,
+            is_steward: self.members.len() == OWNER,
             received_bytes: 0,
             lag: Duration::ZERO,
             fast_ms: 0,
@@ -224,8 +227,9 @@ impl Moot {
         self.members[member].on_the_way.clear();
         let records = self.members[member].records.clone().into_iter().collect();
         let saved = Saved { log: Arc::new(log), records };
+        let setup = Setup { steward: self.members[member].is_steward, ..setup(member) };
         let client =
-            Client::open(self.now_for(member), setup(member), self.address.clone(), saved).unwrap();
+            Client::open(self.now_for(member), setup, self.address.clone(), saved).unwrap();
         (self.members[member].client, self.members[member].running) = (client, true);
     }
 
