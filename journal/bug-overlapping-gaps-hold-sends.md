@@ -13,5 +13,15 @@ could have sent too. A rotation that is waiting for its past still holds every s
 
 **Cost.** None is known.
 
-**What is left.** The same runs showed idle members taking 30 s to get a rotation's past. That is not traced. The suspects are that a fetch shrinks to four
-envelopes whenever an answer is slow, and that a search of loose events downloads again those that the client holds.
+## Idle members were slow to get a rotation's past
+
+**How it showed.** In the same runs idle members had a rotation, and took up to a minute to adopt it. A trace showed hundreds of bans waiting for their parents.
+
+**Cause.** A fetch fell back to one or four envelopes whenever its answer took 100 ms longer than the best round trip. A member whose primary dropped bans, and
+whose answers were slow, then fetched fewer than the wave brought, and fell ever further behind.
+
+**Fix.** A fetch of control events keeps growing while its answers have at most 8 KB, however slow they are. After a larger slow answer it is halved.
+
+**Test.** `hostile::peak::an_idle_member_whose_answers_are_slow`. Its slowest adoption took 36 s without the fix, and takes 8.5 s with it.
+
+**Cost.** On a slow line a rotation may find up to 16 KB of control events from each relay ahead of it.

@@ -68,6 +68,15 @@ impl Primary {
         self.scores[relay.index()].late = self.scores[relay.index()].late.saturating_sub(1);
     }
 
+    /// Whether more primaries have lately been replaced for being late than there can be liars among so many relays.
+    pub fn are_all_late(&self, relays: usize, context: &Context) -> bool {
+        self.change.failures as usize > relays.saturating_sub(1) / 2 && !self.has_calmed(context)
+    }
+
+    fn has_calmed(&self, context: &Context) -> bool {
+        self.change.at + 2 * context.config.primary_change.longest < context.now
+    }
+
     /// `candidates` are the connected relays that have feeds.
     pub fn choose(&mut self, candidates: RelaySet, context: &mut Context) {
         let margin = context.config.primary_margin;
@@ -89,7 +98,7 @@ impl Primary {
             let late = self.current.map(|current| score(current).late);
             if lead > Some(0) {
                 let backoff = context.config.primary_change;
-                if self.change.at + 2 * backoff.longest < context.now {
+                if self.has_calmed(context) {
                     self.change = Retry::default();
                 }
                 self.change.failed(backoff, context.now, &mut context.rng);
@@ -97,7 +106,7 @@ impl Primary {
             debug!(from = ?self.current, ?late, to = ?best, "changing the primary relay");
             self.current = Some(best);
             self.responsible_from =
-                context.now + context.round_trip + context.config.chat_ids_interval;
+                context.now + context.round_trip + context.pace().chat_ids_interval;
         }
     }
 }

@@ -133,7 +133,14 @@ impl Wants {
             && let Some(want) = self.asked_elsewhere.pop_front()
         {
             let asked = arrivals.asked(&want.id).map(|asked| asked.max(context.resumed));
-            let due = asked.map_or(context.now, |asked| asked + patience);
+            // A slow line is no relay's fault. But liars can send large junk, so only so much time is put down to it.
+            let since = |asked: Duration| match haste {
+                Haste::Urgent => asked,
+                Haste::Thrifty => {
+                    arrivals.large_at.clamp(asked, asked + context.config.longest_patience)
+                }
+            };
+            let due = asked.map_or(context.now, |asked| since(asked) + patience);
             if arrivals.has(&want.id) {
                 continue;
             } else if due > context.now {
@@ -153,7 +160,8 @@ impl Wants {
     ///
     /// A relay that served a full fetch of small envelopes promptly is asked for twice as many next time. A slow answer
     /// brings the size back down, so an overloaded relay is never asked for more. History is never too slow: the relay
-    /// sends it last anyway, and a small fetch on a long or lossy line would only add round trips.
+    /// sends it last anyway, and a small fetch on a long or lossy line would only add round trips. Nor is a small answer of control
+    /// events: every one is needed, and in a ban wave a few for each round trip would fall ever further behind.
     pub fn answered(
         &mut self,
         (bytes, priority): (usize, Priority),
@@ -163,9 +171,12 @@ impl Wants {
         let was_full = self.asked.len() == self.fetch_size(context);
         self.took = context.now - self.asked_at;
         let was_prompt = self.took <= context.round_trip + context.config.prompt_within
-            || priority == Priority::History;
+            || priority == Priority::History
+            || (priority <= Priority::Control && bytes <= context.config.small_fetch_bytes);
         let unserved = self.asked.drain(..).filter(|want| arrivals.release(&want.id)).count();
-        if unserved > 0 || !was_prompt {
+        if unserved == 0 && !was_prompt && priority <= Priority::Control {
+            self.doublings = self.doublings.saturating_sub(1);
+        } else if unserved > 0 || !was_prompt {
             self.doublings = 0;
         } else if bytes > 2 * context.config.fetch_bytes || self.fetch_size(context) == 1 {
             self.doublings = self.starts_small.into();
@@ -176,6 +187,14 @@ impl Wants {
             self.doublings += 1;
         }
         unserved
+    }
+
+    /// The fetch is overdue. If large envelopes have been arriving meanwhile, its answer is probably behind them.
+    pub fn give_up(&mut self, arrivals: &mut Arrivals) {
+        if arrivals.large_at > self.asked_at {
+            self.asked_elsewhere.extend(self.asked.drain(..));
+        }
+        self.release(arrivals);
     }
 
     /// The fetch was refused or given up, so its ids are still wanted, and may be asked of any relay at once.

@@ -1,5 +1,6 @@
 //! What a message costs, and what happens when the relays' lines cannot carry them all.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use folkmoot_feeds::{Envelope, Filter, NostrId, WriteKey};
@@ -154,6 +155,44 @@ fn when_every_primary_is_late_the_changes_grow_rare() {
         changes += usize::from(std::mem::replace(&mut primary, world.primary()) != primary);
     }
     assert!((3..12).contains(&changes), "{changes}");
+}
+
+/// Says 100 messages a second, each of which reaches whichever relay is the primary 400 ms after the others.
+fn talk_past_the_primary(world: &mut World, time: Duration) -> Vec<NostrId> {
+    let (end, mut said, mut owed) = (world.now + time, Vec::new(), VecDeque::new());
+    while world.now < end || !owed.is_empty() {
+        if world.now < end {
+            let (envelope, primary) = (world.envelope(CHANNEL), world.primary());
+            said.push(world.put(&envelope, (0..8).filter(|&relay| relay != primary)));
+            owed.push_back((world.now + ms(400), envelope, primary));
+        }
+        while let Some((_, envelope, relay)) = owed.pop_front_if(|(due, ..)| *due <= world.now) {
+            world.put(&envelope, [relay]);
+        }
+        world.run(ms(10));
+    }
+    said
+}
+
+#[test]
+fn when_every_primary_is_slow_a_reader_stops_downloading_twice_until_they_recover() {
+    let mut world = World::chatting(8);
+    talk_past_the_primary(&mut world, secs(15));
+    let before = world.reader().bytes;
+    let said = talk_past_the_primary(&mut world, secs(20));
+    world.run(secs(1));
+    assert!(said.iter().all(|id| world.has(id)));
+    let bytes_each = (world.reader().bytes - before) / said.len();
+    assert!(bytes_each < 580, "{bytes_each}");
+
+    // Meanwhile what the primary withholds is late by little more than a second, and afterwards by far less.
+    for (calm, patience) in [(secs(0), ms(1_250)), (secs(90), ms(450))] {
+        world.run(calm);
+        let primary = world.primary();
+        let withheld = world.say_on((0..8).filter(|&relay| relay != primary));
+        world.run(patience);
+        assert!(world.has(&withheld), "after {calm:?}");
+    }
 }
 
 #[test]
