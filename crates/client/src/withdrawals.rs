@@ -75,7 +75,7 @@ struct Telling {
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 enum Check {
-    /// No work has been read from the disk since the relays were last asked.
+    /// No work has come into doubt since the relays were last asked.
     #[default]
     Done,
     Due(Duration),
@@ -90,7 +90,7 @@ pub struct Withdrawals {
 }
 
 impl Withdrawals {
-    /// Some work has been read from a disk.
+    /// Some work has been read from a disk, or has waited offline.
     pub fn doubt(&mut self, core: &mut Core) {
         if let Check::Asking(search) = std::mem::replace(&mut self.check, Check::Due(core.io.now)) {
             core.net.cancel(search);

@@ -319,6 +319,31 @@ fn a_rolled_back_disk_does_not_sign_a_cancelled_ban_on_stock_relays() {
 }
 
 #[test]
+fn a_snapshot_of_a_running_client_does_not_sign_a_cancelled_ban() {
+    let mut moot = Moot::new();
+    let xan = moot.key(XAN);
+    let relays: Vec<_> = (0..moot.relays.len()).map(|relay| moot.stop_relay(relay)).collect();
+    moot.wait(1);
+    moot.command(ANN, Command::Staff(ban(xan)));
+    moot.wait(1);
+    // The snapshot keeps this client as it is, and another goes on from its disk.
+    moot.members[ANN].running = false;
+    let stand_in = Moot::new().members.swap_remove(ANN).client;
+    let snapshot = std::mem::replace(&mut moot.members[ANN].client, stand_in);
+    moot.restart_with_records(ANN);
+    let work = moot.members[ANN].client.queued_work()[0].id;
+    moot.command(ANN, Command::CancelWork(work));
+    moot.relays = relays;
+    moot.wait(30);
+
+    moot.sever(ANN);
+    moot.members[ANN].client = snapshot;
+    moot.wait(60);
+    assert!(!moot.fold(OWNER).is_banned(xan));
+    assert!(moot.members[ANN].client.queued_work()[0].set_aside.is_some());
+}
+
+#[test]
 fn a_rolled_back_disk_sends_only_the_messages_that_were_not_cancelled() {
     let mut moot = Moot::new();
     let channel = moot.general();
