@@ -15,4 +15,4 @@ The first fix refused every move with such a channel.
 **Tests.** `hostile::moves`, `e2e::relays`, the plot `moved_with_everything`, and the story `promises/move-loses-private-channels`.
 
 **The cost.** Receipts are a new payload, and `leaving URL` is a new kind of line in the list of relays. Older clients read neither, so all must be upgraded before a move. A move needs one member of each private channel to come online, or `--anyway`. The owner
-has to take that member's word. Members stay connected to the former relays until those are retired.
+at first [took that member's word](bug-false-receipt.md). Members stay connected to the former relays until those are retired.

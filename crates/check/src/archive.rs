@@ -112,7 +112,8 @@ impl Archive {
             | Payload::Mark { .. }
             | Payload::Receipt { .. }
             | Payload::Withdrawals(_)
-            | Payload::Attestation(_) => {}
+            | Payload::Attestation(_)
+            | Payload::Loan(_) => {}
         }
     }
 

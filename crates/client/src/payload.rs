@@ -38,6 +38,7 @@ pub enum DecodedPayload {
     Receipt,
     Withdrawals,
     Attestation,
+    Loan,
 }
 
 impl DecodedPayload {
@@ -61,6 +62,7 @@ impl DecodedPayload {
             Payload::Receipt { .. } => Self::Receipt,
             Payload::Withdrawals(_) => Self::Withdrawals,
             Payload::Attestation(_) => Self::Attestation,
+            Payload::Loan(_) => Self::Loan,
         })
     }
 

@@ -60,7 +60,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
         lines.push(match *scope {
             Scope::Community if *lacks_keys => format!(
                 "- The public channels are copied from {from}, but for anything under a rotation whose key the owner lacks. \
-                 It may come once its signer is online. If the rotation was made up, nothing is under it and --anyway loses nothing there."
+                 It may come once its signer is online."
             ),
             Scope::Community => format!(
                 "- The log and the public channels are not wholly copied from {from}: \
@@ -79,6 +79,14 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
                 )
             }
         });
+    }
+    if owed.iter().any(|each| each.lacks_keys) && !status.attesters.is_empty() {
+        let named =
+            status.attesters.iter().take(COPIERS_NAMED).map(|&key| names::describe(view, key));
+        lines.push(format!(
+            "- These say that they hold a key which is lacking: {}. If that is false, it stops counting once they are kicked or banned.",
+            Vec::from_iter(named).join(", ")
+        ));
     }
     lines.push(
         "Until then they are still read. The owner finishes with `moot relays retire`, or gives this up with --anyway."

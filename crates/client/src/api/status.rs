@@ -43,6 +43,8 @@ pub struct Status {
     pub former_relays: Vec<RelayStatus>,
     /// What the last [`super::Command::CopyFromFormerRelays`] for this list of relays has left to be copied.
     pub owed: Vec<super::Owed>,
+    /// Those who say that they hold the key of an epoch which we cannot open, as far as we have asked.
+    pub attesters: Vec<MemberKey>,
 }
 
 /// How many relays have said that they hold a rotation.

@@ -103,11 +103,21 @@ impl Attestations {
     }
 
     /// Those who say that they hold an epoch's key, and whose word still counts.
-    pub fn attesters(core: &Core, epoch: EventId) -> impl Iterator<Item = MemberKey> {
+    fn attesters(core: &Core, epoch: EventId) -> impl Iterator<Item = MemberKey> {
         core.attestations.epochs.get(&epoch).into_iter().flat_map(|attested| {
             let members = attested.members.keys().copied();
             members.filter(|&member| is_believed(&core.authority, attested.scope, member))
         })
+    }
+
+    /// The same for all the epochs that we lack.
+    pub fn of_unopened(core: &Core) -> Vec<MemberKey> {
+        let unopened =
+            core.attestations.epochs.keys().copied().filter(|&epoch| {
+                core.keyring.text_key(epoch).is_none() && !core.borrowed.has(epoch)
+            });
+        let members = unopened.flat_map(|epoch| Self::attesters(core, epoch));
+        BTreeSet::from_iter(members).into_iter().collect()
     }
 
     /// The keys under which those whose word counts publish, and whether a search has room for all. The staff's come first.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
-use folkmoot_protocol::keys::{self, EpochSecret, Opening, SignedHeader};
+use folkmoot_protocol::keys::{self, EpochSecret, Opening, SignedHeader, TextKey};
 use folkmoot_protocol::message::{EpochRef, epoch_ref};
 
 use super::VoidSearch;
@@ -47,6 +47,11 @@ impl Unplaced {
 
     pub fn addresses(&self, scope: Scope) -> impl Iterator<Item = &Secret> {
         self.of(scope).map(|epoch| &epoch.address)
+    }
+
+    pub fn text_keys(&self, scope: Scope) -> impl Iterator<Item = (EventId, TextKey)> {
+        let opened = self.opened.iter().filter(move |(_, epoch)| epoch.scope == scope);
+        opened.map(|(&id, epoch)| (id, epoch.secret.text_key()))
     }
 
     pub fn write_keys(&self, scope: Scope) -> impl Iterator<Item = PublicKey> {

@@ -1,5 +1,7 @@
 //! What one comparison covers, and where that is found.
 
+use std::collections::BTreeSet;
+
 use folkmoot_feeds::WriteKey;
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto;
@@ -36,7 +38,8 @@ impl Subject {
 
     pub fn unknown(self, core: &Core) -> Unknown {
         let Self::Chat(scope) = self else { return NOTHING_UNKNOWN };
-        let epochs = core.keyring.unlinked(&core.authority, scope);
+        let mut epochs = core.keyring.unlinked(&core.authority, scope);
+        epochs.retain(|&epoch| !core.borrowed.has(epoch));
         if epochs.is_empty() {
             return NOTHING_UNKNOWN;
         }
@@ -61,9 +64,11 @@ impl Subject {
         });
         let (channels, mut tags) = (Vec::from_iter(channels), Vec::new());
         let placed = core.keyring.addresses(&core.authority, scope);
-        let placed = Vec::from_iter(placed.iter().rev().map(|(_, secret)| secret));
-        let unplaced = core.unplaced.addresses(scope).filter(|secret| !placed.contains(secret));
-        for secret in placed.iter().copied().chain(unplaced) {
+        let placed = placed.iter().rev().map(|(_, secret)| secret);
+        let all =
+            placed.chain(core.unplaced.addresses(scope)).chain(core.borrowed.addresses(scope));
+        let mut seen = BTreeSet::new();
+        for secret in all.filter(|secret| seen.insert(secret.0)) {
             tags.extend(channels.iter().map(|&channel| Tag::channel(secret, channel)));
         }
         tags
@@ -86,7 +91,9 @@ impl Subject {
                 // A reader names only some of the void epochs' keys, but a copy must leave out none.
                 let epochs = core.authority.rotations(scope).map(|rotation| rotation.event.id());
                 let keys = epochs.filter_map(|epoch| core.keyring.write_key(epoch));
-                let keys = keys.chain(core.unplaced.write_keys(scope));
+                let keys = keys
+                    .chain(core.unplaced.write_keys(scope))
+                    .chain(core.borrowed.write_keys(scope));
                 search.under(keys.map(|key| (key.into(), WriteKey::Open)).collect())
             }
             Self::Chat(_) => search,
@@ -100,6 +107,9 @@ impl Subject {
         else {
             return Vec::new();
         };
+        if !core.scopes.contains(&scope) {
+            return Vec::new();
+        }
         let community = core.authority.rotation_starting_with(Scope::Community, &key.community);
         let channel =
             key.channel.and_then(|named| core.authority.rotation_starting_with(scope, &named));

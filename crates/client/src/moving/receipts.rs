@@ -1,6 +1,6 @@
 //! A member's word that a scope has been copied from some former relays.
 //!
-//! Only the members of a private channel know its addresses, so the owner has nothing else to go by.
+//! The owner goes only by her own. Those of a private channel's members tell its other members that they need not copy it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +10,7 @@ use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{NostrId, Payload, Place, Received};
 use tracing::{debug, warn};
 
+use super::Borrowed;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Purpose, RelaySet, Search, SearchId};
@@ -23,12 +24,12 @@ pub struct Receipts {
     copied: BTreeMap<Scope, BTreeMap<MemberKey, RelaySet>>,
 }
 
-/// Whose word counts. The owner can read all that is public, and so takes nobody's word for it.
+/// Whose word counts with us.
 pub fn may_sign(core: &Core, scope: Scope, member: MemberKey) -> bool {
-    match scope {
-        Scope::Community => member == core.address.owner,
-        Scope::Channel(_) => core.authority.is_member(scope, member),
-    }
+    member == core.address.owner
+        || (!core.is_owner()
+            && scope != Scope::Community
+            && core.authority.is_member(scope, member))
 }
 
 impl Receipts {
@@ -39,11 +40,18 @@ impl Receipts {
         counting.fold(core.net.former(), |rest, (_, &sources)| rest - sources)
     }
 
+    /// Whether the owner has yet to copy `scope` from some former relay.
+    pub fn is_owed_to_owner(&self, core: &Core, scope: Scope) -> bool {
+        let copied = self.copied.get(&scope).and_then(|all| all.get(&core.address.owner));
+        !(core.net.former() - copied.copied().unwrap_or_default()).is_empty()
+    }
+
     pub fn note(&mut self, scope: Scope, member: MemberKey, sources: RelaySet) {
         let copied = self.copied.entry(scope).or_default().entry(member).or_default();
         *copied = *copied | sources;
     }
 
+    /// The owner also reads the keys that members have lent her.
     pub fn search(&mut self, core: &mut Core, list: EventId, scopes: &[Scope]) -> Vec<SearchId> {
         let private = scopes.iter().filter(|&&scope| scope != Scope::Community);
         let mut members: BTreeSet<_> =
@@ -58,30 +66,44 @@ impl Receipts {
             }
         }
         let keys = Vec::from_iter(members.iter().filter_map(|key| self.keys.get(key).copied()));
-        let search = Search::new(Purpose::Receipts, vec![core.at(Place::Receipts(list))]);
+        let places = [Place::Receipts(list)]
+            .into_iter()
+            .chain(core.is_owner().then_some(Place::Loans(list)));
+        let search = Search::new(Purpose::Receipts, places.map(|place| core.at(place)).collect());
         let search = search.sample(RECEIPTS_READ).on(core.net.all());
         let begin = |keys: &[_]| core.net.search(search.clone().by(keys.to_vec()), &core.io);
         keys.chunks(FILTER_AUTHORS).map(begin).collect()
     }
 
     /// The pool has checked the envelope's signature. Its key is good for this list alone.
-    pub fn receive(&mut self, core: &Core, event: &Received) {
+    pub fn receive(&mut self, core: &mut Core, event: &Received) {
         match (self.signers.get(&event.pubkey), core.address.control.open(&event.content)) {
             (Some(&member), Ok(Payload::Receipt { scope, from }))
                 if may_sign(core, scope, member) =>
             {
                 self.note(scope, member, core.net.named(&from) & core.net.former())
             }
+            (_, Ok(Payload::Loan(sealed))) => Borrowed::receive(core, &sealed),
             _ => debug!(envelope = %event.id, "dropping a receipt that does not count"),
         }
     }
 }
 
 pub fn publish(core: &mut Core, list: EventId, scope: Scope, sources: RelaySet) -> Option<NostrId> {
-    let key = core.me.tweaked(&core.address.control.receipt_tweak(list, core.key()));
-    let key = key.inspect_err(|error| warn!(%error, "cannot sign a receipt")).ok()?;
     let receipt = Payload::Receipt { scope, from: core.net.urls_of(sources) };
+    publish_as_copier(core, list, &receipt, Place::Receipts(list))
+}
+
+/// Publishes under our receipt key for this list.
+pub fn publish_as_copier(
+    core: &mut Core,
+    list: EventId,
+    payload: &Payload,
+    place: Place<'_>,
+) -> Option<NostrId> {
+    let key = core.me.tweaked(&core.address.control.receipt_tweak(list, core.key()));
+    let key = key.inspect_err(|error| warn!(%error, "cannot derive a receipt key")).ok()?;
     let publisher = Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
-    let envelope = publisher.payload(&receipt, &[Place::Receipts(list)], &mut core.io.rng);
+    let envelope = publisher.payload(payload, &[place], &mut core.io.rng);
     Some(core.net.publish(Priority::Admission, envelope))
 }

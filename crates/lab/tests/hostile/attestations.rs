@@ -82,6 +82,7 @@ fn a_false_attestation_counts_only_until_its_member_is_removed() {
         attest(&mut moot, XAN, draft);
         assert!(read_afresh(&mut moot).1, "{kind:?}");
         assert!(Move::new(&mut moot).begin().retire()[0].lacks_keys, "{kind:?}");
+        assert_eq!(moot.members[OWNER].client.status().attesters, [moot.key(XAN)]);
         moot.ban(OWNER, moot.key(XAN));
         moot.wait(60);
         assert!(!read_afresh(&mut moot).1, "{kind:?}");

@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::{TextKey, lend};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::held_messages::gaps;
-use crate::known_bug::known_bug;
 use crate::mentions::mention_yul;
 use crate::moot::*;
 use crate::moves::*;
 use crate::refills::wipe;
-use crate::traffic::general_address;
+use crate::traffic::{BOTH_KINDS, general_address};
 use crate::whole_copies::visit;
 
 /// Whether Yul reads `text` on a new device, while nobody else is online.
@@ -272,5 +272,73 @@ fn one_members_false_receipt_does_not_lose_a_private_channel() {
         Publisher { key: &key, ..publisher }.payload(&receipt, &[Place::Receipts(list)], rng)
     });
     let is_owed = !Move::new(&mut moot).retire().is_empty();
-    known_bug("false-receipt", is_owed || read_afresh(&mut moot, VAULT).0.len() == 2);
+    assert!(is_owed || read_afresh(&mut moot, VAULT).0.len() == 2);
+}
+
+/// Has a member of the vault sign a receipt without copying anything, and lend the owner these keys.
+pub fn pretend_to_copy(moot: &mut Moot, member: usize, list: EventId, keys: &[(EventId, TextKey)]) {
+    let tweak = moot.address.control.receipt_tweak(list, moot.key(member));
+    let key = moot.secret_key(member).tweaked(&tweak).unwrap();
+    let sealed = lend(moot.address.community, &moot.key(OWNER), keys, &mut moot.rng).unwrap();
+    let receipt = Payload::Receipt { scope: VAULT.scope(), from: urls(OLD) };
+    for (payload, place) in
+        [(receipt, Place::Receipts(list)), (Payload::Loan(sealed.into()), Place::Loans(list))]
+    {
+        moot.publish(member, |publisher, rng| {
+            Publisher { key: &key, ..publisher }.payload(&payload, &[place], rng)
+        });
+    }
+}
+
+/// The oldest first.
+pub fn keys_of_the_vault(moot: &Moot) -> Vec<(EventId, TextKey)> {
+    let view = moot.members[YUL].client.view();
+    let epochs = view.authority().rotations(VAULT.scope()).map(|rotation| rotation.event.id());
+    epochs.map(|epoch| (epoch, view.keyring().text_key(epoch).unwrap().clone())).collect()
+}
+
+/// Nobody in the vault is online, and the old relays are former ones. Gives the edit that says so.
+fn with_an_uncopied_vault(feeds: bool) -> (Moot, EventId) {
+    let mut moot = with_a_private_channel(feeds);
+    stop(&mut moot, [ANN, YUL]);
+    Move::new(&mut moot).begin();
+    let list = moot.fold(OWNER).edition(Field::Relays).unwrap().1;
+    (moot, list)
+}
+
+#[test]
+fn the_owner_copies_a_private_channel_herself_though_all_its_members_lie() {
+    for feeds in BOTH_KINDS {
+        let (mut moot, list) = with_an_uncopied_vault(feeds);
+        let keys = keys_of_the_vault(&moot);
+        [ANN, YUL].into_iter().for_each(|member| pretend_to_copy(&mut moot, member, list, &keys));
+        assert_eq!(Move::new(&mut moot).retire(), []);
+        assert_eq!(read_afresh(&mut moot, VAULT).0.len(), 2);
+        let view = moot.members[OWNER].client.view();
+        assert!(keys.iter().all(|&(epoch, _)| view.keyring().text_key(epoch).is_none()));
+    }
+}
+
+#[test]
+fn a_liar_with_wrong_or_old_keys_neither_ends_a_move_nor_stops_an_honest_member() {
+    let (mut moot, list) = with_an_uncopied_vault(true);
+    let mut keys = keys_of_the_vault(&moot);
+    keys.last_mut().unwrap().1 = keys[0].1.clone();
+    pretend_to_copy(&mut moot, YUL, list, &keys);
+    assert_eq!(Move::new(&mut moot).retire()[0].scope, VAULT.scope());
+    // Whatever only Ann has attested to now looks unused.
+    let kick = StaffCommand::Kick {
+        scope: VAULT.scope(),
+        targets: vec![moot.key(ANN)],
+        reason: String::new(),
+    };
+    let mut without_ann = with_an_uncopied_vault(true).0;
+    without_ann.order(OWNER, kick);
+    pretend_to_copy(&mut without_ann, YUL, list, &keys);
+    assert_eq!(Move::new(&mut without_ann).retire()[0].scope, VAULT.scope());
+
+    moot.restart_with_records(ANN);
+    moot.wait(10);
+    assert_eq!(Move::new(&mut moot).retire(), []);
+    assert_eq!(read_afresh(&mut moot, VAULT).0.len(), 2);
 }

@@ -48,6 +48,16 @@ impl Codec for EpochSecret {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TextKey(pub Secret);
 
+impl Codec for TextKey {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        input.read().map(Self)
+    }
+}
+
 impl TextKey {
     /// Commits to this key, and so to the epoch secret that it is a hash of. It names the signer and the scope, so
     /// that a copy of a header under another signature leads to no text key.

@@ -25,7 +25,7 @@ mod texts;
 mod wrap;
 
 pub use census::Comparison;
-pub use delivery::{DeliveryError, deliver, may_deliver, open_delivery};
+pub use delivery::{DeliveryError, deliver, lend, may_deliver, open_delivery, open_loan};
 pub use epoch::{EpochSecret, TextKey};
 pub use forest::Forest;
 pub use header::{Header, Link, SignedHeader};

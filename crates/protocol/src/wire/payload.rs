@@ -48,6 +48,8 @@ pub enum Place<'a> {
     Attestations(EventId),
     /// The attestations of all the epochs that one account has made.
     Rotator(MemberKey),
+    /// Text keys for the owner, by which she copies from the former relays that this edit of the list names.
+    Loans(EventId),
 }
 
 /// What an envelope under the control key holds.
@@ -85,6 +87,8 @@ pub enum Payload {
     /// Queued work that must not be done, should an old disk bring it back. Only its author can tell what the names mean.
     Withdrawals(Vec<[u8; 16]>),
     Attestation(Box<Attestation>),
+    /// Text keys of a private channel, sealed to the owner.
+    Loan(Box<[u8]>),
 }
 
 codec_enum!(Payload {
@@ -99,6 +103,7 @@ codec_enum!(Payload {
     8 => Receipt { scope, from },
     20 => Withdrawals(names),
     9 => Attestation(attestation),
+    10 => Loan(sealed),
 });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -128,6 +133,7 @@ impl ControlKey {
             Place::Withdrawals(key) => (20, &key.0),
             Place::Attestations(epoch) => (13, &epoch.0),
             Place::Rotator(signer) => (14, &signer.0),
+            Place::Loans(edit) => (15, &edit.0),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

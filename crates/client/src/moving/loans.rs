@@ -1,0 +1,144 @@
+//! Lending the owner the text keys of a private channel, so that she need take nobody's word that it has been copied.
+//!
+//! A text key gives an epoch's address and write key, and opens no message. Its rotation commits to it, so it cannot be false.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_protocol::crypto::Secret;
+use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
+use folkmoot_protocol::keys::{self, SignedHeader};
+use folkmoot_protocol::wire::{NostrId, Payload, Place};
+use tracing::{debug, warn};
+
+use super::receipts;
+use crate::core::Core;
+use crate::limits::CONTROL_LIFETIME;
+
+/// A member's side.
+#[derive(Debug, Default)]
+pub struct Loans {
+    /// The channels whose keys are to be lent, and how many from before the move we had when we last lent them.
+    lent: BTreeMap<Scope, usize>,
+    /// How many epochs the keyring had then.
+    known_epochs: Option<usize>,
+    /// Those that no majority has acknowledged yet, each with when to make it again.
+    unsaved: BTreeMap<NostrId, (Scope, Duration)>,
+}
+
+impl Loans {
+    /// Lends these channels' keys, and again whenever we get more of them.
+    pub fn offer(&mut self, core: &mut Core, list: EventId, scopes: &[Scope]) {
+        scopes.iter().for_each(|&scope| _ = self.lent.entry(scope).or_default());
+        self.known_epochs = None;
+        self.drive(core, list);
+    }
+
+    pub fn are_saved(&self) -> bool {
+        self.unsaved.is_empty()
+    }
+
+    pub fn abandon(&mut self, core: &mut Core) {
+        std::mem::take(&mut self.unsaved).keys().for_each(|envelope| core.net.withdraw(envelope));
+    }
+
+    pub fn drive(&mut self, core: &mut Core, list: EventId) {
+        self.unsaved.retain(|&envelope, &mut (scope, expires)| {
+            if core.net.acks(&envelope) >= core.net.majority() {
+                core.net.release(envelope, expires);
+            } else if core.io.due(expires) {
+                core.net.withdraw(&envelope);
+                self.lent.insert(scope, 0);
+                self.known_epochs = None;
+            } else {
+                return true;
+            }
+            false
+        });
+        let known_epochs = Some(core.keyring.known_epochs());
+        if std::mem::replace(&mut self.known_epochs, known_epochs) == known_epochs {
+            return;
+        }
+        for (&scope, lent) in &mut self.lent {
+            let placed = core.authority.rotations(scope).map(|rotation| rotation.event.id());
+            let earlier = placed.filter(|&epoch| {
+                core.keyring.text_key(epoch).is_some() && !core.authority.in_past(list, epoch)
+            });
+            let known = earlier.count() + core.unplaced.text_keys(scope).count();
+            if known > *lent && core.scopes.contains(&scope) {
+                *lent = known;
+                let expires = core.io.now + CONTROL_LIFETIME;
+                self.unsaved.extend(publish(core, list, scope).map(|id| (id, (scope, expires))));
+                core.io.wake_at(expires);
+            }
+        }
+    }
+}
+
+/// The keys that no link leads to. They lead to the rest.
+fn publish(core: &mut Core, list: EventId, scope: Scope) -> Option<NostrId> {
+    let mut text_keys = core.keyring.inheritance(&core.authority, scope, true).text_keys;
+    text_keys.extend(core.unplaced.text_keys(scope));
+    let (community, owner) = (core.address.community, core.address.owner);
+    let sealed = keys::lend(community, &owner, &text_keys, &mut core.io.rng);
+    let sealed = sealed.inspect_err(|error| warn!(%error, "cannot seal keys to the owner")).ok()?;
+    receipts::publish_as_copier(core, list, &Payload::Loan(sealed.into()), Place::Loans(list))
+}
+
+#[derive(Debug)]
+struct Epoch {
+    scope: Scope,
+    address: Secret,
+    write_key: PublicKey,
+}
+
+/// The owner's side. The keys stay out of her keyring and off her disk, and serve only for copying.
+#[derive(Debug, Default)]
+pub struct Borrowed {
+    epochs: BTreeMap<EventId, Epoch>,
+    write_keys: BTreeSet<PublicKey>,
+}
+
+impl Borrowed {
+    pub fn receive(core: &mut Core, sealed: &[u8]) {
+        let mut unvisited = match keys::open_loan(core.address.community, &core.me, sealed) {
+            Ok(keys) => keys,
+            Err(error) => return debug!(%error, "dropping a loan of keys that does not open"),
+        };
+        // A link may lead to a rotation that has come since the last time, so those of known keys are followed again.
+        let mut seen = BTreeSet::new();
+        while let Some((id, text_key)) = unvisited.pop() {
+            let rotation = core.authority.event(id).and_then(|event| SignedHeader::of(event).ok());
+            let rotation = rotation.filter(|each| each.commits_to(&text_key) && seen.insert(id));
+            let Some(SignedHeader { scope, header, .. }) = rotation else { continue };
+            unvisited.extend(header.links.iter().map(|link| (link.epoch, text_key.follow(link))));
+            let Self { epochs, write_keys } = &mut core.borrowed;
+            epochs.entry(id).or_insert_with(|| {
+                let (address, write_key) =
+                    (text_key.address(&header), text_key.write_key().public());
+                write_keys.insert(write_key);
+                Epoch { scope, address, write_key }
+            });
+        }
+    }
+
+    pub fn has(&self, epoch: EventId) -> bool {
+        self.epochs.contains_key(&epoch)
+    }
+
+    pub fn has_write_key(&self, key: PublicKey) -> bool {
+        self.write_keys.contains(&key)
+    }
+
+    fn of(&self, scope: Scope) -> impl Iterator<Item = &Epoch> {
+        self.epochs.values().filter(move |epoch| epoch.scope == scope)
+    }
+
+    pub fn addresses(&self, scope: Scope) -> impl Iterator<Item = &Secret> {
+        self.of(scope).map(|epoch| &epoch.address)
+    }
+
+    pub fn write_keys(&self, scope: Scope) -> impl Iterator<Item = PublicKey> {
+        self.of(scope).map(|epoch| epoch.write_key)
+    }
+}
