@@ -186,7 +186,7 @@ fn an_owner_who_was_just_added_does_not_vouch_for_a_channel_before_she_has_its_k
 }
 
 #[test]
-fn a_receipt_counts_only_from_a_member_of_the_channel_and_for_the_present_list() {
+fn nobodys_receipt_counts_with_the_owner_but_her_own() {
     let mut moot = with_a_private_channel(true);
     stop(&mut moot, [ANN, YUL]);
     Move::new(&mut moot).begin();
@@ -203,7 +203,10 @@ fn a_receipt_counts_only_from_a_member_of_the_channel_and_for_the_present_list()
     let earlier = moot.epoch();
     assert_eq!(owed_after_a_receipt(&mut moot, MEG, list), [VAULT.scope()]);
     assert_eq!(owed_after_a_receipt(&mut moot, YUL, earlier), [VAULT.scope()]);
-    assert_eq!(owed_after_a_receipt(&mut moot, YUL, list), []);
+    assert_eq!(owed_after_a_receipt(&mut moot, YUL, list), [VAULT.scope()]);
+    moot.restart_with_records(YUL);
+    moot.wait(10);
+    assert_eq!(Move::new(&mut moot).retire(), []);
 }
 
 #[test]
