@@ -30,13 +30,13 @@ pub fn urls(relays: Range<usize>) -> Vec<String> {
 pub struct Move<'a> {
     moot: &'a mut Moot,
     /// What happens at each tick meanwhile.
-    meanwhile: Box<dyn FnMut(&mut Moot) + 'a>,
+    pub meanwhile: Box<dyn FnMut(&mut Moot) + 'a>,
 }
 
 impl<'a> Move<'a> {
     pub fn new(moot: &'a mut Moot) -> Self {
         let plot = RelayPlot { feeds: true, page: 500, tricks: Vec::new() };
-        moot.relays.resize_with(NEW.end, || Some(Relay::new(&plot)));
+        moot.relays.resize_with(moot.relays.len().max(NEW.end), || Some(Relay::new(&plot)));
         Self { moot, meanwhile: Box::new(|_| {}) }
     }
 
@@ -49,7 +49,7 @@ impl<'a> Move<'a> {
         (0..3_600 * TICKS_A_SECOND).find_map(step).expect("a step of the move never ended")
     }
 
-    fn finish(&mut self, command: Command) -> Outcome {
+    pub fn finish(&mut self, command: Command) -> Outcome {
         let from = self.moot.members[OWNER].events.len();
         self.moot.command(OWNER, command);
         self.until(|moot| {
@@ -60,7 +60,7 @@ impl<'a> Move<'a> {
         })
     }
 
-    fn list(&mut self, listed: Range<usize>, former: Range<usize>) {
+    pub fn list(&mut self, listed: Range<usize>, former: Range<usize>) {
         let list = RelayList::new(urls(listed.clone()), urls(former.clone()));
         let edit = (Field::Relays, Setting::Text(list.to_text()));
         self.finish(Command::Staff(StaffCommand::Edit(vec![edit])));
@@ -75,7 +75,7 @@ impl<'a> Move<'a> {
     /// Up to where the old relays are former ones.
     pub fn begin(mut self) -> Self {
         self.list(OLD.start..NEW.end, 0..0);
-        self.finish(Command::Refill(urls(NEW)));
+        self.finish(Command::Fill(urls(NEW)));
         self.list(NEW, OLD);
         self
     }

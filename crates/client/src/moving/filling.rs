@@ -1,0 +1,109 @@
+//! Filling new relays, which is the first step of a change.
+//!
+//! No history depends on it, since the old relays are still read and are copied in full before they are retired. So it does not
+//! wait long for a minority, which may be lying.
+
+use std::collections::VecDeque;
+
+use super::stall::Stall;
+use crate::comparison::{Comparisons, Copied, Subject, Ticket};
+use crate::core::Core;
+use crate::limits::MINORITY_PATIENCE;
+use crate::net::RelaySet;
+use crate::{Event, Outcome, Refusal, Task};
+
+#[derive(Debug)]
+struct Fill {
+    /// The listed relays that were in reach when it began, less those that have turned out to be empty.
+    sources: RelaySet,
+    targets: RelaySet,
+    tickets: Vec<Ticket>,
+    /// Set once there is enough. It counts the copies made.
+    rest: Option<Stall>,
+}
+
+#[derive(Debug)]
+struct Request {
+    task: Task,
+    relays: Vec<String>,
+}
+
+#[derive(Debug, Default)]
+pub struct Filling {
+    asked: VecDeque<Request>,
+    /// For the first of those.
+    running: Option<Fill>,
+}
+
+impl Filling {
+    pub fn ask(&mut self, task: Task, relays: Vec<String>) {
+        self.asked.push_back(Request { task, relays });
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// For a new list of relays, with which it begins again.
+    pub fn restart(&mut self, core: &mut Core, comparisons: &mut Comparisons) {
+        let tickets = self.running.take().into_iter().flat_map(|fill| fill.tickets);
+        tickets.for_each(|ticket| comparisons.cancel(core, ticket));
+    }
+
+    pub fn drive(&mut self, core: &mut Core, comparisons: &mut Comparisons) {
+        let Some(relays) = self.asked.front().map(|first| first.relays.clone()) else { return };
+        let Some(fill) = &mut self.running else {
+            self.running = Fill::begin(core, comparisons, &relays);
+            return;
+        };
+        let Some(is_enough) = fill.poll(core, comparisons) else { return };
+        let result = is_enough.then(|| Outcome::Saved(Vec::new())).ok_or(Refusal::RefillUnfinished);
+        self.restart(core, comparisons);
+        // An owner who asks again meanwhile is given the same answer.
+        while let Some(Request { task, .. }) = self.asked.pop_front_if(|each| each.relays == relays)
+        {
+            core.io.emit(Event::Finished { task, result: result.clone() });
+        }
+        core.net.stirred = true;
+    }
+}
+
+impl Fill {
+    fn begin(core: &mut Core, comparisons: &mut Comparisons, relays: &[String]) -> Option<Self> {
+        let targets = core.net.named(relays) & core.net.all();
+        let is_in_reach = targets.is_empty() || is_most(core.net.open(), targets);
+        if !core.settled || !is_in_reach || !core.net.is_decided(&mut core.io) {
+            return None;
+        }
+        let sources = core.net.reachable();
+        let chat = core.scopes.clone().into_iter().map(Subject::Chat);
+        let request = |subject| comparisons.request(core, subject, sources, targets);
+        let tickets = [Subject::Log].into_iter().chain(chat).map(request).collect();
+        Some(Self { sources: core.net.open(), targets, tickets, rest: None })
+    }
+
+    /// Once it is over, says whether most of the targets have what most of the sources hold.
+    fn poll(&mut self, core: &mut Core, comparisons: &Comparisons) -> Option<bool> {
+        let results = Vec::from_iter(self.tickets.iter().map(|&ticket| comparisons.so_far(ticket)));
+        self.sources = self.sources - core.net.emptied();
+        let is_filled = |target: &_| {
+            let has_most = |&has: &RelaySet| self.sources.is_empty() || is_most(has, self.sources);
+            results.iter().all(|copied| copied.whole.get(target).is_some_and(has_most))
+        };
+        let is_enough = is_most(self.targets.iter().filter(is_filled).collect(), self.targets);
+        let copies = results.iter().map(Copied::copies).sum();
+        let is_late = is_enough
+            && self.rest.get_or_insert_with(|| Stall::new(core, copies)).has_lasted(
+                core,
+                copies,
+                1,
+                MINORITY_PATIENCE,
+            );
+        let is_running = self.tickets.iter().any(|&ticket| comparisons.is_running(ticket));
+        (is_late || !is_running).then_some(is_enough)
+    }
+}
+
+fn is_most(some: RelaySet, of: RelaySet) -> bool {
+    (some & of).len() > of.len() / 2
+}

@@ -1,0 +1,146 @@
+//! A change of relays ends in good time while three of eight relays lie to the end.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use folkmoot_client::{Command, Event, Outcome, Owed, Refusal};
+use folkmoot_feeds::Reply;
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::{Envelope, KIND, Place};
+use moot_lab::simulate::{Relay, RelayPlot};
+
+use crate::moot::*;
+use crate::moves::{Move, read_afresh, stop, urls};
+use crate::traffic::*;
+
+const GOING: Range<usize> = 0..3;
+const NEW: Range<usize> = 8..11;
+const POSTS: usize = 100;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Lie {
+    Silent,
+    NoAcks,
+    /// It lists the chat and the archive, and never says that that was all.
+    NoEnd,
+    /// The same, and it adds something new to each such answer every 10 s.
+    Drip,
+    /// It lists ids that no relay serves.
+    Phantoms,
+}
+
+const LIES: [Lie; 5] = [Lie::Silent, Lie::NoAcks, Lie::NoEnd, Lie::Drip, Lie::Phantoms];
+
+/// How many seconds it takes to replace three relays, and what is then owed.
+fn replace_three(feeds: bool, liars: Range<usize>, lie: Lie) -> (u64, Vec<Owed>) {
+    let mut moot = Moot::on(NEW.start, feeds);
+    stop(&mut moot, ANN..=YUL);
+    for number in 0..POSTS {
+        moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+        (0..10).for_each(|_| moot.tick());
+    }
+    let plot = RelayPlot { feeds, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(NEW.end, || Some(Relay::new(&plot)));
+    let (chat, archive) =
+        (general_address(&mut moot), moot.address.control.address(Place::Archive));
+    let unended = Rc::new(RefCell::new(Vec::new()));
+    let open = unended.clone();
+    moot.tamper = Box::new(move |p| {
+        let listed = [chat, archive].into_iter().find(|&address| lists(p.cause, address));
+        match (lie, listed.filter(|_| p.frame.is_end())) {
+            _ if !liars.contains(&p.relay) => {}
+            (Lie::Silent, _) => return Vec::new(),
+            (Lie::NoAcks, _) if p.frame.is_ok() => return Vec::new(),
+            (Lie::NoEnd | Lie::Drip, Some(address)) => {
+                open.borrow_mut().push((p.relay, p.cause.clone(), address));
+                return Vec::new();
+            }
+            (Lie::Phantoms, Some(_)) if feeds => {
+                let (number, ids) =
+                    (p.frame.number().unwrap(), vec![folkmoot_feeds::ShortId([7; 12])]);
+                return vec![Reply::Ids { number, ids }.into(), p.frame];
+            }
+            _ => {}
+        }
+        vec![p.frame]
+    });
+    let write_key = moot.seal(XAN, "", 0).2.write_key;
+    let began = moot.unix_s();
+    let mut change = Move::new(&mut moot);
+    change.meanwhile = Box::new(|moot| {
+        if lie != Lie::Drip || !moot.now().unix_ms.is_multiple_of(10_000) {
+            return;
+        }
+        for (relay, search, address) in unended.borrow().clone() {
+            let content: [u8; 64] = crypto::random(&mut moot.rng);
+            let (author, write_key) =
+                (moot.secret_key(OWNER), (address == chat).then_some(&write_key));
+            let junk = Envelope::under(write_key, &author, KIND, 1, &[address], &content);
+            let said = match feeds {
+                true => Reply::Ids {
+                    number: search.number().unwrap(),
+                    ids: vec![junk.id.short().into()],
+                }
+                .into(),
+                false => search.answer(junk.compact().clone()),
+            };
+            moot.inject(relay, OWNER, said);
+        }
+    });
+    change.list(0..NEW.end, 0..0);
+    change.finish(Command::Fill(urls(NEW)));
+    change.list(GOING.end..NEW.end, GOING);
+    let Outcome::Owed(owed) = change.finish(Command::CopyFromFormerRelays) else { panic!() };
+    drop(change);
+    let seconds = moot.unix_s() - began;
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    (0..NEW.start).for_each(|relay| _ = moot.stop_relay(relay));
+    let general = moot.general();
+    assert_eq!(read_afresh(&mut moot, general).0.len(), POSTS);
+    (seconds, owed)
+}
+
+/// The first step and the last may each wait a little for the liars.
+#[test]
+fn liars_that_stay_do_not_hold_up_a_move() {
+    for (feeds, lie) in BOTH_KINDS.into_iter().flat_map(|feeds| LIES.map(|lie| (feeds, lie))) {
+        let (seconds, owed) = replace_three(feeds, GOING.end..2 * GOING.end, lie);
+        assert!(seconds <= 45 && owed.is_empty(), "{lie:?}, feeds: {feeds}: {seconds} s, {owed:?}");
+    }
+}
+
+/// A relay that does not give all that it names cannot be told from an honest one that is slow, so it stays owed.
+#[test]
+fn a_move_away_from_liars_ends_and_says_that_only_they_are_owed() {
+    for (feeds, lie) in BOTH_KINDS.into_iter().flat_map(|feeds| LIES.map(|lie| (feeds, lie))) {
+        let liars = 0..GOING.end - 1;
+        let (seconds, owed) = replace_three(feeds, liars.clone(), lie);
+        let answers = lie == Lie::NoAcks || (lie == Lie::Phantoms && !feeds);
+        let from_liars = Owed { scope: Scope::Community, from: urls(liars), lacks_keys: false };
+        assert_eq!(
+            owed,
+            Vec::from_iter((!answers).then_some(from_liars)),
+            "{lie:?}, feeds: {feeds}"
+        );
+        assert!(seconds <= 100, "{lie:?}, feeds: {feeds}: {seconds} s");
+    }
+}
+
+#[test]
+fn new_relays_are_not_called_filled_from_each_other() {
+    let mut moot = Moot::on(GOING.end, true);
+    let plot = RelayPlot { feeds: true, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(NEW.start, || Some(Relay::new(&plot)));
+    let chat = general_address(&mut moot);
+    Move::new(&mut moot).list(0..NEW.start, 0..0);
+    withhold(&mut moot, move |p| GOING.contains(&p.relay) && lists(p.cause, chat));
+    moot.members[OWNER].events.clear();
+    moot.command(OWNER, Command::Fill(urls(GOING.end..NEW.start)));
+    moot.wait(120);
+    let is_refused = |event: &Event| {
+        matches!(event, Event::Finished { result: Err(Refusal::RefillUnfinished), .. })
+    };
+    assert!(moot.members[OWNER].events.iter().any(is_refused));
+}
