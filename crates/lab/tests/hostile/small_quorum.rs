@@ -33,3 +33,22 @@ fn a_message_that_only_liars_saved_waits_quietly_for_the_honest_relays() {
         assert_eq!(moot.shown(XAN), ["lost?"], "restarts: {restarts}");
     }
 }
+
+/// As in seed 41001185 of the simulator.
+#[test]
+fn three_liars_cannot_backdate_the_messages_of_a_sender_who_reaches_a_fourth_relay() {
+    let mut moot = Moot::on(8, true);
+    moot.set(OWNER, Field::SendQuorum, Setting::Number(3));
+    moot.wait(30);
+    let far = Vec::from_iter((4..8).map(|relay| moot.stop_relay(relay)));
+    moot.boast = Box::new(|relay, info| {
+        info.unix_ms = info.unix_ms.map(|ms| if relay < 3 { ms - 18_000_000 } else { ms })
+    });
+    moot.restart_with_records(XAN);
+    moot.wait(30);
+    moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("now") });
+    moot.wait(5);
+    moot.relays.splice(4.., far);
+    moot.wait(60);
+    assert_eq!(moot.shown(YUL), ["now"]);
+}
