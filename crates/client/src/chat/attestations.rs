@@ -181,6 +181,8 @@ enum Sought {
     Epoch(EventId),
     /// The newest attestations of this signer's rotations, which may bring one that the relays have deleted.
     Rotator(MemberKey),
+    /// All of those.
+    Everything(MemberKey),
 }
 
 impl Sought {
@@ -195,6 +197,7 @@ impl Sought {
                 let members = BTreeSet::from_iter(epochs.flat_map(|each| each.members.keys()));
                 members.len() >= ATTESTERS_OF_A_ROTATOR
             }
+            Self::Everything(_) => false,
         }
     }
 }
@@ -236,6 +239,10 @@ impl AttestationSearch {
         Self::begin(core, signers.iter().copied().map(Sought::Rotator).collect(), since)
     }
 
+    pub fn of_all_by(core: &mut Core, signers: &[MemberKey]) -> Self {
+        Self::begin(core, signers.iter().copied().map(Sought::Everything).collect(), 0)
+    }
+
     fn begin(core: &mut Core, mut sought: Vec<Sought>, since: u64) -> Self {
         sought.retain(|each| matches!(each, Sought::Rotator(_)) || !each.is_found(core));
         let count = ATTESTATIONS_READ;
@@ -251,7 +258,7 @@ impl AttestationSearch {
         }
         let places = self.sought.iter().map(|&sought| match sought {
             Sought::Epoch(epoch) => core.at(Place::Attestations(epoch)),
-            Sought::Rotator(signer) => core.at(Place::Rotator(signer)),
+            Sought::Rotator(signer) | Sought::Everything(signer) => core.at(Place::Rotator(signer)),
         });
         let mut search = Search::new(Purpose::Attestations, places.collect());
         if met_junk || self.has_all_members.is_some() {
@@ -292,7 +299,7 @@ impl AttestationSearch {
         found.former_answered = found.former_answered - found.former_continuing;
         let unused = self.sought.iter().filter_map(|&sought| match sought {
             Sought::Epoch(epoch) => Some(epoch),
-            Sought::Rotator(_) => None,
+            Sought::Rotator(_) | Sought::Everything(_) => None,
         });
         Some(Answer { unused: unused.collect(), found })
     }

@@ -3,7 +3,8 @@
 //! Nothing cites them, so no gap in the log leads to them. But messages may have been saved under them, at addresses that
 //! only they give. So a reader lists the rotations of everyone whose term has ended, and fetches what those cite.
 //! A signer can have stock relays delete such a rotation, so the newest attestations of theirs are read too, which hold it.
-//! Former staff can publish any amount there. Whoever exceeds a budget is read no further, and pages from their term say so.
+//! Former staff can publish any amount there. Whoever exceeds a budget is read no further. Pages from their term say so,
+//! unless all the attestations of their rotations can be read instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -15,6 +16,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received, ShortId};
 use tracing::debug;
 
+use super::attestations::has_all_senders_attest;
 use super::{AttestationSearch, Doubt, Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
@@ -33,6 +35,7 @@ pub struct VoidSearch {
     pass: Option<Pass>,
     /// Beside the pass, the search for rotations that are left only in attestations.
     attested: Option<AttestationSearch>,
+    buried: Buried,
     /// When to try again, after too few relays have answered.
     retry_at: Duration,
     /// Bytes other than rotations that count: those among each signer's rotations, and all together.
@@ -43,6 +46,16 @@ pub struct VoidSearch {
     in_stage: BTreeSet<ShortId>,
     /// How many have held each event that counts.
     copies: BTreeMap<EventId, usize>,
+}
+
+/// For those who have published too much to be listed. Attestations hold every rotation of theirs that was used.
+#[derive(Debug, Default)]
+struct Buried {
+    search: Option<AttestationSearch>,
+    /// Those whom it is for, and those whose attestations have all been read.
+    sought: Vec<MemberKey>,
+    read: BTreeSet<MemberKey>,
+    retry_at: Duration,
 }
 
 #[derive(Debug)]
@@ -72,7 +85,7 @@ enum Stage {
 impl VoidSearch {
     /// Whether we may be about to learn of another address that the channels have had.
     pub fn is_running(&self) -> bool {
-        self.pass.is_some() || self.attested.is_some()
+        self.pass.is_some() || self.attested.is_some() || self.buried.search.is_some()
     }
 
     pub fn has_served(&self, key: MemberKey) -> bool {
@@ -83,7 +96,10 @@ impl VoidSearch {
     /// cannot open.
     pub fn doubt(&self, core: &Core, scope: Scope, seconds: &RangeInclusive<u64>) -> Doubt {
         let authority = &*core.authority;
-        let is_listed = |signer| self.listed.get(signer).is_some_and(|&from| from <= self.wanted);
+        let is_listed = |signer| {
+            self.listed.get(signer).is_some_and(|&from| from <= self.wanted)
+                || self.buried.read.contains(signer)
+        };
         let mut unlisted = self.signers.iter().filter(|signer| !is_listed(signer));
         let is_firm =
             unlisted.any(|&signer| void_epochs::may_have_rotated(authority, signer, 0, seconds));
@@ -155,6 +171,32 @@ impl VoidSearch {
                 }
                 self.begin(core, signers, since, Stage::Newest);
             }
+        }
+        self.read_past_junk(core);
+    }
+
+    fn read_past_junk(&mut self, core: &mut Core) {
+        if let Some(search) = &mut self.buried.search {
+            let Some(answer) = search.poll(core) else { return };
+            let Buried { search, sought, read, retry_at } = &mut self.buried;
+            read.extend(sought.drain(..).filter(|_| answer.found.answered.len() >= core.quorum));
+            (*search, *retry_at, core.net.stirred) =
+                (None, core.io.now + BURIED_ROTATIONS_AGAIN, true);
+        }
+        let is_wanted =
+            self.wanted == 0 && !self.is_running() && core.io.now >= self.buried.retry_at;
+        if !is_wanted || !has_all_senders_attest(core, Scope::Community) {
+            return;
+        }
+        // The junk of someone who could appoint may hide the void grant of a rotator whom we do not know to ask about.
+        let is_sought = |signer: &&MemberKey| {
+            !self.may_read(signer)
+                && !self.buried.read.contains(signer)
+                && !could_ever_appoint(&core.authority, **signer)
+        };
+        self.buried.sought = self.signers.iter().filter(is_sought).copied().collect();
+        if !self.buried.sought.is_empty() {
+            self.buried.search = Some(AttestationSearch::of_all_by(core, &self.buried.sought));
         }
     }
 
@@ -246,14 +288,22 @@ impl VoidSearch {
     }
 }
 
+fn lets_appoint(action: &Action, holder: MemberKey) -> bool {
+    matches!(*action, Action::Grant { to, permissions, .. } if to == holder && permissions.contains(Permissions::GRANT))
+}
+
+fn could_ever_appoint(authority: &Authority, key: MemberKey) -> bool {
+    authority
+        .events()
+        .any(|event| lets_appoint(event.action(), key) && authority.was_authorised(event.id()))
+}
+
 /// Some of what the waiting rotations of `signers` lack, directly or through other waiting events. The same for any event of
 /// one who could appoint, since its past may hold the void grant of another rotator.
 fn lacked_by_rotations(authority: &Authority, signers: &[MemberKey]) -> Vec<EventId> {
     let rotations = authority.waiting().filter(|event| {
         let grant = event.under().and_then(|grant| authority.event(grant));
-        let could_appoint = grant.is_some_and(|grant| {
-            matches!(grant.action(), Action::Grant { permissions, .. } if permissions.contains(Permissions::GRANT))
-        });
+        let could_appoint = grant.is_some_and(|grant| lets_appoint(grant.action(), event.signer()));
         (could_appoint || matches!(event.action(), Action::Rotate { .. }))
             && signers.contains(&event.signer())
     });

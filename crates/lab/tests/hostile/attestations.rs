@@ -135,23 +135,28 @@ fn an_epoch_is_not_taken_for_unused_while_three_relays_have_not_said_so() {
     }
 }
 
+/// Meg writes junk in #general that claims to be sealed under her rotation.
+fn name_in_an_envelope(moot: &mut Moot, draft: Draft) {
+    let (me, sent_ms) = (moot.secret_key(MEG), moot.now().unix_ms);
+    let epoch = draft.sign(&me).unwrap().id();
+    let (content, _, destination) = moot.seal(MEG, "", sent_ms);
+    let key = KeyRef { community: epoch_ref(epoch), channel: None };
+    let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(
+        &me,
+        me.public(),
+        moot.address.community,
+        &moot.address.control,
+        (key, &me.secret()),
+        &mut moot.rng,
+    );
+    moot.publish(MEG, |publisher, _| publisher.message(&content, &sealed, &destination));
+}
+
 #[test]
 fn an_envelope_that_only_names_a_made_up_rotation_marks_no_page() {
     for kind in ALL_KINDS {
         let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
-        let (me, sent_ms) = (moot.secret_key(MEG), moot.now().unix_ms);
-        let epoch = draft.sign(&me).unwrap().id();
-        let (content, _, destination) = moot.seal(MEG, "", sent_ms);
-        let key = KeyRef { community: epoch_ref(epoch), channel: None };
-        let sealed = Sealing { content: content.clone(), sent_ms, head: epoch }.seal(
-            &me,
-            me.public(),
-            moot.address.community,
-            &moot.address.control,
-            (key, &me.secret()),
-            &mut moot.rng,
-        );
-        moot.publish(MEG, |publisher, _| publisher.message(&content, &sealed, &destination));
+        name_in_an_envelope(&mut moot, draft);
         assert_eq!(read_afresh(&mut moot), whole("said"), "{kind:?}");
     }
 }
@@ -251,16 +256,44 @@ fn a_message_is_not_saved_before_its_attestation_is() {
     assert!(is_saved(&moot));
 }
 
-/// The listing of her rotations is given up, and it could have held one from before there were attestations.
-#[test]
-fn former_staff_cannot_mark_pages_with_junk_among_their_rotations() {
-    let (mut moot, _) = with_a_made_up_rotation(3, true, MadeUp::Void);
+/// What Yul reads once this member of staff has been banned, and has then buried their rotations in junk.
+fn read_past_junk_by(member: usize) -> (Moot, (Vec<String>, bool)) {
+    let mut moot = Moot::on(3, true);
+    say(&mut moot, XAN, "said");
+    moot.order(member, StaffCommand::Rotate(Scope::Community));
+    moot.ban(OWNER, moot.key(member));
     let address = moot.address.control.address(Place::Rotations);
     let flooder =
-        Flooder { key: moot.secret_key(MEG), ..Flooder::at(&mut moot, vec![address], None) };
+        Flooder { key: moot.secret_key(member), ..Flooder::at(&mut moot, vec![address], None) };
     for _ in 0..50 {
         (0..40).for_each(|_| flooder.strike(&mut moot));
         moot.wait(1);
     }
+    let read = read_afresh(&mut moot);
+    (moot, read)
+}
+
+#[test]
+fn a_former_moderators_junk_marks_no_page_and_holds_no_move() {
+    let (mut moot, read) = read_past_junk_by(MEG);
+    assert_eq!(read, whole("said"));
+    moot.restart_with_records(OWNER);
+    moot.wait(10);
+    assert_eq!(Move::new(&mut moot).begin().retire(), []);
+}
+
+/// It could hide her void grant to someone who rotated.
+#[test]
+fn a_former_admins_junk_marks_no_page() {
+    known_bug("former-staff-junk-marks-pages", read_past_junk_by(ANN).1 == whole("said"));
+}
+
+/// There an envelope may be the only sign of a real message.
+#[test]
+fn an_envelope_that_only_names_a_made_up_rotation_marks_no_page_of_a_large_community() {
+    let (mut moot, draft) = with_a_made_up_rotation(3, true, MadeUp::Void);
+    grow(&mut moot);
+    assert_eq!(read_afresh(&mut moot), whole("said"));
+    name_in_an_envelope(&mut moot, draft);
     known_bug("former-staff-junk-marks-pages", read_afresh(&mut moot) == whole("said"));
 }
