@@ -125,7 +125,7 @@ fn a_void_rotation_by_an_appointee_is_found_under_the_appointers_later_events() 
 }
 
 #[test]
-fn former_staff_who_bury_their_rotations_in_junk_cost_little_and_the_page_says_so() {
+fn former_staff_who_bury_their_rotations_in_junk_cost_little_and_hide_nothing() {
     let mut moot = talk_under_a_void_rotation(|_| {}, |_| {});
     let addresses = [Place::Control, Place::Rotations].map(|at| moot.address.control.address(at));
     let key = moot.secret_key(MEG);
@@ -135,7 +135,7 @@ fn former_staff_who_bury_their_rotations_in_junk_cost_little_and_the_page_says_s
         moot.wait(1);
     }
     let before = moot.members[YUL].received_bytes;
-    assert_eq!(read_afresh(&mut moot), (vec![], true));
+    assert_eq!(read_afresh(&mut moot), whole("meanwhile"));
     let bytes = moot.members[YUL].received_bytes - before;
     assert!(bytes < 1_500_000, "{bytes} bytes");
 }
