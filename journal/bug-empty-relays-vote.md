@@ -16,7 +16,7 @@ A running client also discounts a relay whose position has gone back and that la
 At first this covered wiped relays too, and a member who slept through a wipe and a refill of them all was then held for as long as one relay was silent. That is still so if most relays are restored from backups, until the app is restarted.
 
 We did not discount every relay that lacks the rotation. That is what an ordinary outage leaves behind, and sends must work when three relays come back as three others go down.
-So a client that has just started cannot tell an old disk from an outage, and such a relay counts as one of the three that may lie. So does an empty one to which somebody has replayed the start of the log.
+So a client that has just started cannot tell an old disk from an outage, and such a relay counts as one of the three that may lie. So does an empty stock relay to which somebody has [replayed](bug-replayed-relay-vouches.md) the start of the log.
 
 **Tests.** `hostile::witnesses`, and the story `promises/empty-relays-vote`.
 

@@ -6,21 +6,27 @@
 //! - Whether it has the start of the log. If not, it has lost its disk, and with it whatever it once helped to save. Any
 //!   member can give it the rotation that this member knows, which proves nothing. So it is no *witness* until a steward
 //!   who has heard from enough witnesses has refilled it. [`Core::has_witnesses`] says how many are enough.
+//!
+//! Anyone can publish the start of the log again. So a relay with feeds is no witness either while its store is not the one
+//! that we knew, until we have heard from enough witnesses, or it shows a *voucher*: the word of one of the staff that this
+//! store has been refilled.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
+use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::ids::EventId;
-use folkmoot_protocol::wire::Place;
+use folkmoot_protocol::wire::{Payload, Place};
 
+use crate::Connection;
 use crate::core::Core;
-use crate::holding::Look;
+use crate::holding::{self, Look};
 use crate::limits::*;
 use crate::net::{Memory, Purpose, RelayId, RelaySet, Search, SearchId};
 use crate::pass_on::{PassOn, envelope_from_disk};
-use crate::refill;
 use crate::rotation_reach::RotationReach;
+use crate::{refill, rules};
 
 /// The question whether a relay has the rotation.
 #[derive(Debug, Default)]
@@ -44,10 +50,21 @@ struct Probe {
     due: Duration,
 }
 
+/// The question whether one of the staff has vouched for a relay's new store.
+#[derive(Debug, Default)]
+struct Voucher {
+    search: Option<SearchId>,
+    failures: u32,
+    due: Duration,
+    /// The connection that all this is about.
+    connection: Option<Connection>,
+}
+
 #[derive(Debug, Default)]
 pub struct Witnesses {
     proofs: BTreeMap<RelayId, Proof>,
     probes: BTreeMap<RelayId, Probe>,
+    vouchers: BTreeMap<RelayId, Voucher>,
 }
 
 impl Witnesses {
@@ -77,6 +94,14 @@ impl Witnesses {
         }
         reach.note_offered(epoch, lacking);
         pass_on.event(core, epoch, lacking);
+    }
+
+    /// `refilled` are the relays that are known to have been given the log since they last started.
+    pub fn follow_new_stores(&mut self, core: &mut Core, epoch: EventId, refilled: RelaySet) {
+        for relay in core.net.all().iter() {
+            let epoch = Some(epoch).filter(|_| refilled.contains(relay));
+            self.vouchers.entry(relay).or_default().drive(core, relay, epoch);
+        }
     }
 }
 
@@ -127,12 +152,60 @@ impl Proof {
     }
 }
 
+fn lacks_witnesses(core: &Core) -> bool {
+    let since = core.io.now.saturating_sub(FRESH);
+    !core.has_witnesses() || core.has_quorum_since(since) && !core.is_fresh()
+}
+
+impl Voucher {
+    /// `epoch` is the current one, if the relay has been refilled.
+    fn drive(&mut self, core: &mut Core, relay: RelayId, epoch: Option<EventId>) {
+        let connection = core.net.connection(relay);
+        if connection != self.connection {
+            self.search.into_iter().for_each(|search| core.net.cancel(search));
+            *self = Self { connection, ..Self::default() };
+        }
+        if let Some(search) = self.search {
+            let Some(found) = core.net.finished(search) else { return };
+            if (found.holders & found.answered).contains(relay) {
+                core.net.note_voucher(relay, &mut core.io);
+            }
+            let waits = if lacks_witnesses(core) { PROBE_AGAIN } else { VOUCH_AGAIN };
+            self.due = core.io.now + core.io.backoff(waits, self.failures);
+            (self.search, self.failures) = (None, self.failures + 1);
+        }
+        let is_new = core.net.lacks_voucher(relay);
+        let Some(incarnation) = core.net.incarnation(relay).filter(|_| is_new) else { return };
+        let epoch = epoch.filter(|_| {
+            rules::is_staff(&core.authority, core.key())
+                && core.settled
+                && core.has_witnesses()
+                && core.net.memory(relay) == Memory::Intact
+        });
+        if !(epoch.is_some() || core.informed && lacks_witnesses(core)) || !core.io.due(self.due) {
+            return;
+        }
+        // The address is this store's alone, and only staff count there, so no earlier envelope will do.
+        let place = Place::Refilled(incarnation.store().0);
+        let is_lacking = self.failures > 0;
+        if let Some(rotation) =
+            epoch.filter(|_| is_lacking).and_then(|epoch| core.authority.event(epoch))
+        {
+            // Whoever relies on our word gets the current rotation with it.
+            let payload = Payload::Control(Box::new(Unverified::clone(rotation)));
+            let (publisher, rng) = core.as_staff();
+            let word = publisher.payload(&payload, &[place], rng);
+            core.net.post(Priority::Control, word, relay.into(), core.io.now + CONTROL_LIFETIME);
+        }
+        let search = Search::new(Purpose::Control, vec![core.at(place)]).by(holding::copiers(core));
+        self.search = Some(core.net.search(search.sample(1).on(relay.into()), &core.io));
+    }
+}
+
 impl Probe {
     /// A refill can take minutes, and nobody asks again meanwhile unless the answer matters.
     fn is_due(&self, core: &mut Core) -> bool {
-        let since = core.io.now.saturating_sub(FRESH);
-        let matters = !core.has_witnesses() || core.has_quorum_since(since) && !core.is_fresh();
-        self.failures == 0 || matters && core.io.due(self.due)
+        self.failures == 0 || lacks_witnesses(core) && core.io.due(self.due)
     }
 
     fn drive(&mut self, core: &mut Core, relay: RelayId) {

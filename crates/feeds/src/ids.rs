@@ -39,10 +39,27 @@ bytes!(
     12
 );
 bytes!(
-    /// A random name for one run of a relay, from a start to the next stop or crash.
+    /// A random name for one run of a relay, from a start to the next stop or crash. It begins with the relay's [`StoreId`].
     Incarnation,
     8
 );
+bytes!(
+    /// A random name that a relay's store gets when it is made. A restart or a backup keeps it, and a wipe does not.
+    StoreId,
+    4
+);
+
+impl Incarnation {
+    pub fn store(&self) -> StoreId {
+        StoreId(std::array::from_fn(|index| self.0[index]))
+    }
+
+    /// Makes a random name that of a run on this store.
+    pub fn on(mut self, store: StoreId) -> Self {
+        self.0[..store.0.len()].copy_from_slice(&store.0);
+        self
+    }
+}
 
 impl NostrId {
     pub fn short(&self) -> ShortId {

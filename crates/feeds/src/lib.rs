@@ -23,7 +23,7 @@ mod record;
 
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};
 pub use filter::{Filter, WriteKey};
-pub use ids::{Address, Incarnation, Key, NostrId, ShortId, Signature};
+pub use ids::{Address, Incarnation, Key, NostrId, ShortId, Signature, StoreId};
 pub use json::{NotAnEnvelope, signed};
 pub use record::{
     Cursor, DateCursor, Form, Malformed, Position, Priority, Range, Reply, Request, Start, decode,

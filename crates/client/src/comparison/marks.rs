@@ -3,9 +3,13 @@
 //! A mark is written last, and only to the relay that it speaks of. So a disk that is wiped has none, and one that comes
 //! from a backup has only those that were true then. Staff sign marks with their own keys, and believe only their equals
 //! and seniors. Other members sign with a key that comes from the scope's current epoch, and believe staff and each other.
+//!
+//! Anyone can publish a mark again after the relay has lost what it covers. So a mark proves something only if the relay has
+//! not restarted since it was written, and its writer had such proof too or had audited the relay.
 
 use std::collections::BTreeMap;
 
+use folkmoot_feeds::Incarnation;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{MemberKey, Scope};
@@ -16,11 +20,21 @@ use super::Subject;
 use super::subject::{NOTHING_UNKNOWN, Unknown};
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Purpose, RelayId, Search};
+use crate::net::{Purpose, RelayId, RelaySet, Search};
 use crate::rules;
 
 /// For each source, the Unix second up to which a relay has been given what that source held.
 pub type Covered = BTreeMap<RelayId, u64>;
+
+/// What a mark says.
+#[derive(Debug, Default)]
+pub struct Mark {
+    pub covered: Covered,
+    /// The sources for which its writer did not rely on marks from an earlier run of the relay.
+    pub audited: RelaySet,
+    /// That run, if the relay has feeds.
+    pub incarnation: Option<Incarnation>,
+}
 
 /// The dates of a scope's counting rotations. A comparison that did not know of one has passed over the chat under it.
 #[derive(Debug, Default)]
@@ -103,11 +117,11 @@ impl Marks {
     }
 
     /// What a believed mark says. One whose writer may have known less than we do says nothing.
-    pub fn read(&self, core: &Core, event: &Received) -> Covered {
-        let Ok(Payload::Mark { unknown, rotations, sources }) =
+    pub fn read(&self, core: &Core, event: &Received) -> Mark {
+        let Ok(Payload::Mark { unknown, rotations, sources, audited, incarnation }) =
             core.address.control.open(&event.content)
         else {
-            return Covered::new();
+            return Mark::default();
         };
         let is_enough = (unknown == NOTHING_UNKNOWN || unknown == self.unknown)
             && rotations >= Rotations::of(core, self.subject).old_at(event.created_at);
@@ -115,14 +129,29 @@ impl Marks {
             let &(_, until) = sources.iter().find(|(source, _)| source == name)?;
             Some((relay, until.min(event.created_at).saturating_sub(MARK_CLOCKS_S)))
         });
-        covered.collect()
+        let covered: Covered = covered.collect();
+        let audited =
+            covered.keys().copied().filter(|relay| audited.contains(&self.names[relay].1));
+        Mark { audited: audited.collect(), covered, incarnation: incarnation.map(Incarnation) }
     }
 
-    pub fn write(&self, core: &mut Core, relay: RelayId, covered: &Covered) -> Option<Envelope> {
+    pub fn write(
+        &self,
+        core: &mut Core,
+        relay: RelayId,
+        covered: &Covered,
+        audited: RelaySet,
+    ) -> Option<Envelope> {
         let named =
             covered.iter().filter_map(|(source, &until)| Some((self.names.get(source)?.1, until)));
         let rotations = Rotations::of(core, self.subject).old_at(core.io.unix_s());
-        let mark = Payload::Mark { unknown: self.unknown, rotations, sources: named.collect() };
+        let mark = Payload::Mark {
+            unknown: self.unknown,
+            rotations,
+            sources: named.collect(),
+            audited: audited.iter().filter_map(|source| Some(self.names.get(&source)?.1)).collect(),
+            incarnation: core.net.incarnation(relay).map(|present| present.0),
+        };
         let place = Place::Mark(self.names.get(&relay)?.0);
         let (publisher, rng) = core.as_staff();
         let publisher =

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use folkmoot_pool::Budget;
+
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::RelaySet;
@@ -11,8 +13,10 @@ pub struct Pace {
     doublings: u32,
     /// How many passes there are. They take turns on each connection.
     pub passes: u32,
-    /// One of them, which is waiting for no slow relay, is giving a relay all that it lacks. Spot checks wait for that.
+    /// One of them, which is waiting for no slow relay, is giving a relay all that it lacks. Spot checks and audits wait for that.
     pub is_refilling: bool,
+    /// What all the audits together have downloaded beyond their bursts.
+    pub audits: Budget,
 }
 
 impl Pace {

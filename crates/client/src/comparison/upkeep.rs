@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::bookmarks::Bookmarks;
 use super::watch::{Context, Link, Role, Watch};
 use super::{Comparisons, Subject};
 use crate::core::Core;
@@ -16,11 +17,18 @@ pub struct Upkeep {
     watches: BTreeMap<Subject, Watch>,
     /// The Unix second at which our last connection to each relay ended.
     ended_s: BTreeMap<RelayId, u64>,
+    pub bookmarks: Bookmarks,
 }
 
 impl Upkeep {
     pub fn receive(&mut self, core: &mut Core, incoming: &Incoming) {
-        self.watches.values_mut().for_each(|watch| watch.receive(core, incoming));
+        let Some(link) = self.links.get(&incoming.receipt.relay) else { return };
+        self.watches.values_mut().for_each(|watch| watch.receive(core, link, incoming));
+    }
+
+    /// The relays that are known to have been compared with some other, all the way back, since they last started.
+    pub fn audited(&self, subject: Subject) -> RelaySet {
+        self.watches.get(&subject).map(Watch::audited).unwrap_or_default()
     }
 
     /// Whether marks are being read, after which a comparison may begin.
@@ -61,9 +69,9 @@ impl Upkeep {
             let refilling = if subject == Subject::Log { refilling } else { RelaySet::default() };
             let may_read = readings < MARK_READINGS && core.informed && core.on_listed_relays;
             let was_reading = watch.is_reading();
-            let links = &self.links;
+            let (links, bookmarks) = (&self.links, &mut self.bookmarks);
             watch.drive(
-                &mut Context { core, epochs, comparisons, links, refilling },
+                &mut Context { core, epochs, comparisons, links, bookmarks, refilling },
                 role,
                 may_read,
             );

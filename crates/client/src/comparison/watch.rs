@@ -3,17 +3,21 @@
 //! A look reads each relay's marks. A relay whose marks end before our connection to it began may have been away, or have
 //! lost its disk, so it is compared with the others from where they end. One that has stayed connected since has been
 //! sent whatever was said meanwhile, so its marks move on without that.
+//!
+//! Marks from before a relay last started may have been published again on a disk that lacks what they cover. They say where
+//! to begin, and then an *audit* slowly compares all the rest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_pool::Budget;
+use folkmoot_pool::{Allowance, Budget};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::NostrId;
 use rand::Rng;
 use tracing::debug;
 
+use super::bookmarks::Bookmarks;
 use super::marks::{Covered, Marks, Rotations};
 use super::subject::NOTHING_UNKNOWN;
 use super::{Comparisons, Copied, Reach, Subject, Terms, Ticket};
@@ -35,7 +39,11 @@ impl Link {
     /// The Unix second that a relay's marks must pass. It is when the connection began, by our clock as it is corrected now.
     fn since_s(&self, io: &Io, role: Role) -> u64 {
         let grace = if role == Role::Member { MEMBERS_GRACE } else { Duration::ZERO };
-        io.unix_ms().saturating_sub((io.now - self.since + grace).as_millis() as u64) / 1000
+        self.began_s(io).saturating_sub(grace.as_secs())
+    }
+
+    fn began_s(&self, io: &Io) -> u64 {
+        io.unix_ms().saturating_sub((io.now - self.since).as_millis() as u64) / 1000
     }
 }
 
@@ -52,6 +60,7 @@ pub struct Context<'a> {
     pub epochs: &'a mut Epochs,
     pub comparisons: &'a mut Comparisons,
     pub links: &'a BTreeMap<RelayId, Link>,
+    pub bookmarks: &'a mut Bookmarks,
     /// The relays to leave alone for now.
     pub refilling: RelaySet,
 }
@@ -64,8 +73,8 @@ struct Target {
     covered: Covered,
     /// `covered` says more than its marks do.
     is_ahead: bool,
-    /// Its marks have been spot-checked, or it has been compared in full.
-    is_checked: bool,
+    /// The sources with which it has been compared all the way back since it last started.
+    audited: RelaySet,
     /// It has been seen to lack what its marks from before this Unix second promise. Anyone can publish an old mark again.
     doubted_s: Option<u64>,
     /// Our last mark, which must not reach it on another connection.
@@ -76,6 +85,15 @@ impl Target {
     /// The Unix second at which it was last compared with anyone.
     fn compared_s(&self) -> u64 {
         self.covered.values().copied().max().unwrap_or_default()
+    }
+
+    fn forget(&mut self) {
+        (self.covered, self.audited) = Default::default();
+    }
+
+    /// The sources for which we have only marks that may be replays.
+    fn unaudited(&self) -> RelaySet {
+        self.covered.keys().copied().collect::<RelaySet>() - self.audited
     }
 
     fn covered_s(&self, source: RelayId) -> u64 {
@@ -92,8 +110,25 @@ enum Reason {
     Sources,
     /// To see that the newest messages have reached every relay.
     Skim,
-    /// To see that the marks are true.
+    /// To see, at a random date, that the marks are true.
     SpotCheck,
+    /// To see that all of them are, since the targets may have lost their disks.
+    Audit,
+    /// The same for sources that were left out of the last audit.
+    AuditSources,
+}
+
+impl Reason {
+    fn is_audit(self) -> bool {
+        matches!(self, Self::Audit | Self::AuditSources)
+    }
+}
+
+/// The audit whose progress is noted on disk.
+#[derive(Debug, Clone, Copy)]
+struct Bookmarked {
+    ticket: Ticket,
+    began: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -113,6 +148,8 @@ struct Running {
     from_s: u64,
     /// Whether we had the whole log. If not, we may take messages for junk, so it earns no mark.
     counts: bool,
+    /// It is an audit that began at a bookmark, and so proves nothing of what is newer.
+    is_resumed: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -142,6 +179,7 @@ pub struct Watch {
     targets: BTreeMap<RelayId, Target>,
     accounts: BTreeMap<(Reason, RelayId), Account>,
     running: BTreeMap<Ticket, Running>,
+    bookmarked: Option<Bookmarked>,
     /// The dates of the newest mark that we have read, and of the newest that we have written.
     read_s: u64,
     written_s: u64,
@@ -163,6 +201,7 @@ impl Watch {
             targets: BTreeMap::new(),
             accounts: BTreeMap::new(),
             running: BTreeMap::new(),
+            bookmarked: None,
             read_s: 0,
             written_s: 0,
             routine_at: now + LOOK_EVERY / 2,
@@ -196,6 +235,11 @@ impl Watch {
 
     pub fn is_reading(&self) -> bool {
         self.gathering.is_some()
+    }
+
+    pub fn audited(&self) -> RelaySet {
+        let audited = self.targets.iter().filter(|(_, target)| !target.audited.is_empty());
+        audited.map(|(&relay, _)| relay).collect()
     }
 
     /// Has a look follow `time`, unless one is coming sooner.
@@ -237,11 +281,12 @@ impl Watch {
     /// The same for those from before a Unix second.
     pub fn doubt_before(&mut self, core: &Core, relay: RelayId, second: u64) {
         let target = self.targets.entry(relay).or_default();
-        (target.covered, target.doubted_s) = (Covered::new(), Some(second));
+        target.forget();
+        target.doubted_s = Some(second);
         self.call(core.io.now);
     }
 
-    pub fn receive(&mut self, core: &Core, incoming: &Incoming) {
+    pub fn receive(&mut self, core: &Core, link: &Link, incoming: &Incoming) {
         let (relay, event) = (incoming.receipt.relay, &incoming.event);
         let (Some(marks), Some(target)) = (&self.marks, self.targets.get_mut(&relay)) else {
             return;
@@ -255,7 +300,15 @@ impl Watch {
         }
         self.read_s = self.read_s.max(event.created_at);
         if Some(event.created_at) >= target.doubted_s {
-            for (source, until) in marks.read(core, event) {
+            let mark = marks.read(core, event);
+            let is_of_this_run = match core.net.incarnation(relay) {
+                Some(present) => mark.incarnation == Some(present),
+                None => event.created_at > link.began_s(&core.io) + MARK_CLOCKS_S,
+            };
+            if is_of_this_run {
+                target.audited = target.audited | mark.audited;
+            }
+            for (source, until) in mark.covered {
                 target.covered.insert(source, until.max(target.covered_s(source)));
             }
         }
@@ -320,7 +373,7 @@ impl Watch {
         let (before, _) =
             std::mem::replace(&mut self.rotations, (Rotations::of(core, self.subject), events));
         if self.rotations.0.old_at(now_s) > before.old_at(now_s) {
-            self.targets.values_mut().for_each(|target| target.covered.clear());
+            self.targets.values_mut().for_each(Target::forget);
             self.running.values_mut().for_each(|running| running.counts = false);
             self.call(core.io.now);
         }
@@ -334,7 +387,7 @@ impl Watch {
             epochs.try_for_rivals(core, self.subject.scope());
         }
         if self.marks.as_ref().is_some_and(|earlier| earlier.unknown != marks.unknown) {
-            self.targets.values_mut().for_each(|target| target.covered.clear());
+            self.targets.values_mut().for_each(Target::forget);
         }
         for relay in core.net.open().iter() {
             let reading = &mut self.targets.entry(relay).or_default().reading;
@@ -390,10 +443,15 @@ impl Watch {
         at <= now
     }
 
-    /// The sources that a relay is being compared with to the end.
-    fn under_way(&self, comparisons: &Comparisons, target: RelayId) -> RelaySet {
-        let whole = self.running.iter().filter(|(_, running)| running.reason <= Reason::Sources);
-        let shares = whole.flat_map(|(&ticket, _)| comparisons.shares(ticket));
+    /// The sources that a relay is being compared with, in the comparisons that `test` picks.
+    fn under_way(
+        &self,
+        comparisons: &Comparisons,
+        target: RelayId,
+        test: impl Fn(&Running) -> bool,
+    ) -> RelaySet {
+        let picked = self.running.iter().filter(|(_, running)| test(running));
+        let shares = picked.flat_map(|(&ticket, _)| comparisons.shares(ticket));
         let shares = shares.filter(|share| share.targets.contains(target));
         shares.fold(RelaySet::default(), |all, share| all | share.sources)
     }
@@ -414,8 +472,9 @@ impl Watch {
             let Some(target) = self.targets.get(&relay).filter(|target| target.is_read) else {
                 continue;
             };
+            let is_whole = |running: &Running| running.reason <= Reason::Sources;
             let (compared_s, under_way) =
-                (target.compared_s(), self.under_way(context.comparisons, relay));
+                (target.compared_s(), self.under_way(context.comparisons, relay, is_whole));
             if context.refilling.contains(relay) {
                 self.call(now + REPLICATION_CHECK.0);
             } else if compared_s > since_s {
@@ -450,7 +509,7 @@ impl Watch {
             self.move_on(context, steady);
             self.start(context, Reason::Skim, (reachable, steady), steady_s);
         }
-        self.check_new_connections(context, behind | steady, behind_s.or(steady_s));
+        self.audit(context, behind | steady, is_routine);
         if is_routine && !self.is_running(Reason::SpotCheck) {
             let founded_s = context.core.authority.genesis().map_or(0, |genesis| genesis.at());
             let rng = &mut context.core.io.rng;
@@ -467,24 +526,48 @@ impl Watch {
         self.running.values().any(|running| running.reason == reason)
     }
 
-    /// Spot-checks the marks that each relay has shown, once for each connection.
-    fn check_new_connections(
-        &mut self,
-        context: &mut Context<'_>,
-        marked: RelaySet,
-        from_s: Option<u64>,
-    ) {
+    /// Begins the audits that these relays need, and ends those that someone else has made needless.
+    fn audit(&mut self, context: &mut Context<'_>, marked: RelaySet, is_routine: bool) {
+        let is_needless = |_: &Ticket, running: &mut Running| {
+            let mut targets = running.targets.iter().filter_map(|relay| self.targets.get(&relay));
+            running.reason.is_audit()
+                && targets.all(|target| (running.sources - target.audited).is_empty())
+        };
+        for (ticket, _) in self.running.extract_if(.., is_needless) {
+            context.comparisons.cancel(context.core, ticket);
+        }
         let (now, now_s) = (context.core.io.now, context.core.io.unix_s());
-        let mut unchecked = RelaySet::default();
+        let reachable = context.core.net.reachable();
+        let [mut unaudited, mut short, mut left_out] = [RelaySet::default(); 3];
         for relay in marked.iter() {
+            let goes_to_the_start = |running: &Running| {
+                running.from_s == 0
+                    && (running.reason <= Reason::Sources || running.reason.is_audit())
+            };
+            let under_way = self.under_way(context.comparisons, relay, goes_to_the_start);
             let target = &self.targets[&relay];
-            // Marks that are fresh are seldom old ones published again, so members leave those to the stewards.
-            let is_fresh = self.role == Role::Member && target.compared_s() + STALE_S >= now_s;
-            if !target.is_checked && !is_fresh && self.may_cause(now, Reason::SpotCheck, relay) {
-                unchecked.insert(relay);
+            let owed = (target.unaudited() & reachable) - under_way - relay.into();
+            // A stock relay never says whether it has restarted. Fresh marks show a steward at work, so members wait a look.
+            let may_wait = self.role == Role::Member
+                && !is_routine
+                && !context.core.net.with_feeds().contains(relay)
+                && target.compared_s() + STALE_S >= now_s;
+            if owed.is_empty() || may_wait {
+                continue;
+            } else if target.audited.is_empty() && under_way.is_empty() {
+                if self.may_cause(now, Reason::Audit, relay) {
+                    unaudited.insert(relay);
+                }
+                continue;
+            }
+            for source in owed.iter() {
+                if self.may_cause(now, Reason::AuditSources, source) {
+                    (short, left_out) = (short | relay.into(), left_out | source.into());
+                }
             }
         }
-        self.start(context, Reason::SpotCheck, (context.core.net.reachable(), unchecked), from_s);
+        self.start(context, Reason::Audit, (reachable, unaudited), Some(0));
+        self.start(context, Reason::AuditSources, (left_out, short), Some(0));
     }
 
     /// Takes relays that have stayed connected since they were compared to have been sent what was said since.
@@ -507,44 +590,79 @@ impl Watch {
     ) {
         let Some(from_s) = from_s.filter(|_| !targets.is_empty()) else { return };
         let before_marks_s = from_s.saturating_sub(self.subject.slack_s(context.core));
+        let is_bookmarked = reason == Reason::Audit && self.bookmarked.is_none();
         let (since, until, reach) = match reason {
             Reason::Targets | Reason::Sources => (before_marks_s, None, Reach::Whole),
             Reason::Skim => {
                 (from_s, Some(context.core.io.unix_s() - RESUME_SLACK_S), Reach::WhileLacking)
             }
             Reason::SpotCheck => (0, Some(before_marks_s), self.spots()),
+            Reason::Audit | Reason::AuditSources => {
+                (0, context.bookmarks.get(self.subject).filter(|_| is_bookmarked), Reach::Whole)
+            }
         };
         let newest_s = self.targets.values().map(Target::compared_s).max().unwrap_or_default();
         let is_doubted = targets.iter().any(|relay| self.targets[&relay].doubted_s.is_some());
         let has_lost = reason == Reason::Targets
             && (from_s + STALE_S < newest_s || (from_s == 0 && is_doubted));
         let is_thrifty = self.role == Role::Member && !has_lost;
-        let terms =
-            Terms { subject: self.subject, since, until, reach, is_requested: false, is_thrifty };
+        let (subject, audit) = (self.subject, reason.is_audit().then(|| self.audit_allowance()));
+        let terms = Terms { subject, since, until, reach, is_requested: false, is_thrifty, audit };
         let ticket = context.comparisons.start(context.core, terms, sources, targets);
-        if reason == Reason::SpotCheck || (reason == Reason::Targets && from_s == 0) {
-            let checked = self.targets.iter_mut().filter(|(relay, _)| targets.contains(**relay));
-            checked.for_each(|(_, target)| target.is_checked = true);
+        if is_bookmarked {
+            self.bookmarked = Some(Bookmarked { ticket, began: context.core.io.now });
         }
-        let counts = context.core.settled;
-        self.running.insert(ticket, Running { reason, sources, targets, from_s, counts });
+        let (counts, is_resumed) = (context.core.settled, is_bookmarked && until.is_some());
+        self.running
+            .insert(ticket, Running { reason, sources, targets, from_s, counts, is_resumed });
+    }
+
+    fn spot_check_bytes(&self) -> usize {
+        match (self.role, self.subject.scope()) {
+            (Role::Member, Scope::Community) => MEMBERS_SPOT_CHECK_BYTES,
+            (Role::Member, Scope::Channel(_)) => PRIVATE_SPOT_CHECK_BYTES,
+            _ => STEWARDS_SPOT_CHECK_BYTES,
+        }
     }
 
     fn spots(&self) -> Reach {
-        let (bytes, skips) = match (self.role, self.subject.scope()) {
-            (Role::Member, Scope::Community) => (MEMBERS_SPOT_CHECK_BYTES, 0),
-            (Role::Member, Scope::Channel(_)) => (PRIVATE_SPOT_CHECK_BYTES, SPOT_CHECK_SKIPS),
-            _ => (STEWARDS_SPOT_CHECK_BYTES, SPOT_CHECK_SKIPS),
-        };
+        let bytes = self.spot_check_bytes();
+        let skips = if bytes > MEMBERS_SPOT_CHECK_BYTES { SPOT_CHECK_SKIPS } else { 0 };
         Reach::Spots { bytes, skips }
     }
 
+    fn audit_allowance(&self) -> Allowance {
+        let bytes_per_second = match self.role {
+            Role::Member => MEMBERS_AUDIT_BYTES_PER_SECOND,
+            Role::FirstSteward | Role::SecondSteward => STEWARDS_AUDIT_BYTES_PER_SECOND,
+        };
+        Allowance { bytes_per_second, burst_bytes: self.spot_check_bytes() as u32 }
+    }
+
+    fn move_bookmark(&mut self, Context { core, comparisons, bookmarks, .. }: &mut Context<'_>) {
+        let Some(Bookmarked { ticket, began }) = self.bookmarked else { return };
+        // Relays that have been left to a patient pass may be lying, and must not hold it back.
+        let shares = comparisons.shares(ticket).filter(|share| !share.is_patient);
+        match shares.map(|share| share.until).min() {
+            Some(Some(until_s)) => bookmarks.note(&mut core.io, self.subject, until_s, began),
+            Some(None) => {}
+            None if !comparisons.so_far(ticket).whole.is_empty() => {
+                bookmarks.remove(&mut core.io, self.subject);
+                self.bookmarked = None;
+            }
+            None if comparisons.is_running(ticket) => {}
+            None => self.bookmarked = None,
+        }
+    }
+
     fn follow_comparisons(&mut self, context: &mut Context<'_>) {
+        self.move_bookmark(context);
         let Context { core, comparisons, links, .. } = context;
         let mut is_at_work = false;
         for ticket in Vec::from_iter(self.running.keys().copied()) {
             let Some(job) = comparisons.jobs.get(&ticket) else { continue };
             if self.running[&ticket].counts
+                && !self.running[&ticket].is_resumed
                 && job.unknown.is_some()
                 && job.unknown == self.marks.as_ref().map(|marks| marks.unknown)
             {
@@ -555,7 +673,7 @@ impl Watch {
                 && let Some(running) = self.running.remove(&ticket)
             {
                 self.ended(core, &running, &copied);
-                if self.is_anything_owed(core, links) {
+                if running.is_resumed || self.is_anything_owed(core, links) {
                     self.call(core.io.now);
                 }
             }
@@ -607,6 +725,10 @@ impl Watch {
                     target.covered.insert(source, until);
                     target.is_ahead = true;
                 }
+                if from_s == 0 && !target.audited.contains(source) {
+                    target.audited.insert(source);
+                    target.is_ahead = true;
+                }
             }
             if target.is_ahead
                 && is_worth_marks
@@ -629,7 +751,9 @@ impl Watch {
         let marks = marks.knowing_all_but(unknown);
         for relay in relays.iter() {
             let target = self.targets.entry(relay).or_default();
-            let Some(mark) = marks.write(core, relay, &target.covered) else { continue };
+            let Some(mark) = marks.write(core, relay, &target.covered, target.audited) else {
+                continue;
+            };
             target.written.replace(mark.id).iter().for_each(|earlier| core.net.withdraw(earlier));
             (target.is_ahead, self.written_s) = (false, core.io.unix_s());
             core.net.post(Priority::Refill, mark, relay.into(), core.io.now + CONTROL_LIFETIME);
@@ -641,7 +765,7 @@ impl Watch {
         debug!(subject = ?self.subject, ?reason, whole = ?copied.whole, copies = ?copied.copies, "a comparison has ended");
         let bytes = copied.bytes;
         match reason {
-            Reason::Targets => {
+            Reason::Targets | Reason::Audit => {
                 for relay in targets.iter() {
                     self.settle(
                         core,
@@ -652,7 +776,7 @@ impl Watch {
                     );
                 }
             }
-            Reason::Sources => {
+            Reason::Sources | Reason::AuditSources => {
                 for relay in sources.iter() {
                     let is_done =
                         counts && (targets - copied.targets_with(relay.into())).is_empty();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use folkmoot_client::{Features, RelayInfo};
-use folkmoot_feeds::{Envelope, Incarnation, Reply, Request, model};
+use folkmoot_feeds::{Envelope, Incarnation, Reply, Request, StoreId, model};
 use folkmoot_protocol::ids::PublicKey;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, NostrId};
 use serde::Deserialize;
@@ -114,8 +114,11 @@ impl Relay {
         self.feeds.is_some().then_some(self.incarnation)
     }
 
-    fn next_incarnation(&mut self) -> Incarnation {
-        self.incarnation = Incarnation(self.starts.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+    /// On a new store, unless one is given.
+    fn next_incarnation(&mut self, store: Option<StoreId>) -> Incarnation {
+        let start = self.starts.fetch_add(1, Ordering::Relaxed);
+        let new = Incarnation((start << u32::BITS | start).to_le_bytes());
+        self.incarnation = store.map_or(new, |store| new.on(store));
         self.incarnation
     }
 
@@ -124,7 +127,7 @@ impl Relay {
     }
 
     pub fn restart(&mut self) {
-        let incarnation = self.next_incarnation();
+        let incarnation = self.next_incarnation(Some(self.incarnation.store()));
         if let Some(feeds) = &mut self.feeds {
             feeds.restart(incarnation);
         }
@@ -132,7 +135,7 @@ impl Relay {
 
     pub fn wipe(&mut self) {
         self.events.clear();
-        let incarnation = self.next_incarnation();
+        let incarnation = self.next_incarnation(None);
         if let Some(feeds) = &mut self.feeds {
             *feeds = model::Relay::new(incarnation);
         }

@@ -10,6 +10,7 @@ use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{Body, envelope_tweak};
 use folkmoot_protocol::wire::{Place, Received};
+use moot_lab::simulate::Relay;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -178,7 +179,74 @@ fn one_old_message_cannot_be_kept_from_a_wiped_relay_by_publishing_all_the_rest_
     wipe(&mut moot, 2);
     held.iter().for_each(|json| moot.publish_to(2, &format!("[\"EVENT\",{json}]")));
     visit(&mut moot, OWNER, 60);
-    known_bug("replayed-marks", posts_on(&mut moot, 2) == 8_000);
+    assert_eq!(posts_on(&mut moot, 2), 8_000);
+}
+
+/// Three relays have so many messages and the owner's marks, and nobody is online.
+fn marked_history(feeds: bool, messages: usize) -> Moot {
+    let mut moot = Moot::on(3, feeds);
+    stop_all_but(&mut moot, &[]);
+    post_many(&mut moot, 1);
+    moot.wait(100);
+    post_many(&mut moot, messages - 1);
+    moot.wait(100);
+    visit(&mut moot, OWNER, 300);
+    moot.wait(200);
+    moot
+}
+
+/// Relay 2 loses its disk, and a stranger publishes again all that it held but the oldest message.
+fn replay_all_but_the_oldest(moot: &mut Moot, backup: Option<&Relay>) {
+    let address = general_address(moot).to_string();
+    let mut held = Vec::from_iter(moot.relays[2].as_ref().unwrap().events().map(String::from));
+    held.remove(held.iter().rposition(|json| json.contains(&address)).unwrap());
+    match backup {
+        Some(backup) => restore(moot, 2, backup),
+        None => wipe(moot, 2),
+    }
+    held.iter().for_each(|json| moot.publish_to(2, &format!("[\"EVENT\",{json}]")));
+}
+
+#[test]
+fn a_member_finds_the_oldest_message_lacking_under_marks_that_were_published_again() {
+    for (feeds, is_restored) in [(false, false), (true, false), (true, true)] {
+        let backups = back_up(&Moot::on(3, feeds));
+        let mut moot = marked_history(feeds, if feeds { 3_000 } else { 600 });
+        let whole = posts_on(&mut moot, 2);
+        replay_all_but_the_oldest(&mut moot, is_restored.then_some(&backups[2]));
+        assert_eq!(posts_on(&mut moot, 2), whole - 1);
+        visit(&mut moot, YUL, 300);
+        assert_eq!(posts_on(&mut moot, 2), whole, "feeds: {feeds}, restored: {is_restored}");
+    }
+}
+
+#[test]
+fn short_visits_add_up_to_an_audit_and_each_downloads_little() {
+    let mut moot = marked_history(false, 1_500);
+    replay_all_but_the_oldest(&mut moot, None);
+    for _ in 0..6 {
+        let before = moot.members[YUL].received_bytes;
+        visit(&mut moot, YUL, 90);
+        let bytes = moot.members[YUL].received_bytes - before;
+        assert!(bytes < 2_500_000, "{bytes} bytes");
+        moot.wait(200);
+    }
+    assert_eq!(posts_on(&mut moot, 2), 1_500);
+}
+
+#[test]
+fn a_relay_with_feeds_is_audited_only_once_after_it_has_restarted() {
+    let mut moot = marked_history(true, 3_000);
+    let visit_bytes = |moot: &mut Moot| {
+        let before = moot.members[OWNER].received_bytes;
+        visit(moot, OWNER, 60);
+        moot.members[OWNER].received_bytes - before
+    };
+    let ids = 3 * 3_000 * size_of::<ShortId>();
+    assert!(visit_bytes(&mut moot) < ids / 2);
+    moot.relays[2] = moot.stop_relay(2);
+    assert!(visit_bytes(&mut moot) > ids);
+    assert!(visit_bytes(&mut moot) < ids / 2);
 }
 
 /// Whether a message survives each relay being restored in turn, with only a plain member online in between.

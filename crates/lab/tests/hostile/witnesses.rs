@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
+use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::{Payload, Place};
 use moot_lab::simulate::Relay;
 
 use crate::known_bug::known_bug;
@@ -147,7 +149,96 @@ fn wiped_relays_to_which_a_stranger_replays_their_old_events_do_not_vouch() {
         sealed_under(&moot, YUL).is_empty()
     };
     assert!(waits(false));
-    known_bug("replayed-relay-vouches", waits(true));
+    assert!(waits(true));
+}
+
+/// Has a stranger publish again, on relays 3 and 4, all that they held before the lost rotation. Gives its holders.
+fn lose_a_rotation_and_replay(moot: &mut Moot) -> Stopped {
+    let copies = [3, 4].map(|relay| {
+        let events = moot.relays[relay].as_ref().unwrap().events();
+        (relay, Vec::from_iter(events.map(|json| format!("[\"EVENT\",{json}]"))))
+    });
+    let holders = lose_a_rotation(moot);
+    for (relay, frames) in copies {
+        frames.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    holders
+}
+
+/// They were wiped once before, so the stranger also has the steward's word for their earlier stores.
+#[test]
+fn a_member_who_restarts_sees_through_a_full_replay_on_wiped_relays_with_feeds() {
+    for first in [YUL, MEG, OWNER] {
+        let mut moot = Moot::on(8, true);
+        wipe(&mut moot, [3, 4]);
+        moot.wait(60);
+        let (log, records) = (moot.members[OWNER].log.clone(), moot.members[OWNER].records.clone());
+        let holders = lose_a_rotation_and_replay(&mut moot);
+        let epoch = moot.epoch();
+        (moot.members[OWNER].log, moot.members[OWNER].records) = (log, records);
+        moot.restart_with_records(first);
+        moot.wait(60);
+        stop_everyone(&mut moot);
+        moot.restart_with_records(YUL);
+        assert_yul_waits_for(&mut moot, holders, epoch);
+    }
+}
+
+#[test]
+fn a_banned_member_cannot_vouch_for_a_new_store() {
+    let mut moot = Moot::on(8, true);
+    let holders = lose_a_rotation_and_replay(&mut moot);
+    let (epoch, fold) = (moot.epoch(), moot.fold(XAN));
+    let genesis = Payload::Control(Box::new(Unverified::clone(fold.genesis().unwrap())));
+    for relay in [3, 4] {
+        let store = moot.relays[relay].as_ref().unwrap().incarnation().unwrap().store();
+        let place = Place::Refilled(store.0);
+        moot.publish(XAN, |publisher, rng| publisher.payload(&genesis, &[place], rng));
+    }
+    moot.restart_with_records(YUL);
+    assert_yul_waits_for(&mut moot, holders, epoch);
+}
+
+/// A stock relay then answers just as one that was down, and that must count.
+#[test]
+fn a_full_replay_on_wiped_stock_relays_is_seen_through() {
+    let mut moot = Moot::on(8, false);
+    lose_a_rotation_and_replay(&mut moot);
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(60);
+    known_bug("replayed-relay-vouches", sealed_under(&moot, YUL).is_empty());
+}
+
+#[test]
+fn relays_that_a_running_member_sees_come_back_from_a_backup_of_an_earlier_run_do_not_vouch() {
+    let mut moot = Moot::on(8, true);
+    let backups = Vec::from_iter([3, 4].map(|relay| (relay, moot.relays[relay].clone())));
+    let restarted = stop(&mut moot, [3, 4]);
+    start(&mut moot, restarted);
+    moot.wait(10);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(5);
+    let holders = lose_a_rotation(&mut moot);
+    let epoch = moot.epoch();
+    start(&mut moot, backups);
+    let restarted = stop(&mut moot, [3, 4]);
+    start(&mut moot, restarted);
+    moot.wait(10);
+    moot.wake(YUL);
+    assert_yul_waits_for(&mut moot, holders, epoch);
+}
+
+#[test]
+fn relays_that_have_only_restarted_are_witnesses_without_a_steward() {
+    let mut moot = Moot::on(8, true);
+    stop_everyone(&mut moot);
+    let restarted = stop(&mut moot, 0..8);
+    start(&mut moot, restarted.into_iter().skip(3).collect());
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(5);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
 }
 
 #[test]

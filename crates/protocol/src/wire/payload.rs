@@ -40,6 +40,8 @@ pub enum Place<'a> {
     Copies(Tag),
     /// One relay's marks for the log or for one scope's chat. The name is a hash that says which.
     Mark([u8; 16]),
+    /// The word of one of the staff that the relay with this new store has been given the log.
+    Refilled([u8; 4]),
     /// Receipts for what was copied from the former relays that this edit of the list names.
     Receipts(EventId),
     /// One member's lists of the queued work that they have withdrawn, by the key that signs them.
@@ -77,6 +79,10 @@ pub enum Payload {
         /// How many counting rotations of the scope it knew of, that were not new.
         rotations: u32,
         sources: Vec<([u8; 8], u64)>,
+        /// Those of them for which that rests on no mark from an earlier run of the relay.
+        audited: Vec<[u8; 8]>,
+        /// The relay's present run, if it has feeds.
+        incarnation: Option<[u8; 8]>,
     },
     /// The member whose receipt key signed the envelope has copied all of `scope` from these former relays to a majority
     /// of the listed ones.
@@ -99,7 +105,7 @@ codec_enum!(Payload {
     4 => Request(sealed),
     5 => Presence { device, claim_ms },
     6 => Copies(ids),
-    7 => Mark { unknown, rotations, sources },
+    7 => Mark { unknown, rotations, sources, audited, incarnation },
     8 => Receipt { scope, from },
     20 => Withdrawals(names),
     9 => Attestation(attestation),
@@ -129,6 +135,7 @@ impl ControlKey {
             Place::Rotations => (9, &[]),
             Place::Copies(address) => (10, &address.0),
             Place::Mark(name) => (11, name),
+            Place::Refilled(store) => (16, store),
             Place::Receipts(edit) => (12, &edit.0),
             Place::Withdrawals(key) => (20, &key.0),
             Place::Attestations(epoch) => (13, &epoch.0),

@@ -52,6 +52,7 @@ fn a_restart_keeps_positions_and_skips_only_what_the_reader_lacks() {
 
     let fixture = start(fixture.stop());
     assert_ne!(present(&fixture).incarnation, last.incarnation);
+    assert_eq!(present(&fixture).incarnation.store(), last.incarnation.store());
     assert_eq!(resume(&fixture, behind), (1, vec![Got::Skipped(4)]));
     let gap = Range::Offsets { from: 1, to: 4 };
     assert_eq!(fixture.reader().list(Form::IDS, gap, &at(0)), ids(&sent[1..2]));

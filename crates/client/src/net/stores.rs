@@ -1,0 +1,99 @@
+//! Noticing that a relay with feeds has been wiped, whatever has been published on it since.
+//!
+//! Such a relay names its store on every connection, and a wipe changes the name. We keep the last one on disk.
+
+use std::time::Duration;
+
+use folkmoot_feeds::Incarnation;
+use folkmoot_protocol::codec_struct;
+use tracing::debug;
+
+use super::{Net, RelayId, RelaySet};
+use crate::io::Io;
+use crate::record::Key;
+
+/// How the store that a relay has named on this connection compares with the one on our disk.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub enum Store {
+    /// Or it has named none.
+    #[default]
+    Same,
+    /// We have none on disk yet.
+    First,
+    /// It may have lost something that we do not know of. The connection began then.
+    Replaced(Duration),
+    /// We have since heard from enough witnesses to know whatever the old one held. Others may not have.
+    MadeUpFor,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct KeptStore {
+    name: [u8; 4],
+    /// It has replaced another, and has yet to show that one of the staff has vouched for it.
+    lacks_voucher: bool,
+}
+
+codec_struct!(KeptStore { name, lacks_voucher });
+
+impl Net {
+    pub fn restore_store(&mut self, url: String, store: KeptStore) {
+        self.stores.insert(url, store);
+    }
+
+    /// The present run of a relay with feeds.
+    pub fn incarnation(&self, relay: RelayId) -> Option<Incarnation> {
+        self.relays.get(&relay)?.incarnation
+    }
+
+    /// Whether its store is a new one that nobody is known to have vouched for.
+    pub fn lacks_voucher(&self, relay: RelayId) -> bool {
+        let store = self.relays.get(&relay).map(|relay| relay.store);
+        matches!(store, Some(Store::Replaced(_) | Store::MadeUpFor))
+    }
+
+    pub fn note_voucher(&mut self, relay: RelayId, io: &mut Io) {
+        self.keep_store(relay, Store::Same, io);
+    }
+
+    pub(super) fn replaced(&self) -> RelaySet {
+        self.select(|relay| matches!(relay.store, Store::Replaced(_)))
+    }
+
+    pub(super) fn introduced(&mut self, id: RelayId, incarnation: Incarnation) {
+        let kept = self.urls_of(id.into()).pop().and_then(|url| self.stores.get(&url).copied());
+        let Some(relay) = self.relays.get_mut(&id) else { return };
+        relay.incarnation = Some(incarnation);
+        relay.store = match kept {
+            None => Store::First,
+            Some(kept) if kept.name != incarnation.store().0 => {
+                debug!(relay = ?id, "a relay has a new store");
+                Store::Replaced(relay.dialled)
+            }
+            Some(kept) if kept.lacks_voucher => Store::MadeUpFor,
+            Some(_) => Store::Same,
+        };
+    }
+
+    /// Takes the store that a relay has now for its own from now on.
+    fn keep_store(&mut self, id: RelayId, store: Store, io: &mut Io) {
+        let url = self.urls_of(id.into()).pop();
+        let Some((url, present)) = url.zip(self.incarnation(id)) else { return };
+        let kept = KeptStore { name: present.store().0, lacks_voucher: store == Store::MadeUpFor };
+        io.put(Key::Store(url.clone()), &kept);
+        self.stores.insert(url, kept);
+        self.relays.entry(id).and_modify(|relay| relay.store = store);
+        self.stirred = true;
+    }
+
+    pub(super) fn watch_stores(&mut self, io: &mut Io) {
+        for id in self.select(|relay| relay.store != Store::Same).iter() {
+            match self.relays[&id].store {
+                Store::First => self.keep_store(id, Store::Same, io),
+                Store::Replaced(at) if self.has_witnesses_since(at) => {
+                    self.keep_store(id, Store::MadeUpFor, io)
+                }
+                Store::Replaced(_) | Store::MadeUpFor | Store::Same => {}
+            }
+        }
+    }
+}
