@@ -67,10 +67,10 @@ fn old_relays_are_kept_until_a_member_has_copied_a_private_channel() {
 fn a_relay_that_is_down_is_not_dropped_before_it_has_been_copied() {
     let mut world = World::on(Kind::Ours, 3);
     let olive = world.owner.clone();
-    let backup = world.relays[1].events();
+    let backup = world.relays[1].back_up();
     world.only([0, 1]);
     olive.say("on two");
-    world.relays[1].restore(&backup);
+    world.relays[1].roll_back(backup);
     world.only([1, 2]);
 
     let new = world.spare_relay("new");

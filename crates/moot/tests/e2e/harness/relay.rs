@@ -144,7 +144,26 @@ impl Relay {
         self.start();
     }
 
-    /// Comes back at once, with only these events.
+    /// Stops, copies its data aside, and comes back at once.
+    pub fn back_up(&mut self) -> PathBuf {
+        self.kill();
+        let backup = self.data.with_extension("backup");
+        assert!(
+            Command::new("cp").arg("-a").arg(&self.data).arg(&backup).status().unwrap().success()
+        );
+        self.start();
+        backup
+    }
+
+    /// Comes back at once on that copy, which clients cannot tell from a restart.
+    pub fn roll_back(&mut self, backup: PathBuf) {
+        self.kill();
+        fs::remove_dir_all(&self.data).unwrap();
+        fs::rename(backup, &self.data).unwrap();
+        self.start();
+    }
+
+    /// Comes back at once on a new store, with only these events.
     pub fn restore(&mut self, events: &[String]) {
         self.kill();
         fs::remove_dir_all(&self.data).unwrap();
