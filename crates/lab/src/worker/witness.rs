@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use folkmoot_check::Recorder;
 use folkmoot_client::{
-    Accepted, Arrival, Client, Command, Event, Membership, Now, Outcome, Progress, Refusal, Task,
-    Write,
+    Accepted, Arrival, Client, Command, Event, Hidden, Membership, Now, Outcome, Progress, Refusal,
+    Task, Write,
 };
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Message;
@@ -142,6 +142,10 @@ impl<S: Storage> Storage for Witnessed<S> {
     }
 
     fn keep(&mut self, arrival: Arrival) -> Option<Arrival> {
+        // A store passes on nothing that is hidden.
+        if arrival.hidden == Some(Hidden::Unverified) {
+            self.1.note(|recorder, now| recorder.told(now, &Event::Message(arrival.clone())));
+        }
         self.0.keep(arrival)
     }
 
