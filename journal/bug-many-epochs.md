@@ -1,13 +1,20 @@
-# Under junk, late messages were not found above 900 keys (partly fixed)
+# Under junk, late messages were not found above 900 keys (mostly fixed)
 
 **How it showed.** With 13 members and 75 epochs, a banned account's junk kept a present member's late message from being shown. The read exited with 4.
 
-**The cause.** Under junk a reader asks for each member's envelope key in each epoch, and it asked in one filter.
+**The cause.** Under junk a reader asks for each member's envelope key in each epoch, and it asked in one filter. A first fix used 16 filters, or 14,400 keys, which is less than one epoch of 40,000 members.
 
-**The fix.** It asks in up to 16 filters, which is 14,400 keys. Above that the bug is open, and the page says that it is incomplete. Asking only for the epochs of the page's time is not safe,
-since the message is late just because a rotation was kept back. Nor would it help 40,000 members, whose keys for one epoch are too many. Reading through the junk would let a banned account
-cost every reader any amount. A cure needs a way to ask relays for members' envelopes without naming each.
+**The fix.** Above 14,400 keys a page has two ways, and tries the cheaper first.
 
-**Tests.** `hostile::late_writes::a_late_message_is_read_though` and the story `history/late_message_many_epochs_ago`. `hostile::late_writes::a_late_message_is_read_under_junk_in_a_large` shows what is open.
+1. It reads through the late envelopes of its own span of time, junk and all. That costs the same in any community. It stops at the size of the keys, at 16 MB, or after 5 s.
+2. It asks for the keys in batches of 14,400, beginning with the epochs that were current at the page's time. That costs the same under any junk.
 
-**The cost.** While junk narrows history, a page sends up to half a megabyte of keys to each relay, and must derive them first.
+**What is left.** A page begins no batch after 15 s, and then says that it is incomplete. It takes a large community and much junk within that page's span.
+Going on to the end would let a banned account make each page of 40,000 members and 200 epochs send 256 MB to each relay, and take ten minutes to derive it. Nothing would be shown meanwhile.
+
+A relay cannot be asked to tell the two apart more cheaply. The banned account has the write key, and knows every member's envelope key in those epochs, so it can make its own keys match any shorter description of them.
+A cure needs someone whom readers trust to list the late messages once for everyone, as a steward does for its own copies. That has not been tried.
+
+**Tests.** `hostile::late_writes::a_late_message_is_read_…` and the story `history/late_message_many_epochs_ago`. `hostile::late_writes::a_page_is_whole_however_many_…` shows what is left, and is expected to fail.
+
+**The cost.** While junk narrows history, a page of a large community may download 16 MB of it, send half a megabyte of keys to each relay for each batch, and take 15 s more.

@@ -5,17 +5,30 @@
 //!
 //! The wait follows the loss of a quorum, and not the loss of one relay. Otherwise a single relay could delay every
 //! message by reconnecting and saying nothing.
+//!
+//! Relays with feeds show whether they have been down. If all that answered may be liars or have been down, messages wait
+//! longer. Nothing else does, so no ban is put off.
 
 use std::time::Duration;
 
 use crate::core::Core;
-use crate::limits::SLOWER_RELAYS_WAIT;
+use crate::limits::{SLOW_HOLDERS_WAIT, SLOWER_RELAYS_WAIT};
 
 /// An answer counts if the client asked for it at `since` or later.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FirstAnswers {
-    AwaitingQuorum { since: Duration },
-    AwaitingOthers { since: Duration, deadline: Duration },
+    AwaitingQuorum {
+        since: Duration,
+    },
+    AwaitingOthers {
+        since: Duration,
+        deadline: Duration,
+    },
+    /// Only messages wait.
+    AwaitingHolders {
+        since: Duration,
+        deadline: Duration,
+    },
     Complete,
 }
 
@@ -27,7 +40,11 @@ impl Default for FirstAnswers {
 
 impl FirstAnswers {
     pub fn is_complete(self) -> bool {
-        self == Self::Complete
+        matches!(self, Self::AwaitingHolders { .. } | Self::Complete)
+    }
+
+    pub fn holds_messages(self) -> bool {
+        self != Self::Complete
     }
 
     /// The client was suspended for so long that it must treat the connections that it still has as new.
@@ -38,7 +55,9 @@ impl FirstAnswers {
 
     pub fn drive(&mut self, core: &mut Core) {
         let since = match *self {
-            Self::AwaitingQuorum { since } | Self::AwaitingOthers { since, .. } => since,
+            Self::AwaitingQuorum { since }
+            | Self::AwaitingOthers { since, .. }
+            | Self::AwaitingHolders { since, .. } => since,
             Self::Complete => Duration::ZERO,
         };
         if !core.has_read_since(since) {
@@ -51,8 +70,29 @@ impl FirstAnswers {
         if let Self::AwaitingOthers { deadline, .. } = *self
             && (core.net.all_in_reach_answered(since) || core.io.due(deadline))
         {
+            let deadline = deadline - SLOWER_RELAYS_WAIT + SLOW_HOLDERS_WAIT;
+            *self = Self::AwaitingHolders { since, deadline };
+            core.net.stirred = true;
+        }
+        if let Self::AwaitingHolders { deadline, .. } = *self
+            && (!may_all_lack_it(core, since)
+                || core.net.all_in_reach_answered(since)
+                || core.io.due(deadline))
+        {
             *self = Self::Complete;
             core.net.stirred = true;
         }
+        if *self == Self::Complete {
+            core.net.forget_restarts(&mut core.io);
+        }
     }
+}
+
+/// Whether a rotation can have been saved that each relay which has answered is either hiding, or was down for.
+fn may_all_lack_it(core: &Core, since: Duration) -> bool {
+    let (answered, liars) = (core.net.read_since(since), core.net.most_liars());
+    let stayed_up = answered - core.net.restarted();
+    !core.has_small_quorum()
+        && stayed_up.len() <= liars
+        && (core.net.all() - answered).len() + liars >= core.net.majority()
 }

@@ -2,7 +2,7 @@
 //!
 //! History spans many write keys, so a reader names none until junk turns up. Then it names them all, which keeps strangers out.
 //! If junk still comes, it takes only what was written in time, and what a steward has listed as copied by a refill.
-//! Then it asks for the envelope keys of the present and former members, whose messages may be late or on a relay that was left out.
+//! Then `late_search` looks for the members' messages that were late, or are on a relay that was left out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +14,8 @@ use folkmoot_protocol::wire::{Payload, Place, Received, ShortId, Tag};
 use tracing::debug;
 
 use super::junk::Junk;
-use super::member_keys::{Derived, MemberKeys};
+use super::late_search::{LateSearch, Span};
+use super::member_keys::Derived;
 use super::{Reader, write_keys};
 use crate::core::Core;
 use crate::epochs::Epochs;
@@ -55,7 +56,9 @@ pub struct HistoryGuard {
     /// Those of the keys that are former members', the junk under each member's, and whose are no longer asked for.
     former_keys: BTreeMap<PublicKey, MemberKey>,
     under_former_keys: BTreeMap<MemberKey, usize>,
-    flooding: BTreeSet<MemberKey>,
+    pub(super) flooding: BTreeSet<MemberKey>,
+    /// The searches that take late junk on purpose.
+    pub(super) reading_through: BTreeSet<SearchId>,
     /// What the lists of copies at each address have named.
     copied: BTreeMap<Tag, BTreeSet<ShortId>>,
 }
@@ -72,13 +75,15 @@ impl HistoryGuard {
     }
 
     /// Where an envelope has come from, in case it turns out junk.
-    pub fn origin(&self, incoming: &Incoming) -> Origin {
+    pub fn origin(&self, core: &Core, incoming: &Incoming) -> Origin {
         let event = &incoming.event;
         let has_member_key = self.member_keys.values().any(|keys| keys.contains(&event.pubkey));
+        let is_read_through = !self.reading_through.is_empty()
+            && core.net.search_of(incoming).is_some_and(|id| self.reading_through.contains(&id));
         Origin {
             relay: incoming.receipt.relay,
             bytes: event.size(),
-            writers: self.asked,
+            writers: if is_read_through { Writers::KeyHolders } else { self.asked },
             has_member_key,
             former_member: self.former_keys.get(&event.pubkey).copied(),
         }
@@ -120,14 +125,24 @@ impl HistoryGuard {
         if is_majority { RelaySet::ALL } else { RelaySet::ALL - flooded }
     }
 
+    /// The relays whose junk that is in time does not keep them out.
+    pub(super) fn relays_in_time(&self, core: &Core) -> RelaySet {
+        Self::relays(&self.in_time, core)
+    }
+
+    pub(super) fn note_asked_for(&mut self, scope: Scope, Derived { keys, former, .. }: Derived) {
+        self.former_keys.extend(former);
+        self.member_keys.insert(scope, keys);
+    }
+
     /// The relays to ask for members' envelope keys. Those without feeds have been read to the end already.
-    fn relays_for_members(&self, core: &Core) -> RelaySet {
+    pub(super) fn relays_for_members(&self, core: &Core) -> RelaySet {
         Self::relays(&self.under_member_keys, core) & core.net.with_feeds()
     }
 
     /// Notes the former members who have written junk under their keys, and returns how many there are by now.
     /// While only a few relays have such junk, they may have made it up, and it is they who are left out.
-    fn update_flooding(&mut self, core: &Core) -> usize {
+    pub(super) fn update_flooding(&mut self, core: &Core) -> usize {
         let spent = |budget: &Budget| budget.available_at(HISTORY_JUNK) > core.io.now;
         let is_everywhere = self.under_member_keys.values().any(spent)
             && Self::relays(&self.under_member_keys, core) == RelaySet::ALL;
@@ -153,7 +168,7 @@ fn charge_relay(budget: &mut Budget, bytes: usize, now: Duration) {
     budget.limit_debt(HISTORY_JUNK, now + HISTORY_LEFT_OUT);
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 pub struct PageSearch {
     until: Option<u64>,
     count: usize,
@@ -163,15 +178,12 @@ pub struct PageSearch {
     pub unsearched: RelaySet,
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug)]
 enum Stage {
     Messages(SearchId),
     Lists(SearchId, Found),
     Copies(SearchId, Found),
-    /// Waiting since then for the secrets that give the members' envelope keys.
-    Secrets(Duration, Found),
-    /// With how many former members it leaves out for their junk.
-    Members(SearchId, Found, usize),
+    Late(Box<LateSearch>),
 }
 
 impl PageSearch {
@@ -194,7 +206,7 @@ impl PageSearch {
         let search = Search::new(Purpose::History, tags.to_vec()).under(keys.collect());
         // Junk under these keys narrows every relay's part in the search, so no relay may get away with making it up.
         let search = if writers == Writers::KeyHolders { search.authentic() } else { search };
-        let search = search.until(until).page(count).on(HistoryGuard::relays(&guard.in_time, core));
+        let search = search.until(until).page(count).on(guard.relays_in_time(core));
         let stage = Stage::Messages(core.net.search(search, &core.io));
         Self { until, count, writers, stage, unsearched: RelaySet::default() }
     }
@@ -217,7 +229,7 @@ impl PageSearch {
                 *self = Self::start(core, guard, (scope, tags), self.until, self.count);
             }
             Stage::Messages(search) => {
-                core.net.keep_to(search, HistoryGuard::relays(&guard.in_time, core));
+                core.net.keep_to(search, guard.relays_in_time(core));
                 let found = core.net.finished(search)?;
                 if self.writers != Writers::InTime {
                     return Some(found);
@@ -251,43 +263,15 @@ impl PageSearch {
                 if core.net.with_feeds().is_empty() {
                     return Some(found);
                 }
-                (self.stage, core.net.stirred) = (Stage::Secrets(core.io.now, found), true);
+                let page =
+                    Span { scope, tags: tags.to_vec(), until: self.until, count: self.count };
+                self.stage = Stage::Late(Box::new(LateSearch::start(core, reader, page, found)));
+                core.net.stirred = true;
             }
-            Stage::Secrets(since, found) => {
-                let wanted = MemberKeys::of(core, scope, &guard.flooding);
-                if wanted.want(core, epochs) && !core.io.due(since + HISTORY_KEY_WAIT) {
-                    return None;
-                }
-                let Derived { keys, former, are_all } = wanted.derive(core);
-                if !are_all {
-                    debug!(
-                        "a page cannot ask for every member's envelope keys, so it is incomplete"
-                    );
-                    self.unsearched = core.net.with_feeds();
-                }
-                if keys.is_empty() {
-                    return Some(found);
-                }
-                guard.former_keys.extend(former);
-                guard.member_keys.insert(scope, keys.iter().copied().collect());
-                let members = Search::new(Purpose::History, tags.to_vec()).by(keys);
-                let members = members.until(self.until).page(self.count);
-                let members = members.on(guard.relays_for_members(core));
-                let search = core.net.search(members, &core.io);
-                self.stage = Stage::Members(search, found, guard.flooding.len());
-            }
-            Stage::Members(search, found, left_out) if guard.update_flooding(core) > left_out => {
-                debug!("a former member has written junk, so a page no longer asks for its keys");
-                core.net.cancel(search);
-                (self.stage, core.net.stirred) = (Stage::Secrets(core.io.now, found), true);
-            }
-            Stage::Members(search, found, _) => {
-                core.net.keep_to(search, guard.relays_for_members(core));
-                let members = core.net.finished(search)?;
-                self.unsearched = self.unsearched | (core.net.with_feeds() - members.answered);
-                let next = found.next.max(members.next);
-                let continuing = found.continuing | members.continuing;
-                return Some(Found { next, continuing, ..found });
+            Stage::Late(ref mut late) => {
+                let found = late.finished(core, reader, epochs)?;
+                self.unsearched = late.unsearched;
+                return Some(found);
             }
         }
         None

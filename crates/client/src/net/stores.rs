@@ -1,6 +1,7 @@
-//! Noticing that a relay with feeds has been wiped, whatever has been published on it since.
+//! Noticing that a relay with feeds has restarted or been wiped, whatever has been published on it since.
 //!
-//! Such a relay names its store on every connection, and a wipe changes the name. We keep the last one on disk.
+//! Such a relay names its run on every connection. The name begins with that of its store, which only a wipe changes. We keep
+//! the last one on disk.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use folkmoot_feeds::Incarnation;
 use folkmoot_protocol::codec_struct;
 use tracing::debug;
 
-use super::{Net, RelayId, RelaySet};
+use super::{Net, Relay, RelayId, RelaySet};
 use crate::io::Io;
 use crate::record::Key;
 
@@ -28,12 +29,13 @@ pub enum Store {
 
 #[derive(Debug, Clone, Copy)]
 pub struct KeptStore {
-    name: [u8; 4],
+    /// The relay's run when we were last caught up, or when the store was new to us.
+    incarnation: [u8; 8],
     /// It has replaced another, and has yet to show that one of the staff has vouched for it.
     lacks_voucher: bool,
 }
 
-codec_struct!(KeptStore { name, lacks_voucher });
+codec_struct!(KeptStore { incarnation, lacks_voucher });
 
 impl Net {
     pub fn restore_store(&mut self, url: String, store: KeptStore) {
@@ -55,6 +57,18 @@ impl Net {
         self.keep_store(relay, Store::Same, io);
     }
 
+    /// The relays that have been down since we were last caught up, as far as they say.
+    pub fn restarted(&self) -> RelaySet {
+        self.select(|relay| relay.has_restarted)
+    }
+
+    /// Whatever those relays missed is no longer news to us.
+    pub fn forget_restarts(&mut self, io: &mut Io) {
+        for id in (self.restarted() - self.replaced()).iter() {
+            self.keep_store(id, self.relays[&id].store, io);
+        }
+    }
+
     pub(super) fn replaced(&self) -> RelaySet {
         self.select(|relay| matches!(relay.store, Store::Replaced(_)))
     }
@@ -63,9 +77,10 @@ impl Net {
         let kept = self.urls_of(id.into()).pop().and_then(|url| self.stores.get(&url).copied());
         let Some(relay) = self.relays.get_mut(&id) else { return };
         relay.incarnation = Some(incarnation);
+        relay.has_restarted = kept.is_some_and(|kept| kept.incarnation != incarnation.0);
         relay.store = match kept {
             None => Store::First,
-            Some(kept) if kept.name != incarnation.store().0 => {
+            Some(kept) if Incarnation(kept.incarnation).store() != incarnation.store() => {
                 debug!(relay = ?id, "a relay has a new store");
                 Store::Replaced(relay.dialled)
             }
@@ -78,10 +93,12 @@ impl Net {
     fn keep_store(&mut self, id: RelayId, store: Store, io: &mut Io) {
         let url = self.urls_of(id.into()).pop();
         let Some((url, present)) = url.zip(self.incarnation(id)) else { return };
-        let kept = KeptStore { name: present.store().0, lacks_voucher: store == Store::MadeUpFor };
+        let kept = KeptStore { incarnation: present.0, lacks_voucher: store == Store::MadeUpFor };
         io.put(Key::Store(url.clone()), &kept);
         self.stores.insert(url, kept);
-        self.relays.entry(id).and_modify(|relay| relay.store = store);
+        self.relays
+            .entry(id)
+            .and_modify(|relay| (relay.store, relay.has_restarted) = (store, false));
         self.stirred = true;
     }
 
@@ -94,6 +111,15 @@ impl Net {
                 }
                 Store::Replaced(_) | Store::MadeUpFor | Store::Same => {}
             }
+        }
+        // Where many were wiped it takes every relay's answer, which is to be had now and may not be later.
+        let is_unasked =
+            |relay: &Relay| matches!(relay.store, Store::Replaced(at) if at > self.last_sync);
+        if self.replaced().len() > self.most_liars()
+            && !self.select(is_unasked).is_empty()
+            && self.has_witnesses_since(Duration::ZERO)
+        {
+            self.sync(io);
         }
     }
 }

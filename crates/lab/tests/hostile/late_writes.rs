@@ -1,8 +1,12 @@
 //! Junk that keeps a reader to what is in time, or off a few relays, must not hide what members said.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_feeds::Request;
 use folkmoot_protocol::control::{Action, Admission};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
@@ -104,23 +108,66 @@ fn a_late_message_is_read_though_the_envelope_keys_fill_several_filters() {
     assert!(bytes < 2 * MOST_BYTES, "{bytes} bytes");
 }
 
-/// 204 members in 77 epochs have more envelope keys than a page asks for.
+/// 204 members in 77 epochs have more envelope keys than a page asks for at once.
 fn bury_a_message_in_a_large_community() -> Moot {
-    let mut moot = Moot::on(3, true);
-    let keys: BTreeSet<_> = (0..200).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
-    let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
-    let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
-    moot.forge(ANN, moot.draft(ANN, admit));
-    moot.wait(5);
+    let mut moot = with_more_members(200);
     bury_a_message_under_a_key_closed_early(&mut moot, 74);
     moot
+}
+
+pub fn with_more_members(count: usize) -> Moot {
+    let mut moot = Moot::on(3, true);
+    for _ in 0..count / 200 {
+        let keys: BTreeSet<_> =
+            (0..200).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
+        let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
+        let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
+        moot.forge(ANN, moot.draft(ANN, admit));
+        moot.wait(5);
+    }
+    moot
+}
+
+/// The junk is cheaper to read through than 2,000 members' keys in 77 epochs are to name.
+#[test]
+fn a_late_message_is_read_through_the_junk_where_the_envelope_keys_would_cost_more() {
+    let mut moot = with_more_members(2_000);
+    bury_a_message_under_a_key_closed_early(&mut moot, 74);
+    let asks_for_keys = Rc::new(Cell::new(false));
+    let seen = asks_for_keys.clone();
+    moot.tamper = Box::new(move |passing| {
+        if let Asked::Record(Request::List { filter, .. }) = passing.cause {
+            seen.set(seen.get() || filter.authors.len() > 100);
+        }
+        vec![passing.frame]
+    });
+    let bytes = read_on_a_new_device(&mut moot);
+    assert_eq!(moot.shown(YUL), ["late"]);
+    assert_eq!(most_unanswered(&moot), Some(0));
+    assert!(bytes < 4 * MOST_BYTES && !asks_for_keys.get(), "{bytes} bytes");
+}
+
+/// Yul's line is too slow for either way to end in time.
+fn read_among_too_many_keys_and_too_much_junk() -> Moot {
+    let mut moot = with_more_members(2_000);
+    bury_a_message_under_a_key_closed_early(&mut moot, 74);
+    (moot.members[YUL].line, moot.members[YUL].lag) = (Some(125_000), Duration::from_millis(200));
+    read_on_a_new_device(&mut moot);
+    moot
+}
+
+#[test]
+fn a_page_is_whole_however_many_the_envelope_keys_and_however_much_the_junk() {
+    let moot = read_among_too_many_keys_and_too_much_junk();
+    known_bug("many-epochs", moot.shown(YUL) == ["late"] && most_unanswered(&moot) == Some(0));
 }
 
 #[test]
 fn a_late_message_is_read_under_junk_in_a_large_community() {
     let mut moot = bury_a_message_in_a_large_community();
     read_on_a_new_device(&mut moot);
-    known_bug("many-epochs", moot.shown(YUL) == ["late"]);
+    assert_eq!(moot.shown(YUL), ["late"]);
+    assert_eq!(most_unanswered(&moot), Some(0));
 }
 
 #[test]

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event, InviteTerms, Outcome, Progress, StaffCommand};
 use folkmoot_feeds::{Cursor, DateCursor, Priority, Range, Reply, Request, ShortId};
-use folkmoot_protocol::control::{Action, Admission};
-use folkmoot_protocol::crypto::{self, SecretKey};
+use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::{Body, envelope_tweak};
 use folkmoot_protocol::wire::{Place, Received};
@@ -15,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::flooder::Flooder;
-use crate::known_bug::known_bug;
+use crate::late_writes::with_more_members;
 use crate::moot::*;
 use crate::refills::*;
 use crate::traffic::{BOTH_KINDS, general_address};
@@ -383,14 +382,13 @@ fn chat_under_a_rotation_that_is_learned_after_a_comparison_is_copied_too() {
     }
 }
 
-/// 205 members in 76 epochs have more envelope keys than a member asks for.
+/// 205 members in 76 epochs have more envelope keys than a member asks for at once.
 fn member_refills_the_oldest_epoch(has_junk: bool) -> bool {
-    let mut moot = Moot::on(3, true);
-    let keys: BTreeSet<_> = (0..200).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
-    let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
-    let admit = Action::Admit { scope: Scope::Community, invite: None, members, names: None };
-    moot.forge(ANN, moot.draft(ANN, admit));
-    moot.wait(5);
+    member_refills_the_oldest_epoch_among(200, has_junk)
+}
+
+fn member_refills_the_oldest_epoch_among(more_members: usize, has_junk: bool) -> bool {
+    let mut moot = with_more_members(more_members);
     let (channel, backups) = (moot.general(), back_up(&moot));
     stop_all_but(&mut moot, &[ANN, XAN]);
     moot.command(XAN, Command::Send { channel, body: Body::text("saved") });
@@ -406,7 +404,7 @@ fn member_refills_the_oldest_epoch(has_junk: bool) -> bool {
         moot.wait(1);
     }
     restore(&mut moot, 2, &backups[2]);
-    visit(&mut moot, XAN, 600);
+    visit(&mut moot, XAN, 3 * more_members as u64);
     let held = moot.relays[2].as_ref().unwrap().events();
     let posts = held.filter(|json| json.contains(&address.to_string())).count();
     assert_eq!(saved, 1);
@@ -416,5 +414,11 @@ fn member_refills_the_oldest_epoch(has_junk: bool) -> bool {
 #[test]
 fn a_member_refills_the_oldest_epochs_of_a_large_community_under_junk() {
     assert!(member_refills_the_oldest_epoch(false));
-    known_bug("junk-stops-a-members-refill", member_refills_the_oldest_epoch(true));
+    assert!(member_refills_the_oldest_epoch(true));
+}
+
+/// Here the junk is cheaper to download than the keys are to name.
+#[test]
+fn a_member_refills_through_the_junk_in_a_still_larger_community() {
+    assert!(member_refills_the_oldest_epoch_among(1_000, true));
 }

@@ -289,11 +289,40 @@ fn waits_for_holders(lag: Duration) -> bool {
     sealed_under(&moot, YUL) == [moot.epoch()]
 }
 
-/// To the sender this looks just like five honest relays and three that hang, when it must send.
 #[test]
 fn a_rotation_that_only_slow_relays_hold_is_waited_for() {
     assert!(waits_for_holders(Duration::from_millis(100)));
-    known_bug("slow-holders", waits_for_holders(Duration::from_secs(3)));
+    assert!(waits_for_holders(Duration::from_secs(3)));
+}
+
+/// To the sender this looks just like five honest relays and three that hang, when it must send.
+#[test]
+fn a_rotation_that_only_very_slow_relays_hold_is_waited_for() {
+    known_bug("slow-holders", waits_for_holders(Duration::from_secs(12)));
+}
+
+/// How many seconds Yul takes to seal a message after a start.
+fn seconds_to_send(moot: &mut Moot) -> Option<u64> {
+    moot.members[YUL].events.clear();
+    moot.restart_with_records(YUL);
+    say(moot, YUL);
+    (1..=20).find(|_| {
+        moot.wait(1);
+        !sealed_under(moot, YUL).is_empty()
+    })
+}
+
+#[test]
+fn three_hung_relays_cost_a_longer_wait_only_once_after_two_others_have_restarted() {
+    let mut moot = Moot::on(8, true);
+    stop_everyone(&mut moot);
+    moot.relay_lag.extend((5..8).map(|relay| (relay, Duration::from_secs(3_600))));
+    for (restarts, seconds) in [(0, 3), (1, 3), (2, 11), (0, 3)] {
+        let restarted = stop(&mut moot, 0..restarts);
+        start(&mut moot, restarted);
+        assert_eq!(seconds_to_send(&mut moot), Some(seconds), "after {restarts} restarts");
+        stop_everyone(&mut moot);
+    }
 }
 
 /// The steward refills them from her disk, so they lack the envelope of the rotation that Yul knew.

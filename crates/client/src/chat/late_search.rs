@@ -1,0 +1,173 @@
+//! Finding the messages that a page has passed over, because junk kept it to what was written in time.
+//!
+//! There are two ways. Asking for the members' envelope keys costs the same however much junk there is, and grows with the
+//! community. Reading through the junk costs the same in any community. Where the keys are many the junk is tried first, for
+//! as long as that is the cheaper way.
+
+use std::time::Duration;
+
+use folkmoot_feeds::WriteKey;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::Tag;
+use tracing::debug;
+
+use super::member_keys::MemberKeys;
+use super::{Reader, write_keys};
+use crate::core::Core;
+use crate::epochs::Epochs;
+use crate::limits::*;
+use crate::net::{Found, Purpose, RelaySet, Search, SearchId};
+
+/// What a page has asked for.
+#[derive(Debug)]
+pub struct Span {
+    pub scope: Scope,
+    pub tags: Vec<Tag>,
+    pub until: Option<u64>,
+    pub count: usize,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Stage {
+    /// It gives up once the reader has taken in so many bytes of history in all.
+    Junk { search: SearchId, most_bytes: usize },
+    /// Waiting for the secrets that give the next batch of keys.
+    Secrets { since: Duration },
+    /// `left_out` is how many former members it leaves out for their junk.
+    Keys { search: SearchId, left_out: usize },
+}
+
+#[derive(Debug)]
+pub struct LateSearch {
+    span: Span,
+    found: Found,
+    keys: MemberKeys,
+    batch: usize,
+    stage: Stage,
+    began: Duration,
+    /// The relays that have yet to be searched.
+    relays: RelaySet,
+    /// Those that have been given up on.
+    pub unsearched: RelaySet,
+}
+
+impl LateSearch {
+    /// `found` is how the search for what was in time has ended.
+    pub fn start(core: &mut Core, reader: &mut Reader, span: Span, found: Found) -> Self {
+        let (keys, began) = (MemberKeys::of(core, span.scope, span.until), core.io.now);
+        let (relays, mut stage) = (core.net.with_feeds(), Stage::Secrets { since: began });
+        if let bytes @ 1.. = keys.cheaper_junk_bytes().min(BURIED_BYTES) {
+            let placed = write_keys::of(core, span.scope).map(|key| key.key);
+            let all = placed.chain(core.unplaced.write_keys(span.scope).map(Into::into));
+            let search = Search::new(Purpose::History, span.tags.clone())
+                .under(all.map(|key| (key, WriteKey::Open)).collect())
+                .since(found.next.map_or(0, |next| next + 1))
+                .until(span.until)
+                .on(relays & reader.history_guard.relays_in_time(core));
+            let search = core.net.search(search, &core.io);
+            reader.history_guard.reading_through.insert(search);
+            stage = Stage::Junk { search, most_bytes: reader.history_bytes.saturating_add(bytes) };
+        }
+        Self { span, found, keys, batch: 0, stage, began, relays, unsearched: RelaySet::default() }
+    }
+
+    /// How the page has ended, once it has.
+    pub fn finished(
+        &mut self,
+        core: &mut Core,
+        reader: &mut Reader,
+        epochs: &mut Epochs,
+    ) -> Option<Found> {
+        loop {
+            let guard = &mut reader.history_guard;
+            match self.stage {
+                Stage::Junk { search, most_bytes } => {
+                    self.end_junk(core, reader, search, most_bytes)?
+                }
+                Stage::Secrets { .. }
+                    if self.relays.is_empty() || self.batch >= self.keys.batches() =>
+                {
+                    return Some(self.found);
+                }
+                Stage::Secrets { .. }
+                    if self.batch > 0 && core.io.now >= self.began + LATE_SEARCH =>
+                {
+                    debug!("a page has no time to ask for every member's envelope keys");
+                    self.unsearched = self.unsearched | self.relays;
+                    return Some(self.found);
+                }
+                Stage::Secrets { since } => {
+                    if self.keys.want(core, epochs, self.batch)
+                        && !core.io.due(since + HISTORY_KEY_WAIT)
+                    {
+                        return None;
+                    }
+                    if let Some(search) = self.ask_for_keys(core, reader) {
+                        let left_out = reader.history_guard.flooding.len();
+                        self.stage = Stage::Keys { search, left_out };
+                        return None;
+                    }
+                    self.batch += 1;
+                }
+                Stage::Keys { search, left_out } if guard.update_flooding(core) > left_out => {
+                    debug!(
+                        "a former member has written junk, so a page no longer asks for its keys"
+                    );
+                    core.net.cancel(search);
+                }
+                Stage::Keys { search, .. } => {
+                    core.net.keep_to(search, self.relays & guard.relays_for_members(core));
+                    let Found { answered, next, continuing, .. } = core.net.finished(search)?;
+                    self.unsearched = self.unsearched | (self.relays - answered);
+                    (self.relays, self.batch) = (self.relays & answered, self.batch + 1);
+                    self.found.next = self.found.next.max(next);
+                    self.found.continuing = self.found.continuing | continuing;
+                }
+            }
+            self.stage = Stage::Secrets { since: core.io.now };
+        }
+    }
+
+    fn end_junk(
+        &mut self,
+        core: &mut Core,
+        reader: &mut Reader,
+        search: SearchId,
+        most_bytes: usize,
+    ) -> Option<()> {
+        let guard = &mut reader.history_guard;
+        if let Some(Found { answered, .. }) = core.net.finished(search) {
+            // The relays that were left out for their junk can still be asked for the keys.
+            let asked = self.relays & guard.relays_in_time(core);
+            (self.unsearched, self.relays) = (asked - answered, self.relays - asked - answered);
+        } else if reader.history_bytes > most_bytes || core.io.due(self.began + LATE_JUNK_WAIT) {
+            debug!("a page has more junk than is worth reading through");
+            self.relays = self.relays - core.net.so_far(search).unwrap_or_default().answered;
+            core.net.cancel(search);
+        } else {
+            return None;
+        }
+        guard.reading_through.remove(&search);
+        Some(())
+    }
+
+    /// `None` if we can derive none of the batch.
+    fn ask_for_keys(&mut self, core: &mut Core, reader: &mut Reader) -> Option<SearchId> {
+        let guard = &mut reader.history_guard;
+        let derived = self.keys.derive(core, self.batch, &guard.flooding);
+        if !derived.are_all {
+            debug!("a page cannot ask for every member's envelope keys, so it is incomplete");
+            self.unsearched = self.unsearched | self.relays;
+        }
+        if derived.keys.is_empty() {
+            return None;
+        }
+        let search = Search::new(Purpose::History, self.span.tags.clone())
+            .by(derived.keys.iter().copied().collect())
+            .until(self.span.until)
+            .page(self.span.count)
+            .on(self.relays & guard.relays_for_members(core));
+        guard.note_asked_for(self.span.scope, derived);
+        Some(core.net.search(search, &core.io))
+    }
+}
