@@ -172,8 +172,7 @@ fn a_late_message_is_read_under_junk_in_a_large_community() {
 
 #[test]
 fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
-    let mut moot = bury_a_message_in_a_large_community();
-    read_on_a_new_device(&mut moot);
+    let moot = read_among_too_many_keys_and_too_much_junk();
     assert_eq!(most_unanswered(&moot), Some(3));
 }
 
