@@ -222,11 +222,8 @@ impl Watch {
         if !std::mem::take(&mut self.has_looked_as_steward) {
             return;
         }
-        for (ticket, running) in std::mem::take(&mut self.running) {
-            comparisons.cancel(core, ticket);
-            let begun = self.targets.iter_mut().filter(|(id, _)| running.targets.contains(**id));
-            begun.for_each(|(_, target)| target.is_checked = false);
-        }
+        let running = std::mem::take(&mut self.running);
+        running.into_keys().for_each(|ticket| comparisons.cancel(core, ticket));
         let readings = self.targets.values_mut().filter_map(|target| target.reading.take());
         readings.for_each(|search| core.net.cancel(search));
         self.gathering = None;
