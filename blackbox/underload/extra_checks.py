@@ -1,6 +1,7 @@
 """The checks of what extras.py adds to a run. Like those in checks.py, each yields nothing or a violation for each case."""
 
 from .checks import DEADLINE, PATIENCE, at, final_logs, some
+from .client import ASIDE
 from .extras import SMALL_QUORUM
 from .facts import EVER, MAJORITY, SETTLE, meets
 
@@ -87,6 +88,35 @@ def edits_stay(f):
         if line.source not in ("new", "changed"):
             yield version(ops, post) < newest and f"{at(line)}: its {line.source} went back to {post['text']}"
         earlier.append((line.t, version(ops, post)))
+
+
+# Mentions, in a channel that nobody follows
+
+
+def mentions(f):
+    """Each saved post with each account that it names. That account's app runs on the device of the same name."""
+    return ((m, who) for m in f.saved for who in getattr(m, "mentions", ()))
+
+
+@check
+def prompt_mention(f):
+    """A connected app reports a mention in 10 s, on the terms of `prompt_delivery`."""
+    for m, who in mentions(f):
+        span = m.t - SETTLE, m.saved + DEADLINE
+        well = f.is_connected(who, *span) and f.has_steward(*span) and f.may_read(who, m, *span)
+        if well and f.holders(m.envelopes, m.saved, span[1]) & f.sound(who, *span):
+            told = min((line.t for line in f.of("mention", who) if line.posts[0][0] == m.text), default=EVER)
+            yield told > span[1] and f"{who} heard of {m.text}, saved at {m.saved:.1f} s, {told - m.saved:.0f} s later"
+
+
+@check
+def mention_kept(f):
+    """In the end an app has stored every mention, also those from while it was away, unless it has lost its disk since."""
+    stores = {line.dev: line for line in f.lines["store"] if line.channel == ASIDE}
+    for m, who in mentions(f):
+        if (store := stores.get(who)) and f.kept_disk(who, m.t - PATIENCE) and m.saved < store.asked - DEADLINE:
+            if f.may_read(who, m, m.t - SETTLE, store.t) and f.survives(m):
+                yield m.text not in {post[0] for post in store.posts} and f"{who} never got {m.text} of {m.t:.1f} s"
 
 
 # Timeouts, lockdowns, and what the banned write with their old keys

@@ -13,13 +13,13 @@ import ws
 from stories.security.insider import merge, rotate
 
 from . import rogue
-from .client import NOTES
+from .client import ASIDE, NOTES
 
 # How often a seed plays each. Seeds below FIRST_SEED play none unless asked to, so that they keep the plans they had.
 EXTRAS = {"edits": 0.6, "restrictions": 0.35, "former-staff": 0.3, "hostile-staff": 0.25, "small-quorum": 0.15}
 FIRST_SEED = 2000
 # These came later, and are drawn apart for the same reason.
-LATER_EXTRAS = {"replays": 0.3, "flooding-staff": 0.2}
+LATER_EXTRAS = {"replays": 0.3, "flooding-staff": 0.2, "mentions": 0.5}
 FIRST_LATER_SEED = 6000
 WRITERS = ["m0", "m2", "m3", "m4"]  # Nobody who has the right to ever removes them.
 SMALL_QUORUM = 3
@@ -44,6 +44,8 @@ class Extras:
         if not self.chosen:
             return
         assert await owner.act("createChannel", private=False, change={"name": NOTES})
+        if "mentions" in self.chosen:
+            assert await owner.act("createChannel", private=False, change={"name": ASIDE})
         rob, rex = await asyncio.gather(stage.join("rob", "cli"), stage.join("rex", "cli"))
         del stage.devices["rob"], stage.devices["rex"]
         assert await owner.act("grant", "rex", role=owner.roles[10])
@@ -72,7 +74,8 @@ class Extras:
         if "replays" in self.chosen:
             stage.replay = self.replay
             stage.job(self.lose_a_rotation(self.later_plan.uniform(5, seconds * 0.8)))
-        return [stage.task(self.write()), stage.task(self.read())] if self.chosen else []
+        load = [self.write, self.read] * bool(self.chosen) + [self.mention] * ("mentions" in self.chosen)
+        return [stage.task(work()) for work in load]
 
     async def insist(self, method, target=None, **facts):
         """Has the owner or the admin do something, and waits until one of them says that it is saved."""
@@ -133,6 +136,17 @@ class Extras:
                 self.stage.task(
                     client.search() if search else client.pages(NOTES) if client.api else client.read(NOTES)
                 )
+
+    # Mentions
+
+    async def mention(self):
+        stage = self.stage
+        while True:
+            await sleep(self.noise.expovariate(1))
+            if client := stage.pick(lambda c: c.name in WRITERS and stage.can_speak(c)):
+                others = [c.who for c in stage.devices.values() if c.role in ("follower", "reader") and c is not client]
+                text = f"<mention {next(self.numbers)} from {client.name}>"
+                stage.task(client.say(ASIDE, text, mentions=self.noise.sample(others, 2)))
 
     # Timeouts and lockdowns
 
