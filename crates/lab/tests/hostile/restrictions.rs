@@ -1,10 +1,13 @@
 //! A later demotion, timeout or lockdown hides nothing that was properly sent before it, and backdating gets round none.
 
+use std::time::Duration;
+
 use folkmoot_client::{Arrival, Command, Event, Hidden, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Edit, Field, Value};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 const SHOWN: Option<Hidden> = None;
@@ -224,4 +227,31 @@ fn a_backdated_reaction_is_marked_during_a_timeout_or_if_its_key_is_from_a_lockd
     assert_eq!(backdated_reaction(lockdown, true), MARKED);
     // This is just what a reaction from before the lockdown looks like.
     assert_eq!(backdated_reaction(lockdown, false), SHOWN);
+}
+
+/// Xan's post is saved on three slow relays, and reaches Yul 4 s after a lockdown that began 8 s after it.
+fn hears_of_a_slow_post(locked_down: bool) -> bool {
+    let mut moot = Moot::on(8, true);
+    moot.relay_lag = [0, 1, 2].map(|relay| (relay, Duration::from_secs(12))).into();
+    let others = moot.relays.split_off(3);
+    moot.post(XAN, "in good time", moot.now().unix_ms);
+    moot.relays.extend(others);
+    moot.wait(8);
+    if locked_down {
+        start_now(&mut moot, Field::Lockdown);
+    }
+    moot.wait(60);
+    moot.set(OWNER, Field::Lockdown, Setting::Number(0));
+    moot.wait(60);
+    moot.members[YUL].events.iter().any(|event| match event {
+        Event::Message(arrival) => [SHOWN, MARKED].contains(&arrival.hidden),
+        Event::Gap { .. } => true,
+        _ => false,
+    })
+}
+
+#[test]
+fn a_follower_gets_a_slow_post_from_before_a_lockdown_or_is_told_of_a_gap() {
+    assert!(hears_of_a_slow_post(false));
+    known_bug("lockdown-hides-a-slow-post", hears_of_a_slow_post(true));
 }
