@@ -104,3 +104,37 @@ An independent review read the remaining changes since 8d005a7. It judged from t
 
 The review also attacked the fix for `namesake-outside-the-list` with real commands. On a device that had read the impostor's post, `ban`, `kick`, `timeout` and `unban` all refused the name,
 and `name#key` worked. Two cases get past it, and are in [TODO.md](../TODO.md) as `approve-admits-a-namesake` and `namesake-on-an-unread-post`.
+
+## Changes that came with the second set of fixes
+
+An independent review read every change to an existing test, checker or scenario after d93cab1, and that commit too. It judged from the diffs, unless a row says what it ran.
+Tests of open bugs that only lost their mark, with the same scene and limit, are not listed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `story.spec.ts` lets a move outlast its dialog | **Weaker, so mended** | The old test was wrong, since a move may take longer than the dialog waits. But the new one waited for "Relays changed." to be hidden, and every toast goes by itself. An app that was made to report success falsely passed it. It now requires one of the two warnings, and was seen to fail on that app and pass on the real one |
+| The browser tests wait until a paused relay has stopped, and for a demotion to be signed | As strict | Both waits only make sure of the scene. No assertion goes |
+| The browser tests wait for a tab to leave the port, and a script is served by the browser's own routing | As strict | The same script must not run. The reloaded tab is now asserted, by force too, and what is left has its own test |
+| The store's test expects a mark on a post whose author's later edit is in doubt | As strict | The old value was the bug `ban-hides-an-earlier-edit`. The text must still not change, and nothing may be announced |
+| `queued_work.rs` has a junior, not the owner, give the pardon that does not stop a queued ban | As strict | The old scene asserted the bug `queued-removal-undoes-newer-decision`. The assertions stay, and the owner's case has its own test |
+| `whole_pages.rs` asserts a page from relays that are 3 s slow, and shows the open bug at 10 s | Stricter | The old case must now hold. The bug is narrower, and is still listed |
+| `witnesses.rs` does the same for `slow-holders`, at 3 s and 12 s | Stricter | The same |
+| Three tests of keyless rotations have a member attest to them | As strict | Without that they asserted the bug `made-up-rotation-marks-pages`. They are about which time the doubt covers, and every assertion stays |
+| `moves.rs` expects a member's bare receipt to leave a channel owed | Stricter | The old assertion was the bug `false-receipt`. The move must still end once an honest member runs |
+| `whole_pages.rs` expects a message under a buried void rotation to be read | Stricter | A marked page no longer passes, and the limit on bytes stays |
+| `Move::begin` gives `Fill`, and the simulator's relay keeps its store over a restart | As strict | Both follow what the real command and the real relay now do |
+| The liars in `patience.rs` keep their posts, and have 800 rounds, not 200 | As strict | Only the attacker is stronger. The state that it must bring about, and the limit of 10 s, are the same |
+| `e2e::relays` rolls a relay back on its own store | As strict | The test is about a relay that is down, and the assertions stay. A relay that is loaded into a new store now counts as wiped, which `hostile::witnesses` tests |
+| `late_writes.rs` requires an incomplete page only with 2,004 members on a slow line | As strict | The old scene must now be read whole |
+| The lab's `retrievable` judges removed authors on real processes | Stricter | It only adds cases |
+
+These changed the check under load. Someone who did not write them read the diffs, and each has cases in its self-test.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `keyless_since` excuses only the reads that end after a rotation without keys | Stricter, but still weaker than the promise | It excused every later read of the run. It is now gone: no read is excused once the signer has been banned for 10 s |
+| `move_completes` is judged among liars, and so are the deadlines after it | Stricter | A lying old relay may keep itself from being retired, and no more. Such seeds were not judged at all |
+| No refill is asked of a former relay | Accepted | It removes a false alarm. A relay that is still listed is judged as before |
+| A command's queued message may be refused by a later lockdown | Accepted | It removes the false alarm of seed 4044. `outbox` must report it, and a command must have run during the lockdown |
+| A disk that takes over a second to sync makes a seed too busy | As strict for the seeds that count | It excuses only deadlines. The story `disk/slow_disk_delays_calls` covers slow disks |
+| The extras `replays`, `flooding-staff` and `mentions` | Stricter | They only add faults and checks, and seeds below 6000 keep their plans |
