@@ -154,7 +154,8 @@ impl Publisher<'_> {
         to: &Destination,
     ) -> Envelope {
         let Destination { address_secret, write_key } = to;
-        let amended = content.body.amends().map(|post| Tag::amendments(address_secret, post));
+        let amended =
+            content.body.amends().map(|_| Tag::amendments(address_secret, content.channel));
         let mentioned = mentioned.iter().map(|&member| Tag::mentions(address_secret, member));
         // Relays take no more than a post can have.
         let further = amended.into_iter().chain(mentioned).take(MAX_MENTIONS);

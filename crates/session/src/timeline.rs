@@ -26,6 +26,9 @@ pub struct Post {
     /// could have backdated it, so show it with a warning. Such posts are never announced, and never count as unread.
     /// A post also has this mark if its last edit is in doubt.
     pub unverified: bool,
+    /// In the results of a search: too few relays said in time whether it has since been edited or deleted.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unchecked: bool,
     /// In the order of their emoji.
     pub reactions: Vec<Reaction>,
     /// For posts sent from this home.
@@ -140,6 +143,7 @@ impl Post {
             edited: false,
             deleted: false,
             unverified: false,
+            unchecked: false,
             reactions: Vec::new(),
             saved: None,
             serial: number.into(),

@@ -76,6 +76,7 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
               >
                 <span className="help">
                   #{channels.find(({ id }) => id === post.channel)?.name} · {moment(post.at)}
+                  {post.unchecked && " · may have been edited or deleted since"}
                 </span>
                 <PersonLine person={post.author} />
                 <Boundary subject={post} fallback={unshowable}>

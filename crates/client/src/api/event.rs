@@ -125,8 +125,11 @@ pub enum Outcome {
     Invite(Box<Invite>),
     /// What may still be on the former relays alone. If there is nothing, they can be retired.
     Owed(Vec<Owed>),
-    /// Whatever the relays in reach had came before this, as [`Event::Message`].
-    Amendments,
+    /// What the relays in reach had came before this, as [`Event::Message`].
+    Amendments {
+        /// The Unix seconds of which none is missing. Nothing if too few relays answered in time.
+        whole: Option<std::ops::RangeInclusive<u64>>,
+    },
     /// The messages came before this, as [`Event::Message`].
     History {
         /// The `until` for the next page, or `None` at the start of the channel.

@@ -1,91 +1,125 @@
-//! Asking whether stored posts have been edited or deleted, in channels that need not be followed.
+//! Fetching the edits and deletions of channels that need not be followed, without their posts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use folkmoot_protocol::ids::{ChannelId, MessageId};
+use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::wire::{NostrId, Tag};
 
 use super::Reader;
+use super::following::enough_relays;
 use crate::core::Core;
-use crate::limits::{AMENDMENTS_PATIENCE, AMENDMENTS_READ};
+use crate::limits::{AMENDMENTS_PAGE, AMENDMENTS_PATIENCE, RESUME_SLACK_S};
 use crate::net::{Purpose, Search, SearchId};
 use crate::{Event, Outcome, Task};
 
 #[derive(Debug)]
 enum Stage {
     /// Until the log has been read, some addresses may not be known.
-    Waiting(BTreeMap<MessageId, ChannelId>),
-    Searching(SearchId),
-    /// What has come may be under keys that are still being fetched.
-    Opening,
+    Waiting,
+    /// With the Unix second up to which the answer will be whole.
+    Searching(SearchId, u64),
+    /// What has come for these seconds may be under keys that are still being fetched.
+    Opening(RangeInclusive<u64>),
+    Ended(Option<RangeInclusive<u64>>),
 }
 
 #[derive(Debug)]
-struct Question {
+struct Page {
     task: Task,
+    channels: Vec<ChannelId>,
+    since: u64,
+    until: Option<u64>,
     deadline: Duration,
     stage: Stage,
 }
 
 #[derive(Debug, Default)]
 pub struct Amendments {
-    questions: Vec<Question>,
+    pages: Vec<Page>,
     /// The envelopes that have come for them.
     received: BTreeSet<NostrId>,
 }
 
-impl Question {
-    /// Returns whether it has been answered, as far as it can be.
-    fn advance(&mut self, core: &mut Core, is_opening: bool) -> bool {
-        match &self.stage {
-            Stage::Waiting(posts) if core.informed => {
-                let search = Search::new(Purpose::Amendments, addresses(core, posts));
-                self.stage =
-                    Stage::Searching(core.net.search(search.sample(AMENDMENTS_READ), &core.io));
+impl Page {
+    fn advance(&mut self, core: &mut Core, is_opening: bool, now_s: u64) {
+        match self.stage {
+            Stage::Waiting if core.informed => {
+                let search = Search::new(Purpose::Amendments, addresses(core, &self.channels));
+                let search = search.since(self.since).until(self.until).page(AMENDMENTS_PAGE);
+                let until = self.until.unwrap_or(now_s.saturating_sub(RESUME_SLACK_S));
+                self.stage = Stage::Searching(core.net.search(search, &core.io), until);
             }
-            Stage::Waiting(_) if core.net.in_reach().is_empty() => return true,
-            Stage::Searching(search) if core.net.finished(*search).is_some() => {
-                self.stage = Stage::Opening
+            Stage::Waiting if core.net.in_reach().is_empty() => self.stage = Stage::Ended(None),
+            Stage::Searching(search, until) => match core.net.finished(search) {
+                Some(found) if core.settled && found.answered.len() >= enough_relays(core) => {
+                    let from = found.next.map_or(self.since, |next| self.since.max(next + 1));
+                    self.stage = Stage::Opening(from..=until);
+                }
+                Some(_) => self.stage = Stage::Ended(None),
+                None => {}
+            },
+            _ => {}
+        }
+        match &self.stage {
+            Stage::Ended(_) => {}
+            Stage::Opening(whole) if !is_opening => self.stage = Stage::Ended(Some(whole.clone())),
+            stage if core.io.due(self.deadline) => {
+                if let Stage::Searching(search, _) = stage {
+                    core.net.cancel(*search);
+                }
+                self.stage = Stage::Ended(None);
             }
             _ => {}
         }
-        matches!(self.stage, Stage::Opening) && !is_opening || core.io.due(self.deadline)
     }
 }
 
 impl Amendments {
-    pub fn ask(&mut self, core: &Core, task: Task, posts: BTreeMap<MessageId, ChannelId>) {
+    pub fn ask(
+        &mut self,
+        core: &Core,
+        task: Task,
+        channels: Vec<ChannelId>,
+        since: u64,
+        until: Option<u64>,
+    ) {
         let deadline = core.io.now + AMENDMENTS_PATIENCE;
-        self.questions.push(Question { task, deadline, stage: Stage::Waiting(posts) });
+        self.pages.push(Page { task, channels, since, until, deadline, stage: Stage::Waiting });
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !self.pages.is_empty()
     }
 
     pub fn note(&mut self, envelope: NostrId) {
         self.received.insert(envelope);
     }
 
-    pub fn drive(&mut self, core: &mut Core, reader: &Reader) {
+    /// `now_s` is a Unix second that has surely come.
+    pub fn drive(&mut self, core: &mut Core, reader: &Reader, now_s: u64) {
         let is_opening = reader.has_locked(&self.received);
-        let answered = self.questions.extract_if(.., |each| each.advance(core, is_opening));
-        for Question { task, stage, .. } in Vec::from_iter(answered) {
-            if let Stage::Searching(search) = stage {
-                core.net.cancel(search);
-            }
-            core.io.emit(Event::Finished { task, result: Ok(Outcome::Amendments) });
-        }
-        if self.questions.is_empty() {
+        self.pages.retain_mut(|page| {
+            page.advance(core, is_opening, now_s);
+            let Stage::Ended(whole) = &mut page.stage else { return true };
+            let result = Ok(Outcome::Amendments { whole: whole.take() });
+            core.io.emit(Event::Finished { task: page.task, result });
+            false
+        });
+        if self.pages.is_empty() {
             self.received.clear();
         }
     }
 }
 
-fn addresses(core: &Core, posts: &BTreeMap<MessageId, ChannelId>) -> Vec<Tag> {
+fn addresses(core: &Core, channels: &[ChannelId]) -> Vec<Tag> {
     let (mut secrets, mut addresses) = (BTreeMap::new(), Vec::new());
-    for (&post, channel) in posts {
+    for &channel in channels {
         let scope = channel.scope();
         let secrets =
             secrets.entry(scope).or_insert_with(|| core.keyring.addresses(&core.authority, scope));
-        addresses.extend(secrets.iter().map(|(_, secret)| Tag::amendments(secret, post)));
+        addresses.extend(secrets.iter().map(|(_, secret)| Tag::amendments(secret, channel)));
     }
     addresses
 }

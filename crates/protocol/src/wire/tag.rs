@@ -3,7 +3,7 @@ use std::fmt;
 use base64_simd::{Out, URL_SAFE_NO_PAD};
 
 use crate::crypto::Secret;
-use crate::ids::{ChannelId, MemberKey, MessageId};
+use crate::ids::{ChannelId, MemberKey};
 
 /// An address on a relay: the value of a `z` tag. Without the secret behind it, it says nothing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,9 +22,9 @@ impl Tag {
         Self(address_secret.tag("folkmoot/1/address/mentions", &[&member.0]))
     }
 
-    /// Where the edits and the deletion of one post also go. The post itself does not, so no tag ties them to it.
-    pub fn amendments(address_secret: &Secret, post: MessageId) -> Self {
-        Self(address_secret.tag("folkmoot/1/address/amendments", &[&post.0]))
+    /// Where a channel's edits and deletions also go.
+    pub fn amendments(address_secret: &Secret, channel: ChannelId) -> Self {
+        Self(address_secret.tag("folkmoot/1/address/amendments", &[&channel.0]))
     }
 
     pub fn parse(text: &str) -> Option<Self> {

@@ -21,6 +21,8 @@ pub struct Post {
     pub deleted: bool,
     /// Its author had been removed or restricted by the time this device saw it, so they could have backdated it.
     pub unverified: bool,
+    /// In the results of a search: too few relays said in time whether it has since been edited or deleted.
+    pub unchecked: bool,
     pub reply_to: Option<Quote>,
     pub mentions: Vec<Person>,
     pub reactions: Vec<Reaction>,

@@ -116,6 +116,7 @@ impl Describer {
             edited: post.edited,
             deleted: post.deleted,
             unverified: post.unverified,
+            unchecked: post.unchecked,
             mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),
             reactions: reactions.collect(),
             progress: post
