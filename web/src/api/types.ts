@@ -204,7 +204,11 @@ text: string, edited: boolean, deleted: boolean,
 /**
  * Its author had been removed or restricted by the time this device saw it, so they could have backdated it.
  */
-unverified: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
+unverified: boolean, 
+/**
+ * In the results of a search: too few relays said in time whether it has since been edited or deleted.
+ */
+unchecked: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
 /**
  * For the member's own posts, if this device sent them.
  */
