@@ -37,6 +37,11 @@ pub enum Event {
     Gap {
         until: u64,
     },
+    /// Messages from before this Unix second have come live, but under a restriction that they claim to precede. They have
+    /// been given as history, and nothing needs fetching.
+    Unannounced {
+        until: u64,
+    },
     Unread(ChannelId),
     Finished {
         task: Task,

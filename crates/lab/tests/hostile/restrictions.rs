@@ -156,6 +156,35 @@ fn a_backdated_post_is_hidden_live_and_marked_in_history_while_the_timeout_lasts
 }
 
 #[test]
+fn a_live_post_that_may_precede_a_restriction_is_kept_as_history() {
+    type Restriction = fn(&Moot) -> (Field, u64);
+    let restrictions: [Restriction; 2] = [
+        |moot| (Field::Timeout(moot.key(XAN)), moot.unix_s() + 600),
+        |moot| (Field::Lockdown, moot.unix_s()),
+    ];
+    for restriction in restrictions {
+        let mut moot = Moot::new();
+        let before = moot.now().unix_ms;
+        moot.wait(2);
+        let (field, number) = restriction(&moot);
+        moot.set(OWNER, field, Setting::Number(number));
+        ["slow", "slower"].iter().for_each(|text| moot.post(XAN, text, before));
+        moot.wait(10);
+        moot.post(XAN, "brazen", moot.now().unix_ms);
+        moot.wait(40);
+        let events = &moot.members[YUL].events;
+        let kept = events.iter().filter_map(|event| match event {
+            Event::Message(arrival) if [SHOWN, MARKED].contains(&arrival.hidden) => {
+                Some((arrival.message.sent_ms, arrival.live, arrival.hidden))
+            }
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(kept), [(before, false, MARKED); 2], "{field:?}");
+        assert!(events.iter().any(|event| matches!(event, Event::Unannounced { .. })));
+    }
+}
+
+#[test]
 fn a_post_under_a_later_epoch_is_later_whatever_its_date() {
     let mut moot = Moot::new();
     let read_only = Field::ChannelAnnouncementOnly(moot.general());
