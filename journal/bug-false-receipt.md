@@ -13,7 +13,7 @@ so she can check them. She then copies the channel herself. A liar can only with
 | Two receipts, or the most senior member's | Two liars, or one senior, still lose the channel, and every move waits for more people |
 | Lend only the addresses | She could not check them without a new field in every rotation, which existing channels lack |
 
-**Tests.** `hostile::whole_moves::one_members_false_receipt`, `the_owner_copies_a_private_channel_herself` and `a_liar_with_wrong_or_old_keys`.
+**Tests.** `hostile::whole_moves::one_members_false_receipt`, `the_owner_copies_a_private_channel_herself`, `a_liar_with_wrong_or_old_keys` and `a_member_cannot_bury_anothers_loan`.
 
 **The cost.**
 

@@ -82,7 +82,12 @@ fn publish(core: &mut Core, list: EventId, scope: Scope) -> Option<NostrId> {
     let (community, owner) = (core.address.community, core.address.owner);
     let sealed = keys::lend(community, &owner, &text_keys, &mut core.io.rng);
     let sealed = sealed.inspect_err(|error| warn!(%error, "cannot seal keys to the owner")).ok()?;
-    receipts::publish_as_copier(core, list, &Payload::Loan(sealed.into()), Place::Loans(list))
+    receipts::publish_as_copier(
+        core,
+        list,
+        &Payload::Loan(sealed.into()),
+        Place::Loans(list, scope),
+    )
 }
 
 #[derive(Debug)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{NostrId, Payload, Place, Received};
+use folkmoot_protocol::wire::{NostrId, Payload, Place, Received, Tag};
 use tracing::{debug, warn};
 
 use super::Borrowed;
@@ -22,6 +22,9 @@ pub struct Receipts {
     keys: BTreeMap<MemberKey, PublicKey>,
     signers: BTreeMap<PublicKey, MemberKey>,
     copied: BTreeMap<Scope, BTreeMap<MemberKey, RelaySet>>,
+    /// What each key has put at each address of loans, and the keys that have put so much there that it could bury the rest.
+    loans: BTreeMap<(PublicKey, Tag), BTreeSet<NostrId>>,
+    flooders: BTreeSet<PublicKey>,
 }
 
 /// Whose word counts with us.
@@ -51,12 +54,29 @@ impl Receipts {
         *copied = *copied | sources;
     }
 
-    /// The owner also reads the keys that members have lent her.
+    /// Reads the receipts that count with us. The owner also reads the keys that members have lent her.
     pub fn search(&mut self, core: &mut Core, list: EventId, scopes: &[Scope]) -> Vec<SearchId> {
-        let private = scopes.iter().filter(|&&scope| scope != Scope::Community);
-        let mut members: BTreeSet<_> =
-            private.flat_map(|&scope| core.authority.members(scope)).collect();
-        members.insert(core.address.owner);
+        let private = scopes.iter().copied().filter(|&scope| scope != Scope::Community);
+        let mut members =
+            BTreeSet::from_iter(private.clone().flat_map(|scope| core.authority.members(scope)));
+        let (receipts, owner) = (vec![core.at(Place::Receipts(list))], core.address.owner);
+        if !core.is_owner() {
+            members.insert(owner);
+            return self.search_at(core, list, receipts, members);
+        }
+        let loans = private.map(|scope| core.at(Place::Loans(list, scope))).collect();
+        let mut searches = self.search_at(core, list, loans, members);
+        searches.extend(self.search_at(core, list, receipts, [owner].into()));
+        searches
+    }
+
+    fn search_at(
+        &mut self,
+        core: &mut Core,
+        list: EventId,
+        addresses: Vec<Tag>,
+        members: BTreeSet<MemberKey>,
+    ) -> Vec<SearchId> {
         for &member in &members {
             if !self.keys.contains_key(&member)
                 && let Ok(key) = member.tweaked(&core.address.control.receipt_tweak(list, member))
@@ -65,11 +85,9 @@ impl Receipts {
                 self.signers.insert(key, member);
             }
         }
-        let keys = Vec::from_iter(members.iter().filter_map(|key| self.keys.get(key).copied()));
-        let places = [Place::Receipts(list)]
-            .into_iter()
-            .chain(core.is_owner().then_some(Place::Loans(list)));
-        let search = Search::new(Purpose::Receipts, places.map(|place| core.at(place)).collect());
+        let keys = members.iter().filter_map(|key| self.keys.get(key).copied());
+        let keys = Vec::from_iter(keys.filter(|key| !self.flooders.contains(key)));
+        let search = Search::new(Purpose::Receipts, addresses);
         let search = search.sample(RECEIPTS_READ).on(core.net.all());
         let begin = |keys: &[_]| core.net.search(search.clone().by(keys.to_vec()), &core.io);
         keys.chunks(FILTER_AUTHORS).map(begin).collect()
@@ -77,6 +95,15 @@ impl Receipts {
 
     /// The pool has checked the envelope's signature. Its key is good for this list alone.
     pub fn receive(&mut self, core: &mut Core, event: &Received) {
+        let receipts = core.relays_from.map(|list| core.at(Place::Receipts(list)));
+        for &address in event.addresses.iter().filter(|&&address| Some(address) != receipts) {
+            let envelopes = self.loans.entry((event.pubkey, address)).or_default();
+            if envelopes.len() < LOANS_OF_ONE {
+                envelopes.insert(event.id);
+            } else {
+                self.flooders.insert(event.pubkey);
+            }
+        }
         match (self.signers.get(&event.pubkey), core.address.control.open(&event.content)) {
             (Some(&member), Ok(Payload::Receipt { scope, from }))
                 if may_sign(core, scope, member) =>

@@ -10,6 +10,7 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Payload, Place};
 
+use crate::flooder::Flooder;
 use crate::held_messages::gaps;
 use crate::mentions::mention_yul;
 use crate::moot::*;
@@ -276,14 +277,15 @@ fn one_members_false_receipt_does_not_lose_a_private_channel() {
 }
 
 /// Has a member of the vault sign a receipt without copying anything, and lend the owner these keys.
-pub fn pretend_to_copy(moot: &mut Moot, member: usize, list: EventId, keys: &[(EventId, TextKey)]) {
+fn pretend_to_copy(moot: &mut Moot, member: usize, list: EventId, keys: &[(EventId, TextKey)]) {
     let tweak = moot.address.control.receipt_tweak(list, moot.key(member));
     let key = moot.secret_key(member).tweaked(&tweak).unwrap();
     let sealed = lend(moot.address.community, &moot.key(OWNER), keys, &mut moot.rng).unwrap();
     let receipt = Payload::Receipt { scope: VAULT.scope(), from: urls(OLD) };
-    for (payload, place) in
-        [(receipt, Place::Receipts(list)), (Payload::Loan(sealed.into()), Place::Loans(list))]
-    {
+    for (payload, place) in [
+        (receipt, Place::Receipts(list)),
+        (Payload::Loan(sealed.into()), Place::Loans(list, VAULT.scope())),
+    ] {
         moot.publish(member, |publisher, rng| {
             Publisher { key: &key, ..publisher }.payload(&payload, &[place], rng)
         });
@@ -291,7 +293,7 @@ pub fn pretend_to_copy(moot: &mut Moot, member: usize, list: EventId, keys: &[(E
 }
 
 /// The oldest first.
-pub fn keys_of_the_vault(moot: &Moot) -> Vec<(EventId, TextKey)> {
+fn keys_of_the_vault(moot: &Moot) -> Vec<(EventId, TextKey)> {
     let view = moot.members[YUL].client.view();
     let epochs = view.authority().rotations(VAULT.scope()).map(|rotation| rotation.event.id());
     epochs.map(|epoch| (epoch, view.keyring().text_key(epoch).unwrap().clone())).collect()
@@ -339,6 +341,25 @@ fn a_liar_with_wrong_or_old_keys_neither_ends_a_move_nor_stops_an_honest_member(
 
     moot.restart_with_records(ANN);
     moot.wait(10);
+    assert_eq!(Move::new(&mut moot).retire(), []);
+    assert_eq!(read_afresh(&mut moot, VAULT).0.len(), 2);
+}
+
+#[test]
+fn a_member_cannot_bury_anothers_loan() {
+    let (mut moot, list) = with_an_uncopied_vault(true);
+    stop(&mut moot, [OWNER]);
+    visit(&mut moot, ANN, 30);
+    let tweak = moot.address.control.receipt_tweak(list, moot.key(YUL));
+    let key = moot.secret_key(YUL).tweaked(&tweak).unwrap();
+    let places = [Place::Receipts(list), Place::Loans(list, VAULT.scope())];
+    let addresses = places.map(|place| moot.address.control.address(place)).into();
+    let flooder = Flooder { key, addresses, write_key: None, bytes: 10 };
+    for _ in 0..60 {
+        (0..100).for_each(|_| flooder.strike(&mut moot));
+        moot.wait(1);
+    }
+    moot.restart_with_records(OWNER);
     assert_eq!(Move::new(&mut moot).retire(), []);
     assert_eq!(read_afresh(&mut moot, VAULT).0.len(), 2);
 }

@@ -50,8 +50,8 @@ pub enum Place<'a> {
     Attestations(EventId),
     /// The attestations of all the epochs that one account has made.
     Rotator(MemberKey),
-    /// Text keys for the owner, by which she copies from the former relays that this edit of the list names.
-    Loans(EventId),
+    /// A private channel's text keys for the owner, by which she copies from the former relays that this edit of the list names.
+    Loans(EventId, Scope),
 }
 
 /// What an envelope under the control key holds.
@@ -140,7 +140,7 @@ impl ControlKey {
             Place::Withdrawals(key) => (20, &key.0),
             Place::Attestations(epoch) => (13, &epoch.0),
             Place::Rotator(signer) => (14, &signer.0),
-            Place::Loans(edit) => (15, &edit.0),
+            Place::Loans(edit, scope) => (15, &(*edit, *scope).to_bytes()),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }
