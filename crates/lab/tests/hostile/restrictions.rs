@@ -7,7 +7,6 @@ use folkmoot_protocol::control::{Action, Edit, Field, Value};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 const SHOWN: Option<Hidden> = None;
@@ -282,5 +281,5 @@ fn hears_of_a_slow_post(locked_down: bool) -> bool {
 #[test]
 fn a_follower_gets_a_slow_post_from_before_a_lockdown_or_is_told_of_a_gap() {
     assert!(hears_of_a_slow_post(false));
-    known_bug("lockdown-hides-a-slow-post", hears_of_a_slow_post(true));
+    assert!(hears_of_a_slow_post(true));
 }
