@@ -25,6 +25,17 @@ pub fn is_revoked(authority: &Authority, invite: InviteId) -> bool {
     maker_removed || flag(authority, Field::InviteRevoked(invite))
 }
 
+/// Whether someone who is banned came by the invite, and so could use it again under a new identity.
+///
+/// An invite with no limit on its uses is public, and one ban must not close it to everyone. Nor does a ban count if staff
+/// have since said that the invite needs no approval.
+pub fn is_held_by_the_banned(authority: &Authority, invite: InviteId) -> bool {
+    let reopening = authority.edition(Field::InviteNeedsApproval(invite)).map(|(_, edit)| edit);
+    let is_answered = |ban| reopening.is_some_and(|edit| authority.in_past(ban, edit));
+    number(authority, Field::InviteMaxUses(invite)) > 0
+        && !authority.bans_of_users(invite).all(is_answered)
+}
+
 pub fn has_expired(authority: &Authority, invite: InviteId, at: u64) -> bool {
     (1..=at).contains(&number(authority, Field::InviteExpiry(invite)))
 }
@@ -59,6 +70,8 @@ pub fn joining(
         Joining::Declined
     } else if expired
         || flag(authority, Field::InviteNeedsApproval(invite))
+        // An account that has been a member before is nobody's new identity.
+        || (is_held_by_the_banned(authority, invite) && rules::round(authority, member) == 0)
         || met_lockdown(authority, asked_at)
         || rules::was_kicked(authority, member)
     {

@@ -54,6 +54,7 @@ pub struct InviteInfo {
     pub expires_at: Option<u64>,
     pub max_uses: Option<u64>,
     pub uses: u64,
+    /// By its terms, or because someone who came by it is banned.
     pub needs_approval: bool,
     pub withholds_history: bool,
     /// By staff, or by the removal of its maker.
@@ -284,7 +285,8 @@ impl View {
                 expires_at: self.number(field),
                 max_uses: self.number(Field::InviteMaxUses(id)),
                 uses: self.authority.invite_uses(id),
-                needs_approval: rules::flag(&self.authority, Field::InviteNeedsApproval(id)),
+                needs_approval: rules::flag(&self.authority, Field::InviteNeedsApproval(id))
+                    || invites::is_held_by_the_banned(&self.authority, id),
                 withholds_history: rules::flag(&self.authority, Field::InviteWithholdsHistory(id)),
                 revoked: invites::is_revoked(&self.authority, id),
             })

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use folkmoot_client::{InviteInfo, Member, Role, Setting, StaffCommand, View};
+use folkmoot_client::{InviteInfo, Member, Refusal, Role, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, RoleId, Scope};
@@ -153,6 +153,23 @@ pub fn revoking(removal: StaffCommand, invites: &[InviteId]) -> StaffCommand {
     }
     let edits = invites.iter().map(|&invite| (Field::InviteRevoked(invite), Setting::Flag(true)));
     StaffCommand::WithEdits { removal: Box::new(removal), edits: edits.collect() }
+}
+
+/// The command that spares newcomers by these invites the approval which a ban of one of their users brings about, if any would
+/// need it. Give it after that ban.
+pub fn keep_open(view: &View, invites: &[InviteId]) -> Result<Option<StaffCommand>> {
+    let would_close = |invite: &InviteInfo| {
+        invites.contains(&invite.id) && invite.max_uses.is_some() && !invite.needs_approval
+    };
+    let edit = |invite: InviteInfo| (Field::InviteNeedsApproval(invite.id), Setting::Flag(false));
+    let edits = Vec::from_iter(view.invites().into_iter().filter(would_close).map(edit));
+    if edits.is_empty() {
+        return Ok(None);
+    }
+    if !view.may(Permissions::INVITES) {
+        return Err(Refusal::NotPermitted.into());
+    }
+    Ok(Some(StaffCommand::Edit(edits)))
 }
 
 /// Picks out a raid: those who joined between two Unix times, or by one invite, or both.

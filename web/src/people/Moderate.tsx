@@ -35,9 +35,16 @@ export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?:
       {mayRevoke && invites.length > 0 && (
         <Switch
           label={`Revoke the ${invites.length === 1 ? "invite" : count(invites.length, "invite")} they came by`}
-          help="Otherwise they can come back under a new name. Others who joined the same way stay."
+          help="Others who joined the same way stay."
           {...bind("revokeInvites")}
         />
+      )}
+      {invites.length > 0 && !values.revokeInvites && (
+        <p className="help">
+          {invites.some(({ maxUses, needsApproval }) => maxUses === null && !needsApproval)
+            ? "The invite they came by has no limit and stays open, so they can come back by it under a new name."
+            : "Newcomers by the same invite will need a moderator’s approval, so that they cannot come back under a new name."}
+        </p>
       )}
     </FormDialog>
   );

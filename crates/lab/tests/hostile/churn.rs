@@ -6,7 +6,6 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::request::{Ask, Endorsement};
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// An account that returns needs a new epoch if the current one was made without it. Each puppet leaves again as soon as
@@ -137,5 +136,5 @@ fn someone_who_is_banned_cannot_come_back_by_the_same_invite_under_a_new_identit
     let disguise = moot.arrive(&invite);
     moot.wait(10);
     let is_kept_out = !moot.fold(OWNER).is_member(Scope::Community, moot.key(disguise));
-    known_bug("invite-outlives-ban", is_kept_out);
+    assert!(is_kept_out);
 }

@@ -147,3 +147,60 @@ fn a_default_invite_admits_only_so_many() {
     }
     assert_eq!(moot.fold(OWNER).invite_uses(invite.id()), 100);
 }
+
+#[test]
+fn a_limited_invite_needs_approval_while_someone_who_came_by_it_is_banned() {
+    let mut moot = Moot::on(3, true);
+    let (invite, other) = (moot.invite(), moot.invite());
+    let [raider, pardoned] = [(); 2].map(|()| moot.arrive(&invite));
+    moot.wait(5);
+    [raider, pardoned].into_iter().for_each(|member| _ = moot.ban(MEG, moot.key(member)));
+    let (disguise, stranger) = (moot.arrive(&invite), moot.arrive(&other));
+    moot.order(OWNER, StaffCommand::Unban(vec![moot.key(pardoned)]));
+    moot.wait(10);
+    moot.command(pardoned, Command::Join(Box::new(invite.clone())));
+    moot.wait(60);
+    assert_eq!(membership(&moot, disguise), Membership::Joining(Joining::AwaitingApproval));
+    assert_eq!(queue(&moot), [moot.key(disguise)]);
+    assert_eq!(membership(&moot, stranger), Membership::Member);
+    assert_eq!(membership(&moot, pardoned), Membership::Member);
+    let listed = moot.members[YUL].client.view().invites();
+    assert!(listed.iter().all(|each| each.needs_approval == (each.id == invite.id())));
+
+    moot.order(OWNER, StaffCommand::Unban(vec![moot.key(raider)]));
+    moot.wait(5);
+    assert_eq!(membership(&moot, disguise), Membership::Member);
+}
+
+#[test]
+fn staff_can_open_it_again_until_the_next_ban() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    let raider = moot.arrive(&invite);
+    moot.wait(5);
+    moot.ban(MEG, moot.key(raider));
+    moot.set(MEG, Field::InviteNeedsApproval(invite.id()), Setting::Flag(false));
+    let second = moot.arrive(&invite);
+    moot.wait(5);
+    assert_eq!(membership(&moot, second), Membership::Member);
+    // Leaving first is no way round it.
+    moot.command(second, Command::Leave);
+    moot.wait(10);
+    moot.ban(MEG, moot.key(second));
+    let backdated = ask_to_join(&mut moot, &invite, 1);
+    moot.wait(5);
+    assert_eq!(queue(&moot), [backdated]);
+}
+
+#[test]
+fn one_ban_does_not_close_an_invite_with_no_limit() {
+    let mut moot = Moot::on(3, true);
+    let terms = InviteTerms { max_uses: None, ..InviteTerms::default() };
+    let invite = invite_by(&mut moot, OWNER, terms);
+    let raider = moot.arrive(&invite);
+    moot.wait(5);
+    moot.ban(MEG, moot.key(raider));
+    let newcomer = moot.arrive(&invite);
+    moot.wait(5);
+    assert_eq!(membership(&moot, newcomer), Membership::Member);
+}

@@ -11,7 +11,7 @@ use super::graph::{Graph, Slots, extended};
 use super::trie::Trie;
 use super::view::View;
 use crate::control::{Action, ControlEvent, Rank};
-use crate::ids::{IdentityTag, InviteId, MemberKey, PublicKey, Scope};
+use crate::ids::{EventId, IdentityTag, InviteId, MemberKey, PublicKey, Scope};
 
 /// A counting kick or ban of one account.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -133,9 +133,38 @@ pub(super) struct Entries {
     by_identity: Trie<Slots, 16>,
     invite_uses: OrdMap<InviteId, u64>,
     counted: EventSet,
+    /// The unlifted bans of accounts that each invite has let in.
+    banned_users: OrdSet<BannedUser>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct BannedUser {
+    invite: InviteId,
+    ban: Slot,
+    account: MemberKey,
 }
 
 impl Entries {
+    /// Takes in what the counting events now say of one account in the community.
+    pub fn update_bans(&mut self, graph: &Graph, key: MemberKey, account: &Account) {
+        let mentions = graph.mentions(Scope::Community, key);
+        let is_ban = |&&slot: &&Slot| matches!(graph[slot].event.action(), Action::Ban { .. });
+        for &ban in mentions.iter().filter(is_ban) {
+            let user = |slot: &Slot| match *graph[*slot].event.action() {
+                Action::Admit { invite, .. } => {
+                    Some(BannedUser { invite: invite?, ban, account: key })
+                }
+                _ => None,
+            };
+            for stale in mentions.iter().filter_map(user) {
+                self.banned_users.remove(&stale);
+            }
+            if account.unlifted_bans.contains(&ban) {
+                self.banned_users.extend(account.admissions.iter().filter_map(user));
+            }
+        }
+    }
+
     pub fn update(&mut self, graph: &Graph, slot: Slot, authorised: bool) {
         let Action::Admit { scope: Scope::Community, invite, members, .. } =
             graph[slot].event.action()
@@ -242,6 +271,17 @@ impl Authority {
             }
         }
         accounts.into_iter().collect()
+    }
+
+    /// The unlifted bans of accounts that counting admissions have let in on this invite.
+    pub fn bans_of_users(&self, invite: InviteId) -> impl Iterator<Item = EventId> {
+        let first_from = move |ban| {
+            let least = BannedUser { invite, ban, account: PublicKey([0; 32]) };
+            let next = self.entries.banned_users.range(least..).next();
+            next.filter(|user| user.invite == invite).map(|user| user.ban)
+        };
+        let bans = std::iter::successors(first_from(0), move |&ban| first_from(ban + 1));
+        bans.map(|ban| self.graph[ban].event.id())
     }
 
     /// How many different accounts counting admissions have let in on this invite.

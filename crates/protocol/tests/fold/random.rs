@@ -127,6 +127,8 @@ fn check_accounts(fold: &Authority, reference: &Reference) {
             fold.invite_uses(invite),
             keys_where(|key| entered(key, invite, nobody)).len() as u64
         );
+        let banned_users = keys_where(|key| entered(key, invite, nobody) && fold.is_banned(key));
+        assert_eq!(fold.bans_of_users(invite).next().is_none(), banned_users.is_empty());
         assert_eq!(fold.accounts_of(identity), keys_where(|key| entered(key, no_invite, identity)));
     }
 }
