@@ -22,7 +22,14 @@ fn banning_offers_to_revoke_the_invite_and_banning_a_raid_does_it() {
     olive.ok(["ban", "--invite", &id(&raided)]);
     olive.ok(["ban", "--invite", &id(&kept), "--keep-invites"]);
 
-    for (link, works) in [(offered, true), (asked, false), (raided, false), (kept, true)] {
+    assert!(advice.contains("need approval"), "{advice}");
+    let disguise = world.home("disguise").init();
+    let asking = disguise.start(["join", &offered]);
+    until("the newcomer waits", || olive.list(["applicants"], "name") == ["disguise"]);
+    olive.ok(["approve", "disguise"]);
+    asking.exits(0);
+
+    for (link, works) in [(asked, false), (raided, false), (kept, true)] {
         let newcomer = world.home(&id(&link)).init();
         match works {
             true => _ = newcomer.ok(["join", &link]),
