@@ -49,11 +49,13 @@ impl<'a> Case<'a> {
         case
     }
 
-    /// No relay acknowledged it, its signer then lost the disk that it was on, and no client is known to have had it
+    /// It was not saved, no reliable relay acknowledged it, its signer then lost the disk that it was on, and no client is known to have had it
     /// otherwise. It was put on the wire, but nobody could ever act on it.
     fn died_with_signer(&self, event: usize) -> bool {
-        let Provenance { published, acks, .. } = self.provenance(event);
-        let Some(signer) = self.signer(event).filter(|_| acks == 0) else { return false };
+        let Provenance { published, acks, saved } = self.provenance(event);
+        let keeps = |relay: usize| acks & (1 << relay) != 0 && self.stage.is_reliable(relay);
+        let is_kept = saved.is_some() || (0..u16::BITS as usize).any(keeps);
+        let Some(signer) = self.signer(event).filter(|_| !is_kept) else { return false };
         let had_it = |witness: &Witness| {
             // A client may testify, and lose its disk, in one instant.
             let is_original = |belief: &Belief| {
