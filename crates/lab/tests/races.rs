@@ -2,6 +2,7 @@
 
 use folkmoot_check::SECOND;
 use folkmoot_protocol::control::{Permissions, Rank};
+use moot_lab::liar::Trick;
 use moot_lab::simulate::{Deed, Disk, Plot, Scene, simulate};
 
 fn holds(plot: impl Fn(i64, &mut Plot) + Sync) {
@@ -207,5 +208,42 @@ fn a_fetch_of_history_outlasts_a_pause_of_every_relay() {
         plot.scenes.push((28 * SECOND, Scene::Storm { reach, silent: true }));
         plot.deed(28 * SECOND + 1, 9, Deed::FetchAll(0));
         plot.scenes.push((34 * SECOND + seed * SECOND / 20, Scene::Heal));
+    });
+}
+
+/// The nearest relay discards everything, so where it is the primary, keys are only announced. One search for each used to keep
+/// the connection busy until the next rotation.
+#[test]
+fn a_member_keeps_up_with_quick_rotations_though_the_primary_discards_the_keys() {
+    holds(|_, plot| {
+        plot.relays.truncate(3);
+        plot.relays[0].tricks.push((Trick::Discard { share: 1.0 }, 0..30 * SECOND));
+        (plot.shaky, plot.distances) = (vec![0], vec![0, 150_000, 150_000]);
+        plot.deed(0, 7, Deed::Crash);
+        plot.deed(SECOND, 0, Deed::Ban(vec![8]));
+        (0..40)
+            .for_each(|n| plot.deed(2 * SECOND + n * 585_000, 1, Deed::Rotate { private: false }));
+        plot.deed(6 * SECOND, 7, Deed::Start(Disk::Kept));
+    });
+}
+
+/// Only liars acknowledge the grant, and its signer's disk is then restored. Nobody can know of it, so the ban counts.
+#[test]
+fn a_grant_that_only_liars_took_does_not_shield_from_a_ban() {
+    holds(|seed, plot| {
+        plot.shaky = vec![0, 1, 2];
+        for liar in &mut plot.relays[..3] {
+            liar.tricks.push((Trick::Discard { share: 1.0 }, 0..30 * SECOND));
+        }
+        let reach = (0..11).map(|account| if account == 0 { 0b111 } else { 0xff }).collect();
+        plot.deed(0, 0, Deed::NameChannel(1));
+        plot.scenes.push((SECOND, Scene::Storm { reach, silent: true }));
+        plot.deed(2 * SECOND, 0, Deed::BackUp);
+        plot.deed(2 * SECOND, 0, Deed::Grant(8, Rank::MODERATOR, Permissions::MODERATOR));
+        plot.deed(3 * SECOND, 0, Deed::Crash);
+        plot.deed(3 * SECOND, 0, Deed::Start(Disk::Old));
+        plot.deed(5 * SECOND, 3, Deed::Ban(vec![8]));
+        plot.scenes.push((10 * SECOND, Scene::Heal));
+        plot.send(50 * SECOND + seed, 8, 0, 20);
     });
 }
