@@ -3,8 +3,10 @@
 //! A request's date is the requester's own claim. So it can send a request to the approval queue, but it never lets
 //! anyone in who would otherwise be kept out.
 
+use std::sync::Arc;
+
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
 
 use crate::Joining;
@@ -40,6 +42,13 @@ pub fn has_expired(authority: &Authority, invite: InviteId, at: u64) -> bool {
     (1..=at).contains(&number(authority, Field::InviteExpiry(invite)))
 }
 
+/// Someone whose ban is lifted has their place on the invite back. Its uses go on counting them.
+pub fn takes_a_use(authority: &Authority, member: MemberKey, invite: InviteId) -> bool {
+    let is_by_it = |event: &&Arc<ControlEvent>| matches!(*event.action(), Action::Admit { invite: Some(by), .. } if by == invite);
+    !rules::last_removal_is_a_ban(authority, member)
+        || !authority.admissions(Scope::Community, member).iter().any(is_by_it)
+}
+
 /// Whether a lockdown is on, or one was lifted after `asked_at`.
 fn met_lockdown(authority: &Authority, asked_at: u64) -> bool {
     let last_edit = authority.edition(Field::Lockdown).and_then(|(_, edit)| authority.event(edit));
@@ -64,7 +73,10 @@ pub fn joining(
         Joining::InviteRevoked
     } else if expired && has_expired(authority, invite, asked_at.max(oldest_kept)) {
         Joining::InviteExpired
-    } else if uses > 0 && authority.invite_uses(invite) >= uses {
+    } else if uses > 0
+        && authority.invite_uses(invite) >= uses
+        && takes_a_use(authority, member, invite)
+    {
         Joining::InviteUsedUp
     } else if number(authority, Field::Declined(member)) >= asked_at.max(1) {
         Joining::Declined
