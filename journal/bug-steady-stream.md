@@ -1,14 +1,17 @@
-# A steady stream from a moderator puts off her ban on a slow line
+# A steady stream from a moderator put off her ban on a slow line
 
-**This bug is open.**
-
-**How it shows.** On eight stock relays, a moderator publishes 15 KB a second among the control events. The owner, on a line of 1 Mbit/s, orders her ban, and two minutes later it is not signed. At 500 bytes a second it is.
+**How it showed.** On eight stock relays, a moderator published 15 KB a second among the control events. The owner, on a line of 1 Mbit/s, ordered her ban, and two minutes later it was not signed.
 
 **The cause.** Whoever is to end a term stops reading a junior who publishes over 16 KB a second. But each stock relay sends its own copy, so less than that fills the line, and no sync is answered in time.
-Events that are not envelopes are not counted at all.
 
-**What was tried.** Once the ending had waited for 15 s, the signer also stopped reading juniors who had streamed over 1 KB a second. That rule took effect, and the ban was still not signed.
-By then the line was so far behind that the client hung up, and it went on to download megabytes more. We did not trace what those were, and took the change out.
-The test's line is one queue for all the relays, which is harsher than eight connections that share a line. It has not been played on real processes.
+**A failed attempt.** We first only lowered that limit once the ending had waited for 15 s. A trace showed why that was not enough. The relays had half a minute of her stream queued ahead of any answer, and the steward's comparison of the relays downloaded it all again.
+She could also write at the addresses of rotations and requests, or publish events that are not envelopes, and none of that was counted.
 
-**Test.** `hostile::stock_tricks::a_moderators_steady_stream`, which is expected to fail.
+**The fix.** Once an ending has waited 15 s with a quorum connected, it gets the line to itself. The signer stops reading juniors who have been busy on any stream, reads only its peers where anyone can write, pauses its upkeep,
+and connects afresh to the stock relays that are behind, which drops their queues. In twelve mixes of address, size and kind, the ban was then signed within 7 to 21 s.
+
+**What is left.** Other members on such a line still fall behind while she sits, and get her ban late (`stream-delays-members`). They cannot stop reading a sitting moderator. It has not been played on real processes.
+
+**Tests.** In `hostile::stock_tricks`: `a_moderators_steady_stream` and `nor_does_a_stream`. `a_member_on_a_slow_line` shows what is left.
+
+**The cost.** If an ending has waited 15 s on a slow line, and an honest target has lately published over 64 KB, what the signer has not read by then is void. Requests to join wait until the ending is signed.

@@ -17,8 +17,7 @@ But one signer's events lead only to that signer's past, and not to a colleague'
 A ban has its steward rotate the community and each of the account's private channels at once, with none citing another, so a sync with stock relays could miss the one that mattered (`many-rotations`). We could not make a returner miss it, but its list is guarded in the same way. A full page of small envelopes from
 the same 5 s is now asked for again with more, up to 96. The steward cites them all 5 s later, so only more channels than that, and a steward who stops at once, still hide it.
 
-So an event can still be missed while no steward is online, if four of its signer's equals have each signed later events without citing it, or if its signer has signed 16 on another device. That is the open bug `uncited-at-start`.
-A steward finds the first by its questions, and the second when it compares the relays, if some lack the event. To close it, every returner would have to list the whole log since its last visit.
+That left one under the events of four equals, or under 16 by its own signer on another device, which is [`uncited-at-start`](bug-uncited-at-start.md).
 
 **Tests.** `hostile::eclipse` (`by_accident_*`, `by_an_equal_*`, `by_a_junior_*` and `looking_for_it_*`), `hostile::uncited::a_steward_finds_*`, and the story `history/uncited_ban`.
 

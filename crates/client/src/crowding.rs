@@ -30,8 +30,7 @@ pub struct Crowding {
     /// Those of them who have been looked past since we last connected.
     passed: BTreeSet<Publisher>,
     searches: Vec<SearchId>,
-    /// When a majority had answered all of them.
-    majority_at: Option<Duration>,
+    stragglers: Stragglers,
     /// Nothing was left to look past after we last connected. What has come since then has pushed nothing out.
     is_done: bool,
 }
@@ -68,11 +67,13 @@ impl Crowding {
         if !has_answers {
             self.searches.drain(..).for_each(|search| core.net.cancel(search));
             self.passed.clear();
-            self.majority_at = None;
+            self.stragglers = Stragglers::default();
             return self.is_done = false;
         }
         self.searches.retain(|&search| core.net.finished(search).is_none());
-        self.leave_stragglers(core);
+        if self.stragglers.are_late(core, &self.searches) {
+            self.searches.drain(..).for_each(|search| core.net.cancel(search));
+        }
         self.judge(core);
         if self.is_done || self.is_searching() {
             return;
@@ -93,18 +94,6 @@ impl Crowding {
         self.passed.clone_from(&self.suspects);
     }
 
-    /// The other relays get as long as after a start. A liar could drag a search out for half a minute.
-    fn leave_stragglers(&mut self, core: &mut Core) {
-        let has_majority = |&search: &SearchId| {
-            core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.majority())
-        };
-        let is_waiting = self.is_searching() && self.searches.iter().all(has_majority);
-        self.majority_at = self.majority_at.or(Some(core.io.now)).filter(|_| is_waiting);
-        if self.majority_at.take_if(|at| core.io.due(*at + SLOWER_RELAYS_WAIT)).is_some() {
-            self.searches.drain(..).for_each(|search| core.net.cancel(search));
-        }
-    }
-
     fn judge(&mut self, core: &Core) {
         let authority = &core.authority;
         // A new rotation often comes a moment before its past.
@@ -115,5 +104,23 @@ impl Crowding {
                 self.suspects.insert(publisher.filter(|&key| rules::is_staff(authority, key)));
             }
         }
+    }
+}
+
+/// Once a majority has answered, the other relays get as long as after a start. A liar could drag a search out for half a minute.
+#[derive(Debug, Default)]
+pub struct Stragglers {
+    /// When a majority had answered all the searches.
+    majority_at: Option<Duration>,
+}
+
+impl Stragglers {
+    pub fn are_late(&mut self, core: &mut Core, searches: &[SearchId]) -> bool {
+        let has_majority = |&search: &SearchId| {
+            core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.majority())
+        };
+        let is_waiting = !searches.is_empty() && searches.iter().all(has_majority);
+        self.majority_at = self.majority_at.or(Some(core.io.now)).filter(|_| is_waiting);
+        self.majority_at.take_if(|at| core.io.due(*at + SLOWER_RELAYS_WAIT)).is_some()
     }
 }

@@ -9,7 +9,7 @@ use folkmoot_protocol::keys::{Piece, PieceCache, PieceName, Pieces};
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::{Purpose, RelaySet, Search, SearchId};
 
 #[derive(Debug, Default)]
 struct Need {
@@ -18,6 +18,8 @@ struct Need {
     searching: bool,
     /// Someone has asked for it since the last search ended.
     renewed: bool,
+    /// The relays that have answered without it.
+    denied: RelaySet,
 }
 
 #[derive(Debug)]
@@ -27,6 +29,8 @@ struct Fetch {
     names: Vec<PieceName>,
     /// If some relays were left out, when it began or last brought one of its pieces.
     thrifty_since: Option<Duration>,
+    /// The relays that had answered when it ended.
+    answered: RelaySet,
 }
 
 impl Fetch {
@@ -39,8 +43,10 @@ impl Fetch {
         }
         // The relay that we picked may be a liar that never finishes its answer.
         let patience = PIECE_FIRST_WAIT + 2 * core.net.round_trip();
+        let found = core.net.finished(self.search);
+        self.answered = found.unwrap_or_default().answered;
         self.names.is_empty()
-            || core.net.finished(self.search).is_some()
+            || found.is_some()
             || self.thrifty_since.is_some_and(|since| core.io.due(since + patience))
     }
 }
@@ -79,6 +85,11 @@ impl PieceStore {
         self.needs.contains_key(name)
     }
 
+    /// Whether a majority of the relays has said that it lacks a piece. A search can also fail because of our own line.
+    pub fn is_denied(&self, core: &Core, name: &PieceName) -> bool {
+        self.needs.get(name).is_some_and(|need| need.denied.len() >= core.net.majority())
+    }
+
     /// Asks for a piece, and says whether every relay has already been asked in vain.
     pub fn need(&mut self, core: &mut Core, name: PieceName) -> bool {
         self.last_used = Some(core.io.now);
@@ -93,7 +104,7 @@ impl PieceStore {
     pub fn drive(&mut self, core: &mut Core) {
         let ended: Vec<_> =
             self.fetches.extract_if(.., |fetch| fetch.is_over(core, &self.needs)).collect();
-        for Fetch { search, names, thrifty_since } in ended {
+        for Fetch { search, names, thrifty_since, answered } in ended {
             core.net.cancel(search);
             self.misses += usize::from(thrifty_since.is_some() && !names.is_empty());
             for name in names {
@@ -108,6 +119,7 @@ impl PieceStore {
                     due: core.io.now + wait,
                     searching: false,
                     renewed: false,
+                    denied: need.denied | answered,
                 };
                 self.version += 1;
                 core.net.stirred = true;
@@ -147,7 +159,12 @@ impl PieceStore {
             // Most pieces are by sitting staff, whom no junk can bury.
             let search = if retry { search } else { search.by(core.authors.clone()) };
             let search = core.net.search(search.at(Priority::Rotation).on(relays), &core.io);
-            self.fetches.push(Fetch { search, names, thrifty_since });
+            self.fetches.push(Fetch {
+                search,
+                names,
+                thrifty_since,
+                answered: RelaySet::default(),
+            });
         }
     }
 }

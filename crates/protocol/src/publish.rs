@@ -48,7 +48,8 @@ impl Publisher<'_> {
         let places =
             [Place::Control, Place::Event(event.id()), Place::Loose(offset / OFFSET_BUCKET_BYTES)];
         let rotation = matches!(event.action(), Action::Rotate { .. }).then_some(Place::Rotations);
-        let places: Vec<_> = places.into_iter().chain(rotation).collect();
+        let removal = event.action().is_removal().then_some(Place::Removals);
+        let places: Vec<_> = places.into_iter().chain(rotation).chain(removal).collect();
         self.payload(&Payload::Control(Box::new(event.clone())), &places, rng)
     }
 

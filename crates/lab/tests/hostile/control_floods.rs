@@ -58,9 +58,9 @@ fn a_flood_of_events_that_count_does_not_either() {
 
 /// How long it takes depends much on timing, so this plays many. While members went on reading and packing the flood, two in five were late.
 #[test]
-fn a_flood_is_seldom_read_ahead_of_the_past_of_its_authors_ban() {
+fn a_flood_is_not_read_ahead_of_the_past_of_its_authors_ban() {
     let took = Vec::from_iter((2..26).map(|seed| lockout_s(InsiderBehaviour::FloodLog, seed)));
-    assert!(took.iter().filter(|&&seconds| seconds >= 10.0).count() <= 5, "{took:?}");
+    assert!(took.iter().all(|&seconds| seconds < 10.0), "{took:?}");
 }
 
 /// A steward is still uploading packs of the flood when the ban voids it. To seal them would make everyone fetch it after all.

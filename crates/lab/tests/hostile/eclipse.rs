@@ -2,6 +2,7 @@
 
 use folkmoot_client::{Command, Event, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
@@ -226,7 +227,7 @@ fn by_accident_under_a_page_that_its_signer_wrote_on_another_device() {
         [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
         moot.wait(30);
         assert!(moot.fold(YUL).is_banned(moot.key(XAN)), "{feeds}");
-        known_bug("uncited-at-start", after_an_uncited_ban(feeds, ANN, 20, 9).0);
+        assert!(after_an_uncited_ban(feeds, ANN, 20, 9).0, "{feeds}");
     }
 }
 
@@ -264,4 +265,72 @@ fn by_accident_among_the_rotations_of_many_private_channels() {
         moot.wait(5);
         assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "{feeds} {channels}");
     }
+}
+
+/// Meg bans Xan while Yul is away and no steward is online. Five other moderators have not heard of it, and go on for a minute.
+/// Gives whether Yul has the ban by the time that she sends.
+fn is_found_under_equals(feeds: bool, act: impl Fn(&mut Moot, usize, Draft)) -> bool {
+    let mut moot = Moot::on(3, feeds);
+    let invite = moot.invite();
+    let equals = Vec::from_iter((0..5).map(|_| moot.arrive(&invite)));
+    moot.wait(10);
+    equals.iter().for_each(|&to| grant(&mut moot, to, Rank::MODERATOR));
+    moot.wait(10);
+    stop_everyone(&mut moot);
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    moot.forge(MEG, moot.draft(MEG, ban));
+    for _ in 0..12 {
+        moot.wait(5);
+        for &equal in &equals {
+            let draft = moot.draft(equal, Action::Merge { packed: false });
+            act(&mut moot, equal, draft);
+        }
+    }
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    let has_sent = (0..250).any(|_| {
+        moot.tick();
+        !sealed_under(&moot, YUL).is_empty()
+    });
+    assert!(has_sent);
+    moot.fold(YUL).is_banned(moot.key(XAN))
+}
+
+#[test]
+fn by_accident_under_the_events_of_five_equals() {
+    for feeds in [false, true] {
+        assert!(is_found_under_equals(feeds, |moot, by, draft| _ = moot.forge(by, draft)));
+    }
+}
+
+#[test]
+fn under_their_own_bans() {
+    for feeds in [false, true] {
+        assert!(is_found_under_equals(feeds, |moot, by, draft| {
+            let targets = vec![SecretKey::random(&mut moot.rng).public()];
+            let action = Action::Ban { targets, purge: false, reason: None };
+            moot.forge(by, Draft { action, ..draft });
+        }));
+    }
+}
+
+#[test]
+fn under_their_junk_among_the_removals() {
+    for (feeds, bytes) in [(false, 9), (true, 9), (true, 9_000)] {
+        assert!(is_found_under_equals(feeds, |moot, attacker, _| {
+            let places = [Place::Control, Place::Removals];
+            let addresses = places.map(|at| moot.address.control.address(at));
+            let junk = vec![0; bytes];
+            moot.publish(attacker, |by, _| Envelope::new(by.key, KIND, by.date, &addresses, &junk));
+        }));
+    }
+}
+
+/// A pack's mark says that a steward has cited everything before it, and any of the staff can sign one.
+#[test]
+fn under_the_events_of_five_equals_who_claim_to_have_packed_the_log() {
+    let is_found = is_found_under_equals(true, |moot, by, draft| {
+        moot.forge(by, Draft { action: Action::Merge { packed: true }, ..draft });
+    });
+    known_bug("uncited-under-a-false-pack", is_found);
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Command, StaffCommand};
+use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::control::{Action, Admission, Draft, Permissions, Rank};
+use folkmoot_protocol::control::{Action, Admission, Draft, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::{self, SecretKey};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
 use folkmoot_protocol::wire::{OFFSET_BUCKET_BYTES, Payload, Place};
 
@@ -97,6 +97,57 @@ fn it_does_not_demote_one_whose_rotations_open() {
     assert!(is_staff(&moot, MEG));
 }
 
+/// Meg's line fails with only her rotation out. The steward's own line is then too poor to get a rotation past it saved.
+#[test]
+fn it_does_not_demote_for_one_accident_however_long_the_repair_takes() {
+    let mut moot = Moot::on(8, true);
+    withhold_a_parent(&mut moot, MEG, 0);
+    moot.swallowing = Vec::from_iter(0..8);
+    moot.wait(40);
+    moot.swallowing.clear();
+    moot.wait(90);
+    assert!(is_staff(&moot, MEG));
+    say(&mut moot, YUL);
+    moot.wait(2);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
+/// The relays do not tell the time, so nothing has set her clock.
+#[test]
+fn nor_if_the_signers_clock_was_a_minute_fast() {
+    let mut moot = Moot::on(8, false);
+    moot.boast = Box::new(|_, info| info.unix_ms = None);
+    moot.restart_with_records(OWNER);
+    moot.wait(5);
+    withhold_a_parent(&mut moot, MEG, 60);
+    moot.wait(90);
+    assert!(is_staff(&moot, MEG));
+    say(&mut moot, YUL);
+    moot.wait(5);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
+/// One ban has Ann rotate three private channels at once. Liars acknowledged their keys, and the rest are out of reach.
+#[test]
+fn nor_for_one_accident_in_several_channels() {
+    let mut moot = Moot::on(8, true);
+    let channels = [(); 3].map(|()| ChannelId::random(true, &mut moot.rng));
+    for channel in channels {
+        moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
+        let members = vec![moot.key(OWNER), moot.key(ANN)];
+        moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
+    }
+    moot.wait(10);
+    for channel in channels {
+        let draft = rotation_without_keys(&mut moot, ANN);
+        let Action::Rotate { keys, .. } = draft.action.clone() else { unreachable!() };
+        let action = Action::Rotate { scope: channel.scope(), keys };
+        moot.forge(ANN, Draft { action, ..draft });
+    }
+    moot.wait(60);
+    assert!(is_staff(&moot, ANN));
+}
+
 /// `feeder` signs a rotation with no parent, and keeps adding to the log where only a search looks. One relay is slow.
 /// Gives the seconds until Yul has the owner's ban of `target`.
 fn ban_under_a_drip(moot: &mut Moot, feeder: usize, target: usize, starts: bool) -> Option<usize> {
@@ -173,6 +224,25 @@ fn two_of_the_staff_together_cannot_hold_messages_with_a_withheld_parent() {
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "a senior can end it");
 }
 
+/// Nobody can tell Meg's ban from an honest one above a past that Ann hides. It is why the hold above cannot simply run out.
+#[test]
+fn nor_does_a_ban_above_such_a_parent_let_anything_be_sent_to_its_target() {
+    let mut moot = Moot::on(8, true);
+    let draft = moot.draft(ANN, Action::Merge { packed: false });
+    let below = moot.forge(ANN, Draft { parents: vec![EventId([7; 32])], ..draft });
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    let ban = moot.forge(MEG, Draft { parents: vec![below], ..moot.draft(MEG, ban) });
+    let draft = Draft { parents: vec![ban], ..rotation_without_keys(&mut moot, MEG) };
+    moot.forge(MEG, draft);
+    moot.wait(1);
+    say(&mut moot, YUL);
+    moot.wait(120);
+    let fold = moot.fold(OWNER);
+    assert!(sealed_under(&moot, YUL).iter().all(|&epoch| !fold.in_audience(epoch, moot.key(XAN))));
+    assert!(is_staff(&moot, MEG) && fold.is_member(Scope::Community, moot.key(XAN)));
+    assert_eq!(moot.members[YUL].client.status().held_up_by, [moot.key(MEG)]);
+}
+
 #[test]
 fn the_waiting_events_of_the_banned_are_let_go() {
     let mut moot = Moot::on(8, true);
@@ -218,4 +288,22 @@ fn nothing_is_sent_under_a_key_that_went_to_a_voided_admission() {
     moot.wait(10);
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
     assert!(!moot.fold(OWNER).in_audience(moot.epoch(), member));
+}
+
+/// Every search for that past comes back empty, but the log grows during each.
+#[test]
+fn the_withheld_parent_of_a_banned_moderator_does_not_slow_a_start_while_the_log_is_busy() {
+    let mut moot = Moot::on(8, true);
+    let orphan = Draft { parents: vec![EventId([7; 32])], ..rotation_without_keys(&mut moot, MEG) };
+    moot.ban(OWNER, moot.key(MEG));
+    moot.forge(MEG, orphan);
+    moot.members[YUL].lag = Duration::from_millis(300);
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    let has_sent = (0..20).any(|_| {
+        moot.forge(OWNER, moot.draft(OWNER, Action::Merge { packed: false }));
+        (0..20).for_each(|_| moot.tick());
+        !sealed_under(&moot, YUL).is_empty()
+    });
+    assert!(has_sent);
 }

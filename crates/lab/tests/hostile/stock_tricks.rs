@@ -130,7 +130,57 @@ fn a_moderators_steady_stream_does_not_put_off_her_ban_on_a_slow_line() {
         moot.fold(OWNER).is_banned(moot.key(MEG))
     };
     assert!(is_banned(500));
-    known_bug("steady-stream", is_banned(15_000));
+    assert!(is_banned(15_000));
+}
+
+/// The seconds from the owner's order until Meg is banned, while she publishes `bytes` each second at `place`.
+fn ban_under_a_stream(place: Place<'_>, bytes: usize, is_odd: bool) -> Option<u8> {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[OWNER]);
+    moot.members[OWNER].line = Some(125_000);
+    let (key, address) = (moot.secret_key(MEG), moot.address.control.address(place));
+    let banned_at = (0..160).find(|&second| {
+        let junk = Envelope::new(&key, KIND, moot.unix_s(), &[address], &vec![second; bytes]).frame;
+        everywhere(
+            &mut moot,
+            &if is_odd { with_another_tag(&junk, &key) } else { junk.to_string() },
+        );
+        if second == 40 {
+            can_ban_meg_within(&mut moot, 0);
+        }
+        moot.wait(1);
+        moot.drop_frames_of_closed_links(OWNER);
+        moot.fold(OWNER).is_banned(moot.key(MEG))
+    });
+    banned_at.map(|second| second - 40)
+}
+
+#[test]
+fn nor_does_a_stream_of_any_other_size_or_kind() {
+    for place in [Place::Control, Place::Rotations, Place::Requests] {
+        for (bytes, is_odd) in [(8_000, false), (15_000, false), (45_000, false), (15_000, true)] {
+            let took = ban_under_a_stream(place, bytes, is_odd);
+            assert!(took.is_some_and(|seconds| seconds < 30), "{place:?}, {bytes}, odd: {is_odd}");
+        }
+    }
+}
+
+#[test]
+fn a_member_on_a_slow_line_has_the_ban_of_such_a_streams_author_in_time() {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[OWNER, YUL]);
+    moot.members[YUL].line = Some(125_000);
+    let (key, address) = (moot.secret_key(MEG), moot.address.control.address(Place::Control));
+    for second in 0..50 {
+        let junk = Envelope::new(&key, KIND, moot.unix_s(), &[address], &vec![second; 15_000]);
+        everywhere(&mut moot, &junk.frame);
+        if second == 40 {
+            assert!(can_ban_meg_within(&mut moot, 1));
+        }
+        moot.wait(1);
+        moot.drop_frames_of_closed_links(YUL);
+    }
+    known_bug("stream-delays-members", moot.fold(YUL).is_banned(moot.key(MEG)));
 }
 
 /// A ban makes the steward rotate the community and a dozen private channels in one second, and none of those cites another.

@@ -76,6 +76,13 @@ pub enum Action {
     },
 }
 
+impl Action {
+    /// Whether it takes away a role or a membership against its holder's will.
+    pub fn is_removal(&self) -> bool {
+        matches!(self, Self::Demote { .. } | Self::Kick { left: false, .. } | Self::Ban { .. })
+    }
+}
+
 codec_enum!(Action {
     0 => Genesis { salt, request_key, keys },
     1 => Grant { to, rank, permissions, role, request_key },

@@ -20,6 +20,8 @@ pub enum Place<'a> {
     Control,
     /// Every rotation, which is at the control address too.
     Rotations,
+    /// Every demotion, kick and ban, which is at the control address too.
+    Removals,
     /// One control event.
     Event(EventId),
     /// The control events whose offsets fall in a bucket.
@@ -141,6 +143,7 @@ impl ControlKey {
             Place::Attestations(epoch) => (13, &epoch.0),
             Place::Rotator(signer) => (14, &signer.0),
             Place::Loans(edit, scope) => (15, &(*edit, *scope).to_bytes()),
+            Place::Removals => (24, &[]),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }
