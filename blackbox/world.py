@@ -158,7 +158,7 @@ class World:
         assert "result" in created, created
         assert await self.until(lambda: owner.roles and owner.state.get("caughtUp"), 20)
         await owner.act("createChannel", private=False, change={"name": CHANNELS[1]})
-        self.link = (await owner.act("createInvite", needsApproval=False, withholdsHistory=False))["link"]
+        self.link = (await owner.act("createInvite", maxUses=0, needsApproval=False, withholdsHistory=False))["link"]
         await asyncio.gather(*(self.device(who, who, self.link) for who in [*STAFF, *MEMBERS][1:]))
         assert await self.until(lambda: all(len(d.following) == 2 for d in self.devices.values()), 30), (
             "not all were admitted"

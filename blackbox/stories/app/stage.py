@@ -94,7 +94,7 @@ class Stage:
         self.urls = await asyncio.gather(*(self.relay(number) for number in range(3)))
         owner = await self.person("olive")
         owner.key = (await owner.do("create", "Test", "--relay", *self.urls))["member"]
-        self.link = (await owner.do("invite"))["link"]
+        self.link = (await owner.do("invite", "--unlimited-uses"))["link"]
         await owner.steward()
         return [owner, *await asyncio.gather(*(self.join(name, self.link) for name in names))]
 
