@@ -15,4 +15,4 @@ Only a question about each member of staff would show it, which a steward asks, 
 **Tests.** In `hostile::eclipse`: `by_accident_under_a_page`, `by_accident_under_the_events` and the two `under_their_*`.
 
 **The cost.** One more tag on a removal's envelope, by which a relay can tell removals from other events. Older envelopes lack it, and are found only as before.
-A start may take one more request to each relay, and one for every 16 removals since the last pack. None is made while stewards are packing, as they are in a ban wave, and none is periodic.
+A start may take one more request to each relay. It goes out with the first ones, so it adds no round trip if the disk has the last pack and there have been few removals since. Otherwise each 16 removals add one. None is made while stewards are packing, as they are in a ban wave, and none is periodic.

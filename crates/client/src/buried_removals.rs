@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent};
 use folkmoot_protocol::ids::{EventId, MemberKey};
@@ -25,6 +26,18 @@ pub struct BuriedRemovals {
     state: State,
     /// Envelopes from the streams of control events that took a place in a page and held no event of their publisher's.
     junk: usize,
+    early: Option<Early>,
+    /// It is asked once each time that we come online.
+    has_asked_early: bool,
+}
+
+/// A first list, which goes out beside the first questions of a connection. It is usually all that is needed, and then a start
+/// takes no longer for it.
+#[derive(Debug)]
+struct Early {
+    search: SearchId,
+    since: u64,
+    staff_version: [u8; 32],
 }
 
 #[derive(Debug, Default)]
@@ -101,18 +114,39 @@ impl BuriedRemovals {
             if let State::Listing(listing) = std::mem::take(&mut self.state) {
                 listing.span.into_iter().for_each(|span| core.net.cancel(span.search));
             }
-            return;
+            return self.ask_early(core);
         }
         if let State::Unread = self.state {
             self.state = State::Due(core.io.unix_s());
         }
         if let State::Due(read_at) = self.state {
             self.state = self.plan(core, read_at);
+            if self.early.take().is_some_and(|early| early.has_shown_all(core, &self.state)) {
+                self.state = State::Done;
+            }
         }
         if let State::Listing(listing) = &mut self.state
             && !listing.drive(core)
         {
             (self.state, self.junk, core.net.stirred) = (State::Done, 0, true);
+        }
+    }
+
+    fn ask_early(&mut self, core: &mut Core) {
+        if core.net.open().is_empty() || core.net.is_line_kept() {
+            self.early.take().into_iter().for_each(|early| core.net.cancel(early.search));
+            self.has_asked_early = false;
+        } else if !std::mem::replace(&mut self.has_asked_early, true)
+            && let State::Listing(listing) = self.plan(core, core.io.unix_s())
+            && listing.held_dates(&core.authority, listing.since).len() <= REMOVALS_AT_ONCE / 2
+        {
+            let search = search(core, rules::rank_tiers(&core.authority).concat());
+            let search = search.since(listing.since).sample(REMOVALS_AT_ONCE as u32);
+            self.early = Some(Early {
+                search: core.net.search(search.at(Priority::Rotation), &core.io),
+                since: listing.since,
+                staff_version: core.authority.staff_version(),
+            });
         }
     }
 
@@ -146,6 +180,18 @@ impl BuriedRemovals {
     }
 }
 
+impl Early {
+    /// Whether every relay that has been read has sent all that `planned` would ask for.
+    fn has_shown_all(self, core: &mut Core, planned: &State) -> bool {
+        let found = core.net.so_far(self.search).unwrap_or_default();
+        core.net.cancel(self.search);
+        matches!(planned, State::Listing(listing) if self.since <= listing.since)
+            && self.staff_version == core.authority.staff_version()
+            && (core.net.read() - found.answered).is_empty()
+            && found.continuing.is_empty()
+    }
+}
+
 impl Listing {
     /// Returns whether it goes on.
     fn drive(&mut self, core: &mut Core) -> bool {
@@ -160,7 +206,8 @@ impl Listing {
                 return false;
             }
         }
-        self.ask(core)
+        // Whoever is about to be removed may have filled those addresses.
+        core.net.is_line_kept() || self.ask(core)
     }
 
     fn ask(&mut self, core: &mut Core) -> bool {
@@ -174,9 +221,8 @@ impl Listing {
         let since = dates.get(REMOVALS_AT_ONCE).map_or(self.since, |_| dates[REMOVALS_AT_ONCE - 1]);
         let held = dates.partition_point(|&date| date >= since);
         let count = held.min(2 * REMOVALS_AT_ONCE) + UNKNOWN_REMOVALS;
-        let addresses = vec![core.at(Place::Removals), core.at(Place::Rotations)];
-        let search = Search::new(Purpose::Control, addresses).by(staff).on(self.relays);
-        let search = search.since(since).until(self.until).sample(count as u32).authentic();
+        let search = search(core, staff).on(self.relays);
+        let search = search.since(since).until(self.until).sample(count as u32);
         self.span = Some(Span {
             since,
             search: core.net.search(search, &core.io),
@@ -227,6 +273,11 @@ impl Listing {
         dates.sort_unstable_by(|a, b| b.cmp(a));
         dates
     }
+}
+
+fn search(core: &Core, staff: Vec<MemberKey>) -> Search {
+    let addresses = vec![core.at(Place::Removals), core.at(Place::Rotations)];
+    Search::new(Purpose::Control, addresses).by(staff).authentic()
 }
 
 fn belongs(event: &ControlEvent) -> bool {

@@ -1,5 +1,8 @@
 //! Hiding a ban from a member who was away, with honest relays, by filling their answer to "what is newest?".
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use folkmoot_client::{Command, Event, Progress, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
@@ -329,8 +332,33 @@ fn under_their_junk_among_the_removals() {
 /// A pack's mark says that a steward has cited everything before it, and any of the staff can sign one.
 #[test]
 fn under_the_events_of_five_equals_who_claim_to_have_packed_the_log() {
+    let acts = Cell::new(0);
     let is_found = is_found_under_equals(true, |moot, by, draft| {
-        moot.forge(by, Draft { action: Action::Merge { packed: true }, ..draft });
+        let targets = vec![SecretKey::random(&mut moot.rng).public()];
+        let action = Action::Ban { targets, purge: false, reason: None };
+        let parents = vec![moot.forge(by, Draft { action, ..draft.clone() })];
+        // Only at the end, since the search of a gap would bring the ban too.
+        if acts.replace(acts.get() + 1) >= 55 {
+            moot.forge(by, Draft { action: Action::Merge { packed: true }, parents, ..draft });
+        }
     });
     known_bug("uncited-under-a-false-pack", is_found);
+}
+
+#[test]
+fn looking_for_buried_removals_adds_no_round_trip_to_an_ordinary_start() {
+    let ticks_to_send = |edits| {
+        let mut moot = Moot::on(8, true);
+        for n in 0..edits {
+            moot.set(OWNER, Field::ChannelPosition(moot.general()), Setting::Number(n));
+        }
+        moot.members[YUL].lag = Duration::from_millis(200);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        (0..250).position(|_| {
+            moot.tick();
+            moot.members[YUL].client.status().hold.is_none()
+        })
+    };
+    assert_eq!(ticks_to_send(20), ticks_to_send(5));
 }

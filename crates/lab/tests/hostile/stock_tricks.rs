@@ -166,6 +166,28 @@ fn nor_does_a_stream_of_any_other_size_or_kind() {
 }
 
 #[test]
+fn nor_does_a_heap_among_the_removals_after_a_start() {
+    let mut moot = Moot::on(8, false);
+    for n in 0..20 {
+        moot.set(OWNER, Field::ChannelPosition(moot.general()), Setting::Number(n));
+    }
+    only_run(&mut moot, &[]);
+    moot.members[OWNER].line = Some(125_000);
+    let (key, address) = (moot.secret_key(MEG), moot.address.control.address(Place::Removals));
+    for n in 0..100 {
+        let junk = Envelope::new(&key, KIND, moot.unix_s(), &[address], &[n; 45_000]);
+        everywhere(&mut moot, &junk.frame);
+    }
+    moot.restart_with_records(OWNER);
+    can_ban_meg_within(&mut moot, 0);
+    assert!((0..30).any(|_| {
+        moot.wait(1);
+        moot.drop_frames_of_closed_links(OWNER);
+        moot.fold(OWNER).is_banned(moot.key(MEG))
+    }));
+}
+
+#[test]
 fn a_member_on_a_slow_line_has_the_ban_of_such_a_streams_author_in_time() {
     let mut moot = Moot::on(8, false);
     only_run(&mut moot, &[OWNER, YUL]);
