@@ -10,4 +10,4 @@ A test on the virtual clock shows this. The records of the two runs were not kep
 **Test.** `hostile::whole_pages::late_relays_do_not_make_a_page_outlast`.
 
 **The cost.** A relay whose every answer takes over 4 s may be left out of a page's last step. See [what is left of that](bug-page-leaves-two-slow-relays.md).
-A liar that sends junk slowly can still hold a page for 30 s, because it looks like an honest relay that a stranger has filled. The read then says that it is incomplete.
+A liar that [sends junk slowly](bug-liar-drips-a-page.md) can still hold a page for 30 s.

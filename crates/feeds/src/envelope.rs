@@ -73,7 +73,11 @@ impl Envelope {
 
     /// Whether a relay would accept it: the author signed it, and any write proof is for that author.
     pub fn is_authentic(&self) -> bool {
+        self.is_signed() && self.write.is_none_or(|proof| proof.allows(self.author))
+    }
+
+    /// Whether its author signed it, which is all that a relay without feeds checks.
+    pub fn is_signed(&self) -> bool {
         self.signature.is_some_and(|signature| signature.is_by(self.author, self.id().0))
-            && self.write.is_none_or(|proof| proof.allows(self.author))
     }
 }

@@ -105,9 +105,10 @@ impl HistoryGuard {
         let has_feeds = core.net.with_feeds().contains(relay);
         match writers {
             Writers::Anyone => self.strangers_bytes = self.strangers_bytes.saturating_add(bytes),
-            Writers::KeyHolders => self.late.charge(bytes, HISTORY_JUNK, core.io.now),
             // A relay without feeds cannot keep junk out, so it is read to the end.
-            Writers::InTime if has_feeds && junk == Junk::Rubbish => {
+            _ if !has_feeds => {}
+            Writers::KeyHolders => self.late.charge(bytes, HISTORY_JUNK, core.io.now),
+            Writers::InTime if junk == Junk::Rubbish => {
                 charge_relay(self.in_time.entry(relay).or_default(), bytes, core.io.now)
             }
             Writers::InTime => {}
@@ -205,7 +206,7 @@ impl PageSearch {
         let keys = unplaced.map(|key| (key.into(), WriteKey::Open)).chain(keys);
         let search = Search::new(Purpose::History, tags.to_vec()).under(keys.collect());
         // Junk under these keys narrows every relay's part in the search, so no relay may get away with making it up.
-        let search = if writers == Writers::KeyHolders { search.authentic() } else { search };
+        let search = if writers == Writers::KeyHolders { search.checked() } else { search };
         let search = search.until(until).page(count).on(guard.relays_in_time(core));
         let stage = Stage::Messages(core.net.search(search, &core.io));
         Self { until, count, writers, stage, unsearched: RelaySet::default() }

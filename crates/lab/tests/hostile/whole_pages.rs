@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
+use folkmoot_feeds::Signature;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
 use folkmoot_protocol::crypto::hash;
@@ -227,6 +228,23 @@ fn spread(moot: &mut Moot, flooder: &Flooder, count: u64) {
 #[test]
 fn a_message_on_two_stock_relays_is_read_through_a_strangers_junk() {
     let read = read_from_two_relays(|moot, flooder| spread(moot, &flooder, 3_000));
+    assert_eq!(read, whole("saved"));
+}
+
+/// A stock relay takes them in good faith, so it must not be blamed for them.
+#[test]
+fn a_message_on_two_stock_relays_is_read_through_junk_with_false_write_proofs() {
+    let read = read_from_two_relays(|moot, flooder| {
+        let stolen = flooder.write_key.unwrap().write_proof(moot.key(XAN));
+        for number in 0..3_000 {
+            let date = moot.unix_s() + 1 + number / 50;
+            let mut junk = junk(moot, flooder.addresses[0], date).compact().clone();
+            (junk.author, junk.write) = (flooder.key.public().into(), Some(stolen));
+            junk.signature = Some(Signature::new(flooder.key.sign(&junk.id().0)));
+            let frame = format!(r#"["EVENT",{}]"#, junk.to_json().unwrap());
+            (0..2).for_each(|relay| moot.publish_to(relay, &frame));
+        }
+    });
     assert_eq!(read, whole("saved"));
 }
 
@@ -492,4 +510,27 @@ fn late_relays_do_not_make_a_page_outlast_the_apps_patience() {
         assert!(events.any(|event| matches!(event, Event::Finished { .. })), "{lag} s");
         assert!(moot.shown(YUL).len() >= 50 && !is_doubted(&moot), "{lag} s");
     }
+}
+
+/// It looks like a slow, honest relay on which a stranger's junk lies above the only copy of a message.
+#[test]
+fn one_liar_that_drips_junk_does_not_make_a_page_outlast_the_apps_patience() {
+    let mut moot = Moot::on(8, false);
+    let address = general_address(&mut moot);
+    let lies = withhold(&mut moot, move |p| {
+        (p.member, p.relay) == (YUL, 0) && lists(p.cause, address) && p.frame.is_end()
+    });
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    for _ in 0..2 {
+        moot.wait(5);
+        let page = moot.requests(0, YUL).filter(|asked| lists(asked, address)).last().cloned();
+        let date = moot.unix_s() - 100;
+        let junk = junk(&mut moot, address, date).compact().clone();
+        moot.inject(0, YUL, page.unwrap().answer(junk));
+    }
+    moot.wait(2);
+    lies.assert_told();
+    let mut events = moot.members[YUL].events.iter();
+    known_bug("liar-drips-a-page", events.any(|event| matches!(event, Event::Finished { .. })));
 }

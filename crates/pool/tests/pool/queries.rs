@@ -1,6 +1,6 @@
 //! Reading the past by date.
 
-use folkmoot_feeds::{Cursor, DateCursor, Filter, Priority, Reply, ShortId, Signature};
+use folkmoot_feeds::{Cursor, DateCursor, Filter, Priority, Reply, ShortId, Signature, WriteProof};
 use folkmoot_pool::{Depth, Query, QueryId, RelaySet, Retrieval};
 
 use crate::world::*;
@@ -120,6 +120,24 @@ fn a_copy_with_a_wrong_signature_does_not_stand_in_for_the_real_one() {
         (world.reader().deliveries, world.pool().query_status(query).unwrap().failed.len()),
         (20, 3)
     );
+}
+
+#[test]
+fn a_stock_relay_is_not_blamed_for_a_strangers_false_write_proofs() {
+    let mut world = World::stock(1);
+    let real = world.envelope(CHANNEL).signed(&keys(1));
+    world.put(&real, [0]);
+    world.run(secs(2));
+    for _ in 0..100 {
+        let mut junk = world.envelope(CHANNEL);
+        junk.write = Some(WriteProof::new(&keys(2), (&keys(3)).into()));
+        junk.content = [&junk.content[..], &[0; 30_000]].concat().into();
+        world.put(&junk.signed(&keys(4)), [0]);
+    }
+    let query = ask(&mut world, u32::MAX, Retrieval::Authentic);
+    world.run(secs(5));
+    assert_eq!(world.pool().query_status(query).unwrap().answered.len(), 1);
+    assert_eq!((world.reader().deliveries, world.has(&real.id())), (1, true));
 }
 
 #[test]
