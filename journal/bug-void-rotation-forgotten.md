@@ -21,4 +21,7 @@ that they ever signed. Hostile ones can add about 256 KB each and 4 MB in all, p
 a copy of the rotation, and readers look there. The keys are deleted too, so the message cannot be read, but the page says so. That takes one more search at each start, if the community has former staff and a relay without feeds.
 `hostile::whole_pages::a_void_rotation_that_no_steward_saw` and `hostile::attestations::a_deleted_rotation` show it.
 
+An independent review buried those attestations under 1,200 by one member. A reader now leaves out a member once it has eight of theirs, takes a stranger's copies for junk, and marks the page if it still cannot get through:
+`hostile::attestations::one_members_attestations` and `a_stranger_cannot_bury`.
+
 It does not cover a signer with 16 accomplices who bury those attestations under their own, or one whose own grant was void and is deleted too. Above 1,000 members, a rotation that moved no channel is attested to only by the staff who are online.

@@ -63,7 +63,7 @@ impl Doubt {
 struct Attested {
     rotator: MemberKey,
     scope: Scope,
-    /// Some of those who have attested, each with the envelopes in which they did.
+    /// Some of those who have attested, each with the envelopes of their own in which they did.
     members: BTreeMap<MemberKey, BTreeSet<ShortId>>,
 }
 
@@ -84,22 +84,29 @@ impl Attestations {
     pub fn receive(core: &mut Core, envelope: &Received) -> Option<Unverified> {
         core.net.stirred = true;
         core.attestations.envelopes += 1;
-        let rotation = open(core, envelope).and_then(|(scope, attestation)| {
-            let Attestation { rotation, member, .. } = attestation;
-            let new = Attested { rotator: rotation.signer(), scope, members: BTreeMap::new() };
-            let attested = core.attestations.epochs.entry(rotation.id()).or_insert(new);
-            let copies = attested.members.entry(member).or_default();
-            if copies.len() < ATTESTATION_COPIES {
-                copies.insert(envelope.id.short());
-            }
-            copies.contains(&envelope.id.short()).then_some(rotation)
-        });
-        if rotation.is_none() {
-            let Self { junk_bytes, authors, spoilers, .. } = &mut core.attestations;
-            *junk_bytes = junk_bytes.saturating_add(envelope.size());
-            spoilers.extend(authors.get(&envelope.pubkey));
+        let Some((scope, Attestation { rotation, member, .. })) = open(core, envelope) else {
+            core.attestations.note_junk(envelope);
+            return None;
+        };
+        let own_key = member.tweaked(&core.address.control.attestation_tweak(member));
+        let is_own = envelope.pubkey == member || own_key.is_ok_and(|key| key == envelope.pubkey);
+        let new = Attested { rotator: rotation.signer(), scope, members: BTreeMap::new() };
+        let attested = core.attestations.epochs.entry(rotation.id()).or_insert(new);
+        let copies = attested.members.entry(member).or_default();
+        if is_own && copies.len() < ATTESTATION_COPIES {
+            copies.insert(envelope.id.short());
         }
-        rotation
+        // Anyone can put an old one in an envelope of today. Staff do so for a relay that takes no old dates.
+        let is_redated = !is_own && rules::is_staff(&core.authority, envelope.pubkey);
+        if !copies.contains(&envelope.id.short()) && !is_redated {
+            core.attestations.note_junk(envelope);
+        }
+        Some(rotation)
+    }
+
+    fn note_junk(&mut self, envelope: &Received) {
+        self.junk_bytes = self.junk_bytes.saturating_add(envelope.size());
+        self.spoilers.extend(self.authors.get(&envelope.pubkey));
     }
 
     /// Those who say that they hold an epoch's key, and whose word still counts.
@@ -118,6 +125,17 @@ impl Attestations {
             });
         let members = unopened.flat_map(|epoch| Self::attesters(core, epoch));
         BTreeSet::from_iter(members).into_iter().collect()
+    }
+
+    /// How many envelopes each member has among the attestations of one signer's rotations.
+    fn counts(&self, rotator: MemberKey) -> BTreeMap<MemberKey, usize> {
+        let mut counts = BTreeMap::new();
+        for attested in self.epochs.values().filter(|each| each.rotator == rotator) {
+            for (&member, envelopes) in attested.members.iter().filter(|(_, own)| !own.is_empty()) {
+                *counts.entry(member).or_default() += envelopes.len();
+            }
+        }
+        counts
     }
 
     /// The keys under which those whose word counts publish, and whether a search has room for all. The staff's come first.
@@ -186,16 +204,20 @@ enum Sought {
 }
 
 impl Sought {
+    fn rotator(self) -> Option<MemberKey> {
+        match self {
+            Self::Rotator(signer) => Some(signer),
+            Self::Epoch(_) | Self::Everything(_) => None,
+        }
+    }
+
     fn is_found(self, core: &Core) -> bool {
         match self {
             Self::Epoch(epoch) => {
                 is_owners(core, epoch) || Attestations::attesters(core, epoch).next().is_some()
             }
             Self::Rotator(signer) => {
-                let epochs =
-                    core.attestations.epochs.values().filter(|each| each.rotator == signer);
-                let members = BTreeSet::from_iter(epochs.flat_map(|each| each.members.keys()));
-                members.len() >= ATTESTERS_OF_A_ROTATOR
+                core.attestations.counts(signer).len() >= ATTESTERS_OF_A_ROTATOR
             }
             Self::Everything(_) => false,
         }
@@ -208,12 +230,17 @@ pub struct Answer {
     /// The epochs to which nobody has attested, on the relays that `found` gives as having answered.
     pub unused: BTreeSet<EventId>,
     pub found: Found,
+    /// Those whose newest attestations could not be read through.
+    pub buried: Vec<MemberKey>,
 }
 
 /// It asks for anyone's envelopes, and if it meets junk, for the members' alone.
 #[derive(Debug)]
 pub struct AttestationSearch {
     sought: Vec<Sought>,
+    /// The rotators that wait while one with many attestations is read alone, and those for whom that has failed.
+    later: Vec<Sought>,
+    buried: Vec<MemberKey>,
     since: u64,
     count: u32,
     /// Set once it keeps to the members: whether it had room for all of them.
@@ -246,8 +273,16 @@ impl AttestationSearch {
     fn begin(core: &mut Core, mut sought: Vec<Sought>, since: u64) -> Self {
         sought.retain(|each| matches!(each, Sought::Rotator(_)) || !each.is_found(core));
         let count = ATTESTATIONS_READ;
-        let mut search =
-            Self { sought, since, count, has_all_members: None, rounds: 0, round: None };
+        let mut search = Self {
+            sought,
+            later: Vec::new(),
+            buried: Vec::new(),
+            since,
+            count,
+            has_all_members: None,
+            rounds: 0,
+            round: None,
+        };
         search.begin_round(core, false);
         search
     }
@@ -261,15 +296,41 @@ impl AttestationSearch {
             Sought::Rotator(signer) | Sought::Everything(signer) => core.at(Place::Rotator(signer)),
         });
         let mut search = Search::new(Purpose::Attestations, places.collect());
-        if met_junk || self.has_all_members.is_some() {
+        let busy = self.busy_members(core);
+        if met_junk || self.has_all_members.is_some() || !busy.is_empty() {
             debug!("a search for attestations keeps to the members' envelopes, because of junk");
-            let (authors, are_all) = Attestations::authors(core);
+            let (mut authors, are_all) = Attestations::authors(core);
+            let keys =
+                busy.iter().flat_map(|member| [Some(member), core.attestations.keys.get(member)]);
+            let left_out = BTreeSet::from_iter(keys.flatten());
+            authors.retain(|key| !left_out.contains(key));
             (search, self.has_all_members) = (search.by(authors), Some(are_all));
         }
         let search = core.net.search(search.since(self.since).sample(self.count), &core.io);
         let Attestations { envelopes, junk_bytes, .. } = core.attestations;
         self.round = Some(Round { search, envelopes, junk_bytes });
         self.rounds += 1;
+    }
+
+    /// Those whose newest attestations have been read, for a rotator who is read alone. More of theirs could bury the rest.
+    fn busy_members(&self, core: &Core) -> Vec<MemberKey> {
+        let [Sought::Rotator(signer)] = self.sought[..] else { return Vec::new() };
+        let counts = core.attestations.counts(signer).into_iter().filter(|_| self.rounds > 0);
+        counts
+            .filter(|&(_, count)| count >= ATTESTATIONS_OF_ONE)
+            .map(|(member, _)| member)
+            .collect()
+    }
+
+    /// Goes on with the rotator who has the most attestations, and leaves the others for later.
+    fn take_busiest_first(&mut self, core: &Core) {
+        if matches!(self.sought[..], [Sought::Rotator(_), _, ..]) {
+            self.sought.sort_by_cached_key(|each| {
+                each.rotator()
+                    .map(|signer| core.attestations.counts(signer).into_values().sum::<usize>())
+            });
+            self.later.extend(self.sought.drain(..self.sought.len() - 1));
+        }
     }
 
     pub fn cancel(&mut self, core: &mut Core) {
@@ -289,11 +350,21 @@ impl AttestationSearch {
         });
         if has_more && self.rounds < ATTESTATION_ROUNDS && !self.sought.is_empty() {
             self.count *= if junk > 0 { 1 } else { 2 };
+            self.take_busiest_first(core);
             self.begin_round(core, junk > 0);
             return None;
         }
+        self.buried
+            .extend(self.sought.iter().filter(|_| has_more).filter_map(|each| each.rotator()));
+        if !self.later.is_empty() {
+            (self.sought, self.count, self.rounds) =
+                (std::mem::take(&mut self.later), ATTESTATIONS_READ, 0);
+            self.begin_round(core, false);
+            return None;
+        }
+        let buried = std::mem::take(&mut self.buried);
         let Some(mut found) = found.filter(|_| self.has_all_members != Some(false)) else {
-            return Some(Answer::default());
+            return Some(Answer { buried, ..Answer::default() });
         };
         found.answered = found.answered - found.continuing;
         found.former_answered = found.former_answered - found.former_continuing;
@@ -301,6 +372,6 @@ impl AttestationSearch {
             Sought::Epoch(epoch) => Some(epoch),
             Sought::Rotator(_) | Sought::Everything(_) => None,
         });
-        Some(Answer { unused: unused.collect(), found })
+        Some(Answer { unused: unused.collect(), found, buried })
     }
 }

@@ -35,6 +35,8 @@ pub struct VoidSearch {
     pass: Option<Pass>,
     /// Beside the pass, the search for rotations that are left only in attestations.
     attested: Option<AttestationSearch>,
+    /// Those for whom it could not read through what members have published.
+    attested_too_much: BTreeSet<MemberKey>,
     buried: Buried,
     /// When to try again, after too few relays have answered.
     retry_at: Duration,
@@ -100,7 +102,10 @@ impl VoidSearch {
             self.listed.get(signer).is_some_and(|&from| from <= self.wanted)
                 || self.buried.read.contains(signer)
         };
-        let mut unlisted = self.signers.iter().filter(|signer| !is_listed(signer));
+        let mut unlisted = self
+            .signers
+            .iter()
+            .filter(|signer| !is_listed(signer) || self.attested_too_much.contains(signer));
         let is_firm =
             unlisted.any(|&signer| void_epochs::may_have_rotated(authority, signer, 0, seconds));
         let mut waiting = BTreeMap::<_, Vec<_>>::new();
@@ -148,8 +153,9 @@ impl VoidSearch {
         if std::mem::replace(&mut self.staff_version, version) != version {
             self.find_signers(core);
         }
-        if self.attested.take_if(|search| search.poll(core).is_some()).is_some() {
-            core.net.stirred = true;
+        if let Some(answer) = self.attested.as_mut().and_then(|search| search.poll(core)) {
+            self.attested_too_much.extend(answer.buried);
+            (self.attested, core.net.stirred) = (None, true);
         }
         if let Some(pass) = self.pass.take() {
             self.advance(core, pass);

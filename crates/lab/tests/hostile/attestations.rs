@@ -297,3 +297,60 @@ fn an_envelope_that_only_names_a_made_up_rotation_marks_no_page_of_a_large_commu
     name_in_an_envelope(&mut moot, draft);
     known_bug("former-staff-junk-marks-pages", read_afresh(&mut moot) == whole("said"));
 }
+
+#[test]
+fn one_members_attestations_do_not_bury_a_deleted_rotation_nor_mark_a_whole_page() {
+    for is_deleted in [true, false] {
+        let mut moot = Moot::on(8, false);
+        talk_with_no_other_staff_online(&mut moot);
+        let meg = moot.key(MEG);
+        moot.relays
+            .iter_mut()
+            .flatten()
+            .filter(|_| is_deleted)
+            .for_each(|relay| relay.delete_by(meg));
+        let like = Draft { under: Some(EventId([1; 32])), ..made_up_rotation(&moot) };
+        for at in 0..1_200 {
+            moot.wait(u64::from(at % 50 == 0));
+            attest(&mut moot, ANN, Draft { at, ..like.clone() });
+        }
+        let expected = if is_deleted { (vec![], true) } else { whole("meanwhile") };
+        assert_eq!(read_afresh(&mut moot), expected);
+    }
+}
+
+#[test]
+fn a_stranger_cannot_bury_a_deleted_rotation_under_a_members_older_attestations() {
+    let mut moot = Moot::on(8, false);
+    let mut older = Vec::new();
+    for _ in 0..10 {
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        let rotation = (**moot.fold(OWNER).event(moot.epoch()).unwrap().as_ref()).clone();
+        older.push(Attestation::new(&moot.secret_key(XAN), rotation));
+    }
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    talk_with_no_other_staff_online(&mut moot);
+    let meg = moot.key(MEG);
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(meg));
+    moot.wait(5);
+    let key = SecretKey::random(&mut moot.rng);
+    for attestation in older.iter().cycle().take(40) {
+        moot.publish(XAN, |publisher, rng| {
+            Publisher { key: &key, ..publisher }.attestation(attestation.clone(), rng)
+        });
+    }
+    assert_eq!(read_afresh(&mut moot), (vec![], true));
+}
+
+/// Readers look for deleted rotations only among those of former staff.
+#[test]
+fn sitting_staff_cannot_hide_a_rotation_that_nothing_cites_by_deleting_it() {
+    let mut moot = Moot::on(8, false);
+    stop(&mut moot, [OWNER, ANN, YUL]);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    say(&mut moot, XAN, "meanwhile");
+    stop(&mut moot, [MEG, XAN]);
+    let meg = moot.key(MEG);
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(meg));
+    known_bug("sitting-staff-delete-a-rotation", read_afresh(&mut moot) != (vec![], false));
+}
