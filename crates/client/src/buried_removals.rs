@@ -277,7 +277,7 @@ impl Listing {
 
 fn search(core: &Core, staff: Vec<MemberKey>) -> Search {
     let addresses = vec![core.at(Place::Removals), core.at(Place::Rotations)];
-    Search::new(Purpose::Control, addresses).by(staff).authentic()
+    Search::new(Purpose::Control, addresses).by(staff).checked()
 }
 
 fn belongs(event: &ControlEvent) -> bool {

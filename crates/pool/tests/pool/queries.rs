@@ -131,7 +131,7 @@ fn a_stock_relay_is_not_blamed_for_a_strangers_false_write_proofs() {
     for _ in 0..100 {
         let mut junk = world.envelope(CHANNEL);
         junk.write = Some(WriteProof::new(&keys(2), (&keys(3)).into()));
-        junk.content = [&junk.content[..], &[0; 30_000]].concat().into();
+        junk.content = [&junk.content[..], &[0; 30_000]].concat();
         world.put(&junk.signed(&keys(4)), [0]);
     }
     let query = ask(&mut world, u32::MAX, Retrieval::Authentic);
