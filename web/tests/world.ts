@@ -82,7 +82,7 @@ export class Member {
 
   /** Waits until the tab has noticed that the app has stopped. */
   async hasLeft() {
-    await expect(this.page).toHaveTitle("Folkmoot has stopped");
+    await expect(this.page).toHaveTitle("Folkmoot is out of touch");
   }
 
   /** Starts the app again after it was killed, and opens its new link. */
