@@ -12,6 +12,7 @@ import {
   Unplug,
   WifiOff,
 } from "lucide-react";
+import { LOST } from "../api/connection";
 import type { Community } from "../api/types";
 import { GivenUpNotice } from "../chat/GivenUp";
 import { useCommunity } from "../state/community";
@@ -143,11 +144,7 @@ export function Banner() {
   const lost = useStore((store) => store.link !== "open");
   const held = useSettled(community.hold !== null, BLINK_MS);
   const notice = lost
-    ? trouble(
-        Unplug,
-        "Folkmoot has stopped on this computer.",
-        "Run “moot app” again, and open the link that it prints.",
-      )
+    ? trouble(Unplug, LOST, "If “moot app” has stopped, run it again, and open the link that it prints.")
     : (standing(community) ??
       (held ? holding(community) : undefined) ??
       behindLink(community) ??

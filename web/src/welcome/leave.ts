@@ -1,16 +1,19 @@
 // Once `moot app` has stopped, anyone on this computer can take its port, and a reload would fetch their page.
 // So the tab goes to a page that is in the browser's memory, and that no reload can fetch from anywhere.
 
+import { LOST } from "../api/connection";
 import { unsentDrafts } from "../chat/Composer";
 
 export function leave() {
-  const page = document.implementation.createHTMLDocument("Folkmoot has stopped");
+  const page = document.implementation.createHTMLDocument("Folkmoot is out of touch");
   page.documentElement.lang = "en";
   page.head.append(Object.assign(page.createElement("meta"), { name: "color-scheme", content: "light dark" }));
   const add = (tag: string, textContent: string) =>
     page.body.append(Object.assign(page.createElement(tag), { textContent }));
-  add("h1", "Folkmoot has stopped on this computer.");
-  add("p", "Run “moot app” again, and open the link that it prints. Do not go back to the old address.");
+  add("h1", LOST);
+  // It may only have been slow, or the computer asleep.
+  add("p", "If “moot app” is still running, open the link that it printed. If not, run it again for a new link.");
+  add("p", "Do not go back to the old address.");
   const drafts = unsentDrafts();
   if (drafts.length > 0) add("h2", "What you had typed and not sent");
   for (const text of drafts) add("pre", text);
