@@ -124,7 +124,8 @@ impl Withdrawals {
                 let key = key(core).public();
                 let search =
                     Search::new(Purpose::Withdrawals, vec![core.at(Place::Withdrawals(key))]);
-                self.check = Check::Asking(core.net.search(search.by(vec![key]), &core.io));
+                let search = search.by(vec![key]).enough(core.quorum);
+                self.check = Check::Asking(core.net.search(search, &core.io));
             }
             Check::Asking(search) => match core.net.finished(search) {
                 Some(found) if found.answered.len() >= core.quorum => {

@@ -9,6 +9,7 @@ use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
+use crate::traffic::{BOTH_KINDS, withhold};
 
 struct Backup {
     log: Vec<Arc<ControlEvent>>,
@@ -391,4 +392,21 @@ fn a_rolled_back_disk_does_not_readmit_a_member_who_has_left() {
 
 fn back_up(moot: &Moot, member: usize) -> Backup {
     Backup { log: moot.members[member].log.clone(), records: moot.members[member].records.clone() }
+}
+
+/// The command line waits 15 s, and asks afresh each time.
+#[test]
+fn under_a_small_quorum_queued_work_does_not_wait_for_a_majority_that_hangs() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(8, feeds);
+        moot.set(OWNER, Field::SendQuorum, Setting::Number(3));
+        let xan = moot.key(XAN);
+        let backup = queue(&mut moot, vec![ban(xan)]);
+        moot.members[ANN].running = false;
+        moot.wait(60);
+        let lies = withhold(&mut moot, |p| p.member == ANN && p.relay >= 3);
+        restore(&mut moot, backup);
+        lies.assert_told();
+        assert!(moot.fold(OWNER).is_banned(xan), "with feeds: {feeds}");
+    }
 }
