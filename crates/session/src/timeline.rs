@@ -27,7 +27,7 @@ pub struct Post {
     /// A post also has this mark if its last edit is in doubt.
     pub unverified: bool,
     /// In the results of a search: too few relays said in time whether it has since been edited or deleted.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[serde(skip)]
     pub unchecked: bool,
     /// In the order of their emoji.
     pub reactions: Vec<Reaction>,
