@@ -126,6 +126,11 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | The liars in `patience.rs` keep their posts, and have 800 rounds, not 200 | As strict | Only the attacker is stronger. The state that it must bring about, and the limit of 10 s, are the same |
 | `e2e::relays` rolls a relay back on its own store | As strict | The test is about a relay that is down, and the assertions stay. A relay that is loaded into a new store now counts as wiped, which `hostile::witnesses` tests |
 | `late_writes.rs` requires an incomplete page only with 2,004 members on a slow line | As strict | The old scene must now be read whole |
+| `e2e::invites` expects a newcomer by a banned member's invite to be approved first | As strict | The old case asserted the bug `invite-outlives-ban`. The link must still work, and the other three cases stay |
+| The black box's shared invite has no limit on uses | Accepted, at a cost | An invite with a limit now needs approval after a ban, which is the fix. The new link behaves as the old one did, so the same joins are judged. No run under load uses the default invite now |
+| The checker forgets an unsaved event that only liars acknowledged, and that no client ever had | Accepted | It is looser in that one case, where no client could hold the event. One that was saved, that a reliable relay took or that any client had is judged as before |
+| `control_floods.rs` allows no late seed, where it allowed five | Stricter | The seeds and the limit are the same |
+| Two browser tests expect new words when a tab has lost touch with the app | As strict | Only the expected text changes |
 | The lab's `retrievable` judges removed authors on real processes | Stricter | It only adds cases |
 
 These changed the check under load. Someone who did not write them read the diffs, and each has cases in its self-test.
