@@ -16,6 +16,7 @@ use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Purpose, Search, SearchId};
 use crate::rules;
+use crate::stall::Stragglers;
 
 /// The owner makes up no rotations, so hers need no attestation.
 pub fn is_owners(core: &Core, epoch: EventId) -> bool {
@@ -247,6 +248,7 @@ pub struct AttestationSearch {
     has_all_members: Option<bool>,
     rounds: u32,
     round: Option<Round>,
+    stragglers: Stragglers,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -282,6 +284,7 @@ impl AttestationSearch {
             has_all_members: None,
             rounds: 0,
             round: None,
+            stragglers: Stragglers::default(),
         };
         search.begin_round(core, false);
         search
@@ -339,6 +342,7 @@ impl AttestationSearch {
 
     pub fn poll(&mut self, core: &mut Core) -> Option<Answer> {
         let Some(round) = self.round else { return Some(Answer::default()) };
+        self.stragglers.watch(core, round.search, core.attestations.epochs.len());
         let junk = core.attestations.junk_bytes - round.junk_bytes;
         let found = if junk > JUNK_NOTICED { None } else { Some(core.net.finished(round.search)?) };
         self.cancel(core);

@@ -21,6 +21,7 @@ use super::{AttestationSearch, Doubt, Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Purpose, Search, SearchId};
+use crate::stall::Stragglers;
 
 #[derive(Debug, Default)]
 pub struct VoidSearch {
@@ -33,6 +34,7 @@ pub struct VoidSearch {
     /// The earliest that every signer has been listed from or given up at, as long as no signer is added.
     all_listed: Option<u64>,
     pass: Option<Pass>,
+    stragglers: Stragglers,
     /// Beside the pass, the search for rotations that are left only in attestations.
     attested: Option<AttestationSearch>,
     /// Those for whom it could not read through what members have published.
@@ -236,6 +238,7 @@ impl VoidSearch {
             self.in_stage.clear();
             return self.begin(core, pass.signers, pass.since, pass.stage);
         }
+        self.stragglers.watch(core, pass.search, self.in_stage.len());
         let Some(found) = core.net.finished(pass.search) else { return self.pass = Some(pass) };
         if found.answered.len() < core.quorum {
             self.listed.retain(|signer, _| !pass.signers.contains(signer));

@@ -5,11 +5,11 @@
 
 use std::collections::VecDeque;
 
-use super::stall::Stall;
 use crate::comparison::{Comparisons, Copied, Subject, Ticket};
 use crate::core::Core;
 use crate::limits::MINORITY_PATIENCE;
 use crate::net::RelaySet;
+use crate::stall::Stall;
 use crate::{Event, Outcome, Refusal, Task};
 
 #[derive(Debug)]

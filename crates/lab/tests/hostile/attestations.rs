@@ -1,11 +1,14 @@
 //! A rotation that nobody can open casts doubt only while a member who has not been removed says that it is real.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
-use folkmoot_client::{Command, Event, Progress, StaffCommand};
+use folkmoot_client::{Command, Event, Outcome, Progress, StaffCommand};
+use folkmoot_feeds::{Reply, ShortId};
 use folkmoot_protocol::attestation::Attestation;
 use folkmoot_protocol::control::{Action, Admission, Draft};
-use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::message::{Body, KeyRef, Sealing, epoch_ref};
@@ -353,4 +356,42 @@ fn sitting_staff_cannot_hide_a_rotation_that_nothing_cites_by_deleting_it() {
     let meg = moot.key(MEG);
     moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(meg));
     known_bug("sitting-staff-delete-a-rotation", read_afresh(&mut moot) != (vec![], false));
+}
+
+/// As in seed 6063 of the check under load.
+#[test]
+fn one_liar_that_drips_ids_does_not_make_a_page_doubt_a_former_moderator() {
+    let mut moot = Moot::on(8, true);
+    say(&mut moot, XAN, "said");
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.wait(60);
+    let (meg, unended) = (moot.key(MEG).into(), Rc::new(RefCell::new(Vec::new())));
+    let open = unended.clone();
+    moot.tamper = Box::new(move |p| {
+        let is_of_meg = p.cause.filter().is_some_and(|filter| filter.authors.iter().eq([&meg]));
+        if (p.member, p.relay) == (YUL, 0) && is_of_meg && p.frame.is_end() {
+            open.borrow_mut().extend(p.frame.number());
+            return Vec::new();
+        }
+        Vec::from_iter((p.relay != 0 || !p.cause.is_fetch()).then_some(p.frame))
+    });
+    moot.restart_with_records(YUL);
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    for _ in 0..300 {
+        (0..TICKS_A_SECOND / 5).for_each(|_| moot.tick());
+        for number in unended.borrow().clone() {
+            let ids = vec![ShortId(crypto::random(&mut moot.rng))];
+            moot.inject(0, YUL, Reply::Ids { number, ids });
+        }
+    }
+    let doubt = moot.members[YUL].events.iter().find_map(|event| match event {
+        Event::Finished { result: Ok(Outcome::History { unknown_address, .. }), .. } => {
+            Some(*unknown_address)
+        }
+        _ => None,
+    });
+    assert!(!unended.borrow().is_empty(), "the lie matched nothing");
+    assert_eq!((moot.shown(YUL), doubt), (vec!["said"], Some(false)));
 }
