@@ -1,4 +1,4 @@
-//! A rotation that nobody can open casts doubt only while a member who has not been removed says that it is real.
+//! A rotation that nobody can open casts doubt only while a member who has not been purged says that it is real.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -79,7 +79,7 @@ fn no_kind_of_made_up_rotation_marks_a_page_or_holds_a_move() {
 }
 
 #[test]
-fn a_false_attestation_counts_only_until_its_member_is_removed() {
+fn a_false_attestation_counts_only_until_its_member_is_purged() {
     for kind in ALL_KINDS {
         let (mut moot, draft) = with_a_made_up_rotation(3, true, kind);
         attest(&mut moot, XAN, draft);
@@ -87,6 +87,8 @@ fn a_false_attestation_counts_only_until_its_member_is_removed() {
         assert!(Move::new(&mut moot).begin().retire()[0].lacks_keys, "{kind:?}");
         assert_eq!(moot.members[OWNER].client.status().attesters, [moot.key(XAN)]);
         moot.ban(OWNER, moot.key(XAN));
+        let (targets, reason) = (vec![moot.key(XAN)], String::new());
+        moot.order(OWNER, StaffCommand::Ban { targets, purge: true, reason });
         moot.wait(60);
         assert!(!read_afresh(&mut moot).1, "{kind:?}");
         assert_eq!(Move::new(&mut moot).retire(), [], "{kind:?}");
@@ -103,7 +105,7 @@ fn the_word_of_a_member_who_has_left_still_counts() {
     assert!(read_afresh(&mut moot).1);
 }
 
-fn flood(moot: &mut Moot, place: Place<'_>) {
+pub fn flood(moot: &mut Moot, place: Place<'_>) {
     let address = moot.address.control.address(place);
     let flooder = Flooder::at(moot, vec![address], None);
     let date = moot.unix_s();
@@ -165,7 +167,7 @@ fn an_envelope_that_only_names_a_made_up_rotation_marks_no_page() {
 }
 
 /// Meg rotates and Xan speaks, with no other staff online. Meg is then banned by an owner who has seen none of that.
-fn talk_with_no_other_staff_online(moot: &mut Moot) -> EventId {
+pub fn talk_with_no_other_staff_online(moot: &mut Moot) -> EventId {
     let ban = Action::Ban { targets: vec![moot.key(MEG)], purge: false, reason: None };
     let ban = moot.draft(OWNER, ban);
     stop(moot, [OWNER, ANN, YUL]);
@@ -178,7 +180,7 @@ fn talk_with_no_other_staff_online(moot: &mut Moot) -> EventId {
 }
 
 /// Admits so many accounts that not every sender attests to every epoch.
-fn grow(moot: &mut Moot) {
+pub fn grow(moot: &mut Moot) {
     for _ in 0..3 {
         let keys = BTreeSet::from_iter((0..400).map(|_| SecretKey::random(&mut moot.rng).public()));
         let members = keys.into_iter().map(|member| Admission { member, identity: None }).collect();
@@ -219,7 +221,7 @@ fn a_deleted_rotation_is_found_in_a_senders_attestation_under_junk() {
 }
 
 /// How many envelopes a relay has in which Xan attests to Meg's rotations as a plain member.
-fn attestations_by_xan(moot: &Moot) -> usize {
+pub fn attestations_by_xan(moot: &Moot) -> usize {
     let tweak = moot.address.control.attestation_tweak(moot.key(XAN));
     let key = moot.key(XAN).tweaked(&tweak).unwrap().to_string();
     moot.relays[0].as_ref().unwrap().events().filter(|json| json.contains(&key)).count()
