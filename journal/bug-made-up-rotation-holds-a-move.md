@@ -8,4 +8,4 @@
 
 **Tests.** `hostile::whole_pages::a_rotation_that_former_staff_make_up_does_not_hold_up_a_move`, and `hostile::attestations`.
 
-**The cost.** One more search in such a move. A member who attests falsely holds the move until they are removed.
+**The cost.** One more search in such a move. A member who attests falsely holds the move until they are purged.

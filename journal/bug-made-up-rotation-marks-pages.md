@@ -6,7 +6,7 @@ Every read that reached back to their term then had all its messages, but exited
 **The cause.** Such a rotation looked just like a real one whose keys had not come, and under which members may have sent.
 
 **The fix.** Whoever sends under an epoch first publishes a signed [attestation](../docs/protocol.md#attestations), and so do staff who open it. A reader who cannot open a rotation asks for those, and
-doubts the page only if it finds one, or if too few relays answer. A false attestation counts until its member is removed. An earlier fix had only stopped a backdated rotation from marking the time before its signer's grant.
+doubts the page only if it finds one, or if too few relays answer. A false attestation counts until its member is [purged](bug-removed-authors-attestation.md). An earlier fix had only stopped a backdated rotation from marking the time before its signer's grant.
 
 | Considered | Why not |
 | --- | --- |
@@ -25,7 +25,7 @@ doubts the page only if it finds one, or if too few relays answer. A false attes
 - For each rotation that is not the owner's, one envelope from each of the staff who are online, and one from each sender. Above 1,000 members, senders publish one only after the channels have moved. Nobody subscribes to them, and no send takes another round trip.
 - Whoever has had an invite can see when a member first sent under such an epoch, also in a private channel.
 - A page that would be in doubt takes one more search.
-- What only removed members said under an epoch that the reader cannot open is left out with no mark.
+- What only a removed rotator said under an epoch that the reader cannot open is [left out with no mark](bug-unattested-message-unmarked.md).
 
 **What is left.** A follower still reports one gap for such a rotation. Above 1,000 members, an envelope that names it marks the page on which it lies, since there an envelope may be the only sign of a real message.
 Former staff can mark pages [with junk](bug-former-staff-junk-marks-pages.md).

@@ -21,6 +21,9 @@ The story has eight faulty relays: three that missed the rotation, two that were
 We considered discounting a stock relay that lacks a rotation which it once showed to this device. The stranger need only replay that too. And its signer can have stock relays delete it, so a moderator could then hold
 every send, and her own ban, while one relay is down.
 
+One of the staff whose ban was lost with the disks can also vouch for the new stores, since a member who has missed that ban takes them for staff. `a_banned_moderator_cannot_vouch_…` is expected to fail.
+To believe only the owner would close that, and would hold sends whenever she is away. It has not been tried.
+
 **Tests.** In `hostile::witnesses`: `wiped_relays_to_which_a_stranger_…`, `a_member_who_restarts_sees_through_…`, `a_banned_member_cannot_vouch_…` and `…_from_a_backup_of_an_earlier_run_…`.
 `a_full_replay_on_wiped_stock_relays_…` is expected to fail.
 

@@ -84,7 +84,7 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
         let named =
             status.attesters.iter().take(COPIERS_NAMED).map(|&key| names::describe(view, key));
         lines.push(format!(
-            "- These say that they hold a key which is lacking: {}. If that is false, it stops counting once they are kicked or banned.",
+            "- These say that they hold a key which is lacking: {}. If that is false, it stops counting once they are banned with --purge.",
             Vec::from_iter(named).join(", ")
         ));
     }

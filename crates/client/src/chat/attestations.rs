@@ -1,7 +1,7 @@
 //! Finding out whether anyone has sent under an epoch that we cannot open.
 //!
 //! Present and former staff can make up rotations whose keys nobody has. Whoever really sends under an epoch attests to it
-//! (see [`super::attester`]), so one with no attestation hides nothing. A false attestation counts until its member is removed.
+//! (see [`super::attester`]), so one with no attestation hides nothing. A false attestation counts until its member is purged.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,9 +23,17 @@ pub fn is_owners(core: &Core, epoch: EventId) -> bool {
     core.authority.event(epoch).is_some_and(|event| event.signer() == core.address.owner)
 }
 
-/// In a larger scope, senders attest only to epochs that move the channels. Their envelopes speak for the rest.
-pub fn has_all_senders_attest(core: &Core, scope: Scope) -> bool {
-    core.authority.member_count(scope) <= ALL_SENDERS_ATTEST
+/// In a large scope, senders attest only to epochs that move the channels. Their envelopes speak for the rest.
+pub fn is_large(core: &Core, scope: Scope) -> bool {
+    core.authority.member_count(scope) > ALL_SENDERS_ATTEST
+}
+
+/// Whether a message of `scope` can have been sent with no attestation. A scope may have shrunk since.
+pub fn may_have_been_large(core: &Core, scope: Scope) -> bool {
+    let authority = &*core.authority;
+    is_large(core, scope)
+        || authority.member_count(scope) + rules::former_members(authority, scope).len()
+            > ALL_SENDERS_ATTEST
 }
 
 /// Why messages may be missing, for want of a rotation or its key.
@@ -54,8 +62,9 @@ impl Doubt {
 
     /// For an envelope at a known address, which names an epoch of `scope` that we cannot open. Anyone can write one.
     pub fn add_envelope(&mut self, core: &Core, scope: Scope, epoch: EventId) {
-        self.is_firm |=
-            !has_all_senders_attest(core, scope) || core.keyring.text_key(epoch).is_some();
+        self.is_firm = self.is_firm
+            || core.keyring.text_key(epoch).is_some()
+            || may_have_been_large(core, scope);
         self.epochs.insert(epoch);
     }
 }
@@ -114,7 +123,9 @@ impl Attestations {
     fn attesters(core: &Core, epoch: EventId) -> impl Iterator<Item = MemberKey> {
         core.attestations.epochs.get(&epoch).into_iter().flat_map(|attested| {
             let members = attested.members.keys().copied();
-            members.filter(|&member| is_believed(&core.authority, attested.scope, member))
+            members.filter(|&member| {
+                is_believed(&core.authority, attested.scope, attested.rotator, member)
+            })
         })
     }
 
@@ -142,17 +153,14 @@ impl Attestations {
     /// The keys under which those whose word counts publish, and whether a search has room for all. The staff's come first.
     fn authors(core: &mut Core) -> (Vec<PublicKey>, bool) {
         let (authority, control) = (&*core.authority, &core.address.control);
-        let believed = |&key: &MemberKey| is_believed(authority, Scope::Community, key);
+        let believed = |&key: &MemberKey| !rules::is_purged(authority, key);
         let staff = authority.staff().into_iter().map(|(key, _)| key);
         let staff =
             BTreeSet::from_iter(staff.chain(rules::former_staff(authority)).filter(believed));
-        let left = authority.events().flat_map(|event| match event.action() {
-            Action::Kick { targets, left: true, .. } => &targets[..],
-            _ => &[],
-        });
-        let left = BTreeSet::from_iter(left.copied().filter(believed));
+        let former =
+            rules::former_members(authority, Scope::Community).into_iter().filter(believed);
         let Self { keys, authors, spoilers, .. } = &mut core.attestations;
-        let members = authority.members(Scope::Community).chain(left).filter_map(|member| {
+        let members = authority.members(Scope::Community).chain(former).filter_map(|member| {
             let key = match keys.get(&member) {
                 Some(&key) => key,
                 None => member.tweaked(&control.attestation_tweak(member)).ok()?,
@@ -178,18 +186,19 @@ fn open(core: &Core, envelope: &Received) -> Option<(Scope, Attestation)> {
         [Place::Attestations(rotation.id()), Place::Rotator(rotation.signer()), Place::Archive];
     let counts =
         envelope.addresses.iter().all(|&at| places.iter().any(|&place| core.at(place) == at))
-            && is_believed(&core.authority, scope, *member)
+            && is_believed(&core.authority, scope, rotation.signer(), *member)
             && attestation.verify().is_ok();
     counts.then_some((scope, *attestation))
 }
 
-/// A member, or one who left of their own accord. Those who were removed could attest to anything, for ever.
-fn is_believed(authority: &Authority, scope: Scope, member: MemberKey) -> bool {
+/// Anyone whose messages are still shown. But a rotator who has been removed could attest to all that they made up.
+fn is_believed(authority: &Authority, scope: Scope, rotator: MemberKey, member: MemberKey) -> bool {
     authority.is_member(scope, member) || {
         let removals = authority.removals(scope, member);
         let mut standing = removals.iter().filter(|removal| removal.stands).peekable();
         standing.peek().is_some()
-            && standing.all(|removal| rules::is_leave(removal.event.action()))
+            && (member != rotator || standing.all(|each| rules::is_leave(each.event.action())))
+            && !rules::is_purged(authority, member)
             && !authority.admissions(scope, member).is_empty()
     }
 }

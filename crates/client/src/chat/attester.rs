@@ -8,14 +8,18 @@ use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::attestation::Attestation;
+use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::limits::MAX_LINKS;
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::NostrId;
+use folkmoot_protocol::wire::{Envelope, NostrId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use tracing::warn;
 
-use super::attestations::{has_all_senders_attest, is_owners};
+use super::attestations::{is_large, is_owners};
 use crate::core::Core;
 use crate::limits::*;
 use crate::record::Key;
@@ -50,7 +54,7 @@ impl Attester {
             if self.exempt.get(&scope) == Some(&epoch) || self.is_vouched_for(core, scope, epoch) {
                 continue;
             }
-            if !has_all_senders_attest(core, scope) && self.keeps_the_address(core, scope, epoch) {
+            if is_large(core, scope) && self.keeps_the_address(core, scope, epoch) {
                 self.exempt.insert(scope, epoch);
                 continue;
             }
@@ -128,17 +132,12 @@ impl Attester {
             }
             core.net.withdraw(&pending.envelope);
         }
-        let Some(rotation) = core.authority.event(epoch) else { return };
-        let attestation = Attestation::new(&core.me, Unverified::clone(rotation));
+        let Some(attestation) = attestation(core, epoch) else { return };
         let envelope = if rules::is_staff(&core.authority, core.key()) {
             let (publisher, rng) = core.as_staff();
             publisher.attestation(attestation, rng)
         } else {
-            let key = core.me.tweaked(&core.address.control.attestation_tweak(core.key()));
-            let key = match key {
-                Ok(key) => key,
-                Err(error) => return warn!(%error, "cannot sign an attestation"),
-            };
+            let Some(key) = attestation_key(core) else { return };
             let publisher =
                 Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
             publisher.attestation(attestation, &mut core.io.rng)
@@ -146,4 +145,26 @@ impl Attester {
         let envelope = core.net.publish(priority, envelope);
         self.pending.insert(epoch, Pending { scope, envelope, published: core.io.now });
     }
+}
+
+/// For a relay that is being given messages under `epoch`, since their senders' attestations are not copied with them.
+/// It is the same envelope every time, so that they do not pile up.
+pub fn attestation_for_copies(core: &Core, epoch: EventId) -> Option<Envelope> {
+    if is_owners(core, epoch) || core.keyring.secret(epoch).is_none() {
+        return None;
+    }
+    let (attestation, key) = (attestation(core, epoch)?, attestation_key(core)?);
+    let seed = key.secret().derive("folkmoot/1/attestation-seed", &[&attestation.to_bytes()]);
+    let date = core.authority.event(epoch)?.at().min(core.io.unix_s());
+    let publisher = Publisher { control: &core.address.control, key: &key, date };
+    Some(publisher.attestation(attestation, &mut ChaCha20Rng::from_seed(seed.0)))
+}
+
+fn attestation(core: &Core, epoch: EventId) -> Option<Attestation> {
+    Some(Attestation::new(&core.me, Unverified::clone(core.authority.event(epoch)?)))
+}
+
+fn attestation_key(core: &Core) -> Option<SecretKey> {
+    let key = core.me.tweaked(&core.address.control.attestation_tweak(core.key()));
+    key.inspect_err(|error| warn!(%error, "cannot sign an attestation")).ok()
 }

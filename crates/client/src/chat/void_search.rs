@@ -16,7 +16,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received, ShortId};
 use tracing::debug;
 
-use super::attestations::has_all_senders_attest;
+use super::attestations::may_have_been_large;
 use super::{AttestationSearch, Doubt, Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
@@ -193,7 +193,7 @@ impl VoidSearch {
         }
         let is_wanted =
             self.wanted == 0 && !self.is_running() && core.io.now >= self.buried.retry_at;
-        if !is_wanted || !has_all_senders_attest(core, Scope::Community) {
+        if !is_wanted {
             return;
         }
         // The junk of someone who could appoint may hide the void grant of a rotator whom we do not know to ask about.
@@ -203,7 +203,12 @@ impl VoidSearch {
                 && !could_ever_appoint(&core.authority, **signer)
         };
         self.buried.sought = self.signers.iter().filter(is_sought).copied().collect();
-        if !self.buried.sought.is_empty() {
+        if self.buried.sought.is_empty() {
+            return;
+        }
+        if may_have_been_large(core, Scope::Community) {
+            self.buried.retry_at = core.io.now + BURIED_ROTATIONS_AGAIN;
+        } else {
             self.buried.search = Some(AttestationSearch::of_all_by(core, &self.buried.sought));
         }
     }

@@ -9,7 +9,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::KeyRef;
 use folkmoot_protocol::wire::{Place, Received, Tag};
 
-use crate::chat::void_appointees;
+use crate::chat::{may_have_been_large, void_appointees};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Purpose, Search};
@@ -74,8 +74,23 @@ impl Subject {
         tags
     }
 
-    /// It leaves out strangers, if we know all who may write there.
-    pub fn search(self, core: &Core, purpose: Purpose) -> Search {
+    /// The void epochs that we cannot open, and under which members can have sent without attesting to them.
+    pub fn unattested(self, core: &Core) -> BTreeSet<EventId> {
+        let (Self::Chat(scope), authority) = (self, &*core.authority) else {
+            return BTreeSet::new();
+        };
+        let void = authority.rotations(scope).filter(|rotation| !rotation.verdict.counts());
+        let unopened = void
+            .map(|rotation| rotation.event.id())
+            .filter(|&epoch| core.keyring.text_key(epoch).is_none() && !core.borrowed.has(epoch));
+        let mut unopened = BTreeSet::from_iter(unopened);
+        let is_large = !unopened.is_empty() && may_have_been_large(core, scope);
+        unopened.retain(|&epoch| is_large && authority.was_authorised(epoch));
+        unopened
+    }
+
+    /// It leaves out strangers, if we know all who may write there. We do not if it is to bring `unattested` epochs.
+    pub fn search(self, core: &Core, purpose: Purpose, unattested: &BTreeSet<EventId>) -> Search {
         let search = Search::new(purpose, self.addresses(core));
         match self {
             Self::Log => {
@@ -87,7 +102,7 @@ impl Subject {
                 authors.dedup();
                 search.by(authors)
             }
-            Self::Chat(scope) if self.unknown(core) == NOTHING_UNKNOWN => {
+            Self::Chat(scope) if self.unknown(core) == NOTHING_UNKNOWN && unattested.is_empty() => {
                 // A reader names only some of the void epochs' keys, but a copy must leave out none.
                 let epochs = core.authority.rotations(scope).map(|rotation| rotation.event.id());
                 let keys = epochs.filter_map(|epoch| core.keyring.write_key(epoch));

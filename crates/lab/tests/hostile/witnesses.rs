@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
-use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::control::{Permissions, Rank, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Payload, Place};
@@ -184,19 +184,39 @@ fn a_member_who_restarts_sees_through_a_full_replay_on_wiped_relays_with_feeds()
     }
 }
 
-#[test]
-fn a_banned_member_cannot_vouch_for_a_new_store() {
-    let mut moot = Moot::on(8, true);
-    let holders = lose_a_rotation_and_replay(&mut moot);
-    let (epoch, fold) = (moot.epoch(), moot.fold(XAN));
+fn vouch_as_xan(moot: &mut Moot) {
+    let fold = moot.fold(XAN);
     let genesis = Payload::Control(Box::new(Unverified::clone(fold.genesis().unwrap())));
     for relay in [3, 4] {
         let store = moot.relays[relay].as_ref().unwrap().incarnation().unwrap().store();
         let place = Place::Refilled(store.0);
         moot.publish(XAN, |publisher, rng| publisher.payload(&genesis, &[place], rng));
     }
+}
+
+#[test]
+fn a_banned_member_cannot_vouch_for_a_new_store() {
+    let mut moot = Moot::on(8, true);
+    let holders = lose_a_rotation_and_replay(&mut moot);
+    let epoch = moot.epoch();
+    vouch_as_xan(&mut moot);
     moot.restart_with_records(YUL);
     assert_yul_waits_for(&mut moot, holders, epoch);
+}
+
+/// A member who has missed her ban takes her for staff.
+#[test]
+fn a_banned_moderator_cannot_vouch_for_a_new_store() {
+    let mut moot = Moot::on(8, true);
+    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
+    moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    moot.wait(5);
+    lose_a_rotation_and_replay(&mut moot);
+    vouch_as_xan(&mut moot);
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(60);
+    known_bug("replayed-relay-vouches", sealed_under(&moot, YUL).is_empty());
 }
 
 /// A stock relay then answers just as one that was down, and that must count.

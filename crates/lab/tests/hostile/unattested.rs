@@ -1,0 +1,167 @@
+//! A real message under an epoch that the reader cannot open is not taken for made up, and a move does not leave it behind.
+
+use folkmoot_client::{Arrival, Command, Event, Hidden, StaffCommand};
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::keys::SignedHeader;
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::Place;
+
+use crate::attestations::{attestations_by_xan, flood, grow, talk_with_no_other_staff_online};
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::moves::{Move, stop};
+use crate::refills::wipe;
+use crate::traffic::*;
+use crate::whole_pages::{read_afresh, whole};
+
+const MARKED: (Vec<String>, bool) = (Vec::new(), true);
+
+/// The relays give the keys of this epoch to nobody but Xan, who has them.
+fn withhold_keys(moot: &mut Moot, epoch: EventId) -> Lies {
+    let header = SignedHeader::of(moot.fold(XAN).event(epoch).unwrap()).unwrap().header;
+    let top = moot.address.control.piece_address(header.top.unwrap());
+    withhold(moot, move |p| p.member != XAN && p.cause.reads(top) && p.frame.offers_events())
+}
+
+fn give_keys(moot: &mut Moot) {
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+}
+
+fn kick(moot: &mut Moot, targets: Vec<MemberKey>) {
+    let (scope, reason) = (Scope::Community, String::new());
+    moot.order(OWNER, StaffCommand::Kick { scope, targets, reason });
+}
+
+#[test]
+fn the_word_of_an_author_who_was_kicked_or_banned_still_counts() {
+    for (is_banned, feeds) in
+        [false, true].into_iter().flat_map(|is| BOTH_KINDS.map(|feeds| (is, feeds)))
+    {
+        let mut moot = Moot::on(3, feeds);
+        let epoch = talk_with_no_other_staff_online(&mut moot);
+        let (lies, xan) = (withhold_keys(&mut moot, epoch), moot.key(XAN));
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        if is_banned {
+            moot.ban(OWNER, xan);
+        } else {
+            kick(&mut moot, vec![xan]);
+        }
+        assert!(Move::new(&mut moot).begin().retire()[0].lacks_keys);
+        stop(&mut moot, [OWNER]);
+        // Junk makes the reader ask for each account's attestations by name.
+        flood(&mut moot, Place::Attestations(epoch));
+        assert_eq!(read_afresh(&mut moot), MARKED);
+        lies.assert_told();
+        give_keys(&mut moot);
+        read_afresh(&mut moot);
+        let is_his = |event: &Event| {
+            matches!(event, Event::Message(Arrival { hidden: Some(Hidden::Unverified), .. }))
+        };
+        assert!(moot.members[YUL].events.iter().any(is_his));
+    }
+}
+
+/// The accounts that only make the community large.
+fn crowd(moot: &Moot) -> Vec<MemberKey> {
+    let is_cast = |&key: &MemberKey| (OWNER..=YUL).any(|member| moot.key(member) == key);
+    moot.fold(OWNER).members(Scope::Community).filter(|key| !is_cast(key)).collect()
+}
+
+/// In a large community Meg's ban of someone brings a rotation that moves no channel, so Xan speaks without attesting.
+/// Meg is then banned by an owner who has seen none of that, and cannot open it.
+fn talk_without_attesting(feeds: bool) -> Moot {
+    let mut moot = Moot::on(3, feeds);
+    grow(&mut moot);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    let ban = Action::Ban { targets: vec![moot.key(MEG)], purge: false, reason: None };
+    let ban = moot.draft(OWNER, ban);
+    stop(&mut moot, [OWNER, ANN, YUL]);
+    moot.members[MEG].is_steward = true;
+    moot.restart_with_records(MEG);
+    moot.wait(20);
+    moot.ban(MEG, crowd(&moot)[0]);
+    moot.wait(60);
+    moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("meanwhile") });
+    moot.wait(3);
+    assert_eq!((moot.shown(XAN), attestations_by_xan(&moot)), (vec!["meanwhile"], 0));
+    stop(&mut moot, [MEG, XAN]);
+    moot.forge(OWNER, ban);
+    let epoch = moot.fold(XAN).epoch(Scope::Community).unwrap();
+    withhold_keys(&mut moot, epoch);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    assert_eq!(read_afresh(&mut moot), MARKED);
+    moot
+}
+
+#[test]
+fn a_move_of_a_large_community_copies_what_nobody_has_attested_to() {
+    for feeds in BOTH_KINDS {
+        let mut moot = talk_without_attesting(feeds);
+        Move::new(&mut moot).in_full();
+        assert_eq!(read_afresh(&mut moot), MARKED);
+        give_keys(&mut moot);
+        assert_eq!(read_afresh(&mut moot), whole("meanwhile"));
+    }
+}
+
+#[test]
+fn what_nobody_has_attested_to_still_marks_its_page_once_the_community_has_shrunk() {
+    let mut moot = talk_without_attesting(true);
+    let leaving = crowd(&moot)[..300].to_vec();
+    kick(&mut moot, leaving);
+    moot.wait(60);
+    assert_eq!(read_afresh(&mut moot), MARKED);
+}
+
+#[test]
+fn a_page_is_still_marked_once_a_plain_member_has_refilled_every_relay() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let epoch = talk_with_no_other_staff_online(&mut moot);
+        withhold_keys(&mut moot, epoch);
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        assert_eq!(read_afresh(&mut moot), MARKED);
+        stop(&mut moot, [OWNER, YUL]);
+        moot.restart_with_records(XAN);
+        for relay in 0..3 {
+            wipe(&mut moot, relay);
+            moot.wait(120);
+        }
+        stop(&mut moot, [XAN]);
+        assert_eq!(read_afresh(&mut moot), MARKED);
+        give_keys(&mut moot);
+        assert_eq!(read_afresh(&mut moot), whole("meanwhile"));
+    }
+}
+
+/// Meg rotates, `author` posts as programs did before there were attestations, and Meg is banned.
+fn is_marked_for_a_bare_post_by(author: usize) -> bool {
+    let mut moot = Moot::on(3, true);
+    let ban = Action::Ban { targets: vec![moot.key(MEG)], purge: false, reason: None };
+    let ban = moot.draft(OWNER, ban);
+    stop(&mut moot, [OWNER, ANN, YUL]);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    moot.post(author, "meanwhile", moot.now().unix_ms);
+    moot.wait(2);
+    assert_eq!(moot.shown(XAN), ["meanwhile"]);
+    stop(&mut moot, [MEG, XAN]);
+    moot.forge(OWNER, ban);
+    let epoch = moot.fold(XAN).epoch(Scope::Community).unwrap();
+    withhold_keys(&mut moot, epoch);
+    read_afresh(&mut moot) == MARKED
+}
+
+#[test]
+fn a_message_from_an_older_program_marks_its_page() {
+    known_bug("unattested-message-unmarked", is_marked_for_a_bare_post_by(XAN));
+}
+
+/// Meg attests as staff, but that stops counting with her ban.
+#[test]
+fn a_message_by_a_removed_rotator_marks_its_page() {
+    known_bug("unattested-message-unmarked", is_marked_for_a_bare_post_by(MEG));
+}

@@ -1,0 +1,21 @@
+# Attacks on attestations, loans and audits
+
+An independent review read these fixes and attacked them on the virtual clock.
+
+**What broke**
+
+- [Kicking an author](bug-removed-authors-attestation.md), [a move of a large community](bug-large-move-drops-unattested.md) and [a refill of every relay](bug-refill-drops-attestations.md) each made a used epoch look made up. These are fixed.
+- One member buried the attestation of a [deleted rotation](bug-void-rotation-forgotten.md) under 1,200 of their own.
+- A steward on a new device refilled two wiped relays and never [vouched](bug-replayed-relay-vouches.md) for them. With three others down, a returning member's sends were held.
+- A moderator whose ban was lost can vouch for wiped relays. That is open, and so are [messages that nobody attests to](bug-unattested-message-unmarked.md).
+
+**What held**
+
+- Three relays were wiped in turn and lost nothing while the first two stewards got no listings, had just left, or came and went every 3 s. In the last two cases a private channel was checked too. This was on both kinds of relay.
+- A private channel moved whole, though 4 MB of junk lay in it under an old write key.
+- A member could send with three relays down and two refilled, after the steward who refilled them was demoted or banned.
+- On real processes, a community with a private channel was made by the program from before these fixes. The new program sent to the old relays, sent with five relays upgraded and three down, and moved to new relays.
+  A new device then read everything.
+
+**Only read.** The clock under a small quorum, liars during a move, batches of envelope keys, bookmarks of audits and the wait for slow holders. Nothing was found there. The largest rotation still fits an attestation,
+so it cannot hold sends. A loan opens no name or topic, since those are under the community's key.

@@ -1,0 +1,13 @@
+# Refills left the attestations behind
+
+**How it showed.** A member spoke under a void rotation, and then refilled each relay in turn as it was wiped. The message was still there. But a reader who could not get its keys now exited with 0.
+
+**The cause.** Only the staff's attestations are copied, with the log. With the sender's gone, the epoch looked unused.
+
+**The fix.** Whoever fills a relay with messages under an epoch gives it their own attestation of that epoch. The envelope is the same every time, so repeated refills add nothing. Skims and spot checks do not do it.
+
+**Test.** `hostile::unattested::a_page_is_still_marked`.
+
+**The cost.** One envelope for each epoch, copier and refilled relay, which shows whoever has had an invite that this member holds that key.
+
+**Not covered, by reading.** A copier who lacks the epoch's secret cannot attest. That includes the owner, when she copies a private channel by lent keys.
