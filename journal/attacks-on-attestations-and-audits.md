@@ -14,8 +14,10 @@ An independent review read these fixes and attacked them on the virtual clock.
 - Three relays were wiped in turn and lost nothing while the first two stewards got no listings, had just left, or came and went every 3 s. In the last two cases a private channel was checked too. This was on both kinds of relay.
 - A private channel moved whole, though 4 MB of junk lay in it under an old write key.
 - A member could send with three relays down and two refilled, after the steward who refilled them was demoted or banned.
+- A move ended in time while three liars added to their unended answers 50 times a second.
+- Three liars set a sender's clock back under a small quorum and kept back their acknowledgements. The follower was shown the message once the others returned.
 - On real processes, a community with a private channel was made by the program from before these fixes. The new program sent to the old relays, sent with five relays upgraded and three down, and moved to new relays.
   A new device then read everything.
 
-**Only read.** The clock under a small quorum, liars during a move, batches of envelope keys, bookmarks of audits and the wait for slow holders. Nothing was found there. The largest rotation still fits an attestation,
+**Only read.** Batches of envelope keys, bookmarks of audits and the wait for slow holders. Nothing was found there. The largest rotation still fits an attestation,
 so it cannot hold sends. A loan opens no name or topic, since those are under the community's key.
