@@ -534,3 +534,27 @@ fn one_liar_that_drips_junk_does_not_make_a_page_outlast_the_apps_patience() {
     let mut events = moot.members[YUL].events.iter();
     known_bug("liar-drips-a-page", events.any(|event| matches!(event, Event::Finished { .. })));
 }
+
+/// After a start the relays are also asked for former staff's rotations, and a late relay delays that too.
+#[test]
+fn waits_for_one_late_relay_do_not_add_up_after_a_start() {
+    for lag in [3, 5, 7] {
+        let mut moot = Moot::on(8, true);
+        for number in 0..120 {
+            moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+            (0..10).for_each(|_| moot.tick());
+        }
+        moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+        moot.relay_lag = [(0, Duration::from_secs(lag))].into();
+        moot.restart(YUL);
+        while !moot.members[YUL].client.status().caught_up {
+            moot.tick();
+        }
+        moot.members[YUL].events.clear();
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(11);
+        let mut events = moot.members[YUL].events.iter();
+        assert!(events.any(|event| matches!(event, Event::Finished { .. })), "{lag} s");
+        assert!(moot.shown(YUL).len() >= 50 && !is_doubted(&moot), "{lag} s");
+    }
+}
