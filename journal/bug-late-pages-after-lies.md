@@ -11,3 +11,9 @@ A test on the virtual clock shows this. The records of the two runs were not kep
 
 **The cost.** A relay whose every answer takes over 4 s may be left out of a page's last step. See [what is left of that](bug-page-leaves-two-slow-relays.md).
 A liar that [sends junk slowly](bug-liar-drips-a-page.md) can still hold a page for 30 s.
+
+**What is left.** Two later runs each had one read that called itself incomplete beside six honest relays. Neither cause is proved.
+
+- Seed 6073 had one late relay. A call of the app can take several fetches, each of which may wait for that relay, and the 12 s are for the whole call. Giving each fetch its own limit has not been tried.
+  A wait for former staff's rotations does not add to it in `hostile::whole_pages::waits_for_one_late_relay`.
+- In seed 6091 two relays were killed during a page, and a third had outlasted an earlier page. Waiting for such a relay when the page would otherwise be incomplete has not been tried.
