@@ -123,7 +123,7 @@ fixed: see [the stalls](bug-relay-stalls.md) and [the mirror](bug-mirror-never-e
 - A flood of events dated ahead, or millions of deletions, makes all events doubtful, and so delays delivery by a commit. The
   relay reads every deleted id when it starts.
 - A hostile relay can keep `--mirror` busy for ever, and the relay does not listen until that ends.
-- `messages.db` is not synced, so after a power cut serials can be given out again, and a bot that kept one may skip posts.
+- `messages.db` is not synced, so after a power cut serials can be given out again, and a bot that kept one may skip posts. That is [now fixed](bug-bot-skips-after-a-power-cut.md).
 - Past 64 MB waiting for the disk the archive drops messages without saying so, and a fetch of history still reports success.
 - A message of over 64 KB that comes in exactly two fragments can make the client discard up to four bytes of the next, and so
   lose that connection.
