@@ -10,7 +10,7 @@ A member who had been away took the two for [witnesses](bug-empty-relays-vote.md
 **Fix.** Our relay's incarnation now begins with a name for its store, which only a wipe changes. Each device keeps those names on disk. A relay with a new one is no witness until the device has heard from enough others.
 
 That alone would hold a member who slept while most relays were wiped and refilled, for as long as one relay was down. So staff who have seen the change, and the relay's log compared, publish a *voucher* on it.
-Its address comes from the new name, so no older event will do, and only the staff's envelopes count there.
+Its address comes from the new name, so no older event will do, and only the staff's envelopes count there. One of the staff who is hostile can still vouch falsely, and the relay is then a liar like any other.
 
 The name also shows that a relay whose position is back at zero came from a backup. A running client used to miss that if the relay had restarted since the backup was made.
 

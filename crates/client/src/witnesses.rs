@@ -19,14 +19,13 @@ use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{Payload, Place};
 
-use crate::Connection;
 use crate::core::Core;
 use crate::holding::{self, Look};
 use crate::limits::*;
 use crate::net::{Memory, Purpose, RelayId, RelaySet, Search, SearchId};
 use crate::pass_on::{PassOn, envelope_from_disk};
 use crate::rotation_reach::RotationReach;
-use crate::{refill, rules};
+use crate::{Connection, Witnessing, refill, rules};
 
 /// The question whether a relay has the rotation.
 #[derive(Debug, Default)]
@@ -47,7 +46,9 @@ struct Proof {
 struct Probe {
     search: Option<SearchId>,
     failures: u32,
+    /// When to ask again if sends wait for the answer, and if it would only end a doubt.
     due: Duration,
+    idly_due: Duration,
 }
 
 /// The question whether one of the staff has vouched for a relay's new store.
@@ -205,7 +206,9 @@ impl Voucher {
 impl Probe {
     /// A refill can take minutes, and nobody asks again meanwhile unless the answer matters.
     fn is_due(&self, core: &mut Core) -> bool {
-        self.failures == 0 || lacks_witnesses(core) && core.io.due(self.due)
+        self.failures == 0
+            || lacks_witnesses(core) && core.io.due(self.due)
+            || core.witnessing() != Witnessing::Enough && core.io.due(self.idly_due)
     }
 
     fn drive(&mut self, core: &mut Core, relay: RelayId) {
@@ -217,7 +220,8 @@ impl Probe {
                 core.net.note_memory(relay, Memory::Emptied);
             }
             let due = core.io.now + core.io.backoff(PROBE_AGAIN, self.failures);
-            *self = Self { search: None, failures: self.failures + 1, due };
+            let idly_due = core.io.now + core.io.backoff(PROBE_IDLY, self.failures);
+            *self = Self { search: None, failures: self.failures + 1, due, idly_due };
         }
         if !core.net.open().contains(relay) || core.net.memory(relay) == Memory::Intact {
             *self = Self::default();

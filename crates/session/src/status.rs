@@ -1,6 +1,6 @@
 //! The client's status in a member's words.
 
-use folkmoot_client::{Hold, Membership, Owed, Status, View};
+use folkmoot_client::{Hold, Membership, Owed, Status, View, Witnessing};
 use folkmoot_protocol::ids::Scope;
 
 use crate::names;
@@ -102,5 +102,15 @@ pub fn out_of_date(status: &Status) -> Option<String> {
             status.hold,
             Some(Hold::NoKey | Hold::CatchingUp | Hold::BehindLink | Hold::RelaysEmptied { .. })
         ))
-    .then(|| format!("{}, so what is known here may be out of date", obstacle(status)))
+    .then(|| obstacle(status))
+    .or_else(|| match status.witnesses {
+        Witnessing::Enough => None,
+        Witnessing::Asking => {
+            Some("too few relays have shown that they still have their data".into())
+        }
+        Witnessing::TooFew { emptied } => {
+            Some(format!("{emptied} of the relays have lost their data"))
+        }
+    })
+    .map(|cause| format!("{cause}, so what is known here may be out of date"))
 }

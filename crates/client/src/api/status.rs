@@ -12,6 +12,7 @@ pub struct Status {
     pub membership: Membership,
     /// A quorum of relays has been read, and nothing they showed is still being fetched.
     pub caught_up: bool,
+    pub witnesses: Witnessing,
     /// The disk is full or has stalled, and the log is shown only as far as it has that. Whoever keeps the disk sets this.
     pub disk_behind: bool,
     /// What a message to a public channel would wait for. `None` when the member can send and read.
@@ -45,6 +46,18 @@ pub struct Status {
     pub owed: Vec<super::Owed>,
     /// Those who say that they hold the key of an epoch which we cannot open, as far as we have asked.
     pub attesters: Vec<MemberKey>,
+}
+
+/// Whether enough relays have kept their disks for their answers to hold all that was saved. If not, messages are still sent
+/// once every relay has answered, but the log may be out of date.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Witnessing {
+    Enough,
+    /// Some have yet to show whether they have.
+    Asking,
+    TooFew {
+        emptied: usize,
+    },
 }
 
 /// How many relays have said that they hold a rotation.

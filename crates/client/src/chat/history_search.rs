@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
 use folkmoot_pool::Budget;
-use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::wire::{Payload, Place, Received, ShortId, Tag};
 use tracing::debug;
 
@@ -57,6 +57,8 @@ pub struct HistoryGuard {
     former_keys: BTreeMap<PublicKey, MemberKey>,
     under_former_keys: BTreeMap<MemberKey, usize>,
     pub(super) flooding: BTreeSet<MemberKey>,
+    /// The epochs whose secrets did not come while a page waited to derive such keys. No later page waits for them.
+    pub(super) awaited_in_vain: BTreeSet<EventId>,
     /// The searches that take late junk on purpose.
     pub(super) reading_through: BTreeSet<SearchId>,
     /// What the lists of copies at each address have named.

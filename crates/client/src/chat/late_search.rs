@@ -97,11 +97,13 @@ impl LateSearch {
                     return Some(self.found);
                 }
                 Stage::Secrets { since } => {
-                    if self.keys.want(core, epochs, self.batch)
+                    let coming = self.keys.want(core, epochs, self.batch);
+                    if !coming.is_subset(&guard.awaited_in_vain)
                         && !core.io.due(since + HISTORY_KEY_WAIT)
                     {
                         return None;
                     }
+                    guard.awaited_in_vain.extend(coming);
                     if let Some(search) = self.ask_for_keys(core, reader) {
                         let left_out = reader.history_guard.flooding.len();
                         self.stage = Stage::Keys { search, left_out };

@@ -26,7 +26,7 @@ fn say(moot: &mut Moot, text: &str) {
 }
 
 /// Publishes 2 MB of junk, dated from ten seconds before `date` to ten after.
-fn bury(moot: &mut Moot, write_key: SecretKey, date: u64) {
+pub fn bury(moot: &mut Moot, write_key: SecretKey, date: u64) {
     let address = general_address(moot);
     let flooder = Flooder::at(moot, vec![address], Some(write_key));
     (date - 10..date + 10).cycle().take(1_000).for_each(|date| flooder.strike_as_of(moot, date));

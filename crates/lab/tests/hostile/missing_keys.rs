@@ -7,6 +7,8 @@ use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
 use folkmoot_protocol::wire::{Payload, Tag};
 
+use crate::flooder::TICKS_A_SECOND;
+use crate::late_writes::bury;
 use crate::moot::*;
 
 const SAID: [&str; 3] = ["one", "two", "three"];
@@ -136,4 +138,35 @@ fn a_rotator_who_keeps_withholding_keys_does_not_hold_up_history() {
         moot.wait(2);
     }
     assert_eq!(page(&mut moot, YUL, 2), (0, false));
+}
+
+/// Under junk a page wants every epoch's key, to derive the members' envelope keys.
+#[test]
+fn pages_under_junk_do_not_wait_again_for_a_key_that_has_failed_to_come() {
+    for is_withheld in [false, true] {
+        let mut moot = Moot::on(3, true);
+        let (write_key, date) = (moot.seal(XAN, "", 0).2.write_key, moot.unix_s());
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        let rotation = SignedHeader::of(moot.fold(OWNER).event(moot.epoch()).unwrap()).unwrap();
+        let top = moot.address.control.piece_address(rotation.header.top.unwrap());
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.wait(200);
+        bury(&mut moot, write_key, date);
+        moot.members[OWNER].running = false;
+        moot.tamper = Box::new(move |p| {
+            let hides = p.cause.reads(top) && (is_withheld || !p.frame.is_end());
+            Vec::from_iter((!hides).then_some(p.frame))
+        });
+        moot.restart(YUL);
+        let ticks = Vec::from_iter((0..6).map(|_| {
+            ask_for_page(&mut moot, YUL, 50);
+            (0..60 * TICKS_A_SECOND)
+                .take_while(|_| {
+                    moot.tick();
+                    ending(&moot, YUL).is_none()
+                })
+                .count()
+        }));
+        assert!(ticks.iter().sum::<usize>() < 12 * TICKS_A_SECOND, "{is_withheld}: {ticks:?}");
+    }
 }

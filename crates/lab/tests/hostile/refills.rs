@@ -1,5 +1,7 @@
 //! Stewards and members putting back, unasked, what a relay has lost.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
@@ -8,13 +10,14 @@ use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::{Envelope, KIND, Place};
 use moot_lab::simulate::Relay;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::moot::*;
 use crate::throttle::Throttle;
-use crate::traffic::{BOTH_KINDS, general_address};
+use crate::traffic::{BOTH_KINDS, general_address, lists};
 
 pub fn post_many(moot: &mut Moot, count: usize) {
     for number in 0..count {
@@ -385,4 +388,32 @@ fn a_refill_from_far_away_stock_relays_is_not_slowed_by_the_other_comparisons() 
     moot.restart_with_records(OWNER);
     moot.wait(35);
     assert_eq!(posts_on(&mut moot, 7), 1_500);
+}
+
+/// Three stock relays never end their answers for the log, and add junk to them every 10 s.
+#[test]
+fn liars_that_drip_do_not_keep_a_wiped_relay_from_getting_the_log() {
+    let mut moot = Moot::on(8, false);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    stop_all_but(&mut moot, &[OWNER]);
+    let archive = moot.address.control.address(Place::Archive);
+    let unended = Rc::new(RefCell::new(Vec::new()));
+    let open = unended.clone();
+    moot.tamper = Box::new(move |p| {
+        let goes_on = p.relay < 3 && p.frame.is_end() && lists(p.cause, archive);
+        open.borrow_mut().extend(goes_on.then(|| (p.relay, p.cause.clone())));
+        Vec::from_iter((!goes_on).then_some(p.frame))
+    });
+    wipe(&mut moot, 7);
+    for _ in 0..6 {
+        moot.wait(10);
+        for (relay, search) in unended.borrow().clone() {
+            let content: [u8; 64] = crypto::random(&mut moot.rng);
+            let junk = Envelope::new(&moot.secret_key(XAN), KIND, 1, &[archive], &content);
+            moot.inject(relay, OWNER, search.answer(junk.compact().clone()));
+        }
+    }
+    let start = moot.address.control.address(Place::Event(moot.address.community.genesis()));
+    let mut held = moot.relays[7].as_ref().unwrap().events();
+    assert!(held.any(|json| json.contains(&start.to_string())));
 }

@@ -212,3 +212,19 @@ fn wss_works_with_a_trusted_certificate_and_with_no_other() {
     phone.ok(["recover", &olive.field(["address"], "address")]);
     assert_eq!(phone.read(), [long]);
 }
+
+#[test]
+fn no_answer_is_sure_until_relays_that_were_all_wiped_have_been_refilled() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let [ana] = world.admit(["ana"]);
+    olive.ok(["channel", "create", "notes"]);
+    world.relays.iter_mut().for_each(|relay| relay.restore(&[]));
+    for question in ["read notes", "channels"] {
+        let asked = ana.start(question.split(' ')).exits(4);
+        assert!(asked.errors().contains("have lost their data"), "{}", asked.errors());
+    }
+    ana.say("sending still works");
+    let _steward = olive.steward();
+    until("the relays have been refilled", || ana.start(["read", "notes"]).wait().success());
+}
