@@ -12,6 +12,9 @@ A member who had been away took the two for [witnesses](bug-empty-relays-vote.md
 That alone would hold a member who slept while most relays were wiped and refilled, for as long as one relay was down. So staff who have seen the change, and the relay's log compared, publish a *voucher* on it.
 Its address comes from the new name, so no older event will do, and only the staff's envelopes count there. One of the staff who is hostile can still vouch falsely, and the relay is then a liar like any other.
 
+At first only staff who had known the old store vouched. An independent review had the owner refill two relays from a new device, and three others go down: a member who knew the old stores was held for good.
+Staff now also vouch for a store that they see for the first time, once seven of eight relays have answered them.
+
 The name also shows that a relay whose position is back at zero came from a backup. A running client used to miss that if the relay had restarted since the backup was made.
 
 **Why the rest has no fix.** A stock relay that is given all its old events answers every request just as one that was down since then. A new device cannot tell the two apart on our relays either.
@@ -27,5 +30,5 @@ To believe only the owner would close that, and would hold sends whenever she is
 **Tests.** In `hostile::witnesses`: `wiped_relays_to_which_a_stranger_…`, `a_member_who_restarts_sees_through_…`, `a_banned_member_cannot_vouch_…` and `…_from_a_backup_of_an_earlier_run_…`.
 `a_full_replay_on_wiped_stock_relays_…` is expected to fail.
 
-**Cost.** One record on disk for each relay. A member asks for a voucher only while it lacks witnesses, and staff once more after a wipe. If five relays were wiped while a device was away and no staff saw it, that device needs
-every relay to answer once. An older relay names a new store at every start, and is treated as wiped each time.
+**Cost.** One record on disk for each relay. A member asks for a voucher only while it lacks witnesses, and staff once on a new device and after a wipe. Until staff have been online, a relay that was wiped while a device was away
+counts for that device as one of the three that may be faulty, even if members have refilled it. An older relay names a new store at every start, and is treated as wiped each time.

@@ -92,7 +92,5 @@ impl FirstAnswers {
 fn may_all_lack_it(core: &Core, since: Duration) -> bool {
     let (answered, liars) = (core.net.read_since(since), core.net.most_liars());
     let stayed_up = answered - core.net.restarted();
-    !core.has_small_quorum()
-        && stayed_up.len() <= liars
-        && (core.net.all() - answered).len() + liars >= core.net.majority()
+    !core.has_small_quorum() && stayed_up.len() <= liars && !core.net.are_nearly_all(answered)
 }

@@ -22,7 +22,7 @@ use folkmoot_protocol::wire::{Payload, Place};
 use crate::core::Core;
 use crate::holding::{self, Look};
 use crate::limits::*;
-use crate::net::{Memory, Purpose, RelayId, RelaySet, Search, SearchId};
+use crate::net::{Memory, Purpose, RelayId, RelaySet, Search, SearchId, Store, Trust};
 use crate::pass_on::{PassOn, envelope_from_disk};
 use crate::rotation_reach::RotationReach;
 use crate::{Connection, Witnessing, refill, rules};
@@ -158,6 +158,21 @@ fn lacks_witnesses(core: &Core) -> bool {
     !core.has_witnesses() || core.has_quorum_since(since) && !core.is_fresh()
 }
 
+fn may_vouch(core: &Core, relay: RelayId) -> bool {
+    let knows_enough = || match core.net.store(relay) {
+        Store::Same | Store::First => false,
+        Store::Replaced(_) | Store::Unvouched(Trust::MadeUpFor) => core.has_witnesses(),
+        // Our other witnesses may have been wiped too, for all that we can tell.
+        Store::Unvouched(Trust::FirstSeen) => {
+            core.has_witnesses() && core.net.are_nearly_all(core.net.read())
+        }
+    };
+    rules::is_staff(&core.authority, core.key())
+        && core.settled
+        && core.net.memory(relay) == Memory::Intact
+        && knows_enough()
+}
+
 impl Voucher {
     /// `epoch` is the current one, if the relay has been refilled.
     fn drive(&mut self, core: &mut Core, relay: RelayId, epoch: Option<EventId>) {
@@ -175,15 +190,12 @@ impl Voucher {
             self.due = core.io.now + core.io.backoff(waits, self.failures);
             (self.search, self.failures) = (None, self.failures + 1);
         }
-        let is_new = core.net.lacks_voucher(relay);
-        let Some(incarnation) = core.net.incarnation(relay).filter(|_| is_new) else { return };
-        let epoch = epoch.filter(|_| {
-            rules::is_staff(&core.authority, core.key())
-                && core.settled
-                && core.has_witnesses()
-                && core.net.memory(relay) == Memory::Intact
-        });
-        if !(epoch.is_some() || core.informed && lacks_witnesses(core)) || !core.io.due(self.due) {
+        let Some(incarnation) = core.net.incarnation(relay) else { return };
+        let epoch = epoch.filter(|_| may_vouch(core, relay));
+        let is_needed = matches!(core.net.store(relay), Store::Replaced(_))
+            && core.informed
+            && lacks_witnesses(core);
+        if !(epoch.is_some() || is_needed) || !core.io.due(self.due) {
             return;
         }
         // The address is this store's alone, and only staff count there, so no earlier envelope will do.

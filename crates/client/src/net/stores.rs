@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use folkmoot_feeds::Incarnation;
-use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::{codec_enum, codec_struct};
 use tracing::debug;
 
 use super::{Net, Relay, RelayId, RelaySet};
@@ -23,19 +23,30 @@ pub enum Store {
     First,
     /// It may have lost something that we do not know of. The connection began then.
     Replaced(Duration),
-    /// We have since heard from enough witnesses to know whatever the old one held. Others may not have.
-    MadeUpFor,
+    /// We trust it, and have seen no voucher for it, which others may need.
+    Unvouched(Trust),
 }
+
+/// Why we trust a store.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Trust {
+    /// It has replaced another, and we have since heard from enough witnesses to know whatever that one held.
+    MadeUpFor,
+    /// It is the first that we have seen at its URL, so we cannot tell whether it has replaced another.
+    FirstSeen,
+}
+
+codec_enum!(Trust { 0 => MadeUpFor, 1 => FirstSeen });
 
 #[derive(Debug, Clone, Copy)]
 pub struct KeptStore {
     /// The relay's run when we were last caught up, or when the store was new to us.
     incarnation: [u8; 8],
-    /// It has replaced another, and has yet to show that one of the staff has vouched for it.
-    lacks_voucher: bool,
+    /// Unset once it needs no voucher from us.
+    unvouched: Option<Trust>,
 }
 
-codec_struct!(KeptStore { incarnation, lacks_voucher });
+codec_struct!(KeptStore { incarnation, unvouched });
 
 impl Net {
     pub fn restore_store(&mut self, url: String, store: KeptStore) {
@@ -47,10 +58,13 @@ impl Net {
         self.relays.get(&relay)?.incarnation
     }
 
-    /// Whether its store is a new one that nobody is known to have vouched for.
-    pub fn lacks_voucher(&self, relay: RelayId) -> bool {
-        let store = self.relays.get(&relay).map(|relay| relay.store);
-        matches!(store, Some(Store::Replaced(_) | Store::MadeUpFor))
+    pub fn store(&self, relay: RelayId) -> Store {
+        self.relays.get(&relay).map_or(Store::Same, |relay| relay.store)
+    }
+
+    /// No other member has known any earlier store, so the first ones need no vouchers.
+    pub fn note_founding(&mut self) {
+        self.is_founding = true;
     }
 
     pub fn note_voucher(&mut self, relay: RelayId, io: &mut Io) {
@@ -84,8 +98,7 @@ impl Net {
                 debug!(relay = ?id, "a relay has a new store");
                 Store::Replaced(relay.dialled)
             }
-            Some(kept) if kept.lacks_voucher => Store::MadeUpFor,
-            Some(_) => Store::Same,
+            Some(kept) => kept.unvouched.map_or(Store::Same, Store::Unvouched),
         };
     }
 
@@ -93,7 +106,8 @@ impl Net {
     fn keep_store(&mut self, id: RelayId, store: Store, io: &mut Io) {
         let url = self.urls_of(id.into()).pop();
         let Some((url, present)) = url.zip(self.incarnation(id)) else { return };
-        let kept = KeptStore { incarnation: present.0, lacks_voucher: store == Store::MadeUpFor };
+        let unvouched = if let Store::Unvouched(trust) = store { Some(trust) } else { None };
+        let kept = KeptStore { incarnation: present.0, unvouched };
         io.put(Key::Store(url.clone()), &kept);
         self.stores.insert(url, kept);
         self.relays
@@ -103,13 +117,16 @@ impl Net {
     }
 
     pub(super) fn watch_stores(&mut self, io: &mut Io) {
-        for id in self.select(|relay| relay.store != Store::Same).iter() {
+        for id in
+            self.select(|relay| matches!(relay.store, Store::First | Store::Replaced(_))).iter()
+        {
             match self.relays[&id].store {
-                Store::First => self.keep_store(id, Store::Same, io),
+                Store::First if self.is_founding => self.keep_store(id, Store::Same, io),
+                Store::First => self.keep_store(id, Store::Unvouched(Trust::FirstSeen), io),
                 Store::Replaced(at) if self.has_witnesses_since(at) => {
-                    self.keep_store(id, Store::MadeUpFor, io)
+                    self.keep_store(id, Store::Unvouched(Trust::MadeUpFor), io)
                 }
-                Store::Replaced(_) | Store::MadeUpFor | Store::Same => {}
+                Store::Replaced(_) | Store::Unvouched(_) | Store::Same => {}
             }
         }
         // Where many were wiped it takes every relay's answer, which is to be had now and may not be later.

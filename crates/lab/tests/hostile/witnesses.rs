@@ -361,3 +361,27 @@ fn a_member_who_slept_through_a_wipe_and_a_refill_can_send_with_a_relay_down() {
     moot.wait(10);
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
 }
+
+#[test]
+fn staff_who_never_saw_the_old_stores_vouch_for_relays_that_they_have_refilled() {
+    let mut moot = Moot::on(8, true);
+    stop_everyone(&mut moot);
+    wipe(&mut moot, [3, 4]);
+    moot.restart(OWNER);
+    moot.wait(60);
+    stop_everyone(&mut moot);
+    stop(&mut moot, 0..3);
+    assert!(seconds_to_send(&mut moot).is_some_and(|seconds| seconds <= 3));
+}
+
+#[test]
+fn staff_who_never_saw_the_old_stores_do_not_vouch_for_a_replay() {
+    let mut moot = Moot::on(8, true);
+    let holders = lose_a_rotation_and_replay(&mut moot);
+    let epoch = moot.epoch();
+    moot.restart(ANN);
+    moot.wait(120);
+    stop_everyone(&mut moot);
+    moot.restart_with_records(YUL);
+    assert_yul_waits_for(&mut moot, holders, epoch);
+}
