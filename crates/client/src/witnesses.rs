@@ -100,7 +100,10 @@ impl Witnesses {
     /// `refilled` are the relays that are known to have been given the log since they last started.
     pub fn follow_new_stores(&mut self, core: &mut Core, epoch: EventId, refilled: RelaySet) {
         for relay in core.net.all().iter() {
-            let epoch = Some(epoch).filter(|_| refilled.contains(relay));
+            let epoch = Some(epoch).filter(|_| refilled.contains(relay) && may_vouch(core, relay));
+            if epoch.is_some() && core.net.memory(relay) == Memory::Emptied {
+                self.probes.entry(relay).or_default().ask_again(core, relay);
+            }
             self.vouchers.entry(relay).or_default().drive(core, relay, epoch);
         }
     }
@@ -167,14 +170,11 @@ fn may_vouch(core: &Core, relay: RelayId) -> bool {
             core.has_witnesses() && core.net.are_nearly_all(core.net.read())
         }
     };
-    rules::is_staff(&core.authority, core.key())
-        && core.settled
-        && core.net.memory(relay) == Memory::Intact
-        && knows_enough()
+    rules::is_staff(&core.authority, core.key()) && core.settled && knows_enough()
 }
 
 impl Voucher {
-    /// `epoch` is the current one, if the relay has been refilled.
+    /// `epoch` is the current one, if the relay has been refilled and we may vouch for it.
     fn drive(&mut self, core: &mut Core, relay: RelayId, epoch: Option<EventId>) {
         let connection = core.net.connection(relay);
         if connection != self.connection {
@@ -191,7 +191,7 @@ impl Voucher {
             (self.search, self.failures) = (None, self.failures + 1);
         }
         let Some(incarnation) = core.net.incarnation(relay) else { return };
-        let epoch = epoch.filter(|_| may_vouch(core, relay));
+        let epoch = epoch.filter(|_| core.net.memory(relay) == Memory::Intact);
         let is_needed = matches!(core.net.store(relay), Store::Replaced(_))
             && core.informed
             && lacks_witnesses(core);
@@ -238,11 +238,22 @@ impl Probe {
         if !core.net.open().contains(relay) || core.net.memory(relay) == Memory::Intact {
             *self = Self::default();
         } else if core.informed && self.is_due(core) {
-            // Anything at the address will do, so nobody can bury it. Whoever could put junk there could as well put the
-            // real envelope there, and the relay is then a liar like any other.
-            let address = core.at(Place::Event(refill::marker(core)));
-            let search = Search::new(Purpose::Presence, vec![address]).sample(1).on(relay.into());
-            self.search = Some(core.net.search(search, &core.io));
+            self.ask(core, relay);
         }
+    }
+
+    /// For a relay that was empty when we last asked, and has been refilled since.
+    fn ask_again(&mut self, core: &mut Core, relay: RelayId) {
+        if self.search.is_none() && core.io.due(self.idly_due) {
+            self.ask(core, relay);
+        }
+    }
+
+    fn ask(&mut self, core: &mut Core, relay: RelayId) {
+        // Anything at the address will do, so nobody can bury it. Whoever could put junk there could as well put the
+        // real envelope there, and the relay is then a liar like any other.
+        let address = core.at(Place::Event(refill::marker(core)));
+        let search = Search::new(Purpose::Presence, vec![address]).sample(1).on(relay.into());
+        self.search = Some(core.net.search(search, &core.io));
     }
 }
