@@ -53,7 +53,7 @@ impl Page {
             }
             Stage::Waiting if core.net.in_reach().is_empty() => self.stage = Stage::Ended(None),
             Stage::Searching(search, until) => match core.net.finished(search) {
-                Some(found) if core.settled && found.answered.len() >= enough_relays(core) => {
+                Some(found) if found.answered.len() >= enough_relays(core) => {
                     let from = found.next.map_or(self.since, |next| self.since.max(next + 1));
                     self.stage = Stage::Opening(from..=until);
                 }
@@ -64,7 +64,9 @@ impl Page {
         }
         match &self.stage {
             Stage::Ended(_) => {}
-            Stage::Opening(whole) if !is_opening => self.stage = Stage::Ended(Some(whole.clone())),
+            Stage::Opening(whole) if core.settled && !is_opening => {
+                self.stage = Stage::Ended(Some(whole.clone()))
+            }
             stage if core.io.due(self.deadline) => {
                 if let Stage::Searching(search, _) = stage {
                     core.net.cancel(*search);
