@@ -2,6 +2,7 @@
 
 mod actions;
 mod floods;
+mod late;
 mod overtaken;
 mod queue;
 mod removals;

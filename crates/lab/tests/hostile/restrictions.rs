@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Arrival, Command, Event, Hidden, Setting, StaffCommand};
+use folkmoot_client::{Act, Arrival, Command, Event, Hidden, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Edit, Field, Value};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
@@ -282,4 +282,51 @@ fn hears_of_a_slow_post(locked_down: bool) -> bool {
 fn a_follower_gets_a_slow_post_from_before_a_lockdown_or_is_told_of_a_gap() {
     assert!(hears_of_a_slow_post(false));
     assert!(hears_of_a_slow_post(true));
+}
+
+/// Ann's edit is lost on its way, and she is offline for a minute, in which Xan posts. Gives the arrival of that post at the owner's.
+fn restrict_late(moot: &mut Moot, field: Field, number: u64) -> Arrival {
+    moot.swallowing = Vec::from_iter(0..moot.relays.len());
+    moot.command(ANN, Command::Staff(StaffCommand::Edit(vec![(field, Setting::Number(number))])));
+    moot.wait(1);
+    assert!(moot.fold(ANN).edition(field).is_some() && moot.fold(OWNER).edition(field).is_none());
+    (moot.members[ANN].running, moot.swallowing) = (false, Vec::new());
+    moot.wait(20);
+    say(moot, XAN, "meanwhile");
+    moot.wait(40);
+    arrival(moot, OWNER, "meanwhile").clone()
+}
+
+#[test]
+fn a_restriction_that_reaches_the_relays_late_hides_nothing_from_before_then() {
+    for kind in 0..3 {
+        let mut moot = Moot::new();
+        let (xan, channel, now) = (moot.key(XAN), moot.general(), moot.unix_s());
+        let (field, number) = [
+            (Field::Lockdown, now),
+            (Field::ChannelAnnouncementOnly(channel), now),
+            (Field::Timeout(xan), now + 3_600),
+        ][kind];
+        let post = restrict_late(&mut moot, field, number);
+        moot.restart_with_records(ANN);
+        moot.wait(120);
+        let view = moot.members[OWNER].client.view();
+        assert!(view.rules_out(xan, channel, Act::Write, moot.now().unix_ms), "{field:?}");
+        assert!(!view.rules_out(xan, channel, Act::Write, post.at_ms), "{field:?}");
+        assert_eq!(read_afresh(&mut moot, ["meanwhile"]), [MARKED], "{field:?}");
+        let ann = moot.key(ANN);
+        assert_eq!(view.authority().events().filter(|event| event.signer() == ann).count(), 2);
+    }
+}
+
+#[test]
+fn a_late_lockdown_is_not_started_again_over_a_newer_decision() {
+    let mut moot = Moot::new();
+    let now = moot.unix_s();
+    restrict_late(&mut moot, Field::Lockdown, now);
+    start_now(&mut moot, Field::Lockdown);
+    moot.set(OWNER, Field::Lockdown, Setting::Number(0));
+    moot.restart_with_records(ANN);
+    moot.wait(30);
+    say(&mut moot, XAN, "afterwards");
 }
