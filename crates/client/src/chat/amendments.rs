@@ -54,7 +54,10 @@ impl Page {
             Stage::Waiting if core.net.in_reach().is_empty() => self.stage = Stage::Ended(None),
             Stage::Searching(search, until) => match core.net.finished(search) {
                 Some(found) if found.answered.len() >= enough_relays(core) => {
-                    let from = found.next.map_or(self.since, |next| self.since.max(next + 1));
+                    // A few relays that always have more count for no more than if they had not answered.
+                    let exhausted = found.answered - found.continuing;
+                    let next = found.next.filter(|_| exhausted.len() < enough_relays(core));
+                    let from = next.map_or(self.since, |next| self.since.max(next + 1));
                     self.stage = Stage::Opening(from..=until);
                 }
                 Some(_) => self.stage = Stage::Ended(None),

@@ -602,3 +602,29 @@ fn a_liar_that_announces_first_and_stalls_does_not_hold_a_message_up() {
     (0..5).for_each(|_| moot.tick());
     assert_eq!(moot.shown(YUL), ["hello"]);
 }
+
+/// Or it could have each result of every search flagged as unchecked.
+#[test]
+fn junk_on_one_relay_does_not_keep_a_search_from_being_checked() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(8, feeds);
+        let (channel, now) = (moot.general(), moot.unix_s());
+        let address = Tag::amendments(&moot.seal(XAN, "", 0).2.address_secret, channel);
+        let others = moot.relays.split_off(1);
+        for age in 0..1_500 {
+            let envelope = junk(&mut moot, address, now - age / 10);
+            moot.publish(XAN, |_, _| envelope);
+        }
+        moot.relays.extend(others);
+        moot.command(
+            YUL,
+            Command::FindAmendments { channels: vec![channel], since: 1, until: None },
+        );
+        moot.wait(10);
+        let whole = moot.members[YUL].events.iter().find_map(|event| match event {
+            Event::Finished { result: Ok(Outcome::Amendments { whole }), .. } => whole.clone(),
+            _ => None,
+        });
+        assert_eq!(whole.map(|whole| *whole.start()), Some(1), "with feeds: {feeds}");
+    }
+}
