@@ -16,6 +16,9 @@ An independent review read the fixes for restored homes, slow disks, deletions, 
 | With 29 empty channels and one late relay, a name was refused because there was "too much to read" | It is still refused, but the reason is now true |
 | One liar that drips junk holds a page for 31 s | [Open](bug-liar-drips-a-page.md) |
 
+A rogue admin who gives one channel another's name has that name [refused for good](bug-channel-name-changes-hands.md) on every member's command line, even after `undo`.
+The name did change hands, and the error gives a label that works, so this was left as it is. Scripts should give ids.
+
 ## What held
 
 - Homes from two earlier versions, with a message, a deletion, a ban and a timeout queued, were upgraded and renamed. The timeout was cancelled, and all the rest was done.
