@@ -23,6 +23,7 @@ The name did change hands, and the error gives a label that works, so this was l
 
 - Homes from two earlier versions, with a message, a deletion, a ban and a timeout queued, were upgraded and renamed. The timeout was cancelled, and all the rest was done.
 - An app cancelled 300 messages while 20 commands on its home queued one each, and was then killed. The 20 arrived, and none of the 300.
+- Forty commands were killed at random moments while they cancelled work. The home was never taken for a copy, and the other work was done.
 - A relay that never ends its list of withdrawals, or drips forgeries into it, delays a ban by 2 s.
 - Beside two relays that were silent or late, or that sent endless answers, false ids, junk or reordered frames, `read` and `search` exited with 0, in at most 10 s.
 - An honest ban was not taken for a backdated one after a silent outage, or on a device whose clock was an hour fast.
