@@ -206,3 +206,25 @@ fn a_primary_that_is_behind_is_kept_while_no_other_relay_delivers_sooner() {
     assert!(said.iter().all(|(id, _)| world.has(id)));
     assert_eq!((world.primary(), world.pool().status()[primary].late), (primary, 0));
 }
+
+#[test]
+fn a_gap_on_an_open_connection_closes_while_strangers_fill_the_lines() {
+    const STRANGERS: usize = 10;
+    let mut world = World::new(8, STRANGERS + 1);
+    for stranger in &mut world.readers[..STRANGERS] {
+        stranger.pool.listen(SENIORS, stream(Class::Rotations, Filter::at([CONTROL]))).unwrap();
+    }
+    world.relays.iter_mut().for_each(|relay| relay.bytes_per_second = Some(STRANGERS * 20_000));
+    let besiege = |world: &mut World, time: Duration| {
+        for _ in 0..time.as_millis() / 10 {
+            let envelope = world.envelope(CONTROL);
+            world.put(&envelope, 0..8);
+            world.run(ms(10));
+        }
+    };
+    let missed = Vec::from_iter((0..300).map(|_| world.say()));
+    besiege(&mut world, secs(2));
+    world.pool().listen(CHAT, chat()).unwrap();
+    besiege(&mut world, secs(20));
+    assert_eq!(missed.iter().filter(|id| world.has(id)).count(), missed.len());
+}
