@@ -18,7 +18,10 @@ fn a_leavers_last_message_is_shown_however_long_it_takes_to_fetch() {
             return vec![passing.frame];
         }
         let fetches_chat = passing.cause.is_fetch()
-            && matches!(priority(passing.cause), Some(Priority::LateChat | Priority::History));
+            && matches!(
+                priority(passing.cause),
+                Some(Priority::Chat | Priority::LateChat | Priority::History)
+            );
         if told.tell_if(fetches_chat) {
             return Vec::from_iter(passing.frame.is_end().then(|| passing.cause.refusal("error:")));
         }
