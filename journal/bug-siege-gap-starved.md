@@ -1,12 +1,15 @@
-# A reader who reconnected during a siege missed messages
+# A reader with a gap missed messages during a siege
 
 **How it showed.** `scenarios/overload/siege.toml` broke `delivery`. Strangers fill the relays' lines with downloads.
 
 **Cause.** A gap is fetched at the priority of history, which gets a 64th of a share on a full line. That is less than a busy channel brings.
 
-**Fix, in part.** For 60 s after a reconnection, a gap in chat is fetched at the priority of chat. In a small siege three runs then missed 0, 3 and 0 deliveries,
-where they had missed 32, 0 and 20. A gap that a relay skipped on an open connection is still fetched as history.
+**Fix, in part.** A gap in chat is fetched at the priority of chat for 60 s after a reconnection, and otherwise once it has been open for 5 s.
 
-**Test.** `make overload ONLY=siege`. It fails only sometimes.
+**What is left.** The second rule is off for 30 s after the primary has skipped. A first attempt made that 5 s, and everyone's gaps from a burst then kept new chat
+8.7 s late after the burst was over. So in a siege, a gap is still starved while the primary keeps skipping, or lies that it does. History has those messages.
 
-**Cost.** For that minute, new messages share their priority with the gap.
+**Test.** `cargo test -p folkmoot-pool a_gap_on_an_open_connection`: none of 300 messages came in 20 s without the fix, and all do with it.
+`a_gap_closes_in_a_siege_though_the_primary_has_skipped` is expected to fail.
+
+**Cost.** New messages share their priority with such a gap.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use folkmoot_feeds::{Envelope, Filter, NostrId, WriteKey};
+use folkmoot_feeds::{Envelope, Filter, NostrId, Reply, WriteKey};
 use folkmoot_pool::{Class, Stream};
 
 use crate::world::*;
@@ -207,8 +207,9 @@ fn a_primary_that_is_behind_is_kept_while_no_other_relay_delivers_sooner() {
     assert_eq!((world.primary(), world.pool().status()[primary].late), (primary, 0));
 }
 
-#[test]
-fn a_gap_on_an_open_connection_closes_while_strangers_fill_the_lines() {
+/// Whether a gap of 300 messages closes in 20 s while strangers fill the lines. The relay so many places after the primary
+/// claims to have skipped.
+fn gap_closes_in_a_siege(skipper: Option<usize>) -> bool {
     const STRANGERS: usize = 10;
     let mut world = World::new(8, STRANGERS + 1);
     for stranger in &mut world.readers[..STRANGERS] {
@@ -225,6 +226,21 @@ fn a_gap_on_an_open_connection_closes_while_strangers_fill_the_lines() {
     let missed = Vec::from_iter((0..300).map(|_| world.say()));
     besiege(&mut world, secs(2));
     world.pool().listen(CHAT, chat()).unwrap();
+    if let Some(place) = skipper {
+        let relay = (world.primary() + place) % 8;
+        world.answer_late(relay, Reply::Skipped { feed: 0, offset: 0 });
+    }
     besiege(&mut world, secs(20));
-    assert_eq!(missed.iter().filter(|id| world.has(id)).count(), missed.len());
+    missed.iter().all(|id| world.has(id))
+}
+
+#[test]
+fn a_gap_on_an_open_connection_closes_while_strangers_fill_the_lines() {
+    assert_eq!([None, Some(1)].map(gap_closes_in_a_siege), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "siege-gap-starved is still open")]
+fn a_gap_closes_in_a_siege_though_the_primary_has_skipped() {
+    assert!(gap_closes_in_a_siege(Some(0)), "siege-gap-starved is still open");
 }
