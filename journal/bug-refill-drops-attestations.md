@@ -10,4 +10,4 @@
 
 **The cost.** One envelope for each epoch, copier and refilled relay, which shows whoever has had an invite that this member holds that key.
 
-**Not covered, by reading.** A copier who lacks the epoch's secret cannot attest. That includes the owner, when she copies a private channel by lent keys.
+**Not covered, by reading.** A copier who lacks the epoch's secret cannot attest. That includes the owner, when she copies a private channel by lent keys. A relay that takes no old dates refuses the attestation of a rotation that is dated far back, though that holds up no copy.
