@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::Unverified;
-use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::control::{Action, Unverified};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::core::Core;
@@ -159,6 +159,23 @@ impl Proof {
 fn lacks_witnesses(core: &Core) -> bool {
     let since = core.io.now.saturating_sub(FRESH);
     !core.has_witnesses() || core.has_quorum_since(since) && !core.is_fresh()
+}
+
+/// Only the staff's vouchers count, so whoever ends a term sees to it that every store still has one.
+pub fn follow_endings(core: &mut Core) {
+    let ours = core.news.placed.iter().filter(|event| event.signer() == core.key());
+    let targets = Vec::from_iter(ours.flat_map(|event| match event.action() {
+        Action::Demote { target } => std::slice::from_ref(target),
+        Action::Kick { targets, .. } | Action::Ban { targets, .. } => &targets[..],
+        _ => &[],
+    }));
+    let was_staff = |&&target: &&MemberKey| {
+        let admissions = core.authority.admissions(Scope::Community, target);
+        admissions.iter().any(|each| matches!(each.action(), Action::Grant { .. }))
+    };
+    if targets.iter().any(was_staff) {
+        core.net.forget_vouchers(&mut core.io);
+    }
 }
 
 fn may_vouch(core: &Core, relay: RelayId) -> bool {

@@ -385,3 +385,36 @@ fn staff_who_never_saw_the_old_stores_do_not_vouch_for_a_replay() {
     moot.restart_with_records(YUL);
     assert_yul_waits_for(&mut moot, holders, epoch);
 }
+
+/// Ann refills two wiped relays, and the owner finds her vouchers. Yul next connects to those two when three others are down.
+fn can_send_after_anns_refill(is_demoted: bool) -> bool {
+    let mut moot = Moot::on(8, true);
+    stop_everyone(&mut moot);
+    wipe(&mut moot, [3, 4]);
+    moot.members[ANN].is_steward = true;
+    for member in [ANN, OWNER] {
+        moot.restart_with_records(member);
+        moot.wait(120);
+    }
+    if is_demoted {
+        moot.order(OWNER, StaffCommand::Demote(moot.key(ANN)));
+    }
+    moot.wait(60);
+    let refilled = stop(&mut moot, [3, 4]);
+    moot.restart_with_records(YUL);
+    moot.wait(10);
+    stop_everyone(&mut moot);
+    start(&mut moot, refilled);
+    stop(&mut moot, 0..3);
+    moot.restart_with_records(OWNER);
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(700);
+    !sealed_under(&moot, YUL).is_empty()
+}
+
+#[test]
+fn a_refilled_relay_still_counts_once_whoever_vouched_for_it_is_demoted() {
+    assert!(can_send_after_anns_refill(false));
+    assert!(can_send_after_anns_refill(true));
+}
