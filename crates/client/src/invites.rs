@@ -82,8 +82,9 @@ pub fn joining(
         Joining::Declined
     } else if expired
         || flag(authority, Field::InviteNeedsApproval(invite))
-        // An account that has been a member before is nobody's new identity.
-        || (is_held_by_the_banned(authority, invite) && rules::round(authority, member) == 0)
+        // Staff have vouched for an account that they pardoned. One that only left may be a spare of the banned.
+        || (is_held_by_the_banned(authority, invite)
+            && !rules::last_removal_is_a_ban(authority, member))
         || met_lockdown(authority, asked_at)
         || rules::was_kicked(authority, member)
     {

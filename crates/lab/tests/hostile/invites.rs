@@ -204,3 +204,23 @@ fn one_ban_does_not_close_an_invite_with_no_limit() {
     moot.wait(5);
     assert_eq!(membership(&moot, newcomer), Membership::Member);
 }
+
+/// The spare is on no list of members when its owner is banned, so staff have no reason to ban it too.
+#[test]
+fn a_spare_account_that_joined_and_left_needs_approval_too() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    let [raider, spare] = [(); 2].map(|()| moot.arrive(&invite));
+    moot.wait(5);
+    moot.command(spare, Command::Leave);
+    moot.wait(30);
+    moot.ban(MEG, moot.key(raider));
+    moot.wait(10);
+    moot.command(spare, Command::Join(Box::new(invite)));
+    moot.wait(120);
+    assert_eq!(membership(&moot, spare), Membership::Joining(Joining::AwaitingApproval));
+
+    moot.order(OWNER, StaffCommand::Approve(queue(&moot)));
+    moot.wait(120);
+    assert_eq!(membership(&moot, spare), Membership::Member);
+}
