@@ -8,6 +8,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Every bug, one to a file](bugs.md)
 - [Attacks on the fixes for lost messages](attacks-on-the-fixes-for-lost-messages.md)
 - [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
+- [Attacks on the fixes for removal, again](attacks-on-removal-again.md)
 - [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
 - [Changed tests, and who checked them](changed-tests.md)
 

@@ -285,12 +285,21 @@ fn belongs(event: &ControlEvent) -> bool {
 }
 
 /// The Unix second up to which a steward has last packed the log, or 0. A pack is marked only once it has been saved.
+///
+/// Its signer chooses the date of a mark. So we believe none by former staff, and none that is further ahead than an honest
+/// clock can be. If the last marks are such, an earlier one stands in.
 fn packed_at(authority: &Authority, now: u64) -> u64 {
-    let unpacked = authority.unpacked();
-    let marks = unpacked.iter().filter(|each| *each.action() == Action::Merge { packed: true });
-    let dates = marks.map(|mark| {
-        let parents = mark.parents().iter().filter_map(|&id| authority.event(id));
-        parents.map(|parent| parent.at()).max().unwrap_or(0).min(mark.at())
-    });
-    dates.min().unwrap_or(0).min(now)
+    let date_of = |mark: &ControlEvent| {
+        let is_believed = *mark.action() == Action::Merge { packed: true }
+            && rules::is_staff(authority, mark.signer())
+            && authority.event_rank(mark.id()).is_some();
+        let date = is_believed.then(|| {
+            let parents = mark.parents().iter().filter_map(|&id| authority.event(id));
+            parents.map(|parent| parent.at()).max().unwrap_or(0).min(mark.at())
+        });
+        date.filter(|&date| date <= now + UNCORRECTED_SLACK_S)
+    };
+    let last = authority.unpacked().iter().filter_map(|mark| date_of(mark)).min();
+    let earlier = || authority.events().filter_map(|mark| date_of(mark)).max();
+    last.or_else(earlier).unwrap_or(0).min(now)
 }

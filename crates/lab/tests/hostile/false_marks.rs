@@ -1,0 +1,112 @@
+//! Staff who mark the log as packed, with a date of their choosing.
+
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, Draft};
+use folkmoot_protocol::crypto::SecretKey;
+
+use crate::known_bug::known_bug;
+use crate::moot::*;
+use crate::witnesses::{say, sealed_under, stop_everyone};
+
+const YEAR_S: u64 = 365 * 86_400;
+
+fn meg_marks_a_pack(moot: &mut Moot, at: u64) {
+    let draft = Draft { at, ..moot.draft(MEG, Action::Merge { packed: false }) };
+    let parents = vec![moot.forge(MEG, draft.clone())];
+    moot.forge(MEG, Draft { parents, action: Action::Merge { packed: true }, ..draft });
+    moot.wait(2);
+}
+
+fn ticks_until_yul_sends(moot: &mut Moot) -> usize {
+    moot.restart_with_records(YUL);
+    moot.members[YUL].events.clear();
+    say(moot, YUL);
+    let has_sent = |_| {
+        moot.tick();
+        !sealed_under(moot, YUL).is_empty()
+    };
+    (0..1_000).position(has_sent).expect("she sends in the end")
+}
+
+/// While everyone is away Ann bans Xan, and her other device signs a page of events that do not cite the ban.
+/// Gives whether Yul, who starts 100 s later, has the ban by the time that she sends.
+fn is_a_buried_ban_found(moot: &mut Moot) -> bool {
+    stop_everyone(moot);
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    moot.forge(ANN, moot.draft(ANN, ban));
+    let mut draft = moot.draft(ANN, Action::Merge { packed: false });
+    for _ in 0..16 {
+        moot.wait(1);
+        draft.at = moot.unix_s();
+        draft.parents = vec![moot.forge(ANN, draft.clone())];
+    }
+    moot.wait(100);
+    ticks_until_yul_sends(moot);
+    moot.fold(YUL).is_banned(moot.key(XAN))
+}
+
+/// A mark that is 90 s ahead has become a past one by the time that Yul starts.
+#[test]
+fn a_mark_dated_ahead_does_not_stop_the_search_for_buried_removals() {
+    for feeds in [false, true] {
+        for (ahead, is_banned) in [(YEAR_S, false), (YEAR_S, true), (90, true)] {
+            let mut moot = Moot::on(8, feeds);
+            let at = moot.unix_s() + ahead;
+            meg_marks_a_pack(&mut moot, at);
+            if is_banned {
+                moot.ban(OWNER, moot.key(MEG));
+                moot.wait(5);
+            }
+            assert!(is_a_buried_ban_found(&mut moot), "{feeds} {ahead} {is_banned}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_by_a_sitting_moderator_whose_date_has_come() {
+    let is_found_after = |ahead| {
+        let mut moot = Moot::on(8, true);
+        let at = moot.unix_s() + ahead;
+        meg_marks_a_pack(&mut moot, at);
+        is_a_buried_ban_found(&mut moot)
+    };
+    assert!(is_found_after(0));
+    known_bug("uncited-under-a-false-pack", is_found_after(90));
+}
+
+/// Ann has banned 300 accounts, and the steward has packed them. Gives the ticks that a start takes with 200 ms of lag.
+fn start_after_many_bans(act: impl FnOnce(&mut Moot)) -> usize {
+    let mut moot = Moot::on(8, true);
+    (ANN..=XAN).for_each(|member| moot.members[member].running = false);
+    for _ in 0..300 {
+        let targets = vec![SecretKey::random(&mut moot.rng).public()];
+        let ban = moot.draft(ANN, Action::Ban { targets, purge: false, reason: None });
+        let event = ban.sign(&moot.secret_key(ANN)).unwrap();
+        let offset = moot.fold(OWNER).frontier();
+        moot.publish(ANN, |publisher, rng| publisher.control(&event, offset, rng));
+        moot.wait(1);
+    }
+    act(&mut moot);
+    moot.wait(100);
+    moot.members[YUL].lag = Duration::from_millis(200);
+    ticks_until_yul_sends(&mut moot)
+}
+
+#[test]
+fn a_backdated_mark_slows_no_start_once_its_signer_is_banned() {
+    let ban_meg = |moot: &mut Moot| _ = moot.ban(OWNER, moot.key(MEG));
+    let usual = start_after_many_bans(ban_meg);
+    let took = start_after_many_bans(|moot| {
+        meg_marks_a_pack(moot, 0);
+        ban_meg(moot);
+    });
+    assert!(took <= usual, "{took} ticks against {usual}");
+}
+
+#[test]
+fn nor_while_she_sits() {
+    let usual = start_after_many_bans(|_| {});
+    let took = start_after_many_bans(|moot| meg_marks_a_pack(moot, 0));
+    known_bug("false-dates-slow-every-start", took <= usual);
+}
