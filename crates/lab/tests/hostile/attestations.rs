@@ -397,3 +397,29 @@ fn one_liar_that_drips_ids_does_not_make_a_page_doubt_a_former_moderator() {
     assert!(!unended.borrow().is_empty(), "the lie matched nothing");
     assert_eq!((moot.shown(YUL), doubt), (vec!["said"], Some(false)));
 }
+
+/// Meg has her void rotation deleted, and so many members then attest to others that she makes up. Gives what Yul reads.
+fn read_past_accomplices(count: usize) -> (Vec<String>, bool) {
+    let mut moot = Moot::on(8, false);
+    let invite = moot.invite();
+    let accomplices = Vec::from_iter((0..count).map(|_| moot.arrive(&invite)));
+    moot.wait(30);
+    assert!(accomplices.iter().all(|&a| moot.fold(OWNER).is_member(Scope::Community, moot.key(a))));
+    stop(&mut moot, accomplices.clone());
+    talk_with_no_other_staff_online(&mut moot);
+    let meg = moot.key(MEG);
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(meg));
+    // She signs these under no grant, so they cast no doubt of their own.
+    let like = Draft { under: Some(EventId([1; 32])), ..made_up_rotation(&moot) };
+    for at in 0..3 {
+        moot.wait(1);
+        accomplices.iter().for_each(|&each| attest(&mut moot, each, Draft { at, ..like.clone() }));
+    }
+    read_afresh(&mut moot)
+}
+
+#[test]
+fn sixteen_accomplices_cannot_bury_a_deleted_rotation() {
+    assert_eq!(read_past_accomplices(15), (vec![], true));
+    known_bug("accomplices-bury-a-rotation", read_past_accomplices(16) != (vec![], false));
+}

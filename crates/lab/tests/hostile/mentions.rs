@@ -1,8 +1,11 @@
 //! Mentions from while a client was not running are fetched when it starts, or reported as missing.
 
 use folkmoot_client::{Command, Event, Hidden};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// Yul stops, and Xan's envelopes go to Yul's address for mentions too.
@@ -70,4 +73,34 @@ fn a_deletion_from_before_a_ban_reaches_someone_who_was_mentioned_and_away() {
     moot.wait(10);
     let deletion = arrivals(&moot).into_iter().find(|each| each.message.content.body == body);
     assert_eq!(deletion.map(|each| each.hidden), Some(Some(Hidden::Unverified)));
+}
+
+/// Xan deletes a post that mentions as many as it can, with Yul in this place among them. Yul does not follow the channel.
+fn is_told_of_a_deletion(place: usize) -> bool {
+    let mut moot = Moot::new();
+    let channel = moot.general();
+    let mut mentioned =
+        Vec::from_iter((1..MAX_MENTIONS).map(|_| SecretKey::random(&mut moot.rng).public()));
+    mentioned.insert(place, moot.key(YUL));
+    moot.command(YUL, Command::Unfollow(channel));
+    let post = Body::Post { text: "regretted".into(), reply_to: None, mentions: mentioned.clone() };
+    moot.command(XAN, Command::Send { channel, body: post.clone() });
+    moot.wait(5);
+    let arrived = |moot: &Moot, member: usize, body: &Body| {
+        moot.members[member].events.iter().find_map(|event| match event {
+            Event::Message(each) if each.message.content.body == *body => Some(each.message.id),
+            _ => None,
+        })
+    };
+    let body = Body::Delete { of: arrived(&moot, YUL, &post).expect("the mention never came") };
+    moot.command(XAN, Command::Amend { channel, body: body.clone(), mentioned });
+    moot.wait(120);
+    assert!(arrived(&moot, ANN, &body).is_some());
+    arrived(&moot, YUL, &body).is_some()
+}
+
+#[test]
+fn the_last_of_sixteen_who_were_mentioned_is_told_of_a_deletion() {
+    assert!(is_told_of_a_deletion(MAX_MENTIONS - 2));
+    known_bug("last-mention-misses-a-deletion", is_told_of_a_deletion(MAX_MENTIONS - 1));
 }

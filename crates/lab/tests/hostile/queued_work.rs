@@ -8,7 +8,10 @@ use folkmoot_protocol::control::{Action, ControlEvent, Field, Permissions, Rank}
 use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::moves::{Move, NEW, OLD};
+use crate::refills::wipe;
 use crate::traffic::{BOTH_KINDS, withhold};
 
 struct Backup {
@@ -409,4 +412,47 @@ fn under_a_small_quorum_queued_work_does_not_wait_for_a_majority_that_hangs() {
         lies.assert_told();
         assert!(moot.fold(OWNER).is_banned(xan), "with feeds: {feeds}");
     }
+}
+
+/// Ann cancels a ban, and the relays hear of that. After `meanwhile`, her queue is rolled back. Says whether the ban is signed.
+fn signs_a_cancelled_ban_after(meanwhile: impl FnOnce(&mut Moot)) -> bool {
+    let mut moot = Moot::on(OLD.end, true);
+    let xan = moot.key(XAN);
+    let backup = queue(&mut moot, vec![ban(xan)]);
+    let work = moot.members[ANN].client.queued_work()[0].id;
+    moot.command(ANN, Command::CancelWork(work));
+    moot.wait(30);
+    meanwhile(&mut moot);
+    assert!(!moot.fold(OWNER).is_banned(xan));
+    restore(&mut moot, backup);
+    moot.wait(120);
+    assert!(moot.members[ANN].client.queued_work().iter().all(|work| work.set_aside.is_some()));
+    moot.fold(OWNER).is_banned(xan)
+}
+
+#[test]
+fn a_cancellation_outlasts_a_refill_of_every_relay() {
+    let refill = |relays: usize| {
+        move |moot: &mut Moot| {
+            for relay in 0..relays {
+                wipe(moot, relay);
+                moot.wait(120);
+            }
+        }
+    };
+    assert!(!signs_a_cancelled_ban_after(refill(1)));
+    known_bug("withdrawals-are-not-copied", !signs_a_cancelled_ban_after(refill(OLD.end)));
+}
+
+#[test]
+fn a_cancellation_outlasts_a_move() {
+    let move_with_every_envelope = |moot: &mut Moot| {
+        let events = moot.relays[0].as_ref().unwrap().events();
+        let frames = Vec::from_iter(events.map(|json| format!("[\"EVENT\",{json}]")));
+        Move::new(moot).in_full();
+        NEW.for_each(|relay| frames.iter().for_each(|frame| moot.publish_to(relay, frame)));
+    };
+    assert!(!signs_a_cancelled_ban_after(move_with_every_envelope));
+    let is_signed = signs_a_cancelled_ban_after(|moot| Move::new(moot).in_full());
+    known_bug("withdrawals-are-not-copied", !is_signed);
 }

@@ -7,6 +7,7 @@ use folkmoot_protocol::control::{Action, Edit, Field, Value};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 const SHOWN: Option<Hidden> = None;
@@ -329,4 +330,56 @@ fn a_late_lockdown_is_not_started_again_over_a_newer_decision() {
     moot.restart_with_records(ANN);
     moot.wait(30);
     say(&mut moot, XAN, "afterwards");
+}
+
+/// Ann's lockdown or timeout is lost on its way. Xan posts, and after `delay_s` in all Ann's next run delivers it. With
+/// `is_lost`, her device is gone as soon as it has. Gives what a new device makes of the post.
+fn read_after_a_delay(is_timeout: bool, delay_s: u64, is_lost: bool) -> Option<Hidden> {
+    let mut moot = Moot::new();
+    let signed = moot.unix_s();
+    let (field, number) = match is_timeout {
+        true => (Field::Timeout(moot.key(XAN)), signed + 3_600),
+        false => (Field::Lockdown, signed),
+    };
+    moot.swallowing = Vec::from_iter(0..moot.relays.len());
+    moot.command(ANN, Command::Staff(StaffCommand::Edit(vec![(field, Setting::Number(number))])));
+    moot.wait(1);
+    (moot.members[ANN].running, moot.swallowing) = (false, Vec::new());
+    moot.wait(12);
+    say(&mut moot, XAN, "meanwhile");
+    assert_eq!(read_afresh(&mut moot, ["meanwhile"]), [SHOWN]);
+    moot.wait(signed + delay_s - moot.unix_s());
+    // She must not hear that it is saved, if she is never to sign it again.
+    moot.tamper = Box::new(move |p| {
+        let is_unheard = is_lost && p.member == ANN && p.frame.is_ok();
+        Vec::from_iter((!is_unheard).then_some(p.frame))
+    });
+    moot.restart_with_records(ANN);
+    let has_arrived = (0..500).any(|_| {
+        moot.tick();
+        moot.fold(OWNER).edition(field).is_some()
+    });
+    assert!(has_arrived);
+    moot.members[ANN].running = !is_lost;
+    moot.wait(120);
+    let [hidden] = read_afresh(&mut moot, ["meanwhile"]);
+    hidden
+}
+
+#[test]
+fn a_restriction_that_is_under_half_a_minute_late_hides_nothing_from_before_then() {
+    for is_timeout in [false, true] {
+        assert_eq!(read_after_a_delay(is_timeout, 60, false), MARKED);
+        let hidden = read_after_a_delay(is_timeout, 22, false);
+        known_bug("late-restriction-hides-saved-posts", [SHOWN, MARKED].contains(&hidden));
+    }
+}
+
+#[test]
+fn a_late_restriction_that_is_never_signed_again_hides_nothing_from_before_then() {
+    for is_timeout in [false, true] {
+        assert_eq!(read_after_a_delay(is_timeout, 60, false), MARKED);
+        let hidden = read_after_a_delay(is_timeout, 60, true);
+        known_bug("late-restriction-hides-saved-posts", [SHOWN, MARKED].contains(&hidden));
+    }
 }
