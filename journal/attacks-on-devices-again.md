@@ -8,7 +8,7 @@ An independent review read the fixes for restored homes, slow disks, deletions, 
 | --- | --- |
 | A search told the relays which posts it had found | [Fixed](bug-deleted-text-still-shown.md) |
 | Junk on one relay kept a search from checking its results | [Fixed](bug-one-relay-spoils-searches.md) |
-| A lockdown that arrived late hid saved posts from everyone | [Fixed](bug-late-restriction-hides-saved-posts.md) |
+| A lockdown that arrived late hid saved posts from everyone | [Partly fixed](bug-late-restriction-hides-saved-posts.md) |
 | A ban by name hit the innocent once the impostor's post was hidden | [Fixed](bug-namesake-on-a-hidden-post.md) |
 | On a stalled disk a ban left raiders out, and on a full one an undo was refused | [Fixed](bug-stalled-disk-misleads-staff.md) |
 | Under a small quorum, one queued message held every send for 15 s | [Fixed](bug-queued-work-waits-for-a-majority.md) |
@@ -16,8 +16,10 @@ An independent review read the fixes for restored homes, slow disks, deletions, 
 | With 29 empty channels and one late relay, a name was refused because there was "too much to read" | It is still refused, but the reason is now true |
 | One liar that drips junk holds a page for 31 s | [Open](bug-liar-drips-a-page.md) |
 
-A rogue admin who gives one channel another's name has that name [refused for good](bug-channel-name-changes-hands.md) on every member's command line, even after `undo`.
-The name did change hands, and the error gives a label that works, so this was left as it is. Scripts should give ids.
+A rogue admin who gives one channel another's name has that name [refused for good](bug-undone-rename-spoils-a-name.md) on every member's command line, even after `undo`.
+That is still open. The error gives a label that works, and scripts should give ids.
+
+On a full disk, an app reported a cancellation that it could not store as an error. But its list then lacked that work, which was done after a kill. That is [open](bug-full-disk-hides-uncancelled-work.md) too.
 
 ## What held
 
@@ -27,4 +29,4 @@ The name did change hands, and the error gives a label that works, so this was l
 - A relay that never ends its list of withdrawals, or drips forgeries into it, delays a ban by 2 s.
 - Beside two relays that were silent or late, or that sent endless answers, false ids, junk or reordered frames, `read` and `search` exited with 0, in at most 10 s.
 - An honest ban was not taken for a backdated one after a silent outage, or on a device whose clock was an hour fast.
-- On a full disk an app still banned and sent. It reported a cancellation that it could not store as an error, though its list then lacked that work, which was done after a kill.
+- On a full disk an app still banned and sent.

@@ -12,4 +12,6 @@ Readers cannot put this right alone, since they must agree and only the author k
 
 **Cost.** A second entry in the log, and the posts are hidden for the moment between the two. A client that was killed before it heard that its restriction was saved signs it again too, which shows what altered clients had posted under it.
 
-**Limits.** Posts from a delay of under 30 s stay hidden while the setting lasts. So do those from a longer one, if the author loses her role or her device before she can sign again, until other staff give or end the restriction.
+**Still open.** Posts from a delay of under 30 s stay hidden while the setting lasts. So do those from a longer one, if the author loses her role or her device before she can sign again, until other staff give or end the restriction.
+The read gives no sign of it. `hostile::restrictions::a_restriction_that_is_under_half` and `a_late_restriction_that_is_never` are expected to fail, for a lockdown and for a timeout.
+Their control is a delay of 60 s after which the author stays online. No fix has been tried for either case.
