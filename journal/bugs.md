@@ -5,7 +5,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 ## Changing relays
 
-- [A made-up rotation keeps the former relays from being retired](bug-made-up-rotation-holds-a-move.md) (open)
+- [A made-up rotation kept the former relays from being retired](bug-made-up-rotation-holds-a-move.md)
 - [The messages of those who had left were missing after a move](bug-departed-authors.md)
 - [A move dropped private channels](bug-move-loses-private-channels.md)
 - [Messages that were saved during a move were left behind](bug-said-during-a-move.md)
@@ -17,6 +17,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A copy left out the keys of someone whose appointment was void](bug-copy-skips-void-appointees.md)
 - [A follower passed what only the former relays held](bug-follower-passes-former-relays.md)
 - [A copy left out the chat of all but 32 void epochs](bug-copy-skips-many-void-epochs.md)
+- [One member's false receipt lost a private channel](bug-false-receipt.md)
 - [A change of relays that was set aside held up the next for ever](bug-set-aside-move-holds-the-next.md)
 
 ## Refilling a relay
@@ -25,25 +26,39 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A half-filled relay looked whole for good](bug-refill-dies-with-its-steward.md)
 - [A refill left out the channels that the steward was not in](bug-refill-skips-private-channels.md)
 - [One liar made a refill go through history a second at a time](bug-liar-slows-a-refill.md)
+- [Liars that never ended their answers kept a wiped relay from being refilled](bug-drip-holds-a-refill.md)
 - [A member took hours to refill a restored relay](bug-member-refill-crawls.md)
-- [A stranger made a wiped relay look whole](bug-replayed-marks.md) (open)
-- [Junk kept a member from refilling a restored relay](bug-junk-stops-a-members-refill.md) (open)
+- [A stranger made a wiped relay look whole](bug-replayed-marks.md)
+- [Junk kept a member from refilling a restored relay](bug-junk-stops-a-members-refill.md)
 
 ## Reading and following
 
-- [What was said under a void rotation was missing from a read](bug-void-rotation-forgotten.md) (open)
+- [What was said under a void rotation was missing from a read](bug-void-rotation-forgotten.md)
+- [Sixteen accomplices hide a deleted rotation](bug-accomplices-bury-a-rotation.md) (open)
 - [A read missed a rotation by someone whose appointment was void](bug-void-grant-hides-a-rotation.md)
 - [A short command kept mentions from being reported](bug-short-command-swallows-mentions.md)
 - [A follower who restarted never saw what was waiting for its key](bug-restart-while-locked.md)
 - [Slow mode hid honest posts that arrived together](bug-slow-mode-hides-late-posts.md)
 - [A page gave up on relays that it had not yet asked](bug-page-gives-up-before-asking.md)
+- [A page left out one or two slow relays](bug-page-leaves-two-slow-relays.md) (open)
+- [A stranger's false write proofs were held against honest stock relays](bug-false-write-proofs-shut-out.md)
+- [One liar can make a page run out of time](bug-liar-drips-a-page.md) (open)
+- [Relays that damaged their answers made history very slow](bug-made-up-junk-slows-history.md)
 - [Junk in one second hid all older history on stock relays](bug-heap-in-one-second.md)
 - [Junk hid a message that few honest relays held](bug-minority-history.md)
 - [Former staff could hide messages behind more void rotations](bug-ninth-void.md)
-- [A made-up rotation marks pages as incomplete for good (open)](bug-made-up-rotation-marks-pages.md) (open)
+- [Sitting staff can hide a rotation by deleting it (open)](bug-sitting-staff-delete-a-rotation.md) (open)
+- [A made-up rotation marked pages as incomplete for good](bug-made-up-rotation-marks-pages.md)
+- [Kicking an author made their messages look made up](bug-removed-authors-attestation.md)
+- [A move of a large community lost messages that nobody had attested to](bug-large-move-drops-unattested.md)
+- [Refills left the attestations behind](bug-refill-drops-attestations.md)
+- [A message with no attestation that counts is left out with no mark (open)](bug-unattested-message-unmarked.md) (open)
+- [Former staff can mark pages with junk (partly fixed)](bug-former-staff-junk-marks-pages.md) (open)
 - [A rotation whose past was lost left a hole in history](bug-rotation-without-its-past.md)
-- [Under junk, late messages were not found above 900 keys (partly fixed)](bug-many-epochs.md) (open)
+- [Under junk, late messages were not found above 900 keys (mostly fixed)](bug-many-epochs.md) (open)
 - [A follower with a fast clock missed what was sent while it was away](bug-fast-clock-skips-on-resume.md)
+- [Under junk, page after page waited for a key that did not come](bug-pages-wait-again-for-a-key.md)
+- [After a power cut, a bot could skip posts](bug-bot-skips-after-a-power-cut.md)
 - [Pages that waited for a key stopped all history from loading](bug-keyless-pages.md)
 - [Pages stayed partial long after relays had stopped sending junk](bug-junk-once-spoils-history.md)
 - [Backdated reactions got round a timeout](bug-backdated-reactions.md)
@@ -61,9 +76,14 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 ## Sends under a stale key
 
+- [Demoting a steward withdrew her word for refilled relays](bug-voucher-of-former-staff.md)
+- [A wiped relay counted as a witness once its old events were replayed](bug-replayed-relay-vouches.md) (open)
 - [Wiped relays vouched for an old key](bug-empty-relays-vote.md)
 - [A rotation that stock relays did not push was not noticed](bug-stock-sync.md)
 - [A saved ban that nothing cited was never learned](bug-uncited-ban.md)
+- [A member who started missed a ban that lay under later events](bug-uncited-at-start.md)
+- [A banned moderator's false mark of a pack went on hiding bans](bug-false-marks.md)
+- [Sitting staff can slow every start with false dates](bug-false-dates-slow-every-start.md) (open)
 - [A stranger's copy of a rotation kept it from being passed on](bug-strangers-copy.md)
 - [A moderator hid her own rotation, so that nobody could send or ban her](bug-irremovable.md)
 - [The relays that hold a rotation are slower than those that hide it](bug-slow-holders.md) (open)
@@ -87,12 +107,15 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Staff read and sent late while pardoned members waited](bug-stalled-stewards.md) (open)
 - [Pardoned members waited as long as puppets do](bug-slow-pardon.md)
 - [A moderator hid an equal's ban from returners](bug-crowded-out.md)
+- [Someone who was banned came back by the same invite](bug-invite-outlives-ban.md)
+- [Someone who was banned came back by an account that had joined and left](bug-spare-account-outlives-ban.md)
 - [A moderator hid the past of a ban and then resigned](bug-hider-resigns.md)
 - [A rotation on top of a long chain held every send](bug-long-chain.md)
-- [A flood of the log kept its author's ban from some members](bug-flood-outruns-ban.md) (open)
+- [A flood of the log kept its author's ban from some members](bug-flood-outruns-ban.md)
 - [Four large envelopes came again with every sync](bug-heavy-syncs.md)
 - [An equal's junk hid a rotation from a sync](bug-buried-at-sync.md)
-- [A steady stream from a moderator puts off her ban on a slow line](bug-steady-stream.md) (open)
+- [A steady stream from a moderator put off her ban on a slow line](bug-steady-stream.md)
+- [A steward could demote an honest junior for one accident](bug-honest-moderator-demoted.md)
 - [Every start downloaded all of a moderator's odd events](bug-odd-heap.md)
 - [A member handed round an envelope that no relay would store](bug-unstorable-envelope.md)
 - [A sync missed one rotation among a dozen of the same second](bug-many-rotations.md)
@@ -121,8 +144,10 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A power cut could lose mentions](bug-power-cut-loses-mentions.md)
 - [Words for a private channel went to everyone](bug-private-words-go-to-general.md)
 - [Undo let the thief in](bug-undo-lets-the-thief-in.md)
+- [A backdated action escaped undo](bug-backdating-escapes-undo.md)
 - [A queued removal was left unfinished](bug-queued-removal-is-left-unfinished.md)
 - [An open tab gave the passphrase to whoever took the port](bug-open-tab-gives-the-passphrase.md) (open)
+- [A tab said that the app had stopped, while it was running](bug-tab-says-the-app-has-stopped.md)
 - [The key was left in the clear](bug-key-left-in-the-clear.md)
 
 ## Wrong answers
@@ -131,10 +156,16 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A wrong clock spoiled staff commands](bug-wrong-clock-in-staff-commands.md)
 - [A command hit a namesake](bug-command-hits-a-namesake.md)
 - [A void ban was reported as done](bug-void-ban-reported.md)
-- [What was shown rolled back after a kill](bug-shown-state-rolls-back.md) (open)
+- [What was shown rolled back after a kill](bug-shown-state-rolls-back.md)
+- [A stalled disk left raiders out of a ban](bug-stalled-disk-misleads-staff.md)
+- [A full disk hides work that could not be cancelled](bug-full-disk-hides-uncancelled-work.md) (open)
 - [After a queued join, a message went to the previous community](bug-queued-join-sends-elsewhere.md)
-- [Deleted text was still shown](bug-deleted-text-still-shown.md) (open)
+- [Deleted text was still shown](bug-deleted-text-still-shown.md)
+- [The last of 16 mentioned members is not told of a deletion](bug-last-mention-misses-a-deletion.md) (open)
+- [Junk on one relay kept a search from checking its results](bug-one-relay-spoils-searches.md)
 - [A restored home did work that had been withdrawn](bug-restored-home-runs-withdrawn-work.md) (open)
+- [Moves and refills lose cancellations](bug-withdrawals-are-not-copied.md) (open)
+- [Queued work waited for a majority that the community had not asked for](bug-queued-work-waits-for-a-majority.md)
 - [One flipped bit voided a moderator](bug-flipped-bit-voids-a-moderator.md)
 - [A fast clock froze an edit](bug-edit-is-frozen-by-a-fast-clock.md)
 - [One damaged community stopped all the others](bug-one-damaged-community-stops-all.md)
@@ -144,20 +175,48 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 ## Found by attacking those fixes
 
 - [A command hit the namesake of an account that had just gone](bug-namesake-outside-the-list.md)
+- [Approving a name admitted its namesake](bug-approve-admits-a-namesake.md)
+- [A name on a post that this device had not read](bug-namesake-on-an-unread-post.md) (open)
+- [A name on a post that had been hidden](bug-namesake-on-a-hidden-post.md)
+- [A name changed hands, and private words went to everyone](bug-channel-name-changes-hands.md)
+- [A rogue admin spoils a channel's name for good](bug-undone-rename-spoils-a-name.md) (open)
+- [Offline, a slow clock made undo lift honest bans](bug-offline-clock-misleads-undo.md)
+- [A queued removal undid a newer decision](bug-queued-removal-undoes-newer-decision.md)
+- [A queued grant gave a role that had been deleted](bug-queued-grant-of-a-deleted-role.md)
+- [A restore of only the changed files was not noticed](bug-partial-restore-is-not-noticed.md)
+- [A ban that was refused still revoked the invite](bug-refused-ban-revokes-the-invite.md)
+- [A reader missed an edit from before its author's ban](bug-ban-hides-an-earlier-edit.md)
 
 ## The peak
 
-- [In a ban wave, sends waited for a moment without any gap](bug-overlapping-gaps-hold-sends.md) (open)
+- [In a ban wave, sends waited for a moment without any gap](bug-overlapping-gaps-hold-sends.md)
+- [Every steward compared the relays, which broke the peak](bug-every-steward-compares.md)
 - [One late NIP-11 answer multiplied a client's traffic](bug-late-document-disables-feeds.md)
 - [A new device downloaded the log again and again](bug-cold-start-digs-again.md)
 - [One relay that replayed control events caused most of idle members' traffic](bug-replaying-relay-is-asked-for-ever.md)
+- [Readers answered slow relays with more work](bug-slow-primary-is-treated-as-a-liar.md)
 - [A busy reader who was away filled the gap too slowly](bug-chat-gap-closes-slowly.md)
-- [A reader who reconnected during a siege missed messages](bug-siege-gap-starved.md) (open)
+- [A reader with a gap missed messages during a siege](bug-siege-gap-starved.md) (open)
+- [A new device on a slow line downloaded much of the log twice](bug-slow-line-adopts-late.md)
 
 ## Promises that broke in random or large runs
 
+- [An app that takes itself for removed gave a page with holes as whole](bug-removed-device-page-is-not-partial.md)
+- [A post that was slow to arrive was lost to a lockdown](bug-lockdown-hides-a-slow-post.md)
+- [A banned moderator's events slowed every command while three relays were silent](bug-former-staff-slow-every-start.md)
+- [Just after every relay was wiped, a device that was behind gave sure answers](bug-all-wiped-sure-answer.md)
 - [A reader who was away missed an edit from before a lockdown](bug-lockdown-hides-an-earlier-edit.md)
+- [A post that came before word of its author's timeout stayed](bug-post-under-a-timeout-stays.md)
+- [A lockdown that arrived late hid what had been said meanwhile](bug-late-restriction-hides-saved-posts.md) (open)
+- [Three liars backdated a sender's messages under a small quorum](bug-liars-set-the-clock.md)
+- [One liar made a read doubt a former moderator's term](bug-liar-holds-the-void-listing.md)
+- [A change of relays among liars took minutes, or never ended](bug-slow-move.md)
+- [Late relays made a page run out of time](bug-late-pages-after-lies.md) (open)
+- [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md) (open)
+- [A slow disk made the app's calls queue up](bug-slow-disk-delays-calls.md)
 
 ## Others
 
+- [Four seeds of the simulator](bug-four-simulator-seeds.md)
 - [Five limits that the threat model only described](bug-limits-on-staff-keys-and-invites.md)
+- [A thousand pardoned members could not come back by their invite](bug-thousand-pardons.md)

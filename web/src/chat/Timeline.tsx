@@ -95,8 +95,10 @@ export function Timeline({
 }
 
 function MayHaveHoles({ feed }: { feed: Feed }) {
-  // The banner says so then.
-  if (useSeat((seat) => seat.community.hold?.kind === "offline")) return null;
+  const isOffline = useSeat((seat) => seat.community.hold?.kind === "offline");
+  const mayFetch = useSeat((seat) => ["member", "leaving"].includes(seat.community.membership));
+  // The banner says so then, and trying again would not help.
+  if (isOffline || !mayFetch) return null;
   return (
     <p className="note waiting holes" role="status">
       Not everything has come from the relays, so messages may be missing here.
