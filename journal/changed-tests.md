@@ -133,6 +133,7 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | Two browser tests expect new words when a tab has lost touch with the app | As strict | Only the expected text changes |
 | `attestations.rs` expects a false attestation to count until its member is purged | Accepted, at a cost | It is looser: a plain ban no longer ends the mark. But the old rule silently dropped a removed author's saved messages, which is worse, and that now has a test |
 | The busy relays of `late_reading.rs` refuse fetches of chat at every priority | As strict | They only refuse more. The assertions and waits stay |
+| The pool's test of a gap in a siege is also played with a relay that claims to have skipped | Stricter | The old case and its 20 s stay |
 | The lab's `retrievable` judges removed authors on real processes | Stricter | It only adds cases |
 
 These changed the check under load. Someone who did not write them read the diffs, and each has cases in its self-test.
