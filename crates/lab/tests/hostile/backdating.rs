@@ -4,6 +4,7 @@ use folkmoot_client::StaffCommand;
 use folkmoot_protocol::control::{Action, Draft};
 use folkmoot_session::audit::{self, Filter};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 const QUIET_S: u64 = 600;
@@ -55,6 +56,20 @@ fn a_device_that_was_off_knows_a_ban_that_is_dated_before_its_last_run() {
     moot.restart_with_records(ANN);
     moot.wait(10);
     assert_eq!(undo(&moot, stolen), [StaffCommand::Unban(vec![moot.key(XAN)])]);
+}
+
+/// Ann's device sees just what it does in the next test, where the ban must stay.
+#[test]
+fn a_ban_that_is_dated_within_an_absence_is_undone() {
+    let mut moot = quiet();
+    moot.members[ANN].running = false;
+    moot.wait(QUIET_S);
+    let stolen = moot.unix_s();
+    ban_backdated(&mut moot, QUIET_S / 2);
+    moot.restart_with_records(ANN);
+    moot.wait(60);
+    assert!(moot.fold(ANN).is_banned(moot.key(XAN)));
+    known_bug("backdating-escapes-undo", !undo(&moot, stolen).is_empty());
 }
 
 #[test]

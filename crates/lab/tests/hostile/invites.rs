@@ -1,12 +1,13 @@
 //! Who gets in by an invite after its maker's removal, a lockdown, or its expiry.
 
 use folkmoot_client::{Command, InviteTerms, Joining, Membership, Outcome, Setting, StaffCommand};
-use folkmoot_protocol::control::Field;
+use folkmoot_protocol::control::{Action, Admission, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::request::{Ask, Endorsement};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 
 fn invite_by(moot: &mut Moot, member: usize, terms: InviteTerms) -> Invite {
@@ -223,4 +224,29 @@ fn a_spare_account_that_joined_and_left_needs_approval_too() {
     moot.order(OWNER, StaffCommand::Approve(queue(&moot)));
     moot.wait(120);
     assert_eq!(membership(&moot, spare), Membership::Member);
+}
+
+/// Meg may first admit a made-up account by the owner's invite, and ban it. She is then banned herself.
+fn admits_without_approval(meg_meddles: bool) -> bool {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    if meg_meddles {
+        let member = SecretKey::random(&mut moot.rng).public();
+        let (scope, members) = (Scope::Community, vec![Admission { member, identity: None }]);
+        let admit = Action::Admit { scope, invite: Some(invite.id()), members, names: None };
+        for action in [admit, Action::Ban { targets: vec![member], purge: false, reason: None }] {
+            moot.forge(MEG, moot.draft(MEG, action));
+            moot.wait(2);
+        }
+    }
+    moot.ban(OWNER, moot.key(MEG));
+    let newcomer = moot.arrive(&invite);
+    moot.wait(30);
+    membership(&moot, newcomer) == Membership::Member
+}
+
+#[test]
+fn a_made_up_ban_does_not_make_an_invite_need_approval() {
+    assert!(admits_without_approval(false));
+    known_bug("made-up-ban-closes-an-invite", admits_without_approval(true));
 }

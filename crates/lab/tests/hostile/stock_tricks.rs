@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, Field};
+use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Field, Rank};
 use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, KIND, Place, Tag};
@@ -319,4 +319,20 @@ fn a_members_flood_in_a_channel_does_not_cut_others_off() {
     };
     assert!(always_sends(50));
     assert!(always_sends(45_000));
+}
+
+/// The owner starts, and demotes Meg at once. Every answer takes so long to reach her.
+fn demotes_within_two_minutes(lag_s: u64) -> bool {
+    let mut moot = Moot::on(8, false);
+    moot.members[OWNER].lag = Duration::from_secs(lag_s);
+    moot.restart_with_records(OWNER);
+    moot.command(OWNER, Command::Staff(StaffCommand::Demote(moot.key(MEG))));
+    moot.wait(120);
+    moot.fold(YUL).rank(moot.key(MEG)) == Rank::MEMBER
+}
+
+#[test]
+fn a_demotion_takes_effect_though_every_stock_relay_is_slow() {
+    assert!(demotes_within_two_minutes(2));
+    known_bug("slow-stock-relays-hold-staff", demotes_within_two_minutes(5));
 }
