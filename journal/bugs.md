@@ -82,6 +82,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A rotation that stock relays did not push was not noticed](bug-stock-sync.md)
 - [A saved ban that nothing cited was never learned](bug-uncited-ban.md)
 - [A member who started missed a ban that lay under later events](bug-uncited-at-start.md)
+- [A false claim to have packed the log hides a buried ban](bug-uncited-under-a-false-pack.md) (open)
 - [A banned moderator's false mark of a pack went on hiding bans](bug-false-marks.md)
 - [Sitting staff can slow every start with false dates](bug-false-dates-slow-every-start.md) (open)
 - [A stranger's copy of a rotation kept it from being passed on](bug-strangers-copy.md)
@@ -115,6 +116,9 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Four large envelopes came again with every sync](bug-heavy-syncs.md)
 - [An equal's junk hid a rotation from a sync](bug-buried-at-sync.md)
 - [A steady stream from a moderator put off her ban on a slow line](bug-steady-stream.md)
+- [Slow stock relays hold a staff command](bug-slow-stock-relays-hold-staff.md) (open)
+- [A made-up ban makes an invite need approval](bug-made-up-ban-closes-an-invite.md) (open)
+- [A moderator's steady stream delays members on slow lines](bug-stream-delays-members.md) (open)
 - [A steward could demote an honest junior for one accident](bug-honest-moderator-demoted.md)
 - [Every start downloaded all of a moderator's odd events](bug-odd-heap.md)
 - [A member handed round an envelope that no relay would store](bug-unstorable-envelope.md)
@@ -144,7 +148,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A power cut could lose mentions](bug-power-cut-loses-mentions.md)
 - [Words for a private channel went to everyone](bug-private-words-go-to-general.md)
 - [Undo let the thief in](bug-undo-lets-the-thief-in.md)
-- [A backdated action escaped undo](bug-backdating-escapes-undo.md)
+- [A backdated action escaped undo](bug-backdating-escapes-undo.md) (open)
 - [A queued removal was left unfinished](bug-queued-removal-is-left-unfinished.md)
 - [An open tab gave the passphrase to whoever took the port](bug-open-tab-gives-the-passphrase.md) (open)
 - [A tab said that the app had stopped, while it was running](bug-tab-says-the-app-has-stopped.md)
@@ -197,6 +201,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Readers answered slow relays with more work](bug-slow-primary-is-treated-as-a-liar.md)
 - [A busy reader who was away filled the gap too slowly](bug-chat-gap-closes-slowly.md)
 - [A reader with a gap missed messages during a siege](bug-siege-gap-starved.md) (open)
+- [Pages from stock relays can fill a slow line](bug-stock-pages-fill-a-slow-line.md) (open)
 - [A new device on a slow line downloaded much of the log twice](bug-slow-line-adopts-late.md)
 
 ## Promises that broke in random or large runs
@@ -214,6 +219,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Late relays made a page run out of time](bug-late-pages-after-lies.md) (open)
 - [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md) (open)
 - [A slow disk made the app's calls queue up](bug-slow-disk-delays-calls.md)
+- [A rotation with a withheld parent marked every read as incomplete](bug-withheld-rotation-spoils-reads.md)
 
 ## Others
 
