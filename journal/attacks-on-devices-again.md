@@ -16,10 +16,10 @@ An independent review read the fixes for restored homes, slow disks, deletions, 
 | With 29 empty channels and one late relay, a name was refused because there was "too much to read" | It is still refused, but the reason is now true |
 | One liar that drips junk holds a page for 31 s | [Open](bug-liar-drips-a-page.md) |
 
-A rogue admin who gives one channel another's name has that name [refused for good](bug-undone-rename-spoils-a-name.md) on every member's command line, even after `undo`.
-That is still open. The error gives a label that works, and scripts should give ids.
+A rogue admin who gave one channel another's name had that name [refused for good](bug-undone-rename-spoils-a-name.md) on every member's command line, even after `undo`.
+That is fixed, except where a private channel had the name.
 
-On a full disk, an app reported a cancellation that it could not store as an error. But its list then lacked that work, which was done after a kill. That is [open](bug-full-disk-hides-uncancelled-work.md) too.
+On a full disk, an app reported a cancellation that it could not store as an error. But its list then lacked that work, which was done after a kill. That is [fixed](bug-full-disk-hides-uncancelled-work.md) too.
 
 ## What held
 

@@ -14,5 +14,5 @@ Names that only a void edit gave are left out too. Otherwise someone who was ban
 
 **Tests.** `disk/channel_name_changes_hands`, `disk/name_of_a_deleted_channel`, `disk/role_name_changes_hands` and `disk/community_name_changes_hands`.
 
-**Cost.** After a channel is deleted and made again, those who knew the old one must always add the start of its id. So must everyone after a rogue admin has moved a name, [even if that is undone](bug-undone-rename-spoils-a-name.md). Each lookup reads the log's edits.
+**Cost.** After a channel is deleted and made again, those who knew the old one must always add the start of its id. A name that [returns to its first channel](bug-undone-rename-spoils-a-name.md) works again, unless a private channel had it meanwhile. Each lookup reads the log's edits.
 The stored card of a community has a new field. Old cards are read, but an older version calls a new one damaged.

@@ -162,7 +162,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A void ban was reported as done](bug-void-ban-reported.md)
 - [What was shown rolled back after a kill](bug-shown-state-rolls-back.md)
 - [A stalled disk left raiders out of a ban](bug-stalled-disk-misleads-staff.md)
-- [A full disk hides work that could not be cancelled](bug-full-disk-hides-uncancelled-work.md) (open)
+- [A full disk hides work that could not be cancelled](bug-full-disk-hides-uncancelled-work.md)
 - [After a queued join, a message went to the previous community](bug-queued-join-sends-elsewhere.md)
 - [Deleted text was still shown](bug-deleted-text-still-shown.md)
 - [The last of 16 mentioned members is not told of a deletion](bug-last-mention-misses-a-deletion.md) (open)
@@ -183,7 +183,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A name on a post that this device had not read](bug-namesake-on-an-unread-post.md) (open)
 - [A name on a post that had been hidden](bug-namesake-on-a-hidden-post.md)
 - [A name changed hands, and private words went to everyone](bug-channel-name-changes-hands.md)
-- [A rogue admin spoils a channel's name for good](bug-undone-rename-spoils-a-name.md) (open)
+- [A rogue admin spoils a channel's name for good](bug-undone-rename-spoils-a-name.md)
 - [Offline, a slow clock made undo lift honest bans](bug-offline-clock-misleads-undo.md)
 - [A queued removal undid a newer decision](bug-queued-removal-undoes-newer-decision.md)
 - [A queued grant gave a role that had been deleted](bug-queued-grant-of-a-deleted-role.md)
