@@ -163,6 +163,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [What was shown rolled back after a kill](bug-shown-state-rolls-back.md)
 - [A stalled disk left raiders out of a ban](bug-stalled-disk-misleads-staff.md)
 - [A full disk hides work that could not be cancelled](bug-full-disk-hides-uncancelled-work.md)
+- [A full disk hides a message that could not be cancelled](bug-full-disk-hides-uncancelled-message.md) (open)
 - [After a queued join, a message went to the previous community](bug-queued-join-sends-elsewhere.md)
 - [Deleted text was still shown](bug-deleted-text-still-shown.md)
 - [The last of 16 mentioned members is not told of a deletion](bug-last-mention-misses-a-deletion.md) (open)
