@@ -8,7 +8,7 @@
 
 **A failed attempt.** Each post first had an address of its own, and a search asked only about its results. An independent review showed that a member who runs a relay could read the results from that, and so work out the words. Nothing that is asked may depend on the results.
 
-**Limits.** If too few relays answer, or there is more than a few seconds' worth to fetch, each result that could not be checked says so. Deletions by older versions have neither address. An envelope has room for 16 further addresses, so the last of 16 mentioned members [is not told](bug-last-mention-misses-a-deletion.md), and finds out by searching or reading.
+**Limits.** If too few relays answer, or there is more than a few seconds' worth to fetch, each result that could not be checked says so. Deletions by older versions have neither address. The last of 16 mentioned members [was at first not told](bug-last-mention-misses-a-deletion.md).
 
 **Tests.** `app/search-shows-deleted-channel`, `app/deleted-mention-is-found`, `app/closed-channel-is-searched-stale`, `disk/search_asks_only_about_its_results`, `disk/offline_search_shows_deleted_text`, and the tests of quotes and notifications in `web/tests/untrue.spec.ts`.
 

@@ -41,5 +41,6 @@ pub const REFILLED_AFTER: Duration = Duration::from_secs(60);
 /// How long a write key stays open after the arrival of the event that closes it.
 pub const CLOSES_AFTER: Duration = Duration::from_secs(15);
 
-/// Addresses on an envelope that has a write key: its channel's, and one for each of 16 mentions.
-pub const MAX_ADDRESSES_WITH_WRITE_KEY: usize = 17;
+/// Addresses on an envelope that has a write key: its channel's, the one for that channel's edits and deletions, and one
+/// for each of 16 mentions.
+pub const MAX_ADDRESSES_WITH_WRITE_KEY: usize = 18;

@@ -158,8 +158,8 @@ impl Publisher<'_> {
         let amended =
             content.body.amends().map(|_| Tag::amendments(address_secret, content.channel));
         let mentioned = mentioned.iter().map(|&member| Tag::mentions(address_secret, member));
-        // Relays take no more than a post can have.
-        let further = amended.into_iter().chain(mentioned).take(MAX_MENTIONS);
+        // Relays take no more mentions than a post can have.
+        let further = amended.into_iter().chain(mentioned.take(MAX_MENTIONS));
         let addresses: Vec<_> =
             [Tag::channel(address_secret, content.channel)].into_iter().chain(further).collect();
         Envelope::under(Some(write_key), self.key, KIND, self.date, &addresses, sealed)

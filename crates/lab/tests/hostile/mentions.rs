@@ -5,7 +5,6 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 /// Yul stops, and Xan's envelopes go to Yul's address for mentions too.
@@ -102,5 +101,5 @@ fn is_told_of_a_deletion(place: usize) -> bool {
 #[test]
 fn the_last_of_sixteen_who_were_mentioned_is_told_of_a_deletion() {
     assert!(is_told_of_a_deletion(MAX_MENTIONS - 2));
-    known_bug("last-mention-misses-a-deletion", is_told_of_a_deletion(MAX_MENTIONS - 1));
+    assert!(is_told_of_a_deletion(MAX_MENTIONS - 1));
 }
