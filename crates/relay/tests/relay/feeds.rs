@@ -36,12 +36,12 @@ fn large(address: u8, count: usize) -> Vec<Envelope> {
 fn an_event_with_a_write_key_is_refused_unless_it_is_an_envelope_with_a_valid_proof() {
     let fixture = Fixture::new();
     let mut client = fixture.connect();
-    let good = Draft { addresses: (0..17).collect(), ..Draft::at(0).under(1) };
+    let good = Draft { addresses: (0..18).collect(), ..Draft::at(0).under(1) };
     client.publish(&json(&good.sign())).unwrap();
 
     let stolen_proof = good.sign().signed(&keys(9));
     let stolen_ephemeral = Draft { ephemeral: true, ..good.clone() }.sign().signed(&keys(9));
-    let crowded = Draft { addresses: (0..18).collect(), ..good }.sign();
+    let crowded = Draft { addresses: (0..19).collect(), ..good }.sign();
     let no_envelope = sign(&nostr::Keys::generate(), 4747, now(), &[["z", "a"], ["w", "b"]], "");
     for event in [json(&stolen_proof), json(&stolen_ephemeral), json(&crowded), no_envelope] {
         assert!(client.publish(&event).unwrap_err().starts_with("invalid:"));
