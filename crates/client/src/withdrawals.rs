@@ -2,22 +2,25 @@
 //!
 //! Such a disk cannot know what came after it, but the relays can. So the member tells them of each withdrawal, and work that
 //! is read from a disk waits until they have been asked. Nothing is sent while no work is withdrawn or read back.
+//!
+//! Nobody else can find these lists, so moves and refills leave them behind. A member who has withdrawn anything therefore
+//! asks each relay once on every connection, and gives it the names that it lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{NostrId, Payload, Place, Received};
+use folkmoot_protocol::wire::{Envelope, NostrId, Payload, Place, Received};
 use tracing::debug;
 
-use crate::Refusal;
 use crate::core::Core;
 use crate::limits::{CONTROL_LIFETIME, SEARCH_AGAIN, WITHDRAWALS_IN_A_LIST};
-use crate::net::{Purpose, Search, SearchId};
+use crate::net::{Purpose, RelayId, Search, SearchId};
 use crate::record::Key;
+use crate::{Connection, Refusal};
 
 /// Stands for one piece of work, and means nothing without the member's secret key.
 pub type Name = [u8; 16];
@@ -45,6 +48,28 @@ pub fn refusal() -> Refusal {
 /// Signs the member's lists. Nobody else can tell whose it is.
 fn key(core: &Core) -> SecretKey {
     SecretKey::from_seed(&core.me.secret().derive("folkmoot/1/withdrawals", &[]))
+}
+
+fn search(core: &Core, purpose: Purpose) -> Search {
+    let key = key(core).public();
+    Search::new(purpose, vec![core.at(Place::Withdrawals(key))]).by(vec![key])
+}
+
+fn seal(core: &mut Core, names: &[Name]) -> Envelope {
+    let (key, list) = (key(core), Payload::Withdrawals(names.to_vec()));
+    let publisher = Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
+    publisher.payload(&list, &[Place::Withdrawals(key.public())], &mut core.io.rng)
+}
+
+/// The names in one of our lists. Anything else has none.
+fn open(core: &Core, event: &Received) -> Vec<Name> {
+    match core.address.control.open(&event.content) {
+        Ok(Payload::Withdrawals(names)) if event.pubkey == key(core).public() => names,
+        _ => {
+            debug!(envelope = %event.id, "dropping a list of withdrawals that is not ours");
+            Vec::new()
+        }
+    }
 }
 
 /// The withdrawals that this client knows of.
@@ -82,8 +107,21 @@ enum Check {
     Asking(SearchId),
 }
 
+/// The question whether one relay still has our lists.
+#[derive(Debug)]
+struct Audit {
+    search: SearchId,
+    /// The names that it has not shown yet.
+    lacking: BTreeSet<Name>,
+}
+
 #[derive(Debug, Default)]
 pub struct Withdrawals {
+    /// The names that the relays have had, and must go on having.
+    pub told: BTreeSet<Name>,
+    /// The connection on which each relay was last asked for them, or had nothing to be asked for.
+    audited: BTreeMap<RelayId, Connection>,
+    audits: BTreeMap<RelayId, Audit>,
     telling: Option<Telling>,
     check: Check,
     failures: u32,
@@ -108,23 +146,60 @@ impl Withdrawals {
 
     /// The pool has checked the envelope's signature.
     pub fn receive(&mut self, core: &mut Core, event: &Received) {
-        match core.address.control.open(&event.content) {
-            Ok(Payload::Withdrawals(names)) if event.pubkey == key(core).public() => {
-                core.withdrawn.all.extend(names)
+        for name in open(core, event) {
+            core.withdrawn.all.insert(name);
+            self.keep(core, name);
+        }
+    }
+
+    /// Takes in a relay's answer to its audit. A forged one only keeps that relay from being given the names.
+    pub fn receive_shown(&mut self, core: &Core, relay: RelayId, event: &Received) {
+        if let Some(audit) = self.audits.get_mut(&relay) {
+            open(core, event).iter().for_each(|name| _ = audit.lacking.remove(name));
+        }
+    }
+
+    fn keep(&mut self, core: &mut Core, name: Name) {
+        if self.told.insert(name) {
+            core.io.put(Key::Told(name), &true);
+        }
+    }
+
+    /// A relay that is new to the list, or has lost its disk, is always on a new connection.
+    fn audit(&mut self, core: &mut Core) {
+        // Until then we may have the wrong time, or the wrong relays.
+        if !core.informed {
+            return;
+        }
+        for relay in core.net.open().iter() {
+            let Some(connection) = core.net.connection(relay) else { continue };
+            let is_new = self.audited.insert(relay, connection) != Some(connection);
+            if is_new && !self.told.is_empty() {
+                let search = search(core, Purpose::KeptWithdrawals(relay)).on(relay.into());
+                let search = core.net.search(search, &core.io);
+                let earlier =
+                    self.audits.insert(relay, Audit { search, lacking: self.told.clone() });
+                earlier.into_iter().for_each(|audit| core.net.cancel(audit.search));
+            } else if let Some(audit) = self.audits.get(&relay)
+                && core.net.finished(audit.search).is_some()
+            {
+                let lacking = Vec::from_iter(audit.lacking.iter().copied());
+                self.audits.remove(&relay);
+                for names in lacking.chunks(WITHDRAWALS_IN_A_LIST) {
+                    let (list, expires) = (seal(core, names), core.io.now + CONTROL_LIFETIME);
+                    core.net.post(Priority::Admission, list, relay.into(), expires);
+                }
             }
-            _ => debug!(envelope = %event.id, "dropping a list of withdrawals that is not ours"),
         }
     }
 
     /// Returns true when a check ends. Queued work must then be compared with [`Core::withdrawn`] before any is done.
     pub fn drive(&mut self, core: &mut Core) -> bool {
+        self.audit(core);
         self.tell(core);
         match self.check {
             Check::Due(at) if core.net.open().len() >= core.quorum && core.io.due(at) => {
-                let key = key(core).public();
-                let search =
-                    Search::new(Purpose::Withdrawals, vec![core.at(Place::Withdrawals(key))]);
-                let search = search.by(vec![key]).enough(core.quorum);
+                let search = search(core, Purpose::Withdrawals).enough(core.quorum);
                 self.check = Check::Asking(core.net.search(search, &core.io));
             }
             Check::Asking(search) => match core.net.finished(search) {
@@ -147,7 +222,10 @@ impl Withdrawals {
     fn tell(&mut self, core: &mut Core) {
         if let Some(Telling { envelope, names, expires }) = self.telling.take() {
             if core.net.acks(&envelope) >= core.net.majority() {
-                names.into_iter().for_each(|name| core.io.delete(Key::Withdrawn(name)));
+                for name in names {
+                    self.keep(core, name);
+                    core.io.delete(Key::Withdrawn(name));
+                }
                 core.net.release(envelope, expires);
             } else if core.io.due(expires) {
                 core.net.withdraw(&envelope);
@@ -162,11 +240,7 @@ impl Withdrawals {
         }
         let untold = std::iter::from_fn(|| core.withdrawn.untold.pop_first());
         let names = Vec::from_iter(untold.take(WITHDRAWALS_IN_A_LIST));
-        let (key, list) = (key(core), Payload::Withdrawals(names.clone()));
-        let publisher =
-            Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
-        let envelope =
-            publisher.payload(&list, &[Place::Withdrawals(key.public())], &mut core.io.rng);
+        let envelope = seal(core, &names);
         let (envelope, expires) =
             (core.net.publish(Priority::Admission, envelope), core.io.now + CONTROL_LIFETIME);
         core.io.wake_at(expires);

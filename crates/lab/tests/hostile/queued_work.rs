@@ -441,7 +441,7 @@ fn a_cancellation_outlasts_a_refill_of_every_relay() {
         }
     };
     assert!(!signs_a_cancelled_ban_after(refill(1)));
-    known_bug("withdrawals-are-not-copied", !signs_a_cancelled_ban_after(refill(OLD.end)));
+    assert!(!signs_a_cancelled_ban_after(refill(OLD.end)));
 }
 
 #[test]
@@ -454,5 +454,24 @@ fn a_cancellation_outlasts_a_move() {
     };
     assert!(!signs_a_cancelled_ban_after(move_with_every_envelope));
     let is_signed = signs_a_cancelled_ban_after(|moot| Move::new(moot).in_full());
-    known_bug("withdrawals-are-not-copied", !is_signed);
+    assert!(!is_signed);
+}
+
+fn move_while_ann_is_away(moot: &mut Moot) {
+    moot.members[ANN].running = false;
+    Move::new(moot).in_full();
+}
+
+#[test]
+fn a_cancellation_outlasts_a_move_that_its_device_hears_of_later() {
+    assert!(!signs_a_cancelled_ban_after(|moot| {
+        move_while_ann_is_away(moot);
+        moot.restart_with_records(ANN);
+        moot.wait(60);
+    }));
+}
+
+#[test]
+fn a_device_that_is_away_from_before_a_move_until_it_is_rolled_back_signs_no_cancelled_ban() {
+    known_bug("withdrawals-are-not-copied", !signs_a_cancelled_ban_after(move_while_ann_is_away));
 }
