@@ -166,7 +166,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A full disk hides a message that could not be cancelled](bug-full-disk-hides-uncancelled-message.md) (open)
 - [After a queued join, a message went to the previous community](bug-queued-join-sends-elsewhere.md)
 - [Deleted text was still shown](bug-deleted-text-still-shown.md)
-- [The last of 16 mentioned members is not told of a deletion](bug-last-mention-misses-a-deletion.md) (open)
+- [The last of 16 mentioned members is not told of a deletion](bug-last-mention-misses-a-deletion.md)
 - [Junk on one relay kept a search from checking its results](bug-one-relay-spoils-searches.md)
 - [A restored home did work that had been withdrawn](bug-restored-home-runs-withdrawn-work.md) (open)
 - [Moves and refills lose cancellations](bug-withdrawals-are-not-copied.md) (open)
