@@ -16,3 +16,4 @@ Only a question about each member of staff would show it, which a steward asks, 
 
 **The cost.** One more tag on a removal's envelope, by which a relay can tell removals from other events. Older envelopes lack it, and are found only as before.
 A start may take one more request to each relay. It goes out with the first ones, so it adds no round trip if the disk has the last pack and there have been few removals since. Otherwise each 16 removals add one. None is made while stewards are packing, as they are in a ban wave, and none is periodic.
+After a long absence that is probably most of why [starts have become slower](bug-slower-starts.md).

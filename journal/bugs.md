@@ -105,7 +105,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Stewards signed junk that every newcomer had to download](bug-laundering.md)
 - [A liar's forged events were downloaded without limit](bug-forgeries.md)
 - [A rotation with no parent held everyone's messages](bug-withheld-parent.md) (open)
-- [Staff read and sent late while pardoned members waited](bug-stalled-stewards.md) (open)
+- [Staff read and sent late while pardoned members waited](bug-stalled-stewards.md)
 - [Pardoned members waited as long as puppets do](bug-slow-pardon.md)
 - [A moderator hid an equal's ban from returners](bug-crowded-out.md)
 - [Someone who was banned came back by the same invite](bug-invite-outlives-ban.md)
@@ -221,6 +221,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md) (open)
 - [A slow disk made the app's calls queue up](bug-slow-disk-delays-calls.md)
 - [A rotation with a withheld parent marked every read as incomplete](bug-withheld-rotation-spoils-reads.md)
+- [Starts have become slower](bug-slower-starts.md) (open)
 
 ## Others
 

@@ -146,3 +146,11 @@ These changed the check under load. Someone who did not write them read the diff
 | A command's queued message may be refused by a later lockdown | Accepted | It removes the false alarm of seed 4044. `outbox` must report it, and a command must have run during the lockdown |
 | A disk that takes over a second to sync makes a seed too busy | As strict for the seeds that count | It excuses only deadlines. The story `disk/slow_disk_delays_calls` covers slow disks |
 | The extras `replays`, `flooding-staff` and `mentions` | Stricter | They only add faults and checks, and seeds below 6000 keep their plans |
+
+## The limit on addresses
+
+An independent review read this change, and did not run it.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The relay's test takes 18 addresses with a write key and refuses 19, where it took 17 and refused 18 | As strict | The limit itself rose by one, so that an edit can reach all 16 mentions. Both sides of it are still tested |
