@@ -221,6 +221,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md) (open)
 - [A slow disk made the app's calls queue up](bug-slow-disk-delays-calls.md)
 - [A rotation with a withheld parent marked every read as incomplete](bug-withheld-rotation-spoils-reads.md)
+- [A follower missed messages around a stall](bug-stalled-follower-misses-messages.md) (open)
 - [Starts have become slower](bug-slower-starts.md) (open)
 
 ## Others
