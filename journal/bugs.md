@@ -209,7 +209,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 - [An app that takes itself for removed gave a page with holes as whole](bug-removed-device-page-is-not-partial.md)
 - [A post that was slow to arrive was lost to a lockdown](bug-lockdown-hides-a-slow-post.md)
-- [A banned moderator's events slowed every command while three relays were silent](bug-former-staff-slow-every-start.md)
+- [A banned moderator's events slowed every command while three relays were silent](bug-former-staff-slow-every-start.md) (open)
 - [Just after every relay was wiped, a device that was behind gave sure answers](bug-all-wiped-sure-answer.md)
 - [A reader who was away missed an edit from before a lockdown](bug-lockdown-hides-an-earlier-edit.md)
 - [A post that came before word of its author's timeout stayed](bug-post-under-a-timeout-stays.md)
