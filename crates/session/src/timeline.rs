@@ -105,6 +105,8 @@ pub enum Update {
     Posted { post: Arc<Post>, live: bool },
     /// A post was edited, deleted or reacted to.
     Changed(Arc<Post>),
+    /// A post was sent more than once, and has taken the date of an earlier copy that came later.
+    Moved(Arc<Post>),
     /// One of the member's own messages has moved on.
     Outbox { id: MessageId, channel: ChannelId, progress: Progress },
     /// This event is now part of the fold, whether or not it counts, so the view may have changed.

@@ -39,7 +39,7 @@ impl Batch {
                 }
                 !keep(&mut self.channels.entry(post.channel).or_default().new, post)
             }
-            Update::Changed(post) => {
+            Update::Changed(post) | Update::Moved(post) => {
                 let changed = &mut self.channels.entry(post.channel).or_default().changed;
                 changed.retain(|earlier| earlier.id != post.id);
                 // A screen may have it as a notification, and not follow its channel.
