@@ -64,11 +64,10 @@ With all four mended in earnest, 63 of 3,500 compound seeds still failed.
 | Seeds | What happened | |
 | --- | --- | --- |
 | 59 | With a send quorum of three and only the three liars in reach, the message was still let go. The first fix had allowed that on purpose, so as not to send it again and again during a partition | Fixed. It stays on the disk, is not sent to those three again, and goes out once a fourth relay answers |
-| 649, 2742, 3484 | A reader restarted while cut off from the one honest relay that had a message. It noted how far enough relays had answered, but liars were among those. The message is only in history | **Not fixed**, and [admitted](../docs/promises.md#where-a-promise-cannot-hold). Waiting for every relay would let one silent relay cost an hour of chat at each start. It needs a position for each relay |
-| 2441 | After nine quick rotations, a sender on the far side of a partition still used the first address. Connected readers showed its message 26 s late, when they searched that address | **Not fixed**, and admitted. Nothing is lost |
+| 649, 2742, 3484 | A reader restarted while cut off from the one honest relay that had a message. It noted how far enough relays had answered, but liars were among those. The message is only in history | Fixed later, with a stored position for each relay that lags. `hostile::restarts::a_restart_does_not_forget_a_relay` is this situation |
+| 2441 | After nine quick rotations, a sender on the far side of a partition still used the first address. Connected readers showed its message 26 s late, when they searched that address | Fixed later: a reader listens at every former address until each relay has been read there. `hostile::moved_addresses::a_message_from_a_sender_who_is_nine_rotations_behind` is this situation |
 
-After that fix, 3,496 of the same 3,500 seeds pass. The checker excuses neither of the last two faults, so a long sweep of compound
-seeds fails about once in a thousand.
+After the first of those fixes, 3,496 of the same 3,500 seeds passed. The checker excuses neither of the last two faults.
 
 ## One that the old plots did find
 
