@@ -55,7 +55,7 @@ Nothing needed changing.
 `--scarce` is drawn apart from the rest of a plot, and the four seeds that we compared replay frame for frame without it. Of the first 600 compound seeds, 11 failed. Nine had not finished
 their last fetch of history in 20 s. The two that we traced were paging steadily through junk, five events at a time, on a distant relay without feeds. Junk may cost
 time there, so such runs now get 80 s. One lost messages at [a former address](changing-sides.md#a-former-address-was-left-too-soon). Seed 314 broke `no_stale_key` once,
-and passed after unrelated changes to the client before we had traced it.
+and passed after unrelated changes to the client before we had traced it. It passes at fec1a78, the first commit that can play it, so it cannot be traced now.
 
 With those mended, three of 1,000 compound seeds failed. The first two have tests in `hostile/slow_starts.rs`.
 
