@@ -91,8 +91,8 @@ class FeedLiar:
 
     def from_client(self, message):
         """Returns the message that the relay gets, which may be empty."""
-        kept = []
-        for asked in feeds.decode(feeds.FROM_CLIENT, message):
+        kept, records = [], feeds.decode(feeds.FROM_CLIENT, message)
+        for asked in records:
             self.cut_short.discard(asked.number)
             if asked.kind == "CLOSE":
                 self.forget(asked.number)
@@ -112,7 +112,7 @@ class FeedLiar:
                 self.opening[asked.number].append(asked.filter)
             elif asked.kind == "LIST":
                 self.served[asked.number] = asked.filter
-        return feeds.encode(feeds.FROM_CLIENT, kept)
+        return message if kept == records else feeds.encode(feeds.FROM_CLIENT, kept)
 
     def forget(self, number):
         self.offsets.pop(number, None)

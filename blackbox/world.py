@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import collections
+import contextlib
 import ipaddress
 import json
 import os
@@ -41,7 +42,8 @@ class World:
         self.community, self.said, self.relays, self.sick, self.polluted = None, 0, {}, set(), 0
         self.fronts, self.relay_options, self.link = [], [], None
         self.slowness = collections.defaultdict(list)  # How late each heartbeat was, by ten seconds of the run.
-        self.spawning = 0  # How many processes are starting, and not yet in `owners`.
+        self.launcher = []  # A command that runs each process in its own place.
+        self.spawning = set()  # An event for each process that is starting, and not yet in `owners`.
         self.liars = self.rng.sample(range(8), args.liars)
         self.stock = random.Random(f"stock {args.seed}").sample(range(8), args.stock)
         self.told = collections.Counter()  # How often each (lie, "nostr" or "feeds") changed what a client got.
@@ -71,10 +73,19 @@ class World:
         task.add_done_callback(done)
         return task
 
+    @contextlib.contextmanager
+    def starting(self):
+        self.spawning.add(spawned := asyncio.Event())
+        try:
+            yield
+        finally:
+            self.spawning.remove(spawned)
+            spawned.set()
+
     async def spawn(self, name, *args, stderr=None):
-        self.spawning += 1
-        with open(os.path.join(self.dir, f"{name}.log"), "a") as log:
+        with self.starting(), open(os.path.join(self.dir, f"{name}.log"), "a") as log:
             process = await asyncio.create_subprocess_exec(
+                *self.launcher,
                 self.args.moot,
                 *args,
                 stdin=subprocess.DEVNULL,
@@ -82,8 +93,7 @@ class World:
                 stderr=stderr or log,
                 env={k: v for k, v in os.environ.items() if k == "MOOT_LOG" or not k.startswith("MOOT_")},
             )
-        self.owners[process] = name
-        self.spawning -= 1
+            self.owners[process] = name
         return process
 
     def published(self, device, event):

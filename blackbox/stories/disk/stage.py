@@ -115,13 +115,11 @@ class Stage(world.World):
         env["HOME"] = self.dir
         if os.path.exists(faults := os.path.join(self.dir, name + ".faults")):
             env.update(LD_PRELOAD=self.shim, FAULTS=faults)
-        self.spawning += 1
-        with open(os.path.join(self.dir, f"{name}.log"), "a") as log:
+        with self.starting(), open(os.path.join(self.dir, f"{name}.log"), "a") as log:
             process = await asyncio.create_subprocess_exec(
                 self.args.moot, *args, stdin=stdin, stdout=subprocess.PIPE, stderr=stderr or log, env=env, limit=1 << 20
             )
-        self.owners[process] = name
-        self.spawning -= 1
+            self.owners[process] = name
         return process
 
     async def newcomer(self, who, name=None):
