@@ -154,3 +154,13 @@ An independent review read this change, and did not run it.
 | Change | Verdict | Reason |
 | --- | --- | --- |
 | The relay's test takes 18 addresses with a write key and refuses 19, where it took 17 and refused 18 | As strict | The limit itself rose by one, so that an edit can reach all 16 mentions. Both sides of it are still tested |
+
+## Changes that came with the third set of fixes
+
+An independent review read every change to an existing test, checker or scenario from 178b0d5 on, and one earlier change that had no verdict. It judged from the diffs, unless a row says what it ran.
+Tests of open bugs that only lost their mark, with the same scene and limit, are not listed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `former_staff.rs` marks its test as an open bug (178b0d5) | Accepted | A fix was undone because it hid void bans, and the bug went back on the list. The four cases and the limit are the same. The mark holds if any one case is slow, so meanwhile it guards none of the others |
+| The checker's archive skips withdrawals, attestations and loans | As strict | They were new kinds of payload, so nothing that was judged is left out. Withdrawals hold only names, and the rotation in an attestation was published by its signer too. A loan holds text keys, sealed to the owner. Those open no message, which is all that `secrecy` asks about |

@@ -1,9 +1,12 @@
 """The checks of what extras.py adds to a run. Like those in checks.py, each yields nothing or a violation for each case."""
 
-from .checks import DEADLINE, PATIENCE, at, final_logs, some
+from types import SimpleNamespace
+
+from .checks import DEADLINE, PATIENCE, at, final_logs, missing, some, was_in_reach
 from .client import ASIDE
 from .extras import SMALL_QUORUM
 from .facts import EVER, MAJORITY, SETTLE, meets
+from .play import STAFF
 
 CHECKS = []
 
@@ -41,7 +44,12 @@ def edits_as_written(f):
 
 def is_due(f, line, op):
     """Whether an answer must reflect a step: a whole read as in `whole_read`, and a follower's store as in `prompt_delivery`."""
-    if op.saved >= line.asked or f.near_lockdown(op) or not f.stands(op) or not f.may_read(line.who, op, op.t, line.t):
+    if (
+        op.saved >= line.asked
+        or f.near_restriction(op)
+        or not f.stands(op)
+        or not f.may_read(line.who, op, op.t, line.t)
+    ):
         return False
     if line.source == "read":
         in_reach = lambda envelopes, enough: f.can_get(line.dev, envelopes, line.asked, line.t, enough)
@@ -138,6 +146,55 @@ def restrictions_hold(f):
                     yield unmarked and f"{at(line)}: {forged.text}, backdated past {f.name(event)}, has no mark"
 
 
+def restricted(f):
+    """The messages that the other checks pass over, because a lockdown or a timeout came near them."""
+    return [m for m in f.messages.values() if f.near_restriction(m)]
+
+
+@check
+def restrictions_hide_nothing(f):
+    """A whole read has what was saved before a restriction was signed. The last reads have all that no standing one covers."""
+    saved = [m for m in restricted(f) if m.saved < EVER]
+    spans = lambda m: f.restricted_spans(m.who)
+    earlier = [m for m in saved if all(m.saved < span.signed or span.over + DEADLINE < m.t for span in spans(m))]
+    ends = lambda e: f.clock(e.until) if e.until else EVER if e.sets == ["lockdown", True] else -EVER
+    covers = lambda e, m: f.clock(e.at) <= m.last_sealed and m.t < ends(e) + 1
+    uncovered = [m for m in saved if not any(covers(e, m) for span in spans(m) for e in span.last)]
+    for read in f.lines["read"] if saved else ():
+        lacks = [m for m in missing(f, read, earlier) if read.whole and was_in_reach(f, read, m)]
+        lacks = lacks or [m for m in missing(f, read, uncovered) if read.final and f.survives(m)]
+        yield lacks and f"{at(read)}: a read of #{read.channel} lacks {some(m.text for m in lacks)}"
+
+
+@check
+def restricted_sends_nothing(f):
+    """An app that knows of a lockdown, or of its member's timeout, publishes no new post until that ends."""
+    for m in (m for m in restricted(f) if not m.by_cli):
+        press = SimpleNamespace(dev=m.dev, life=m.life, asked=m.t)
+        is_staff = m.who in STAFF
+        for span in f.restricted_spans(m.who):
+            for e in (e for e in span.edits if e.until or e.sets == ["lockdown", True] and not is_staff):
+                replaced = [
+                    other.t for other in span.edits if other is not e and other.id not in f.all.past.get(e.id, ())
+                ]
+                end = min(replaced + [f.clock(e.until) - 1 if e.until else EVER])
+                if m.t < end and f.knew(press, e):
+                    sent = any(envelope.t < end for envelope in m.envelopes)
+                    yield sent and f"{m.text[:24]} was published at {m.envelopes[0].t:.1f} s, under {f.name(e)}"
+
+
+@check
+def restricted_sends_end(f):
+    """What an app took just before or under a restriction is saved in the end, or is reported as given up."""
+    for m in (m for m in restricted(f) if not m.by_cli and m.t < f.phase["last words"] and f.kept_disk(m.dev, m.t)):
+        states = {line.state for line in m.told}
+        is_over = all(span.over + DEADLINE < f.phase["last reads"] for span in f.restricted_spans(m.who))
+        is_due = is_over and f.is_member(m.who, m.t, EVER, m.private) and "queued" in states
+        if is_due and f.is_connected(m.dev, f.phase["last words"], f.phase["last reads"]):
+            has_ended = states & {"saved", "refused", "unconfirmed"} or f.acknowledged(m.envelopes, 3) < EVER
+            yield not has_ended and f"{m.text[:24]} was neither saved nor reported as given up"
+
+
 # Hostile and former staff
 
 
@@ -151,7 +208,7 @@ def hostile_staff_ousted(f):
     saved = min((e.saved for e in bans_of_rex(f)), default=EVER)
     for act in (act for act in f.lines["act"] if f.lines["hostile"] and (act.method, act.target) == ("ban", "rex")):
         span = act.asked - DEADLINE, act.asked + PATIENCE
-        if f.is_running(act.dev, *span) and len(f.sound(act.dev, *span)) >= MAJORITY and not meets(f.busy, *span):
+        if f.is_running(act.dev, *span) and f.sound_of_eight(act.dev, *span) >= MAJORITY and not meets(f.busy, *span):
             yield saved > span[1] and f"{act.dev} asked for rex's ban at {act.asked:.1f} s, saved at {saved:.1f} s"
 
 
@@ -171,7 +228,7 @@ def small_quorum_talks(f):
     """Three honest relays in reach are enough to save a message in 15 s, unless its sender waits for a key."""
     for m in (m for m in f.messages.values() if f.small_quorum and m.accepted and not m.by_cli and not m.private):
         span = m.t - DEADLINE, m.t + PATIENCE
-        if SMALL_QUORUM <= len(f.sound(m.dev, *span)) < MAJORITY and f.is_running(m.dev, *span):
+        if SMALL_QUORUM <= f.sound_of_eight(m.dev, *span) < MAJORITY and f.is_running(m.dev, *span):
             views = [view for view in f.of("view", m.dev) if view.t <= span[1]]
             holds = {view.hold for view in [v for v in views if v.t < m.t][-1:] + [v for v in views if v.t >= m.t]}
             if f.is_member(m.who, *span) and not meets(f.blind, *span) and not holds & {"noKey", "awaitingRotation"}:

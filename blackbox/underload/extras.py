@@ -21,7 +21,10 @@ FIRST_SEED = 2000
 # These came later, and are drawn apart for the same reason.
 LATER_EXTRAS = {"replays": 0.3, "flooding-staff": 0.2, "mentions": 0.5}
 FIRST_LATER_SEED = 6000
+LAST_EXTRAS = {"timeouts": 0.4}
+FIRST_LAST_SEED = 7020
 WRITERS = ["m0", "m2", "m3", "m4"]  # Nobody who has the right to ever removes them.
+TIMED_OUT = "m1"  # He writes no notes, whose edits and reactions a timeout would put in doubt.
 SMALL_QUORUM = 3
 
 
@@ -36,6 +39,8 @@ class Extras:
         drawn += [
             name for name, share in LATER_EXTRAS.items() if later.random() < share and args.seed >= FIRST_LATER_SEED
         ]
+        last = self.last_plan = random.Random(f"last extras {args.seed}")
+        drawn += [name for name, share in LAST_EXTRAS.items() if last.random() < share and args.seed >= FIRST_LAST_SEED]
         self.chosen = drawn if args.also is None else args.also
         self.notes, self.numbers = [], itertools.count(1)
 
@@ -74,6 +79,8 @@ class Extras:
         if "replays" in self.chosen:
             stage.replay = self.replay
             stage.job(self.lose_a_rotation(self.later_plan.uniform(5, seconds * 0.8)))
+        if "timeouts" in self.chosen:
+            stage.job(self.time_out(self.last_plan.uniform(3, seconds * 0.6), lift=self.last_plan.random() < 0.5))
         load = [self.write, self.read] * bool(self.chosen) + [self.mention] * ("mentions" in self.chosen)
         return [stage.task(work()) for work in load]
 
@@ -172,6 +179,27 @@ class Extras:
                 await self.insist(method, change={"lockedDown": False})
         if purge:
             await self.insist("ban", "rob", purge=True)
+
+    async def time_out(self, start, lift):
+        """A member with the real app keeps talking before, under and after a timeout, which runs out or is lifted."""
+        stage = self.stage
+        member, key = stage.devices[TIMED_OUT], stage.keys[TIMED_OUT]
+
+        async def talk():
+            while True:
+                await sleep(self.noise.expovariate(2))
+                if stage.can_speak(member):
+                    stage.say(member)
+
+        await sleep(start)
+        talking = stage.task(talk())
+        await sleep(4)
+        await self.insist("timeout", member=key, seconds=25 if lift else 10)
+        await sleep(8)
+        if lift:
+            await self.insist("timeout", member=key, seconds=0)
+        await sleep(8)
+        talking.cancel()
 
     async def conclude(self):
         """Lifts a lockdown that a slow command has put on again, and lets in the newcomers who asked during one."""
