@@ -13,6 +13,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
 - [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
 - [Changed tests, and who checked them](changed-tests.md)
+- [Judging a change of all the relays under load](a-move-under-load.md)
 
 ## Authority and keys
 
