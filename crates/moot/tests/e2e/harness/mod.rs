@@ -5,7 +5,6 @@ mod member;
 mod relay;
 mod ticking;
 
-use std::net::Ipv4Addr;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -49,8 +48,6 @@ pub fn together<I: Send, T: Send>(
 pub struct World {
     pub relays: Vec<Relay>,
     pub owner: Member,
-    /// A loopback address of its own, so that nothing else takes the port of a relay that is down.
-    host: Ipv4Addr,
     folder: TempDir,
 }
 
@@ -71,20 +68,14 @@ impl World {
     /// Relays and an identity, but no community yet.
     pub fn empty(kind: Kind, relays: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let host = Ipv4Addr::new(
-            127,
-            rand::random_range(1..255),
-            rand::random(),
-            rand::random_range(1..255),
-        );
         let relays = together(0..relays, |number| {
-            Relay::new(kind, host, folder.path().join(format!("relay-{number}")))
+            Relay::new(kind, folder.path().join(format!("relay-{number}")))
         });
-        Self { relays, owner: Member::new(folder.path(), "olive").init(), host, folder }
+        Self { relays, owner: Member::new(folder.path(), "olive").init(), folder }
     }
 
     pub fn spare_relay(&self, name: &str) -> Relay {
-        Relay::new(Kind::Ours, self.host, self.folder.path().join(name))
+        Relay::new(Kind::Ours, self.folder.path().join(name))
     }
 
     /// A home with nothing in it.

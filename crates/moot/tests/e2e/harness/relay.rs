@@ -47,10 +47,16 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(kind: Kind, host: Ipv4Addr, data: PathBuf) -> Self {
-        // The port is claimed until the relay listens, so that no two relays starting together get the same.
-        let claim = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let address = SocketAddr::from((host, claim.local_addr().unwrap().port()));
+    pub fn new(kind: Kind, data: PathBuf) -> Self {
+        // It has a loopback address of its own, so that no other relay is given its port, even while it is down.
+        let host = Ipv4Addr::new(
+            127,
+            rand::random_range(1..255),
+            rand::random(),
+            rand::random_range(1..255),
+        );
+        let free = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap().local_addr().unwrap();
+        let address = SocketAddr::from((host, free.port()));
         let mut relay = Self {
             kind,
             address,
