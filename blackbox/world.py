@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import collections
 import contextlib
-import ipaddress
 import json
 import os
 import random
@@ -152,9 +151,7 @@ class World:
 
     async def add_relay(self, *options):
         """Starts a relay and its proxy, and returns the proxy."""
-        # Each run's relays have a loopback address of their own, so no other test can take a killed relay's port.
-        host = ipaddress.ip_address("127.128.0.0") + os.getpid()
-        proxy = front.Front(self, len(self.fronts), f"ws://{host}:0")
+        proxy = front.Front(self, len(self.fronts))
         self.fronts.append(proxy)
         self.relay_options.append(options)
         self.servers.append(await proxy.listen())
