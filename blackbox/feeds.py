@@ -24,11 +24,17 @@ class Malformed(Exception):
     """A binary message does not follow docs/feeds.md."""
 
 
-def event_id(e):
-    """No tag or content in these tests needs escaping, and this is much faster than a JSON encoder."""
+def before_content(e):
+    """What an event's id is the hash of, up to its content.
+
+    No tag or content in these tests needs escaping, and this is much faster than a JSON encoder.
+    """
     tags = ",".join(['["' + '","'.join(tag) + '"]' for tag in e["tags"]])
-    text = f'[0,"{e["pubkey"]}",{e["created_at"]},{e["kind"]},[{tags}],"{e["content"]}"]'
-    return hashlib.sha256(text.encode()).hexdigest()
+    return f'[0,"{e["pubkey"]}",{e["created_at"]},{e["kind"]},[{tags}],"'
+
+
+def event_id(e):
+    return hashlib.sha256(f'{before_content(e)}{e["content"]}"]'.encode()).hexdigest()
 
 
 def from_base64url(text):

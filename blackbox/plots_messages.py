@@ -1,6 +1,7 @@
 """Plots in which a saved message was lost or hidden. Each returns whether the promise held."""
 
 import asyncio
+import hashlib
 import itertools
 import signal
 import time
@@ -286,10 +287,22 @@ async def void_ban(w):
     return other[0] == ["meanwhile"] and membership == "member" and not posts and code == INCOMPLETE
 
 
+def junk_below(event):
+    """Endless junk with an event's tags and date, and lower ids.
+
+    One id in a thousand is so low that 5,000 lower ones take millions of tries, so each try must be cheap.
+    """
+    start, limit = hashlib.sha256(feeds.before_content(front.signed(event)).encode()), bytes.fromhex(event["id"])
+    for n in itertools.count():
+        attempt = start.copy()
+        attempt.update(b'%08x"]' % n)
+        if attempt.digest() < limit:
+            yield front.signed(event, content=f"{n:08x}")
+
+
 async def bury(w, event, count=5000):
     """Publishes on all eight relays a page of junk with an event's tags and date, and lower ids. It takes no key."""
-    tries = (front.signed(event, content=f"{n:08}") for n in range(10_000_000))
-    junk = list(itertools.islice((e for e in tries if e["id"] < event["id"]), count))
+    junk = await asyncio.to_thread(list, itertools.islice(junk_below(event), count))
     taken = await asyncio.gather(*(publish(f.backend, junk) for f in w.fronts))
     print(f"junk: {sum(taken) // 8} events on each relay, {len(front.dump(junk)) / 1e6:.1f} MB")
     assert min(taken) == count, "the relays must accept the junk"
