@@ -65,7 +65,8 @@ async fn a_move_asked_for_while_offline_takes_the_history_along() {
 async fn a_move_given_again_keeps_the_old_relays_while_the_new_are_out_of_reach() -> Result<()> {
     let folder = tempfile::tempdir().unwrap();
     let relay = |name| Relay::start(Config::new(folder.path().join(name))).unwrap();
-    let (old, new) = (["a", "b"].map(relay), relay("new").url());
+    // Nothing listens at this port, and unlike that of a stopped relay it is never given to another test.
+    let (old, new) = (["a", "b"].map(relay), "ws://127.0.0.1:1".to_owned());
     let home = Home::create(folder.path().join("home"), "Ana", Identity::generate(), None)?;
     let owner = home.found("Commons", old.iter().map(Relay::url).collect(), Duty::Steward).await?;
     owner.until(|status| status.unsaved == 0 && status.hold.is_none()).await?;
