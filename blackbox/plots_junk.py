@@ -61,10 +61,17 @@ async def everywhere(w, events):
 
 
 async def download(w, device, seconds):
-    """The bytes a second that the device downloads."""
-    began, before = w.now(), w.downloaded[device]
+    """The bytes a second that the device downloads, apart from the content of one copy of each real mark.
+
+    A member reads up to 30 KB of marks at a random moment after a relay has connected, flood or no flood. Counted, they
+    would be blamed on the flood in some runs, and would raise the calm rate that excuses it in others.
+    """
+    began, w.taps[device] = w.now(), []
     await sleep(seconds)
-    return (w.downloaded[device] - before) / (w.now() - began)
+    messages, took = w.taps.pop(device), w.now() - began
+    records = b"".join(message for message in messages if isinstance(message, bytes))
+    marks = [mark for mark in wire.marks(w.hoard, w.link) if mark in records]
+    return (sum(map(len, messages)) - sum(map(len, marks))) / took
 
 
 async def newcomer_reads(w, who):

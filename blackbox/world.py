@@ -47,6 +47,7 @@ class World:
         self.stock = random.Random(f"stock {args.seed}").sample(range(8), args.stock)
         self.told = collections.Counter()  # How often each (lie, "nostr" or "feeds") changed what a client got.
         self.downloaded = collections.Counter()  # The bytes that each device was sent, by all relays together.
+        self.taps = {}  # For some devices, a list that is given every message which they are sent.
         self.false_clock, self.page = self.rng.choice([-86400, -600, 600, 86400]), self.rng.choice([37, 100, 1000])
 
     def now(self):
