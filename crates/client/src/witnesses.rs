@@ -8,24 +8,24 @@
 //!   who has heard from enough witnesses has refilled it. [`Core::has_witnesses`] says how many are enough.
 //!
 //! Anyone can publish the start of the log again. So a relay with feeds is no witness either while its store is not the one
-//! that we knew, until we have heard from enough witnesses, or it shows a *voucher*: the word of one of the staff that this
-//! store has been refilled.
+//! that we knew, until we have heard from enough witnesses, or it shows a *voucher*: the owner's word that this
+//! store has been refilled. Nobody else's will do, since what the store has lost may be their own removal.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::{Action, Unverified};
-use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::control::Unverified;
+use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{Payload, Place};
 
 use crate::core::Core;
-use crate::holding::{self, Look};
+use crate::holding::Look;
 use crate::limits::*;
 use crate::net::{Memory, Purpose, RelayId, RelaySet, Search, SearchId, Store, Trust};
 use crate::pass_on::{PassOn, envelope_from_disk};
 use crate::rotation_reach::RotationReach;
-use crate::{Connection, Witnessing, refill, rules};
+use crate::{Connection, Witnessing, refill};
 
 /// The question whether a relay has the rotation.
 #[derive(Debug, Default)]
@@ -51,7 +51,7 @@ struct Probe {
     idly_due: Duration,
 }
 
-/// The question whether one of the staff has vouched for a relay's new store.
+/// The question whether the owner has vouched for a relay's new store.
 #[derive(Debug, Default)]
 struct Voucher {
     search: Option<SearchId>,
@@ -161,23 +161,6 @@ fn lacks_witnesses(core: &Core) -> bool {
     !core.has_witnesses() || core.has_quorum_since(since) && !core.is_fresh()
 }
 
-/// Only the staff's vouchers count, so whoever ends a term sees to it that every store still has one.
-pub fn follow_endings(core: &mut Core) {
-    let ours = core.news.placed.iter().filter(|event| event.signer() == core.key());
-    let targets = Vec::from_iter(ours.flat_map(|event| match event.action() {
-        Action::Demote { target } => std::slice::from_ref(target),
-        Action::Kick { targets, .. } | Action::Ban { targets, .. } => &targets[..],
-        _ => &[],
-    }));
-    let was_staff = |&&target: &&MemberKey| {
-        let admissions = core.authority.admissions(Scope::Community, target);
-        admissions.iter().any(|each| matches!(each.action(), Action::Grant { .. }))
-    };
-    if targets.iter().any(was_staff) {
-        core.net.forget_vouchers(&mut core.io);
-    }
-}
-
 fn may_vouch(core: &Core, relay: RelayId) -> bool {
     let knows_enough = || match core.net.store(relay) {
         Store::Same | Store::First => false,
@@ -187,7 +170,7 @@ fn may_vouch(core: &Core, relay: RelayId) -> bool {
             core.has_witnesses() && core.net.are_nearly_all(core.net.read())
         }
     };
-    rules::is_staff(&core.authority, core.key()) && core.settled && knows_enough()
+    core.is_owner() && core.settled && knows_enough()
 }
 
 impl Voucher {
@@ -215,7 +198,7 @@ impl Voucher {
         if !(epoch.is_some() || is_needed) || !core.io.due(self.due) {
             return;
         }
-        // The address is this store's alone, and only staff count there, so no earlier envelope will do.
+        // The address is this store's alone, and only the owner counts there, so no earlier envelope will do.
         let place = Place::Refilled(incarnation.store().0);
         let is_lacking = self.failures > 0;
         if let Some(rotation) =
@@ -227,7 +210,8 @@ impl Voucher {
             let word = publisher.payload(&payload, &[place], rng);
             core.net.post(Priority::Control, word, relay.into(), core.io.now + CONTROL_LIFETIME);
         }
-        let search = Search::new(Purpose::Control, vec![core.at(place)]).by(holding::copiers(core));
+        let search =
+            Search::new(Purpose::Control, vec![core.at(place)]).by(vec![core.address.owner]);
         self.search = Some(core.net.search(search.sample(1).on(relay.into()), &core.io));
     }
 }

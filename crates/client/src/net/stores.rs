@@ -71,19 +71,6 @@ impl Net {
         self.keep_store(relay, Store::Same, io);
     }
 
-    /// For when a voucher may have stopped counting. Every store is then looked at as one that we see for the first time.
-    pub fn forget_vouchers(&mut self, io: &mut Io) {
-        for (url, kept) in self.stores.iter_mut().filter(|(_, kept)| kept.unvouched.is_none()) {
-            kept.unvouched = Some(Trust::FirstSeen);
-            io.put(Key::Store(url.clone()), kept);
-        }
-        for relay in self.relays.values_mut() {
-            if relay.incarnation.is_some() && relay.store == Store::Same {
-                relay.store = Store::Unvouched(Trust::FirstSeen);
-            }
-        }
-    }
-
     /// The relays that have been down since we were last caught up, as far as they say.
     pub fn restarted(&self) -> RelaySet {
         self.select(|relay| relay.has_restarted)

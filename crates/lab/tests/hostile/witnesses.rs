@@ -204,19 +204,24 @@ fn a_banned_member_cannot_vouch_for_a_new_store() {
     assert_yul_waits_for(&mut moot, holders, epoch);
 }
 
-/// A member who has missed her ban takes her for staff.
+/// A member who has missed that ban takes Xan for staff.
 #[test]
 fn a_banned_moderator_cannot_vouch_for_a_new_store() {
-    let mut moot = Moot::on(8, true);
-    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
-    moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
-    moot.wait(5);
-    lose_a_rotation_and_replay(&mut moot);
-    vouch_as_xan(&mut moot);
-    moot.restart_with_records(YUL);
-    say(&mut moot, YUL);
-    moot.wait(60);
-    known_bug("replayed-relay-vouches", sealed_under(&moot, YUL).is_empty());
+    for (rank, permissions) in
+        [(Rank::MODERATOR, Permissions::MODERATOR), (Rank::ADMIN, Permissions::ADMIN)]
+    {
+        let mut moot = Moot::on(8, true);
+        moot.order(OWNER, StaffCommand::Grant { to: moot.key(XAN), rank, permissions, role: None });
+        moot.wait(5);
+        let holders = lose_a_rotation_and_replay(&mut moot);
+        let epoch = moot.epoch();
+        vouch_as_xan(&mut moot);
+        // Nor does it help Xan to persuade other staff, whose word a member might take.
+        moot.restart_with_records(ANN);
+        moot.wait(60);
+        moot.restart_with_records(YUL);
+        assert_yul_waits_for(&mut moot, holders, epoch);
+    }
 }
 
 /// A stock relay then answers just as one that was down, and that must count.
@@ -386,7 +391,7 @@ fn staff_who_never_saw_the_old_stores_do_not_vouch_for_a_replay() {
     assert_yul_waits_for(&mut moot, holders, epoch);
 }
 
-/// Ann refills two wiped relays, and the owner finds her vouchers. Yul next connects to those two when three others are down.
+/// Ann refills two wiped relays, and the owner comes online after her. Yul next connects to those two when three others are down.
 fn can_send_after_anns_refill(is_demoted: bool) -> bool {
     let mut moot = Moot::on(8, true);
     stop_everyone(&mut moot);
@@ -417,4 +422,31 @@ fn can_send_after_anns_refill(is_demoted: bool) -> bool {
 fn a_refilled_relay_still_counts_once_whoever_vouched_for_it_is_demoted() {
     assert!(can_send_after_anns_refill(false));
     assert!(can_send_after_anns_refill(true));
+}
+
+/// Only the owner's word counts, so this is the price: five relays of eight are down or new to Yul.
+#[test]
+fn a_member_who_waits_for_the_owners_voucher_sends_once_a_relay_or_the_owner_is_back() {
+    for is_owner_back in [false, true] {
+        let mut moot = Moot::on(8, true);
+        stop_everyone(&mut moot);
+        wipe(&mut moot, [3, 4]);
+        moot.members[ANN].is_steward = true;
+        moot.restart_with_records(ANN);
+        moot.wait(120);
+        let mut down = stop(&mut moot, 0..3);
+        assert_eq!(seconds_to_send(&mut moot), None);
+        if is_owner_back {
+            moot.members[YUL].running = false;
+            start(&mut moot, down);
+            moot.restart_with_records(OWNER);
+            moot.wait(120);
+            stop(&mut moot, 0..3);
+            moot.wake(YUL);
+        } else {
+            start(&mut moot, down.split_off(2));
+        }
+        moot.wait(30);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()], "{is_owner_back}");
+    }
 }
