@@ -402,10 +402,7 @@ impl View {
     /// announcement-only channel. A reader who knew of that would not have taken it, but it may have come first.
     pub fn rules_out(&self, author: MemberKey, channel: ChannelId, act: Act, at_ms: u64) -> bool {
         let (authority, at) = (&*self.authority, at_ms / 1000);
-        let may_precede = |event: EventId| {
-            let latest = |event: u64| event.saturating_add(CLOCK_TOLERANCE_MS / 1000);
-            authority.event(event).is_some_and(|event| at <= latest(event.at()))
-        };
+        let may_precede = |event| rules::may_precede(authority, event, at);
         let may_be_by_staff =
             || authority.term_endings(author).any(|endings| endings.into_iter().all(may_precede));
         self.follows_removal(author, channel, at_ms)

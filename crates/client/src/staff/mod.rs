@@ -1,8 +1,8 @@
 //! What staff ask for: checking it, signing it, and seeing it saved.
 
 mod actions;
+mod confirmation;
 mod floods;
-mod late;
 mod overtaken;
 mod queue;
 mod removals;

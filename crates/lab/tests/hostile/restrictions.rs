@@ -7,7 +7,6 @@ use folkmoot_protocol::control::{Action, Edit, Field, Value};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 const SHOWN: Option<Hidden> = None;
@@ -371,7 +370,7 @@ fn a_restriction_that_is_under_half_a_minute_late_hides_nothing_from_before_then
     for is_timeout in [false, true] {
         assert_eq!(read_after_a_delay(is_timeout, 60, false), MARKED);
         let hidden = read_after_a_delay(is_timeout, 22, false);
-        known_bug("late-restriction-hides-saved-posts", [SHOWN, MARKED].contains(&hidden));
+        assert!([SHOWN, MARKED].contains(&hidden));
     }
 }
 
@@ -380,6 +379,61 @@ fn a_late_restriction_that_is_never_signed_again_hides_nothing_from_before_then(
     for is_timeout in [false, true] {
         assert_eq!(read_after_a_delay(is_timeout, 60, false), MARKED);
         let hidden = read_after_a_delay(is_timeout, 60, true);
-        known_bug("late-restriction-hides-saved-posts", [SHOWN, MARKED].contains(&hidden));
+        assert!([SHOWN, MARKED].contains(&hidden));
     }
+}
+
+/// Loses what `signer` signs for `command` on its way, and stops her.
+fn sign_unheard(moot: &mut Moot, signer: usize, command: StaffCommand) {
+    let held = moot.fold(signer).events().len();
+    moot.swallowing = Vec::from_iter(0..moot.relays.len());
+    moot.command(signer, Command::Staff(command));
+    moot.wait(1);
+    assert!(moot.fold(signer).events().len() > held);
+    (moot.members[signer].running, moot.swallowing) = (false, Vec::new());
+    moot.wait(10);
+}
+
+#[test]
+fn late_slow_mode_hides_nothing_from_before_then() {
+    let mut moot = Moot::new();
+    let edits = vec![(Field::ChannelSlowMode(moot.general()), Setting::Number(3600))];
+    sign_unheard(&mut moot, ANN, StaffCommand::Edit(edits));
+    ["one", "two"].iter().for_each(|text| say(&mut moot, XAN, text));
+    moot.restart_with_records(ANN);
+    moot.wait(10);
+    assert_eq!(read_afresh(&mut moot, ["one", "two"]), [MARKED; 2]);
+}
+
+#[test]
+fn a_late_demotion_hides_no_announcement_from_before_then() {
+    let mut moot = Moot::new();
+    let (read_only, meg) = (Field::ChannelAnnouncementOnly(moot.general()), moot.key(MEG));
+    start_now(&mut moot, read_only);
+    sign_unheard(&mut moot, ANN, StaffCommand::Demote(meg));
+    say(&mut moot, MEG, "the rules");
+    moot.restart_with_records(ANN);
+    moot.wait(10);
+    moot.post(MEG, "too late", moot.now().unix_ms);
+    let read = read_afresh(&mut moot, ["the rules", "too late"]);
+    assert_eq!(read, [MARKED, Some(Hidden::StaffOnly)]);
+}
+
+/// Her lockdown and the owner's edit are two heads, which a steward would join.
+#[test]
+fn a_steward_does_not_confirm_her_own_lockdown_before_it_is_saved() {
+    let mut moot = Moot::new();
+    let edits = vec![(Field::Lockdown, Setting::Number(moot.unix_s()))];
+    sign_unheard(&mut moot, OWNER, StaffCommand::Edit(edits));
+    moot.set(ANN, Field::ChannelPosition(moot.general()), Setting::Number(1));
+    moot.swallowing = Vec::from_iter(0..moot.relays.len());
+    moot.restart_with_records(OWNER);
+    moot.wait(30);
+    (moot.members[OWNER].running, moot.swallowing) = (false, Vec::new());
+    moot.post(XAN, "meanwhile", moot.now().unix_ms);
+    moot.wait(10);
+    moot.restart_with_records(OWNER);
+    moot.wait(10);
+    moot.post(XAN, "brazen", moot.now().unix_ms);
+    assert_eq!(read_afresh(&mut moot, ["meanwhile", "brazen"]), [MARKED, Some(Hidden::StaffOnly)]);
 }

@@ -98,6 +98,7 @@ pub(super) struct Graph {
     pub owner: Option<MemberKey>,
     /// The community's rotations.
     pub rotations: EventSet,
+    pub merges: EventSet,
     /// The events that can bear on a term: those rotations, and whatever names the holder of a grant.
     pub staffing: EventSet,
     mentions: Trie<Slots>,
@@ -227,6 +228,9 @@ impl Graph {
             if let Action::Rotate { scope: Scope::Community, .. } = node.event.action() {
                 self.rotations.insert(slot);
                 self.staffing.insert(slot);
+            }
+            if let Action::Merge { .. } = node.event.action() {
+                self.merges.insert(slot);
             }
         }
         self.nodes.push_back(Arc::new(node));

@@ -165,6 +165,16 @@ impl Authority {
         slots.is_some_and(|(ancestor, of)| self.graph.in_past(ancestor, of))
     }
 
+    /// The authorised merges that have a placed event in their past, the last placed first.
+    pub fn merges_after(&self, id: EventId) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let graph = &self.graph;
+        let later = graph.slot(id).into_iter().flat_map(move |slot| {
+            let candidates = graph.merges.minus(&graph[slot].past).iter();
+            candidates.filter(move |&merge| graph.in_past(slot, merge))
+        });
+        later.filter(|&merge| self.view().is_authorised(merge)).map(|merge| &graph[merge].event)
+    }
+
     /// A placed event's size, plus the greatest offset of its parents.
     pub fn offset(&self, id: EventId) -> Option<u64> {
         self.graph.node(id).map(|node| node.offset)

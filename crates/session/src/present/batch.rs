@@ -82,7 +82,8 @@ fn bears_on_posts(action: &Action) -> bool {
                     | Field::RoleColour(_)
             )
         }),
-        Action::Admit { .. } | Action::Merge { .. } | Action::Resign => false,
+        Action::Admit { .. } | Action::Resign => false,
+        // Merges too, since a restriction hides posts from the date of the first one after it.
         _ => true,
     }
 }
