@@ -2,6 +2,7 @@
 //!
 //! Present and former staff can make up rotations whose keys nobody has. Whoever really sends under an epoch attests to it
 //! (see [`super::attester`]), so one with no attestation hides nothing. A false attestation counts until its member is purged.
+//! In a community that is older than attestations, a rotation itself stands for its signer's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,6 +10,7 @@ use folkmoot_protocol::attestation::Attestation;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
+use folkmoot_protocol::keys::{Header, SignedHeader};
 use folkmoot_protocol::wire::{Payload, Place, Received, ShortId};
 use tracing::debug;
 
@@ -28,10 +30,23 @@ pub fn is_large(core: &Core, scope: Scope) -> bool {
     core.authority.member_count(scope) > ALL_SENDERS_ATTEST
 }
 
+/// Whether the community was founded by a program that made no attestations.
+fn predates_attestations(authority: &Authority) -> bool {
+    let genesis = authority.genesis().and_then(|genesis| SignedHeader::of(genesis).ok());
+    genesis.is_none_or(|genesis| genesis.header.address != Header::WITH_ATTESTATIONS)
+}
+
+/// The signer of a rotation, if that is all the word there may be for it and theirs still counts.
+fn implied_attester(authority: &Authority, epoch: EventId) -> Option<MemberKey> {
+    let signer = authority.event(epoch)?.signer();
+    (predates_attestations(authority) && !rules::is_purged(authority, signer)).then_some(signer)
+}
+
 /// Whether a message of `scope` can have been sent with no attestation. A scope may have shrunk since.
-pub fn may_have_been_large(core: &Core, scope: Scope) -> bool {
+pub fn may_be_unattested(core: &Core, scope: Scope) -> bool {
     let authority = &*core.authority;
-    is_large(core, scope)
+    predates_attestations(authority)
+        || is_large(core, scope)
         || authority.member_count(scope) + rules::former_members(authority, scope).len()
             > ALL_SENDERS_ATTEST
 }
@@ -64,7 +79,7 @@ impl Doubt {
     pub fn add_envelope(&mut self, core: &Core, scope: Scope, epoch: EventId) {
         self.is_firm = self.is_firm
             || core.keyring.text_key(epoch).is_some()
-            || may_have_been_large(core, scope);
+            || may_be_unattested(core, scope);
         self.epochs.insert(epoch);
     }
 }
@@ -121,18 +136,25 @@ impl Attestations {
 
     /// Those who say that they hold an epoch's key, and whose word still counts.
     fn attesters(core: &Core, epoch: EventId) -> impl Iterator<Item = MemberKey> {
-        core.attestations.epochs.get(&epoch).into_iter().flat_map(|attested| {
+        let explicit = core.attestations.epochs.get(&epoch).into_iter().flat_map(|attested| {
             let members = attested.members.keys().copied();
-            members.filter(|&member| {
-                is_believed(&core.authority, attested.scope, attested.rotator, member)
-            })
-        })
+            members.filter(|&member| is_believed(&core.authority, attested.scope, member))
+        });
+        explicit.chain(implied_attester(&core.authority, epoch))
     }
 
     /// The same for all the epochs that we lack.
     pub fn of_unopened(core: &Core) -> Vec<MemberKey> {
+        let authority = &*core.authority;
+        let scopes = core.scopes.iter().filter(|_| predates_attestations(authority));
+        let rotations = scopes.flat_map(|&scope| authority.rotations(scope));
+        let implied = rotations.map(|rotation| rotation.event.id()).filter(|&epoch| {
+            core.keyring.text_key(epoch).is_none()
+                && !is_owners(core, epoch)
+                && authority.was_authorised(epoch)
+        });
         let unopened =
-            core.attestations.epochs.keys().copied().filter(|&epoch| {
+            core.attestations.epochs.keys().copied().chain(implied).filter(|&epoch| {
                 core.keyring.text_key(epoch).is_none() && !core.borrowed.has(epoch)
             });
         let members = unopened.flat_map(|epoch| Self::attesters(core, epoch));
@@ -186,21 +208,17 @@ fn open(core: &Core, envelope: &Received) -> Option<(Scope, Attestation)> {
         [Place::Attestations(rotation.id()), Place::Rotator(rotation.signer()), Place::Archive];
     let counts =
         envelope.addresses.iter().all(|&at| places.iter().any(|&place| core.at(place) == at))
-            && is_believed(&core.authority, scope, rotation.signer(), *member)
+            && is_believed(&core.authority, scope, *member)
             && attestation.verify().is_ok();
     counts.then_some((scope, *attestation))
 }
 
-/// Anyone whose messages are still shown. But a rotator who has been removed could attest to all that they made up.
-fn is_believed(authority: &Authority, scope: Scope, rotator: MemberKey, member: MemberKey) -> bool {
-    authority.is_member(scope, member) || {
-        let removals = authority.removals(scope, member);
-        let mut standing = removals.iter().filter(|removal| removal.stands).peekable();
-        standing.peek().is_some()
-            && (member != rotator || standing.all(|each| rules::is_leave(each.event.action())))
+/// Anyone whose messages are still shown. That includes a rotator who has been removed, who may be the only one to have spoken.
+fn is_believed(authority: &Authority, scope: Scope, member: MemberKey) -> bool {
+    authority.is_member(scope, member)
+        || (authority.removals(scope, member).iter().any(|removal| removal.stands)
             && !rules::is_purged(authority, member)
-            && !authority.admissions(scope, member).is_empty()
-    }
+            && !authority.admissions(scope, member).is_empty())
 }
 
 #[derive(Debug, Clone, Copy)]

@@ -16,7 +16,7 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received, ShortId};
 use tracing::debug;
 
-use super::attestations::may_have_been_large;
+use super::attestations::may_be_unattested;
 use super::{AttestationSearch, Doubt, Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
@@ -206,7 +206,7 @@ impl VoidSearch {
         if self.buried.sought.is_empty() {
             return;
         }
-        if may_have_been_large(core, Scope::Community) {
+        if may_be_unattested(core, Scope::Community) {
             self.buried.retry_at = core.io.now + BURIED_ROTATIONS_AGAIN;
         } else {
             self.buried.search = Some(AttestationSearch::of_all_by(core, &self.buried.sought));

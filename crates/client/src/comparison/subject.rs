@@ -9,7 +9,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::KeyRef;
 use folkmoot_protocol::wire::{Place, Received, Tag};
 
-use crate::chat::{may_have_been_large, void_appointees};
+use crate::chat::{may_be_unattested, void_appointees};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Purpose, Search};
@@ -84,7 +84,7 @@ impl Subject {
             .map(|rotation| rotation.event.id())
             .filter(|&epoch| core.keyring.text_key(epoch).is_none() && !core.borrowed.has(epoch));
         let mut unopened = BTreeSet::from_iter(unopened);
-        let is_large = !unopened.is_empty() && may_have_been_large(core, scope);
+        let is_large = !unopened.is_empty() && may_be_unattested(core, scope);
         unopened.retain(|&epoch| is_large && authority.was_authorised(epoch));
         unopened
     }

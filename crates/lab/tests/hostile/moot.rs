@@ -10,10 +10,13 @@ use folkmoot_client::{
 };
 use folkmoot_feeds::{Incarnation, Reply, decode, encode};
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, ControlEvent, Draft, Field, Permissions, Rank};
+use folkmoot_protocol::control::{
+    Action, ControlEvent, Draft, Edit, Field, Permissions, Rank, Value,
+};
 use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::invite::{Address, Invite};
+use folkmoot_protocol::keys;
 use folkmoot_protocol::message::{Body, Content, KeyRef, Sealing, epoch_ref};
 use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::request::{Ask, Request};
@@ -143,6 +146,40 @@ impl Moot {
     pub fn on(relays: usize, feeds: bool) -> Self {
         let urls = (0..relays).map(|relay| format!("ws://{relay}")).collect();
         let owner = Client::found(clocks(Duration::ZERO), setup(OWNER), "Moot", urls).unwrap();
+        Self::founded_by(owner, relays, feeds).with_the_cast()
+    }
+
+    /// The same with the genesis that programs made before there were attestations.
+    pub fn older_than_attestations(relays: usize, feeds: bool) -> Self {
+        let like = Self::on(relays, feeds);
+        let (key, mut rng) = (like.secret_key(OWNER), ChaCha20Rng::seed_from_u64(1));
+        let genesis = like.fold(OWNER).genesis().unwrap().action().clone();
+        let Action::Genesis { salt, request_key, .. } = genesis else { unreachable!() };
+        let action =
+            Action::Genesis { salt, request_key, keys: keys::genesis(&key, &mut rng).keys() };
+        let now = clocks(Duration::ZERO);
+        let draft =
+            Draft { community: None, under: None, parents: vec![], at: now.unix_ms / 1000, action };
+        let genesis = draft.clone().sign(&key).unwrap();
+        let community = genesis.community();
+        let list =
+            Edit { field: Field::Relays, value: Value::Plain(like.address.relays.join("\n")) };
+        let (action, parents) = (Action::Edit { edits: vec![list] }, vec![genesis.id()]);
+        let list =
+            Draft { community: Some(community), parents, action, ..draft }.sign(&key).unwrap();
+
+        let address = Address { community, ..like.address.clone() };
+        let owner = Client::open(now, setup(OWNER), address, Saved::empty(community)).unwrap();
+        let mut moot = Self::founded_by(owner, relays, feeds);
+        for event in [genesis, list] {
+            moot.publish(OWNER, |publisher, rng| publisher.control(&event, 0, rng));
+        }
+        moot.wait(5);
+        moot.set(OWNER, Field::ChannelName(like.general()), Setting::Text("general".into()));
+        moot.with_the_cast()
+    }
+
+    fn founded_by(owner: Client, relays: usize, feeds: bool) -> Self {
         let plot = RelayPlot { feeds, page: 500, tricks: Vec::new() };
         let mut moot = Self {
             address: owner.address(),
@@ -163,6 +200,11 @@ impl Moot {
             elapsed: Duration::ZERO,
         };
         moot.add(owner);
+        moot
+    }
+
+    fn with_the_cast(self) -> Self {
+        let mut moot = self;
         let invite = moot.invite();
         (ANN..=YUL).for_each(|_| _ = moot.arrive(&invite));
         moot.wait(10);

@@ -7,13 +7,15 @@ use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Place;
 
-use crate::attestations::{attestations_by_xan, flood, grow, talk_with_no_other_staff_online};
+use crate::attestations::{
+    attestations_by_xan, flood, grow, purge, talk_with_no_other_staff_online,
+};
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, stop};
 use crate::refills::wipe;
 use crate::traffic::*;
-use crate::whole_pages::{read_afresh, whole};
+use crate::whole_pages::{drop_envelopes_at, made_up_rotation, read_afresh, whole};
 
 const MARKED: (Vec<String>, bool) = (Vec::new(), true);
 
@@ -70,12 +72,12 @@ fn crowd(moot: &Moot) -> Vec<MemberKey> {
 }
 
 /// In a large community Meg's ban of someone brings a rotation that moves no channel, so Xan speaks without attesting.
-/// Meg is then banned by an owner who has seen none of that, and cannot open it.
+/// Meg, whose word would count, is then purged by an owner who has seen none of that, and cannot open it.
 fn talk_without_attesting(feeds: bool) -> Moot {
     let mut moot = Moot::on(3, feeds);
     grow(&mut moot);
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    let ban = Action::Ban { targets: vec![moot.key(MEG)], purge: false, reason: None };
+    let ban = Action::Ban { targets: vec![moot.key(MEG)], purge: true, reason: None };
     let ban = moot.draft(OWNER, ban);
     stop(&mut moot, [OWNER, ANN, YUL]);
     moot.members[MEG].is_steward = true;
@@ -139,29 +141,88 @@ fn a_page_is_still_marked_once_a_plain_member_has_refilled_every_relay() {
 }
 
 /// Meg rotates, `author` posts as programs did before there were attestations, and Meg is banned.
-fn is_marked_for_a_bare_post_by(author: usize) -> bool {
-    let mut moot = Moot::on(3, true);
+fn post_bare(moot: &mut Moot, author: usize) -> EventId {
     let ban = Action::Ban { targets: vec![moot.key(MEG)], purge: false, reason: None };
     let ban = moot.draft(OWNER, ban);
-    stop(&mut moot, [OWNER, ANN, YUL]);
+    stop(moot, [OWNER, ANN, YUL]);
     moot.order(MEG, StaffCommand::Rotate(Scope::Community));
     moot.post(author, "meanwhile", moot.now().unix_ms);
     moot.wait(2);
     assert_eq!(moot.shown(XAN), ["meanwhile"]);
-    stop(&mut moot, [MEG, XAN]);
+    stop(moot, [MEG, XAN]);
     moot.forge(OWNER, ban);
     let epoch = moot.fold(XAN).epoch(Scope::Community).unwrap();
-    withhold_keys(&mut moot, epoch);
-    read_afresh(&mut moot) == MARKED
+    withhold_keys(moot, epoch);
+    epoch
+}
+
+fn assert_is_marked_and_holds_a_move(moot: &mut Moot) {
+    assert_eq!(read_afresh(moot), MARKED);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    assert!(Move::new(moot).begin().retire()[0].lacks_keys);
+    assert_eq!(moot.members[OWNER].client.status().attesters, [moot.key(MEG)]);
 }
 
 #[test]
 fn a_message_from_an_older_program_marks_its_page() {
-    known_bug("unattested-message-unmarked", is_marked_for_a_bare_post_by(XAN));
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        post_bare(&mut moot, XAN);
+        assert_is_marked_and_holds_a_move(&mut moot);
+    }
 }
 
-/// Meg attests as staff, but that stops counting with her ban.
 #[test]
 fn a_message_by_a_removed_rotator_marks_its_page() {
-    known_bug("unattested-message-unmarked", is_marked_for_a_bare_post_by(MEG));
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        post_bare(&mut moot, MEG);
+        assert_is_marked_and_holds_a_move(&mut moot);
+    }
+}
+
+/// Meg's program is an older one too, so there is no attestation at all.
+fn post_with_older_programs_alone(moot: &mut Moot) {
+    let epoch = post_bare(moot, XAN);
+    drop_envelopes_at(moot, Place::Attestations(epoch));
+    // A relay with a new store would push the keys to the owner again.
+    let header = SignedHeader::of(moot.fold(XAN).event(epoch).unwrap()).unwrap().header;
+    drop_envelopes_at(moot, Place::Piece(&header.top.unwrap().0));
+}
+
+#[test]
+fn what_was_said_before_there_were_attestations_marks_its_page() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::older_than_attestations(3, feeds);
+        post_with_older_programs_alone(&mut moot);
+        assert_is_marked_and_holds_a_move(&mut moot);
+    }
+}
+
+#[test]
+fn in_a_community_older_than_attestations_a_purge_ends_the_doubt_about_a_made_up_rotation() {
+    let mut moot = Moot::older_than_attestations(3, true);
+    moot.post(XAN, "said", moot.now().unix_ms);
+    let made_up = made_up_rotation(&moot);
+    moot.ban(OWNER, moot.key(MEG));
+    moot.forge(MEG, made_up);
+    assert_eq!(read_afresh(&mut moot), (vec!["said".into()], true));
+    purge(&mut moot, MEG);
+    assert_eq!(read_afresh(&mut moot), whole("said"));
+}
+
+/// A reader sees the same when Meg has made her rotation up.
+#[test]
+fn an_older_programs_message_marks_its_page_though_its_rotator_is_purged_or_older_too() {
+    let mut moot = Moot::on(3, true);
+    post_bare(&mut moot, XAN);
+    moot.restart_with_records(OWNER);
+    moot.wait(10);
+    purge(&mut moot, MEG);
+    known_bug("older-program-unmarked", read_afresh(&mut moot) == MARKED);
+
+    let mut moot = Moot::on(3, true);
+    post_with_older_programs_alone(&mut moot);
+    known_bug("older-program-unmarked", read_afresh(&mut moot) == MARKED);
 }

@@ -296,7 +296,11 @@ fn a_page_of_a_channel_whose_key_nobody_has_given_ends_and_says_so() {
 /// Everyone else goes offline, and every relay loses this event.
 fn lose(moot: &mut Moot, event: EventId) {
     stop(moot, (0..moot.members.len()).filter(|&member| member != YUL));
-    let lost = moot.address.control.address(Place::Event(event)).to_string();
+    drop_envelopes_at(moot, Place::Event(event));
+}
+
+pub fn drop_envelopes_at(moot: &mut Moot, place: Place<'_>) {
+    let lost = moot.address.control.address(place).to_string();
     for relay in 0..moot.relays.len() {
         let mut server = moot.stop_relay(relay).unwrap();
         let kept = server.events().filter(|json| !json.contains(&lost));

@@ -25,6 +25,11 @@ pub struct Header {
 
 codec_struct!(Header { salt, commitment, proof, top, address, links });
 
+impl Header {
+    /// The `address` of a genesis whose community has had attestations from its start. Older programs wrote a random one.
+    pub const WITH_ATTESTATIONS: Wrap = [0; 32];
+}
+
 /// An earlier epoch's text key, under this epoch's.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Link {

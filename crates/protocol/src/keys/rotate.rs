@@ -39,6 +39,12 @@ pub struct NewEpoch {
 }
 
 impl NewEpoch {
+    /// For a genesis: says that the community has had attestations from its start. The address secret stays secret, since it
+    /// is then the pad itself.
+    pub fn with_attestations(self) -> Self {
+        Self { header: Header { address: Header::WITH_ATTESTATIONS, ..self.header }, ..self }
+    }
+
     /// For `Action::Rotate` or `Action::Genesis`.
     pub fn keys(&self) -> KeyHeader {
         self.header.to_bytes().into()
