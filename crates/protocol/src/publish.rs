@@ -123,10 +123,8 @@ impl Publisher<'_> {
 
     /// One that staff publish under their member key is archived, so that it is copied with the log.
     pub fn attestation(&self, attestation: Attestation, rng: &mut impl CryptoRng) -> Envelope {
-        let Attestation { rotation, member, .. } = &attestation;
-        let places = [Place::Attestations(rotation.id()), Place::Rotator(rotation.signer())];
-        let archive = (self.key.public() == *member).then_some(Place::Archive);
-        let places = Vec::from_iter(places.into_iter().chain(archive));
+        let archive = (self.key.public() == attestation.member).then_some(Place::Archive);
+        let places = Vec::from_iter(attestation.places().chain(archive));
         self.payload(&Payload::Attestation(Box::new(attestation)), &places, rng)
     }
 

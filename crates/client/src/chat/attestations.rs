@@ -5,17 +5,20 @@
 //! In a community that is older than attestations, a rotation itself stands for its signer's.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use folkmoot_protocol::attestation::Attestation;
 use folkmoot_protocol::authority::Authority;
-use folkmoot_protocol::control::{Action, Unverified};
+use folkmoot_protocol::control::{Action, ControlEvent, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::keys::{Header, SignedHeader};
 use folkmoot_protocol::wire::{Payload, Place, Received, ShortId};
 use tracing::debug;
 
+use super::{Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
+use crate::log::grants_to;
 use crate::net::{Found, Purpose, Search, SearchId};
 use crate::rules;
 use crate::stall::Stragglers;
@@ -88,8 +91,35 @@ impl Doubt {
 struct Attested {
     rotator: MemberKey,
     scope: Scope,
+    /// Set if it came before its past.
+    orphan: Option<Orphan>,
     /// Some of those who have attested, each with the envelopes of their own in which they did.
     members: BTreeMap<MemberKey, BTreeSet<ShortId>>,
+}
+
+/// A rotation whose past we lacked. The fold may drop such an event, and may not know its signer for staff.
+#[derive(Debug)]
+struct Orphan {
+    rotation: ControlEvent,
+    /// The present or former member of staff who signed it, or the first of the grants that we lack for it.
+    sponsor: MemberKey,
+}
+
+impl Orphan {
+    fn of(authority: &Authority, attestation: &Attestation) -> Option<Self> {
+        let verified = |event: &Unverified| event.clone().verify(authority.community()).ok();
+        let rotation = verified(&attestation.rotation)?;
+        let (mut event, mut carried) = (rotation.clone(), attestation.grants.iter());
+        loop {
+            let (under, sponsor) = (event.under()?, event.signer());
+            if let Some(grant) = authority.event(under).filter(|_| authority.is_placed(under)) {
+                let has_served = grants_to(grant, sponsor) && authority.was_authorised(under);
+                return has_served.then_some(Self { rotation, sponsor });
+            }
+            event = verified(carried.next().filter(|grant| grant.id() == under)?)?;
+            grants_to(&event, sponsor).then_some(())?;
+        }
+    }
 }
 
 /// What the searches of this run have brought.
@@ -97,6 +127,8 @@ struct Attested {
 pub struct Attestations {
     epochs: BTreeMap<EventId, Attested>,
     envelopes: usize,
+    /// The members' own traces, which are not counted among those.
+    pub traces: usize,
     junk_bytes: usize,
     /// The key of each member's envelopes, once junk has made us ask for those alone, and the keys that have signed junk.
     keys: BTreeMap<MemberKey, PublicKey>,
@@ -105,28 +137,55 @@ pub struct Attestations {
 }
 
 impl Attestations {
-    /// Gives the rotation, if the attestation counts. The pool has checked the envelope's signature.
-    pub fn receive(core: &mut Core, envelope: &Received) -> Option<Unverified> {
+    /// Gives the events in it that we lack, oldest first, if it counts. The pool has checked the envelope's signature.
+    pub fn receive(core: &mut Core, envelope: &Received, purpose: Purpose) -> Vec<Unverified> {
+        let is_trace = purpose == Purpose::Traces;
         core.net.stirred = true;
-        core.attestations.envelopes += 1;
-        let Some((scope, Attestation { rotation, member, .. })) = open(core, envelope) else {
+        core.attestations.envelopes += usize::from(!is_trace);
+        let Some((scope, attestation)) = open(core, envelope, is_trace) else {
             core.attestations.note_junk(envelope);
-            return None;
+            return Vec::new();
         };
+        let (rotation, member) = (&attestation.rotation, attestation.member);
         let own_key = member.tweaked(&core.address.control.attestation_tweak(member));
         let is_own = envelope.pubkey == member || own_key.is_ok_and(|key| key == envelope.pubkey);
-        let new = Attested { rotator: rotation.signer(), scope, members: BTreeMap::new() };
+        let new =
+            Attested { rotator: rotation.signer(), scope, orphan: None, members: BTreeMap::new() };
         let attested = core.attestations.epochs.entry(rotation.id()).or_insert(new);
+        if attested.orphan.is_none() && !core.authority.is_placed(rotation.id()) {
+            attested.orphan = Orphan::of(&core.authority, &attestation);
+        }
+        core.attestations.traces += usize::from(is_own && is_trace);
         let copies = attested.members.entry(member).or_default();
-        if is_own && copies.len() < ATTESTATION_COPIES {
+        if is_own && !is_trace && copies.len() < ATTESTATION_COPIES {
             copies.insert(envelope.id.short());
         }
         // Anyone can put an old one in an envelope of today. Staff do so for a relay that takes no old dates.
         let is_redated = !is_own && rules::is_staff(&core.authority, envelope.pubkey);
-        if !copies.contains(&envelope.id.short()) && !is_redated {
+        if !(copies.contains(&envelope.id.short()) || is_redated || (is_own && is_trace)) {
             core.attestations.note_junk(envelope);
         }
-        Some(rotation)
+        let events = attestation.grants.into_iter().rev().chain([attestation.rotation]);
+        events.filter(|event| !core.authority.holds(event.id())).collect()
+    }
+
+    pub fn junk_bytes(&self) -> usize {
+        self.junk_bytes
+    }
+
+    /// The attested rotations of `scope` whose past we lack, and which may hide messages from these Unix seconds.
+    pub fn orphans(core: &Core, scope: Scope, seconds: &RangeInclusive<u64>) -> Vec<EventId> {
+        let authority = &*core.authority;
+        let all = core.attestations.epochs.values().filter_map(|each| each.orphan.as_ref());
+        let hiding = all.filter(|&&Orphan { ref rotation, sponsor }| {
+            let is_by_sitting_staff = rules::is_staff(authority, sponsor)
+                && rotation.at().saturating_sub(EPOCH_DATE_MARGIN.as_secs()) <= *seconds.end();
+            !authority.is_placed(rotation.id())
+                && Unplaced::may_have_moved(core, rotation, scope)
+                && (is_by_sitting_staff
+                    || void_epochs::may_have_rotated(authority, sponsor, rotation.at(), seconds))
+        });
+        hiding.map(|orphan| orphan.rotation.id()).collect()
     }
 
     fn note_junk(&mut self, envelope: &Received) {
@@ -173,7 +232,7 @@ impl Attestations {
     }
 
     /// The keys under which those whose word counts publish, and whether a search has room for all. The staff's come first.
-    fn authors(core: &mut Core) -> (Vec<PublicKey>, bool) {
+    pub(super) fn authors(core: &mut Core) -> (Vec<PublicKey>, bool) {
         let (authority, control) = (&*core.authority, &core.address.control);
         let believed = |&key: &MemberKey| !rules::is_purged(authority, key);
         let staff = authority.staff().into_iter().map(|(key, _)| key);
@@ -198,18 +257,18 @@ impl Attestations {
     }
 }
 
-fn open(core: &Core, envelope: &Received) -> Option<(Scope, Attestation)> {
+fn open(core: &Core, envelope: &Received, is_trace: bool) -> Option<(Scope, Attestation)> {
     let Ok(Payload::Attestation(attestation)) = core.address.control.open(&envelope.content) else {
         return None;
     };
     let Attestation { rotation, member, .. } = &*attestation;
     let Action::Rotate { scope, .. } = *rotation.action() else { return None };
-    let places =
-        [Place::Attestations(rotation.id()), Place::Rotator(rotation.signer()), Place::Archive];
-    let counts =
-        envelope.addresses.iter().all(|&at| places.iter().any(|&place| core.at(place) == at))
-            && is_believed(&core.authority, scope, *member)
-            && attestation.verify().is_ok();
+    let places = Vec::from_iter(attestation.places().chain([Place::Archive]));
+    let is_in_place = |&at| places.iter().any(|&place| core.at(place) == at);
+    let counts = (is_trace || envelope.addresses.iter().all(is_in_place))
+        && attestation.grants.len() <= RANK_TIERS.into()
+        && is_believed(&core.authority, scope, *member)
+        && attestation.verify().is_ok();
     counts.then_some((scope, *attestation))
 }
 
@@ -227,7 +286,7 @@ enum Sought {
     Epoch(EventId),
     /// The newest attestations of this signer's rotations, which may bring one that the relays have deleted.
     Rotator(MemberKey),
-    /// All of those.
+    /// All of those, and all of their appointees'.
     Everything(MemberKey),
 }
 
@@ -321,10 +380,12 @@ impl AttestationSearch {
         if self.sought.is_empty() {
             return;
         }
-        let places = self.sought.iter().map(|&sought| match sought {
-            Sought::Epoch(epoch) => core.at(Place::Attestations(epoch)),
-            Sought::Rotator(signer) | Sought::Everything(signer) => core.at(Place::Rotator(signer)),
+        let places = self.sought.iter().flat_map(|&sought| match sought {
+            Sought::Epoch(epoch) => vec![Place::Attestations(epoch)],
+            Sought::Rotator(signer) => vec![Place::Rotator(signer)],
+            Sought::Everything(signer) => vec![Place::Rotator(signer), Place::Appointer(signer)],
         });
+        let places = places.map(|place| core.at(place));
         let mut search = Search::new(Purpose::Attestations, places.collect());
         let busy = self.busy_members(core);
         if met_junk || self.has_all_members.is_some() || !busy.is_empty() {

@@ -11,10 +11,10 @@ use folkmoot_protocol::attestation::Attestation;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::limits::MAX_LINKS;
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{Envelope, NostrId};
+use folkmoot_protocol::wire::{Envelope, NostrId, Payload, Place};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tracing::warn;
@@ -22,6 +22,7 @@ use tracing::warn;
 use super::attestations::{is_large, is_owners};
 use crate::core::Core;
 use crate::limits::*;
+use crate::pass_on::with_grants;
 use crate::record::Key;
 use crate::rules;
 
@@ -160,8 +161,20 @@ pub fn attestation_for_copies(core: &Core, epoch: EventId) -> Option<Envelope> {
     Some(publisher.attestation(attestation, &mut ChaCha20Rng::from_seed(seed.0)))
 }
 
+/// See [`super::traces`].
+pub fn trace(core: &mut Core, epoch: EventId, channel: ChannelId) -> Option<Envelope> {
+    let (attestation, key) = (attestation(core, epoch)?, attestation_key(core)?);
+    let publisher = Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
+    let payload = Payload::Attestation(Box::new(attestation));
+    Some(publisher.payload(&payload, &[Place::Traces(channel)], &mut core.io.rng))
+}
+
 fn attestation(core: &Core, epoch: EventId) -> Option<Attestation> {
-    Some(Attestation::new(&core.me, Unverified::clone(core.authority.event(epoch)?)))
+    let authority = &*core.authority;
+    let grants = with_grants(authority, epoch).skip(1).filter_map(|id| authority.event(id));
+    let deletable = grants.filter(|grant| grant.signer() != core.address.owner);
+    let attestation = Attestation::new(&core.me, Unverified::clone(authority.event(epoch)?));
+    Some(attestation.with_grants(deletable.map(|grant| &***grant)))
 }
 
 fn attestation_key(core: &Core) -> Option<SecretKey> {

@@ -17,7 +17,7 @@ use folkmoot_protocol::wire::{Place, Received, ShortId};
 use tracing::debug;
 
 use super::attestations::may_be_unattested;
-use super::{AttestationSearch, Doubt, Unplaced, void_epochs};
+use super::{AttestationSearch, Attestations, Doubt, Unplaced, void_epochs};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Purpose, Search, SearchId};
@@ -52,7 +52,7 @@ pub struct VoidSearch {
     copies: BTreeMap<EventId, usize>,
 }
 
-/// For those who have published too much to be listed. Attestations hold every rotation of theirs that was used.
+/// For those who have published too much to be listed. Attestations hold every rotation that was used, theirs or an appointee's.
 #[derive(Debug, Default)]
 struct Buried {
     search: Option<AttestationSearch>,
@@ -122,7 +122,8 @@ impl VoidSearch {
         });
         let waiting = waiting.into_values().flatten().map(|event| event.id());
         let placed = void_epochs::unlocated(core, scope, seconds.clone());
-        Doubt { is_firm, epochs: waiting.chain(placed).collect() }
+        let attested = Attestations::orphans(core, scope, seconds);
+        Doubt { is_firm, epochs: waiting.chain(placed).chain(attested).collect() }
     }
 
     /// Counts an envelope that one of our searches has brought, and the event in it if there is one.
@@ -196,12 +197,8 @@ impl VoidSearch {
         if !is_wanted {
             return;
         }
-        // The junk of someone who could appoint may hide the void grant of a rotator whom we do not know to ask about.
-        let is_sought = |signer: &&MemberKey| {
-            !self.may_read(signer)
-                && !self.buried.read.contains(signer)
-                && !could_ever_appoint(&core.authority, **signer)
-        };
+        let is_sought =
+            |signer: &&MemberKey| !self.may_read(signer) && !self.buried.read.contains(signer);
         self.buried.sought = self.signers.iter().filter(is_sought).copied().collect();
         if self.buried.sought.is_empty() {
             return;
@@ -304,12 +301,6 @@ impl VoidSearch {
 
 fn lets_appoint(action: &Action, holder: MemberKey) -> bool {
     matches!(*action, Action::Grant { to, permissions, .. } if to == holder && permissions.contains(Permissions::GRANT))
-}
-
-fn could_ever_appoint(authority: &Authority, key: MemberKey) -> bool {
-    authority
-        .events()
-        .any(|event| lets_appoint(event.action(), key) && authority.was_authorised(event.id()))
 }
 
 /// Some of what the waiting rotations of `signers` lack, directly or through other waiting events. The same for any event of

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use folkmoot_feeds::WriteKey;
-use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::KeyRef;
@@ -58,10 +57,7 @@ impl Subject {
         let Self::Chat(scope) = self else {
             return vec![core.at(Place::Control), core.at(Place::Archive)];
         };
-        let channels = core.authority.editions().filter_map(|(field, ..)| match field {
-            Field::ChannelName(channel) if channel.scope() == scope => Some(channel),
-            _ => None,
-        });
+        let channels = rules::channels_ever(&core.authority, scope);
         let (channels, mut tags) = (Vec::from_iter(channels), Vec::new());
         let placed = core.keyring.addresses(&core.authority, scope);
         let placed = placed.iter().rev().map(|(_, secret)| secret);

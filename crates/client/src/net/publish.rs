@@ -190,7 +190,12 @@ impl Publications {
 impl Net {
     /// Publishes to every relay, until `release` or `withdraw`.
     pub fn publish(&mut self, priority: Priority, envelope: Envelope) -> NostrId {
-        self.offer(envelope, priority, Kind::Ordinary, self.listed)
+        self.publish_to(priority, envelope, self.listed)
+    }
+
+    /// The same to some of them.
+    pub fn publish_to(&mut self, priority: Priority, envelope: Envelope, to: RelaySet) -> NostrId {
+        self.offer(envelope, priority, Kind::Ordinary, to)
     }
 
     /// The same, with its acknowledgements reported by `take_rotation_acks`.

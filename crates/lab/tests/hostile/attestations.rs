@@ -33,7 +33,7 @@ pub fn attest(moot: &mut Moot, member: usize, rotation: Draft) {
     });
 }
 
-fn say(moot: &mut Moot, member: usize, text: &str) {
+pub fn say(moot: &mut Moot, member: usize, text: &str) {
     moot.command(member, Command::Send { channel: moot.general(), body: Body::text(text) });
     moot.wait(2);
 }
@@ -294,15 +294,19 @@ fn read_past_junk_by(member: usize) -> (Moot, (Vec<String>, bool)) {
     say(&mut moot, XAN, "said");
     moot.order(member, StaffCommand::Rotate(Scope::Community));
     moot.ban(OWNER, moot.key(member));
-    let address = moot.address.control.address(Place::Rotations);
-    let flooder =
-        Flooder { key: moot.secret_key(member), ..Flooder::at(&mut moot, vec![address], None) };
-    for _ in 0..50 {
-        (0..40).for_each(|_| flooder.strike(&mut moot));
-        moot.wait(1);
-    }
+    bury_rotations(&mut moot, member);
     let read = read_afresh(&mut moot);
     (moot, read)
+}
+
+pub fn bury_rotations(moot: &mut Moot, member: usize) {
+    let address = moot.address.control.address(Place::Rotations);
+    let flooder =
+        Flooder { key: moot.secret_key(member), ..Flooder::at(moot, vec![address], None) };
+    for _ in 0..50 {
+        (0..40).for_each(|_| flooder.strike(moot));
+        moot.wait(1);
+    }
 }
 
 #[test]
@@ -317,7 +321,7 @@ fn a_former_moderators_junk_marks_no_page_and_holds_no_move() {
 /// It could hide her void grant to someone who rotated.
 #[test]
 fn a_former_admins_junk_marks_no_page() {
-    known_bug("former-staff-junk-marks-pages", read_past_junk_by(ANN).1 == whole("said"));
+    assert_eq!(read_past_junk_by(ANN).1, whole("said"));
 }
 
 /// There an envelope may be the only sign of a real message.
@@ -374,7 +378,6 @@ fn a_stranger_cannot_bury_a_deleted_rotation_under_a_members_older_attestations(
     assert_eq!(read_afresh(&mut moot), (vec![], true));
 }
 
-/// Readers look for deleted rotations only among those of former staff.
 #[test]
 fn sitting_staff_cannot_hide_a_rotation_that_nothing_cites_by_deleting_it() {
     let mut moot = Moot::on(8, false);
@@ -384,7 +387,7 @@ fn sitting_staff_cannot_hide_a_rotation_that_nothing_cites_by_deleting_it() {
     stop(&mut moot, [MEG, XAN]);
     let meg = moot.key(MEG);
     moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(meg));
-    known_bug("sitting-staff-delete-a-rotation", read_afresh(&mut moot) != (vec![], false));
+    assert_eq!(read_afresh(&mut moot), (vec![], true));
 }
 
 /// As in seed 6063 of the check under load.
@@ -448,5 +451,5 @@ fn read_past_accomplices(count: usize) -> (Vec<String>, bool) {
 #[test]
 fn sixteen_accomplices_cannot_bury_a_deleted_rotation() {
     assert_eq!(read_past_accomplices(15), (vec![], true));
-    known_bug("accomplices-bury-a-rotation", read_past_accomplices(16) != (vec![], false));
+    assert_eq!(read_past_accomplices(16), (vec![], true));
 }

@@ -87,6 +87,10 @@ fn talk_without_attesting(feeds: bool) -> Moot {
     moot.wait(60);
     moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("meanwhile") });
     moot.wait(3);
+    // His trace on the stock relays would speak for the epoch too.
+    let tweak = moot.address.control.attestation_tweak(moot.key(XAN));
+    let key = moot.key(XAN).tweaked(&tweak).unwrap();
+    moot.relays.iter_mut().flatten().filter(|_| !feeds).for_each(|relay| relay.delete_by(key));
     assert_eq!((moot.shown(XAN), attestations_by_xan(&moot)), (vec!["meanwhile"], 0));
     stop(&mut moot, [MEG, XAN]);
     moot.forge(OWNER, ban);

@@ -19,7 +19,7 @@ use crate::moot::*;
 use crate::traffic::*;
 
 /// Whether any page that Yul has been given says that it may be incomplete.
-fn is_doubted(moot: &Moot) -> bool {
+pub fn is_doubted(moot: &Moot) -> bool {
     moot.members[YUL].events.iter().any(|event| match *event {
         Event::Finished {
             result: Ok(Outcome::History { lacks_key, unanswered, unknown_address, buried, .. }),

@@ -8,7 +8,7 @@ use crate::codec::Codec;
 use crate::codec_enum;
 use crate::control::Unverified;
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{EventId, MemberKey, PublicKey, Scope};
+use crate::ids::{ChannelId, EventId, MemberKey, PublicKey, Scope};
 
 /// How much of the log shares an address. A returner downloads again up to this much that it already holds.
 pub const OFFSET_BUCKET_BYTES: u64 = 16 * 1024;
@@ -52,6 +52,10 @@ pub enum Place<'a> {
     Attestations(EventId),
     /// The attestations of all the epochs that one account has made.
     Rotator(MemberKey),
+    /// The attestations of all the epochs that were made under one account's grants, or under their holders' grants.
+    Appointer(MemberKey),
+    /// Attestations by those who have sent in one channel, on the relays that let a signer delete a rotation.
+    Traces(ChannelId),
     /// A private channel's text keys for the owner, by which she copies from the former relays that this edit of the list names.
     Loans(EventId, Scope),
 }
@@ -142,6 +146,8 @@ impl ControlKey {
             Place::Withdrawals(key) => (20, &key.0),
             Place::Attestations(epoch) => (13, &epoch.0),
             Place::Rotator(signer) => (14, &signer.0),
+            Place::Appointer(signer) => (33, &signer.0),
+            Place::Traces(channel) => (34, &channel.0),
             Place::Loans(edit, scope) => (15, &(*edit, *scope).to_bytes()),
             Place::Removals => (24, &[]),
         };

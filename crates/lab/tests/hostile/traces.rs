@@ -1,0 +1,229 @@
+//! Staff cannot hide what was said under a rotation by having stock relays delete it.
+
+use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
+use folkmoot_protocol::attestation::Attestation;
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
+use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{Payload, Place};
+
+use crate::attestations::{bury_rotations, flood, grow, say};
+use crate::moot::*;
+use crate::moves::{Move, stop};
+use crate::traffic::*;
+use crate::whole_pages::{is_doubted, read_afresh, whole};
+
+const MARKED: (Vec<String>, bool) = (Vec::new(), true);
+
+fn delete_by(moot: &mut Moot, member: usize) {
+    let key = moot.key(member);
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(key));
+}
+
+/// With no other staff online, Meg rotates, `talk` happens, and she deletes all that she has published.
+fn delete_after(moot: &mut Moot, talk: impl FnOnce(&mut Moot)) {
+    stop(moot, [OWNER, ANN, YUL]);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    talk(moot);
+    stop(moot, [MEG, XAN]);
+    delete_by(moot, MEG);
+}
+
+fn traces(moot: &Moot) -> usize {
+    let address = moot.address.control.address(Place::Traces(moot.general())).to_string();
+    moot.relays[0].as_ref().unwrap().events().filter(|json| json.contains(&address)).count()
+}
+
+#[test]
+fn a_sender_leaves_a_trace_only_on_stock_relays_under_staffs_keys_and_every_ten_minutes() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        say(&mut moot, XAN, "under the owner's key");
+        assert_eq!(traces(&moot), 0);
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        for (wait, expected) in [(5, 1), (5, 1), (600, 2)] {
+            moot.restart_with_records(XAN);
+            moot.wait(wait);
+            say(&mut moot, XAN, "said");
+            assert_eq!(traces(&moot), if feeds { 0 } else { expected });
+        }
+    }
+}
+
+#[test]
+fn a_strangers_junk_neither_hides_a_trace_nor_marks_a_page() {
+    for is_deleted in [true, false] {
+        let mut moot = Moot::on(8, false);
+        if is_deleted {
+            delete_after(&mut moot, |moot| say(moot, XAN, "said"));
+        } else {
+            say(&mut moot, XAN, "said");
+        }
+        let channel = moot.general();
+        flood(&mut moot, Place::Traces(channel));
+        assert_eq!(read_afresh(&mut moot), if is_deleted { MARKED } else { whole("said") });
+    }
+}
+
+#[test]
+fn accomplices_cannot_bury_a_trace_under_their_own_of_a_real_rotation() {
+    let mut moot = Moot::on(8, false);
+    let invite = moot.invite();
+    let accomplices = Vec::from_iter((0..20).map(|_| moot.arrive(&invite)));
+    moot.wait(30);
+    stop(&mut moot, accomplices.clone());
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    let real = Unverified::clone(moot.fold(OWNER).event(moot.epoch()).unwrap());
+    delete_after(&mut moot, |moot| say(moot, XAN, "said"));
+    let place = Place::Traces(moot.general());
+    for _ in 0..60 {
+        moot.wait(1);
+        for &member in &accomplices {
+            let attestation = Attestation::new(&moot.secret_key(member), real.clone());
+            let tweak = moot.address.control.attestation_tweak(moot.key(member));
+            let key = moot.secret_key(member).tweaked(&tweak).unwrap();
+            let payload = Payload::Attestation(Box::new(attestation));
+            moot.publish(member, |publisher, rng| {
+                Publisher { key: &key, ..publisher }.payload(&payload, &[place], rng)
+            });
+        }
+    }
+    assert_eq!(read_afresh(&mut moot), MARKED);
+}
+
+/// Ann fills the newest page with posts under the old key, from after Xan's first trace.
+#[test]
+fn a_page_that_begins_after_the_first_use_of_a_deleted_rotation_is_marked() {
+    for pause in [60, 3_600] {
+        let mut moot = Moot::on(8, false);
+        delete_after(&mut moot, |moot| {
+            say(moot, XAN, "first");
+            moot.wait(pause);
+            for number in 0..10 {
+                moot.post(ANN, &number.to_string(), moot.now().unix_ms);
+                moot.wait(1);
+            }
+            say(moot, XAN, "second");
+        });
+        moot.restart(YUL);
+        moot.wait(5);
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 3 });
+        moot.wait(40);
+        let is_short = |event: &Event| {
+            matches!(
+                event,
+                Event::Finished { result: Ok(Outcome::History { next: Some(_), .. }), .. }
+            )
+        };
+        assert!(moot.members[YUL].events.iter().any(is_short) && is_doubted(&moot), "{pause}");
+    }
+}
+
+#[test]
+fn a_page_is_marked_while_three_relays_do_not_show_their_traces() {
+    for silent in [2, 3] {
+        let mut moot = Moot::on(8, false);
+        say(&mut moot, XAN, "said");
+        let address = moot.address.control.address(Place::Traces(moot.general()));
+        let lies = withhold(&mut moot, move |p| p.relay < silent && p.cause.reads(address));
+        assert_eq!(read_afresh(&mut moot), (vec!["said".into()], silent == 3));
+        lies.assert_told();
+    }
+}
+
+#[test]
+fn a_private_channels_deleted_rotation_marks_its_page() {
+    let mut moot = Moot::on(8, false);
+    let channel = ChannelId([0x80; 16]);
+    moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+    let members = [OWNER, ANN, XAN, YUL].map(|member| moot.key(member)).into();
+    moot.order(ANN, StaffCommand::AddToChannel { channel, members });
+    moot.wait(10);
+    moot.order(OWNER, StaffCommand::Rotate(channel.scope()));
+    stop(&mut moot, [OWNER, MEG, YUL]);
+    moot.order(ANN, StaffCommand::Rotate(channel.scope()));
+    moot.command(XAN, Command::Send { channel, body: Body::text("private") });
+    moot.wait(2);
+    stop(&mut moot, [ANN, XAN]);
+    delete_by(&mut moot, ANN);
+    moot.restart_with_records(YUL);
+    moot.wait(5);
+    moot.command(YUL, Command::History { channel, until: None, count: 50 });
+    moot.wait(40);
+    assert!(is_doubted(&moot));
+}
+
+/// There a sender does not attest to a rotation that moves no channel. Meg's ban is deleted too, so it waits for its past.
+#[test]
+fn a_large_community_marks_what_was_said_under_a_deleted_rotation_that_moved_no_channel() {
+    let mut moot = Moot::on(3, false);
+    grow(&mut moot);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    stop(&mut moot, [OWNER, ANN, YUL]);
+    moot.members[MEG].is_steward = true;
+    moot.restart_with_records(MEG);
+    moot.wait(20);
+    let is_cast = |&key: &_| (OWNER..=YUL).any(|member| moot.key(member) == key);
+    let target = moot.fold(OWNER).members(Scope::Community).find(|key| !is_cast(key));
+    moot.ban(MEG, target.unwrap());
+    moot.wait(60);
+    say(&mut moot, XAN, "said");
+    stop(&mut moot, [MEG, XAN]);
+    delete_by(&mut moot, MEG);
+    assert_eq!(read_afresh(&mut moot), MARKED);
+}
+
+/// Ann does `before` and appoints Xan, who rotates, and Meg speaks. Ann's demotion then arrives, which was signed before all that.
+fn talk_under_an_appointee(feeds: bool, before: impl Fn(&mut Moot)) -> Moot {
+    let mut moot = Moot::on(5, feeds);
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    stop(&mut moot, [OWNER, YUL]);
+    before(&mut moot);
+    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
+    moot.order(ANN, StaffCommand::Grant { to, rank, permissions, role: None });
+    moot.order(XAN, StaffCommand::Rotate(Scope::Community));
+    say(&mut moot, MEG, "said");
+    stop(&mut moot, ANN..=XAN);
+    moot.forge(OWNER, demotion);
+    moot
+}
+
+/// So that Xan's grant waits for its past, if that is gone.
+fn moderate(moot: &mut Moot) {
+    (0..30).for_each(|at| moot.set(ANN, Field::Timeout(moot.key(YUL)), Setting::Number(at)));
+}
+
+#[test]
+fn an_appointee_cannot_hide_a_rotation_though_the_void_grant_is_deleted_too() {
+    for before in [|_: &mut Moot| {}, moderate] {
+        let mut moot = talk_under_an_appointee(false, before);
+        [ANN, XAN].into_iter().for_each(|member| delete_by(&mut moot, member));
+        assert_eq!(read_afresh(&mut moot), MARKED);
+    }
+}
+
+#[test]
+fn a_former_admins_junk_does_not_hide_the_rotation_of_her_void_appointee() {
+    for before in [|_: &mut Moot| {}, moderate] {
+        let mut moot = talk_under_an_appointee(true, before);
+        let address = moot.address.control.address(Place::Control);
+        let key = moot.secret_key(ANN);
+        let flooder =
+            crate::flooder::Flooder { key, write_key: None, addresses: vec![address], bytes: 100 };
+        moot.wait(1);
+        (0..100).for_each(|_| flooder.strike(&mut moot));
+        bury_rotations(&mut moot, ANN);
+        assert_ne!(read_afresh(&mut moot), (vec![], false));
+    }
+}
+
+#[test]
+fn a_move_does_not_leave_behind_what_was_said_under_a_deleted_rotation() {
+    let mut moot = Moot::on(3, false);
+    delete_after(&mut moot, |moot| say(moot, XAN, "said"));
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    assert!(Move::new(&mut moot).begin().retire().iter().any(|owed| owed.lacks_keys));
+}
