@@ -1,10 +1,13 @@
-# Sixteen accomplices hide a deleted rotation
+# Sixteen accomplices hid a deleted rotation
 
-**How it shows.** A moderator rotates while her ban is on its way and no steward is online, and a member sends under that key. She has stock relays delete her envelopes.
-Sixteen members then attest to rotations that she makes up. A new device reads the channel without the message, and does not say that the page is incomplete.
+**How it showed.** A moderator rotated while her ban was on its way and no steward was online, and a member sent under that key. She had stock relays delete her envelopes.
+Sixteen members then attested to rotations that she made up. A new device read the channel without the message, and did not say that the page was incomplete.
+It took no accomplices if her own grant was void, and its signer deleted that too.
 
-**Cause.** [The sender's attestation](bug-void-rotation-forgotten.md) is the only trace of the rotation. A reader takes the newest attestations for each former rotator, and stops once it has those of 16 members (`ATTESTERS_OF_A_ROTATOR`).
+**The cause.** A reader took only the newest [attestations](bug-void-rotation-forgotten.md) for each former rotator, since all of them are too many. And it did not know whom to ask about without the grant.
 
-**Still open.** No fix has been tried. Marking the page whenever the reader stops there would also mark honest ones, since any rotation that 16 members used reaches that number.
+**The fix.** A page reads every [trace](bug-sitting-staff-delete-a-rotation.md) of its channel and its span of time, or says that it could not. An attestation now holds the rotator's grants too, back to one that the owner signed.
 
-**Test.** `hostile::attestations::sixteen_accomplices` is expected to fail. With 15 accomplices, its control, the page is marked.
+**Tests.** `hostile::attestations::sixteen_accomplices`, `hostile::traces::accomplices_cannot_bury` and `an_appointee_cannot_hide`.
+
+**The cost.** That of traces, and some 300 bytes in an attestation for each grant that the owner did not sign.

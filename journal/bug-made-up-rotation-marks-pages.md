@@ -21,11 +21,10 @@ doubts the page only if it finds one, or if too few relays answer. A false attes
 
 **The cost.**
 
-- A new payload, and a new record on the disk, which older programs refuse. Messages from before this change have no attestations, so if their epoch cannot be opened the page no longer says so.
+- A new payload, and a new record on the disk, which older programs refuse. Messages from before this change have no attestations, so in an older community it takes a purge of the rotator to end the doubt.
 - For each rotation that is not the owner's, one envelope from each of the staff who are online, and one from each sender. Above 1,000 members, senders publish one only after the channels have moved. Nobody subscribes to them, and no send takes another round trip.
 - Whoever has had an invite can see when a member first sent under such an epoch, also in a private channel.
 - A page that would be in doubt takes one more search.
-- What only a removed rotator said under an epoch that the reader cannot open is [left out with no mark](bug-unattested-message-unmarked.md).
 
-**What is left.** A follower still reports one gap for such a rotation. Above 1,000 members, an envelope that names it marks the page on which it lies, since there an envelope may be the only sign of a real message.
+**What is left.** The rotator can [attest falsely](bug-false-attestation-marks-pages.md), like any member. A follower still reports one gap for such a rotation. Above 1,000 members, an envelope that names it marks the page on which it lies, since there an envelope may be the only sign of a real message.
 Former staff can mark pages [with junk](bug-former-staff-junk-marks-pages.md).

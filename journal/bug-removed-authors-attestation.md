@@ -4,7 +4,7 @@
 
 **The cause.** An [attestation](bug-made-up-rotation-marks-pages.md) stopped counting with any removal, though a removed author's messages are still history.
 
-**The fix.** It counts for as long as the member's messages are shown, which is until a purge. The rotator's own still stops with their removal, or every banned moderator could mark pages.
+**The fix.** It counts for as long as the member's messages are shown, which is until a purge. That now holds for [the rotator's own](bug-unattested-message-unmarked.md) too.
 
 **Test.** `hostile::unattested::the_word_of_an_author`.
 

@@ -1,11 +1,22 @@
-# A message with no attestation that counts is left out with no mark (open)
+# A message with no attestation that counts was left out with no mark
 
-**How it shows.** A reader cannot get the keys of an epoch. The only messages under it are by its rotator, who has since been removed, or by programs from before [attestations](bug-made-up-rotation-marks-pages.md).
-The read lacks them and exits with 0, and the owner's copy takes the epoch for unused too. With the keys in reach they are read as ever.
+**How it showed.** A reader could not get the keys of an epoch. The only messages under it were by its rotator, who had since been removed, or by programs from before [attestations](bug-made-up-rotation-marks-pages.md).
+The read lacked them and exited with 0, and the owner's copy took the epoch for unused too.
 
-**The cause.** The reader sees just what it sees when removed staff make up a rotation, attest to it, and name it in an envelope.
+**The cause.** A removed rotator's word was ignored, so that a banned moderator could not mark pages. And an epoch from before attestations looked unused.
 
-**What could be done.** For the rotator's own messages, nothing but to let every banned moderator mark pages again. For older programs, the genesis could say that a community has had attestations from its start,
-and readers of any other would doubt every such epoch, as they used to. That changes the genesis, brings the old bug back for every existing community, and has not been tried.
+**The fix.** A rotator's word now counts like anyone's, until a purge, which also hides what they said. A new genesis says that its community has had attestations from the start.
+In any other community a rotation stands for its signer's attestation, and envelopes are heeded as they are in a large one.
 
-**Tests.** `hostile::unattested::a_message_by_a_removed_rotator` and `a_message_from_an_older_program` are expected to fail.
+| Considered | Why not |
+| --- | --- |
+| Believe a removed rotator only if the attestation is dated before the removal | She chooses the date |
+| Have everyone who is shown a message attest | Each follower would publish after each rotation, and it fails if nobody was online |
+| Put the keys in the attestation | They fit only in a small community, and a later joiner cannot check them |
+
+**Tests.** `hostile::unattested::a_message_by_a_removed_rotator`, `a_message_from_an_older_program` and `what_was_said_before`.
+
+**The cost.** A banned moderator can [mark pages until she is purged](bug-false-attestation-marks-pages.md), as any member who helps her already could. In a community that an older program founded, a made-up rotation is enough for that,
+and [junk](bug-former-staff-junk-marks-pages.md) marks pages as it did before attestations. Older programs can still read the new genesis.
+
+**What is left** is [an older program's message under a purged rotator](bug-older-program-unmarked.md).

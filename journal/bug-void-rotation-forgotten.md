@@ -24,4 +24,4 @@ a copy of the rotation, and readers look there. The keys are deleted too, so the
 An independent review buried those attestations under 1,200 by one member. A reader now leaves out a member once it has eight of theirs, takes a stranger's copies for junk, and marks the page if it still cannot get through:
 `hostile::attestations::one_members_attestations` and `a_stranger_cannot_bury`.
 
-It does not cover a signer with [16 accomplices](bug-accomplices-bury-a-rotation.md) who bury those attestations under their own, or one whose own grant was void and is deleted too. Above 1,000 members, a rotation that moved no channel is attested to only by the staff who are online.
+[Traces](bug-sitting-staff-delete-a-rotation.md) cover what that search does not: a signer with [16 accomplices](bug-accomplices-bury-a-rotation.md), one whose own grant was void and is deleted too, and a rotation that moved no channel among over 1,000 members.
