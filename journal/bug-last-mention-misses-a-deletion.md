@@ -6,6 +6,6 @@
 
 **Fix.** Relays now take 18 addresses on an envelope with a write key, one more than before, and no mention is left out.
 
-**Cost.** This changes the feeds protocol. An older relay with feeds refuses an edit or a deletion of a post with 16 mentions, so relays should be upgraded before clients. Relays without feeds, and posts with fewer mentions, are not affected.
+**Cost.** This changes the feeds protocol. An older relay with feeds refuses an edit or a deletion of a post with 16 mentions, so the client then [leaves the last mention out](bug-refused-message-holds-the-outbox.md). Relays without feeds, and posts with fewer mentions, are not affected.
 
 **Test.** `hostile::mentions::the_last_of_sixteen`. The relay's own test of the limit now has 18 addresses taken and 19 refused.

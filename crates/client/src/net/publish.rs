@@ -25,6 +25,7 @@ struct Publication {
     acks: RelaySet,
     /// Those of them whose acknowledgement has been confirmed to count.
     confirmed: RelaySet,
+    refusals: RelaySet,
     /// When to stop offering it. `None` while someone is waiting for its acknowledgements.
     expires: Option<Duration>,
 }
@@ -146,7 +147,8 @@ impl Publications {
 
     pub fn rejected(&mut self, id: feeds::NostrId, relay: RelayId, now: Duration) {
         let copiers = self.settle_copy(&id, relay, now);
-        if let Some(Publication { envelope, .. }) = self.all.get(&id) {
+        if let Some(Publication { envelope, refusals, .. }) = self.all.get_mut(&id) {
+            refusals.insert(relay);
             let rejection = |copier| Rejection { relay, envelope: envelope.clone(), copier };
             let all = copiers.iter().copied().map(Some).chain(copiers.is_empty().then_some(None));
             self.rejections.extend(all.map(rejection));
@@ -176,7 +178,9 @@ impl Publications {
         }
         (self.copies, self.rejections, self.rotation_acks, self.throttled) = Default::default();
         // The relays' numbers are reused, so an old relay's acknowledgement would pass for a new one's.
-        self.all.values_mut().for_each(|each| (each.acks, each.confirmed) = Default::default());
+        for each in self.all.values_mut() {
+            (each.acks, each.confirmed, each.refusals) = Default::default();
+        }
         let mut all: Vec<_> =
             self.all.values_mut().filter(|each| each.kind != Kind::Halted).collect();
         all.sort_by_key(|each| each.envelope.created_at);
@@ -259,6 +263,7 @@ impl Net {
             lacking: none,
             acks: none,
             confirmed: none,
+            refusals: none,
             expires: None,
         });
         publication.priority = publication.priority.min(priority);
@@ -283,6 +288,12 @@ impl Net {
     /// How many different relays have acknowledged.
     pub fn acks(&self, id: &NostrId) -> usize {
         self.publications.all.get(&(*id).into()).map_or(0, |each| (each.acks & self.listed).len())
+    }
+
+    /// How many will never take it.
+    pub fn refusals(&self, id: &NostrId) -> usize {
+        let publication = self.publications.all.get(&(*id).into());
+        publication.map_or(0, |each| (each.refusals & self.listed).len())
     }
 
     /// Confirms the acknowledgements that have come from `relays`, and returns how many are confirmed by now.
