@@ -1,6 +1,7 @@
 //! The client's status in a member's words.
 
-use folkmoot_client::{Hold, Membership, Owed, Status, View, Witnessing};
+use folkmoot_client::{Hold, Membership, Owed, Setting, Status, View, Witnessing};
+use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::Scope;
 
 use crate::names;
@@ -67,14 +68,18 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
                  those did not give it all, or most of the listed relays did not take it all. The owner can try again."
             ),
             Scope::Channel(channel) => {
-                let name = view.channel(channel).map(|channel| format!(" #{}", channel.name));
+                let is_deleted = view.setting(Field::ChannelDeleted(channel)) == Some(Setting::Flag(true));
+                let name = match view.channel(channel) {
+                    Some(channel) => format!("The private channel #{}", channel.name),
+                    None if is_deleted => "A deleted private channel, which can still be restored,".into(),
+                    None => "The private channel".into(),
+                };
                 let members = view.authority().members(*scope);
                 let members = members.filter(|&member| !*lacks_keys || member != view.me());
                 let named = members.take(COPIERS_NAMED).map(|key| names::describe(view, key));
                 format!(
-                    "- The private channel{} is not wholly copied from {from}. One of its members who has all its keys \
+                    "- {name} is not wholly copied from {from}. One of its members who has all its keys \
                      must open the app or run `moot relays copy`: {}.",
-                    name.unwrap_or_default(),
                     Vec::from_iter(named).join(", ")
                 )
             }

@@ -363,3 +363,19 @@ fn a_member_cannot_bury_anothers_loan() {
     assert_eq!(Move::new(&mut moot).retire(), []);
     assert_eq!(read_afresh(&mut moot, VAULT).0.len(), 2);
 }
+
+/// An admin's deletion can be undone at any time, also after a move.
+#[test]
+fn a_private_channel_that_is_deleted_during_a_move_is_whole_once_it_is_restored() {
+    for is_member_online in [true, false] {
+        let mut moot = with_a_private_channel(true);
+        moot.set(ANN, Field::ChannelDeleted(VAULT), Setting::Flag(true));
+        if !is_member_online {
+            stop(&mut moot, [ANN, YUL]);
+        }
+        let owed = Move::new(&mut moot).begin().retire();
+        moot.set(OWNER, Field::ChannelDeleted(VAULT), Setting::Flag(false));
+        assert_eq!(read_afresh(&mut moot, VAULT).0.len(), 2);
+        assert_eq!(owed.is_empty(), is_member_online);
+    }
+}
