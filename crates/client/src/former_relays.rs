@@ -12,7 +12,7 @@ use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::request::Ask;
 use tracing::debug;
 
-use crate::core::Core;
+use crate::core::{Core, saved_acks_among};
 use crate::holding::Look;
 use crate::limits::*;
 use crate::net::{Found, RelayId, RelaySet};
@@ -186,7 +186,21 @@ pub fn with_silent(core: &Core, found: &Found, has_next: bool, listed: usize) ->
     let silent = silent_former(core, found, has_next);
     let lost =
         RelayList::of(&core.authority).filter(|_| (silent & core.net.reachable()).is_empty());
-    listed + (silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default())).len()
+    let silent = silent - core.net.named(&lost.map(|list| list.lost).unwrap_or_default());
+    let may_hide = may_have_saved_alone(core, silent, core.net.all() - found.answered);
+    (listed + silent.len()).max(if may_hide { core.saved_acks() } else { 0 })
+}
+
+/// Whether these relays, of which one is a former one, were once enough to save a message. Under a short list that takes fewer.
+fn may_have_saved_alone(core: &Core, former: RelaySet, listed: RelaySet) -> bool {
+    let by_owner = core.authority.events().filter(|event| event.signer() == core.address.owner);
+    let mut lists = by_owner.filter_map(|event| RelayList::set_by(event.action()));
+    !former.is_empty()
+        && lists.any(|list| {
+            let relays = core.net.named(&list.listed);
+            !(relays & former).is_empty()
+                && (relays & (former | listed)).len() >= saved_acks_among(list.listed.len())
+        })
 }
 
 fn silent_former(core: &Core, found: &Found, has_next: bool) -> RelaySet {

@@ -11,8 +11,8 @@ use super::Reader;
 use super::following::enough_relays;
 use crate::core::Core;
 use crate::limits::{AMENDMENTS_PAGE, AMENDMENTS_PATIENCE, RESUME_SLACK_S};
-use crate::net::{Purpose, Search, SearchId};
-use crate::{Event, Outcome, Task};
+use crate::net::{Found, Purpose, Search, SearchId};
+use crate::{Event, Outcome, Task, former_relays};
 
 #[derive(Debug)]
 enum Stage {
@@ -53,7 +53,7 @@ impl Page {
             }
             Stage::Waiting if core.net.in_reach().is_empty() => self.stage = Stage::Ended(None),
             Stage::Searching(search, until) => match core.net.finished(search) {
-                Some(found) if found.answered.len() >= enough_relays(core) => {
+                Some(found) if have_enough_answered(core, &found) => {
                     // A few relays that always have more count for no more than if they had not answered.
                     let exhausted = found.answered - found.continuing;
                     let next = found.next.filter(|_| exhausted.len() < enough_relays(core));
@@ -116,6 +116,12 @@ impl Amendments {
             self.received.clear();
         }
     }
+}
+
+fn have_enough_answered(core: &Core, found: &Found) -> bool {
+    let silent = core.net.count().saturating_sub(found.answered.len());
+    found.answered.len() >= enough_relays(core)
+        && former_relays::with_silent(core, found, found.next.is_some(), silent) < core.saved_acks()
 }
 
 fn addresses(core: &Core, channels: &[ChannelId]) -> Vec<Tag> {

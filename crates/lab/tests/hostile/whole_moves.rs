@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_client::{Command, Event, Outcome, SAVED_ACKS, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{TextKey, lend};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Payload, Place};
+use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::flooder::Flooder;
 use crate::held_messages::gaps;
@@ -378,4 +379,44 @@ fn a_private_channel_that_is_deleted_during_a_move_is_whole_once_it_is_restored(
         assert_eq!(read_afresh(&mut moot, VAULT).0.len(), 2);
         assert_eq!(owed.is_empty(), is_member_online);
     }
+}
+
+/// Fewer relays saved a message before the move than do now, so it takes fewer of them to hide one.
+#[test]
+fn a_page_is_incomplete_without_as_few_former_relays_as_saved_a_message_then() {
+    const MORE: std::ops::Range<usize> = 3..8;
+    let mut moot = with_a_private_channel(true);
+    let behind = moot.stop_relay(2);
+    moot.command(ANN, Command::Send { channel: VAULT, body: Body::text("on two") });
+    moot.wait(10);
+    stop(&mut moot, [ANN, YUL]);
+    moot.relays[2] = behind;
+    let plot = RelayPlot { feeds: true, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(MORE.end, || Some(Relay::new(&plot)));
+    let mut change = Move::new(&mut moot);
+    change.list(OLD.start..MORE.end, 0..0);
+    change.finish(Command::Fill(urls(MORE)));
+    change.list(MORE, OLD);
+    drop(change);
+
+    let holders = [0, 1].map(|relay| moot.stop_relay(relay));
+    let (read, unanswered) = read_afresh(&mut moot, VAULT);
+    assert!(!read.contains("on two"));
+    assert!(unanswered >= SAVED_ACKS, "only {unanswered} relays are said to be missing");
+    assert!(!are_deletions_known(&mut moot));
+
+    moot.relays[0] = holders.into_iter().next().unwrap();
+    let (read, unanswered) = read_afresh(&mut moot, VAULT);
+    assert_eq!((read.len(), unanswered), (3, 1));
+    assert!(are_deletions_known(&mut moot));
+}
+
+/// Whether a search of Yul's in the vault would call its results checked.
+fn are_deletions_known(moot: &mut Moot) -> bool {
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::FindAmendments { channels: vec![VAULT], since: 1, until: None });
+    moot.wait(20);
+    moot.members[YUL].events.iter().any(|event| {
+        matches!(event, Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. })
+    })
 }
