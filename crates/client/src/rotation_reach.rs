@@ -80,7 +80,7 @@ impl RotationReach {
             }
             // The past follows only once a relay has kept the rotation, so one that discards everything costs little.
             let kept = (tracked.offered & tracked.shown) - tracked.given_past;
-            pass_on.past(core, tracked.event, kept);
+            pass_on.missing_past(core, tracked.event, kept);
             (tracked.given_past, recovering) = (tracked.given_past | kept, recovering | kept);
         }
         recovering

@@ -6,6 +6,7 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::{Envelope, KIND, Place, Received};
 
 use crate::moot::*;
+use crate::traffic::withhold;
 use crate::witnesses::{say, sealed_under, stop, stop_everyone};
 
 /// More than a client would download to find the real one among them.
@@ -126,5 +127,21 @@ fn a_moderator_who_buries_her_rotations_stops_neither_messages_nor_her_ban() {
         moot.command(OWNER, Command::Staff(StaffCommand::Ban { targets, purge: false, reason }));
         meg_goes_on(&mut moot, 10);
         assert!(moot.fold(YUL).is_banned(moot.key(MEG)), "{feeds} {keeps_rotating}");
+    }
+}
+
+/// On a relay that takes one event a second, a past that it already had once kept a new ban waiting for half a minute.
+#[test]
+fn a_relay_that_missed_a_rotation_is_given_only_what_it_lacks_of_its_past() {
+    for feeds in [true, false] {
+        let mut moot = two_relays_miss_a_ban(feeds);
+        let ban = moot.fold(YUL).event(moot.epoch()).unwrap().parents()[0];
+        let repeats = withhold(&mut moot, |p| p.relay == 7 && p.frame.text().contains("duplicate"));
+        moot.restart(YUL);
+        moot.wait(60);
+        let address = moot.address.control.address(Place::Event(ban));
+        let mut held = moot.relays[7].as_ref().unwrap().events();
+        assert!(held.any(|event| Received::parse(event).unwrap().addresses.contains(&address)));
+        assert!(repeats.count() <= 1, "it was sent {} that it had", repeats.count());
     }
 }
