@@ -128,7 +128,7 @@ def write_secrets(w):
 async def write_secrets_of_the_banned(w):
     """Bans m2, and waits until its write keys are closed. Returns the secrets of those."""
     secrets = write_secrets(w)
-    assert (await w.owner.cli("ban", "m2", "--now"))[1]["locked_out"], "the account must be locked out"
+    assert (await w.owner.cli("ban", w.keys["m2"], "--now"))[1]["locked_out"], "the account must be locked out"
     await sleep(WRITE_KEY_CLOSES)
     return secrets
 
@@ -168,7 +168,7 @@ async def stranger_heaps(w):
     """
     await w.devices["m4"].stop(signal.SIGTERM)
     await send_and_save(w, w.devices["m3"], "before")
-    assert (await w.owner.cli("ban", "m2"))[1]["locked_out"], "the account must be locked out"
+    assert (await w.owner.cli("ban", w.keys["m2"]))[1]["locked_out"], "the account must be locked out"
     for _ in range(EVENTS_MISSED):
         await w.owner.act("createInvite", needsApproval=False, withholdsHistory=False)
     await send_and_save(w, w.devices["m3"], "after")
@@ -231,7 +231,7 @@ async def heap_on_the_only_holders(w):
         w.fronts[i].lie([])
     for i in holders:
         w.relays[i].kill()
-    print("ban:", (await w.owner.cli("ban", "m2"))[1])
+    print("ban:", (await w.owner.cli("ban", w.keys["m2"]))[1])
     await sleep(WRITE_KEY_CLOSES)
     await asyncio.gather(*map(w.start_relay, holders))
     await everywhere(w, [forge.junk(channel, JUNK_BYTES, key) for _ in range(HEAP)])

@@ -56,7 +56,7 @@ async def forged_relay(w):
     for who in ("m1", "m3"):
         await w.devices[who].cli("send", "general", "hello")
     (evil,) = await attacker_relays(w, 1)
-    print("ban:", outcome(await w.owner.cli("ban", "m2", "--now")))
+    print("ban:", outcome(await w.owner.cli("ban", w.keys["m2"], "--now")))
     await sleep(ADOPTION + 1)
     held = True
     for case, victim in victims.items():

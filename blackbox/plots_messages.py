@@ -60,7 +60,7 @@ async def old_announcements(w):
     print("send:", (await w.devices["abe"].cli("send", "news", "the rules"))[:2])
     await sleep(3)
     print("before the demotion a new device reads:", await read_afresh(w, "m1", "news"))
-    await w.owner.cli("demote", "abe")
+    await w.owner.cli("demote", w.keys["abe"])
     await sleep(2)
     print("after it:", after := await read_afresh(w, "m1", "news"))
     return "the rules" in after[0]
@@ -340,7 +340,7 @@ async def buried_key(w):
     """
     await stop_all(w.devices.values())
     before = len(w.hoard)
-    await w.owner.cli("ban", "m2")
+    await w.owner.cli("ban", w.keys["m2"])
     ban, *pieces, rotation = w.hoard[before:]
     for piece in pieces:
         await bury(w, piece)

@@ -59,7 +59,7 @@ async def moved_with_one_survivor(w):
     """Seven relays are destroyed. Members follow the move: at once, on their return, or by the new address."""
     await send_and_save(w, w.devices["m3"], "before the ban")
     await stop_all([w.devices["m4"], w.devices["m5"]])
-    await w.owner.cli("ban", "m2", "--now")
+    await w.owner.cli("ban", w.keys["m2"], "--now")
     await send_and_save(w, w.devices["m3"], "before the move")
     await sleep(1)
     await destroy(w, LOST)
@@ -82,7 +82,7 @@ async def moved_from_a_liar(w):
     await stop_all(device for name, device in w.devices.items() if name not in ("mia", "m1"))
     w.fronts[SURVIVOR].lie(["discard"])
     epoch = w.devices["m1"].last["epoch"]
-    print("ban:", (await w.devices["mia"].cli("ban", "m2"))[1])
+    print("ban:", (await w.devices["mia"].cli("ban", w.keys["m2"]))[1])
     assert await w.until(lambda: w.devices["m1"].last["epoch"] != epoch, PATIENCE), "the member must learn of the ban"
     await sleep(1)
     await stop_all(w.devices.values())
@@ -106,7 +106,7 @@ async def moved_while_cut_off(w):
     await sleep(1)
     urls = await rescue(w)
     print("on the new relays:", await w.owner.cli("send", "general", "on the new side"))
-    print("on the old ones:", (await w.devices["mia"].cli("ban", "m2"))[1])
+    print("on the old ones:", (await w.devices["mia"].cli("ban", w.keys["m2"]))[1])
     await send_and_save(w, w.devices["m3"], "on the old side")
     await split
     if not await follow_move(w, urls, [name for name in w.devices if name != "m2"], 2 * PATIENCE):

@@ -41,7 +41,7 @@ async def missed_by_two(w, online, remove, rotation_planted=False):
 
 async def ban_missed_by_two(w, online, rotation_planted=False, ban=None, may_queue=False):
     """The removal is a ban. Nothing may then be sent under the key that the banned member holds."""
-    await missed_by_two(w, online, ban or (lambda: w.owner.cli("ban", "m2")), rotation_planted)
+    await missed_by_two(w, online, ban or (lambda: w.owner.cli("ban", w.keys["m2"])), rotation_planted)
     return await sends_safely(w, may_queue)
 
 
@@ -85,8 +85,8 @@ async def rotation_planted_by_new_staff(w, online="m4"):
     moderator = w.devices["m4"]
 
     async def appoint_and_ban():
-        assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
-        return await moderator.cli("ban", "m2")
+        assert (await w.owner.cli("grant", w.keys["m4"], "moderator"))[0] == 0, "the grant must be saved"
+        return await moderator.cli("ban", w.keys["m2"])
 
     return await ban_missed_by_two(w, w.devices[online], rotation_planted=True, ban=appoint_and_ban, may_queue=True)
 
@@ -99,8 +99,8 @@ async def grant_passed_on_by_member(w):
 async def grant_missed_by_two(w):
     """Two honest relays miss only a moderator's appointment, which the liars hide. All five honest relays get her ban."""
     async with two_honest_relays_down(w) as honest:
-        assert (await w.owner.cli("grant", "m4", "moderator"))[0] == 0, "the grant must be saved"
-    print("ban:", (await w.devices["m4"].cli("ban", "m2"))[1])
+        assert (await w.owner.cli("grant", w.keys["m4"], "moderator"))[0] == 0, "the grant must be saved"
+    print("ban:", (await w.devices["m4"].cli("ban", w.keys["m2"]))[1])
     await sleep(ADOPTION)
     w.cuts.update({("m1", i): "reset" for i in honest[2:]})
     for i in w.liars:
@@ -114,7 +114,7 @@ async def channel_removal_passed_on_by_member(w):
     await w.owner.cli("channel", "add", "secret", "m1", "m2", "m3")
     assert await w.until(lambda: all(len(w.devices[who].following) == 3 for who in ("m1", "m2", "m3")), PATIENCE)
     assert (await w.devices["m1"].cli("send", "secret", "before"))[0] == 0, "the sender must have the channel's key"
-    epoch = await missed_by_two(w, w.devices["m3"], lambda: w.owner.cli("channel", "remove", "secret", "m2"))
+    epoch = await missed_by_two(w, w.devices["m3"], lambda: w.owner.cli("channel", "remove", "secret", w.keys["m2"]))
     before = len(w.hoard)
     sent = await w.devices["m1"].cli("send", "secret", "behind their back", "--timeout", f"{PATIENCE}s")
     control_key = wire.Link.parse(w.link).control_key

@@ -11,7 +11,7 @@ from steps import two_honest_relays_down
 async def stale_on_start(w):
     """Two honest relays are down for a ban. Later all eight are up, but the three that hold it are 100 ms slower."""
     async with two_honest_relays_down(w) as honest:
-        print("ban:", (await w.owner.cli("ban", "m2"))[:2])
+        print("ban:", (await w.owner.cli("ban", w.keys["m2"]))[:2])
     for i in honest[2:]:
         w.fronts[i].latency = 0.1
     await sleep(20)
@@ -25,9 +25,9 @@ async def restored_unban(w):
     """A backup of the owner's home is made while an unban is queued, and is restored after the member is re-banned."""
     owner, bans = w.owner, lambda: w.devices["m1"].call("banned", offset=0, limit=9)
     await owner.stop(signal.SIGTERM)
-    await owner.cli("ban", "m2")
+    await owner.cli("ban", w.keys["m2"])
     offline = w.task(w.cut([("olive", i) for i in range(8)], "reset", 6))
-    print("unban:", (await owner.cli("unban", "m2", "--timeout", "1s"))[:2])
+    print("unban:", (await owner.cli("unban", w.keys["m2"], "--timeout", "1s"))[:2])
     shutil.copytree(owner.home, owner.home + ".old")
     await offline
     await owner.cli("status")
@@ -48,7 +48,7 @@ async def rejoin_by_own_invite(w):
     for who in ("mia", "moe"):
         links[who] = (await w.devices[who].cli("invite", "--never-expires"))[1]["link"]
     await sleep(1)
-    print("ban:", (await w.owner.cli("ban", "mia", "--now"))[:2])
+    print("ban:", (await w.owner.cli("ban", w.keys["mia"], "--now"))[:2])
     print("kick:", await w.owner.act("kick", "moe"))
     print("send:", (await w.devices["m1"].cli("send", "general", "glad they are gone"))[:2])
     disguised = [await w.device(who + "-again", who + "-again", link) for who, link in links.items()]

@@ -18,18 +18,21 @@ fn members_who_saw_events_in_different_orders_agree() {
     olive.ok(["grant", "mo", "moderator"]);
 
     // Three members of staff act at once, while one member watches, one looks in, and one is away.
+    let [ana_key, spam_key, mo_key] = [&ana, &spam, &mo].map(|member| member.key());
     let watcher = early.follow();
     world.only(0..5);
     let acts = [
-        (&adam, vec!["grant", "ana", "moderator"]),
-        (&mo, vec!["ban", "spam"]),
+        (&adam, vec!["grant", &ana_key, "moderator"]),
+        (&mo, vec!["ban", &spam_key]),
         (&olive, vec!["rotate"]),
     ];
     together(acts, |(who, act)| who.ok(act));
     ana.status();
     world.only(3..8);
     let _steward = olive.steward();
-    together([(&adam, vec!["demote", "mo"]), (&olive, vec!["rotate"])], |(who, act)| who.ok(act));
+    together([(&adam, vec!["demote", &mo_key]), (&olive, vec!["rotate"])], |(who, act)| {
+        who.ok(act)
+    });
     world.only(0..8);
 
     let all = [&olive, &adam, &mo, &ana, &early, &late, &spam];
@@ -61,10 +64,11 @@ fn an_action_counts_only_under_sufficient_rank_and_old_state_never_returns() {
 
     // Relays 0 to 2 keep the old state. The moderator queues a ban offline, and is demoted before it can go out.
     agree(&[&olive, &mo, &ana]);
+    let (ana_key, mo_key) = (ana.key(), mo.key());
     world.only([]);
-    mo.start(["ban", "ana", "--timeout", "1"]).exits(3);
+    mo.start(["ban", &ana_key, "--timeout", "1"]).exits(3);
     world.only(3..8);
-    adam.ok(["demote", "mo"]);
+    adam.ok(["demote", &mo_key]);
     olive.ok(["channel", "set", "general", "--topic", "new"]);
     agree(&[&olive, &adam, &ana]);
     let fingerprint = ana.status()["fingerprint"].clone();
@@ -203,8 +207,9 @@ fn a_member_who_is_cut_off_queues_and_never_uses_the_stale_key() {
     let olive = world.owner.clone();
     let [ana, mallory] = world.admit(["ana", "mallory"]);
     ana.say("early");
+    let target = mallory.key();
     world.only(3..8);
-    olive.ok(["ban", "mallory"]);
+    olive.ok(["ban", &target]);
 
     // The three relays in reach know nothing of the ban, and would acknowledge.
     world.only(0..3);

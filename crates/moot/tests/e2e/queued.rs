@@ -6,8 +6,9 @@ use crate::harness::{Kind, World};
 fn queued_staff_work_is_listed_and_can_be_cancelled() {
     let mut world = World::on(Kind::Ours, 3);
     let (olive, [ana]) = (world.owner.clone(), world.admit(["ana"]));
+    let target = ana.key();
     world.only([]);
-    olive.start(["ban", "ana", "--timeout", "1"]).exits(3);
+    olive.start(["ban", &target, "--timeout", "1"]).exits(3);
     let listed = olive.json(["outbox"]);
     let [work] = &listed.as_array().unwrap()[..] else { panic!("{listed}") };
     assert!(work["text"].as_str().unwrap().starts_with("ban ana"), "{work}");

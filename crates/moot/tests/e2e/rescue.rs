@@ -33,14 +33,15 @@ fn an_owner_moves_the_community_from_its_last_relay() {
 fn a_ban_and_a_message_on_relays_that_were_only_cut_off_are_brought_over() {
     let mut world = World::on(Kind::Ours, 3);
     let olive = world.owner.clone();
-    let [ana, _spammer] = world.admit(["ana", "spammer"]);
+    let [ana, spammer] = world.admit(["ana", "spammer"]);
+    let spammer = spammer.key();
     olive.ok(["grant", "ana", "admin"]);
     let new = world.spare_relay("new");
     world.only([0]);
     olive.ok(["relays", "rescue", "--yes", new.url()]);
 
     world.only([1, 2]);
-    ana.ok(["ban", "spammer"]);
+    ana.ok(["ban", &spammer]);
     ana.say("meanwhile");
     let steward = olive.steward();
     until("the old relays have been told", || ana.ok(["relays"]).trim_end() == new.url());

@@ -16,8 +16,9 @@ fn story(kind: Kind) {
     assert_eq!(mallory.read(), ["before anyone came", "buy oysters"]);
 
     let before = olive.status()["epoch"].clone();
+    let target = mallory.key();
     world.only(0..5);
-    mo.ok(["ban", "mallory", "--reason", "spam"]);
+    mo.ok(["ban", &target, "--reason", "spam"]);
     until("the ban has its rotation", || olive.status()["epoch"] != before);
     olive.say("after the ban");
     follower.prints("after the ban");

@@ -130,6 +130,12 @@ impl Member {
         self.json(["status"])
     }
 
+    /// For commands that are given while the relays cannot be read in full, when a name alone is refused.
+    #[track_caller]
+    pub fn key(&self) -> String {
+        self.field(["status"], "member")
+    }
+
     #[track_caller]
     pub fn roster(&self) -> Vec<String> {
         self.list(["members"], "name")
