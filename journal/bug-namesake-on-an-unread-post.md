@@ -8,12 +8,12 @@
 It reads at most 16 channels and 1,000 posts in each, for at most 15 s. If there is more, it refuses the name and asks for `name#key`, so burying the post does not help.
 A key, or a name with the start of one, reads nothing and waits for nothing. The app and the local API go by keys.
 
-**Still open.** While the relays are out of reach or the client is still catching up or lacks the key, the command goes by what the disk has. It warns if the relays are out of reach, and is queued.
-Checking the name when the ban is finally signed is no cure: its target could then make it lapse, by having another account post under his name with an earlier date.
-Refusing every name while offline would close it. That has not been done, since a moderator could then not queue a ban by name, and many tests rely on that.
-A post in a private channel that the member is not in, or that a read cannot get because relays are down, is not seen either.
+At first it went by the disk while the client was offline or catching up, and accepted a read that three relays had not answered. Now any read that may lack a saved post refuses the name.
+Checking the name when the ban is finally signed was rejected: its target could then make it lapse, by having another account post under his name with an earlier date.
+A post that the member may not read, as in a private channel that she is not in, cannot be seen by any check.
 
-**Tests.** `disk/namesake_on_an_unread_post`, `disk/namesake_under_a_flood` and `disk/namesake_while_a_rotation_is_due`. `disk/namesake_unread_while_offline` is expected to fail.
+**Tests.** `disk/namesake_on_an_unread_post`, `disk/namesake_under_a_flood`, `disk/namesake_while_a_rotation_is_due`, `disk/namesake_unread_while_offline` and `e2e::names::a_name_that_cannot_be_checked…`.
 
 **Cost.** A staff command that is given a name alone first reads each channel, which usually takes a fraction of a second and up to 15 s among hostile relays.
-In a community with more than 16 channels, or over 1,000 posts in one, staff must always add the start of the key, which `read` prints.
+Staff must add the start of the key, which `read` and the refusal print, while they are offline or three relays are, and always in a community with more than 16 channels or over 1,000 posts in one.
+Tests that give a staff command under such a fault now give the key.

@@ -19,3 +19,18 @@ fn a_refusal_names_the_person() {
     let key = olive.field(["status"], "member");
     mo.fails(["ban", "olive"], &format!("olive#{key:.8} does not rank below you"));
 }
+
+/// An impostor's post under that name may be on the three relays that are down, and on no other.
+#[test]
+fn a_name_that_cannot_be_checked_is_refused_with_a_label_that_works() {
+    let mut world = World::new();
+    let (olive, [ana]) = (world.owner.clone(), world.admit(["ana"]));
+    let label = format!("ana#{:.8}", ana.key());
+    olive.status();
+    for up in [0..0, 0..5] {
+        world.only(up);
+        olive.fails(["ban", "ana"], &format!("give it as {label}"));
+    }
+    assert_eq!(olive.status()["queued"], 0);
+    olive.ok(["ban", &label]);
+}
