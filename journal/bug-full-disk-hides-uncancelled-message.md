@@ -1,11 +1,13 @@
 # A full disk hides a message that could not be cancelled
 
-**How it shows.** An app is offline, with a message queued, and its disk fills up. Cancelling the message gives an error that says so, but the app also reports it as cancelled.
+**How it showed.** An app is offline, with a message queued, and its disk fills up. Cancelling the message gives an error that says so, but the app also reports it as cancelled.
 The app is killed, and sends the message at its next start. This was found by looking for [the same mistake with staff work](bug-full-disk-hides-uncancelled-work.md) elsewhere.
 
-**Cause.** `Dispatch::progress` announces a cancellation even if the disk did not take it, and `Community::outbox` lists only what the running client has.
+**Cause.** The end of a message was announced even if the disk did not take it, and `Community::outbox` listed only what the running client had. The same went for a message that was refused, as in a lockdown.
 
-**Still open.** No fix has been tried. The announcement could wait until it is stored, and the outbox could list the message until then.
-The state writer calls `once_stored` before `then`, so merely changing from one to the other would let "cancelled" overtake "queued".
+**Fix.** `Endings` holds back the news that a message was cancelled or given up until the disk has it. Until then the message is listed as queued, and can be cancelled again. The news still comes after "queued".
+A message that the disk never took is reported at once, since no restart can send it.
 
-**Test.** `disk/full_disk_hides_uncancelled_message` is expected to fail. In its control the disk has room, and the message is never sent.
+**Tests.** `disk/full_disk_hides_uncancelled_message`, `disk/full_disk_hides_unrefused_message` and `disk/cancellation_waits_for_room`.
+
+**Cost.** `Sent::saved` gives a refusal one sync later.
