@@ -7,8 +7,16 @@ When the snapshot is rolled back, her client signs the ban.
 
 **Fix.** The device now keeps each name. Once on every connection it asks that relay for its lists, and gives it the names that it lacks. A relay that is new or has been wiped is always on a new connection.
 
-**Cost.** A member who has ever withdrawn work sends one more request on each connection to a relay, and keeps a small record of each withdrawal for good. Other members send nothing. The record is of a new kind, so an older version refuses a home that has one.
+That did not help a device that was offline from before the move until it was rolled back. So staff also publish each list under their member key, at the archive's address. Moves, refills and comparisons copy it with the log, and need no change. Nobody gains a way to flood them, since staff could write there already.
 
-**Still open.** A device that is offline from before the move or the refills until it is rolled back has had no chance to do this. Nor has one whose withdrawal an older version had already forgotten. No fix for that has been tried. The lists could have a second address that all members know, where a copier would find them. Anyone who has had an invite could flood that address, though, and a copier cannot tell whose a list is.
+**Cost.** A member who has ever withdrawn work sends one more request on each connection to a relay, and keeps a small record of each withdrawal for good. Other members send nothing. The record is of a new kind, so an older version refuses a home that has one. Staff publish one more envelope for each batch of withdrawals, and a relay can see whose it is.
 
-**Tests.** `hostile::queued_work::a_cancellation_outlasts` (three tests) shows the fix. `hostile::queued_work::a_device_that_is_away` is expected to fail.
+**Still open.** The cancelled message of an ordinary member whose device is offline from before the move or the refills until it is rolled back. These ways out were considered, and none was built:
+
+- Archiving everyone's lists. Copiers ask only for the staff's keys, which is what keeps strangers' junk out of a refill.
+- Having a steward republish them. The member would then have to read whatever any of the staff put at her address, so one moderator could hold up an admin's queue.
+- Giving up all queued messages after a move. That would lose honest ones far more often.
+
+For the second of those reasons, a list is also lost on a relay that refuses old dates, where the copier must sign it afresh.
+
+**Tests.** `hostile::queued_work::a_cancellation_outlasts` (three tests), `a_device_that_is_away` (two) and `an_admin_who_is_away` show the fix. `a_member_who_is_away_during_a_move` is expected to fail.

@@ -3,8 +3,9 @@
 //! Such a disk cannot know what came after it, but the relays can. So the member tells them of each withdrawal, and work that
 //! is read from a disk waits until they have been asked. Nothing is sent while no work is withdrawn or read back.
 //!
-//! Nobody else can find these lists, so moves and refills leave them behind. A member who has withdrawn anything therefore
-//! asks each relay once on every connection, and gives it the names that it lacks.
+//! Staff also archive each list under their member key, so that moves and refills copy it with the log. Nobody else can find
+//! the others. A member who has withdrawn anything therefore asks each relay once on every connection, and gives it the names
+//! that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::PublicKey;
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Envelope, NostrId, Payload, Place, Received};
 use tracing::debug;
@@ -20,7 +22,7 @@ use crate::core::Core;
 use crate::limits::{CONTROL_LIFETIME, SEARCH_AGAIN, WITHDRAWALS_IN_A_LIST};
 use crate::net::{Purpose, RelayId, Search, SearchId};
 use crate::record::Key;
-use crate::{Connection, Refusal};
+use crate::{Connection, Refusal, rules};
 
 /// Stands for one piece of work, and means nothing without the member's secret key.
 pub type Name = [u8; 16];
@@ -50,9 +52,24 @@ fn key(core: &Core) -> SecretKey {
     SecretKey::from_seed(&core.me.secret().derive("folkmoot/1/withdrawals", &[]))
 }
 
+/// Those who have never been staff do not show the relays their member key.
+fn authors(core: &Core) -> Vec<PublicKey> {
+    let (authority, me) = (&core.authority, core.key());
+    let has_served =
+        rules::is_staff(authority, me) || rules::former_staff(authority).any(|former| former == me);
+    Vec::from_iter([key(core).public()].into_iter().chain(has_served.then_some(me)))
+}
+
 fn search(core: &Core, purpose: Purpose) -> Search {
-    let key = key(core).public();
-    Search::new(purpose, vec![core.at(Place::Withdrawals(key))]).by(vec![key])
+    Search::new(purpose, vec![core.at(Place::Withdrawals(key(core).public()))]).by(authors(core))
+}
+
+/// It goes before the plain list, so a relay that has acknowledged that has been offered this.
+fn archive(core: &mut Core, names: &[Name], expires: Duration) {
+    let places = [Place::Withdrawals(key(core).public()), Place::Archive];
+    let (publisher, rng) = core.as_staff();
+    let list = publisher.payload(&Payload::Withdrawals(names.to_vec()), &places, rng);
+    core.net.post(Priority::Admission, list, core.net.all(), expires);
 }
 
 fn seal(core: &mut Core, names: &[Name]) -> Envelope {
@@ -63,8 +80,9 @@ fn seal(core: &mut Core, names: &[Name]) -> Envelope {
 
 /// The names in one of our lists. Anything else has none.
 fn open(core: &Core, event: &Received) -> Vec<Name> {
+    let is_ours = [key(core).public(), core.key()].contains(&event.pubkey);
     match core.address.control.open(&event.content) {
-        Ok(Payload::Withdrawals(names)) if event.pubkey == key(core).public() => names,
+        Ok(Payload::Withdrawals(names)) if is_ours => names,
         _ => {
             debug!(envelope = %event.id, "dropping a list of withdrawals that is not ours");
             Vec::new()
@@ -240,9 +258,12 @@ impl Withdrawals {
         }
         let untold = std::iter::from_fn(|| core.withdrawn.untold.pop_first());
         let names = Vec::from_iter(untold.take(WITHDRAWALS_IN_A_LIST));
+        let expires = core.io.now + CONTROL_LIFETIME;
+        if rules::is_staff(&core.authority, core.key()) {
+            archive(core, &names, expires);
+        }
         let envelope = seal(core, &names);
-        let (envelope, expires) =
-            (core.net.publish(Priority::Admission, envelope), core.io.now + CONTROL_LIFETIME);
+        let envelope = core.net.publish(Priority::Admission, envelope);
         core.io.wake_at(expires);
         self.telling = Some(Telling { envelope, names, expires });
     }

@@ -473,5 +473,53 @@ fn a_cancellation_outlasts_a_move_that_its_device_hears_of_later() {
 
 #[test]
 fn a_device_that_is_away_from_before_a_move_until_it_is_rolled_back_signs_no_cancelled_ban() {
-    known_bug("withdrawals-are-not-copied", !signs_a_cancelled_ban_after(move_while_ann_is_away));
+    assert!(!signs_a_cancelled_ban_after(move_while_ann_is_away));
+}
+
+#[test]
+fn a_device_that_is_away_while_every_relay_is_refilled_signs_no_cancelled_ban() {
+    assert!(!signs_a_cancelled_ban_after(|moot| {
+        moot.members[ANN].running = false;
+        for relay in OLD {
+            wipe(moot, relay);
+            moot.wait(120);
+        }
+    }));
+}
+
+/// A member cancels a message, and the relays hear of that. He is away during `meanwhile`, and is then rolled back.
+fn sends_a_cancelled_message_after(member: usize, meanwhile: impl FnOnce(&mut Moot)) -> bool {
+    let mut moot = Moot::on(OLD.end, true);
+    let channel = moot.general();
+    let relays: Vec<_> = (0..moot.relays.len()).map(|relay| moot.stop_relay(relay)).collect();
+    moot.wait(1);
+    for text in ["cancelled", "meant"] {
+        moot.command(member, Command::Send { channel, body: Body::text(text) });
+    }
+    moot.wait(1);
+    let Backup { log, records } = back_up(&moot, member);
+    let cancelled = moot.members[member].client.outbox()[0].0.id();
+    moot.command(member, Command::Cancel(cancelled));
+    moot.relays = relays;
+    moot.wait(60);
+    moot.members[member].running = false;
+    meanwhile(&mut moot);
+    (moot.members[member].log, moot.members[member].records) = (log, records);
+    moot.restart_with_records(member);
+    moot.wait(120);
+    let shown = moot.shown(YUL);
+    assert!(shown.contains(&"meant"), "{shown:?}");
+    shown.contains(&"cancelled")
+}
+
+#[test]
+fn an_admin_who_is_away_during_a_move_sends_no_cancelled_message() {
+    assert!(!sends_a_cancelled_message_after(ANN, |moot| Move::new(moot).in_full()));
+}
+
+#[test]
+fn a_member_who_is_away_during_a_move_sends_no_cancelled_message() {
+    assert!(!sends_a_cancelled_message_after(XAN, |_| {}));
+    let is_sent = sends_a_cancelled_message_after(XAN, |moot| Move::new(moot).in_full());
+    known_bug("withdrawals-are-not-copied", !is_sent);
 }
