@@ -8,8 +8,12 @@
 
 A reload still got the other user's page. So a tab that loses the server, and does not get it back at the first try or within 2 s, now leaves the port for a `blob:` page in the browser's memory. That says how to start again, and shows what had been typed. No reload, forced or not, can fetch it from anywhere. A service worker was rejected: a forced reload bypasses it, and the browser would fetch its next version from whoever holds the port.
 
-**Still open.** A tab that was not running when the app stopped, such as one that the browser restores, and a bookmark or the Back button. None of our code runs then, and a browser cannot tell two programs at one plain HTTP origin apart. Any unprivileged user can listen at any loopback address and free port, and a new host name does not help, since the old one is asked for. Never asking for the passphrase in our page would not stop theirs from asking.
+A restored tab, a bookmark and the Back button still asked the port, with none of our code running. So the app now leaves its HTTP address as soon as it has reached its server, for a `blob:` address of the same origin (`web/src/welcome/keep.ts`). The tab's history then holds no address that the port can answer.
+A `blob:` address dies with whatever made it, so a reload failed when the page made it, and again when a plain shared worker did. A shared worker with `extendedLifetime` outlasts the reload. It also outlasts a closed tab for a moment, so that page names its script by a hash, and accepts only the server that it was made for.
 
-**Tests.** "a tab that stays open…", "a tab that is reloaded…" and "a tab leaves the port…" in `web/tests/untrue.spec.ts`. "a restored tab…" is expected to fail.
+**Still open.** The link of an earlier run, or an address that is typed or taken from the browser's history. A browser fetches that from whoever holds the port, before any code of ours runs. Any user can listen at any loopback address and free port, and a new host name does not help, since the old one is asked for. So no server on plain HTTP can prevent it.
+A browser without `extendedLifetime` stays at the HTTP address, since it could otherwise never be reloaded. Only Chromium 156 was tested.
 
-**Cost.** The local API has a new optional field, `identify`. The last screen can no longer be read once the app has stopped.
+**Tests.** In `web/tests/untrue.spec.ts`: "a tab that stays open…", "a tab that is reloaded…", "a tab leaves the port…", "a restored tab…" (two), "a bookmark…" and "going back…". "the link of an earlier run…" is expected to fail.
+
+**Cost.** The local API has a new optional field, `identify`. The last screen can no longer be read once the app has stopped. The page loads twice at each opening. A tab that was closed, or that the browser has discarded, shows the browser's own error, and needs the link again.

@@ -12,7 +12,7 @@ export { expect };
 
 export async function openApp(page: Page, app: App) {
   await page.goto(app.link, { waitUntil: "commit" });
-  await page.waitForURL((url) => url.origin === app.origin);
+  await page.waitForURL((url) => url.protocol === "blob:" && url.origin === app.origin);
 }
 
 export class Member {

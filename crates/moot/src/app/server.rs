@@ -15,6 +15,7 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::serve::ListenerExt;
 use futures_util::future::try_join_all;
+use sha2::{Digest, Sha256};
 use tokio::net::TcpListener;
 
 use super::account::Account;
@@ -105,6 +106,19 @@ async fn guard(State(site): State<Arc<Site>>, request: Request, next: Next) -> R
     response
 }
 
+/// Names each file by its hash too. The browser keeps a copy of the page, and may load that after we have left the port.
+fn page(built: &[u8], folder: &str) -> String {
+    let mut page = String::from_utf8_lossy(built).into_owned();
+    for (name, bytes) in FILES {
+        let link = format!("=\"./{name}\"");
+        if page.contains(&link) {
+            let hash = base64_simd::STANDARD.encode_to_string(Sha256::digest(bytes));
+            page = page.replace(&link, &format!("=\"{folder}{name}\" integrity=\"sha256-{hash}\""));
+        }
+    }
+    page
+}
+
 /// The page's files are under a new path at each start. Clearing the browser's cache does not reach the scripts that
 /// an open tab holds in memory, so a path that was known earlier could still give someone else's.
 async fn file(State(site): State<Arc<Site>>, uri: Uri) -> Response {
@@ -118,8 +132,7 @@ async fn file(State(site): State<Arc<Site>>, uri: Uri) -> Response {
         return (StatusCode::NOT_FOUND, why).into_response();
     };
     if path == PAGE {
-        let page = String::from_utf8_lossy(bytes).replace("=\"./", &format!("=\"{folder}"));
-        return Html(page).into_response();
+        return Html(page(bytes, &folder)).into_response();
     }
     let kind = match path.rsplit('.').next() {
         Some("js") => "text/javascript; charset=utf-8",
