@@ -1,4 +1,5 @@
 import { useLayoutEffect } from "react";
+import { UnopenedNotice } from "./shell/Banner";
 import { Shell } from "./shell/Shell";
 import { usePreferences } from "./state/preferences";
 import { useStore } from "./state/store";
@@ -41,9 +42,10 @@ function Screen() {
   if (account.state === "absent") return <FirstRun />;
   if (account.state === "locked") return <Unlock />;
   if (account.communities.length > 0) return <Shell communities={account.communities} />;
-  if (backupSeen !== account.npub) return <BackupStep npub={account.npub} />;
+  if (backupSeen !== account.npub && account.unopened.length === 0) return <BackupStep npub={account.npub} />;
   return (
     <Welcome step={3} title="Find your people">
+      <UnopenedNotice />
       <AddCommunity />
     </Welcome>
   );

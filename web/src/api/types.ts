@@ -38,6 +38,10 @@ export type Push = { "event": "account", account: Account, } | { "event": "commu
 
 export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, 
 /**
+ * Why each of the home's other communities could not be opened.
+ */
+unopened: Array<string>, 
+/**
  * The communities in the last backup that this home wrote, or was restored from.
  */
 backedUp: Array<string>, };

@@ -139,6 +139,17 @@ function VoidNotice() {
   );
 }
 
+/** A community that is missing from the list must not look as if it had never been there. */
+export function UnopenedNotice() {
+  const account = useStore((store) => store.account);
+  return (account?.state === "ready" ? account.unopened : []).map((why) => (
+    <p key={why} className="banner trouble">
+      <HardDrive />
+      <span>{messageOf(why)} Then start “moot app” again.</span>
+    </p>
+  ));
+}
+
 export function Banner() {
   const community = useCommunity();
   const lost = useStore((store) => store.link !== "open");
@@ -165,6 +176,7 @@ export function Banner() {
       )}
       <GivenUpNotice />
       <VoidNotice />
+      <UnopenedNotice />
     </div>
   );
 }

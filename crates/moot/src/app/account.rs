@@ -1,5 +1,6 @@
 //! The identity, and which of its communities are open. All of them are, for as long as the app runs.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -23,6 +24,8 @@ pub struct Account {
     locked: bool,
     home: OnceLock<Home>,
     seats: Mutex<Vec<Arc<Seat>>>,
+    /// Why some communities have no seat.
+    unopened: Mutex<BTreeMap<CommunityId, String>>,
     pushes: Pushes,
     /// Held through each call, so that two tabs cannot both open one community.
     turn: tokio::sync::Mutex<()>,
@@ -56,6 +59,7 @@ impl Account {
             locked: matches!(home, Err(Error::Locked)),
             home: OnceLock::new(),
             seats: Mutex::default(),
+            unopened: Mutex::default(),
             pushes: broadcast::Sender::new(PUSH_BACKLOG),
             turn: tokio::sync::Mutex::default(),
         };
@@ -69,21 +73,29 @@ impl Account {
     async fn enter(&self, home: Home) -> Result<()> {
         ensure!(self.home.get().is_none(), "an identity is already open");
         for listing in home.communities()? {
-            // One damaged community must not keep the member out of the others.
-            match home.connect(listing.id, Duty::Steward).await {
-                Ok(community) => self.sit(&home, community, listing.name).await?,
-                Err(error) => {
-                    eprintln!("Cannot open {} ({:.8}): {error}", listing.name, listing.id)
-                }
-            }
+            self.open_community(&home, listing.id, listing.name).await?;
         }
         _ = self.home.set(home);
+        Ok(())
+    }
+
+    /// One damaged community must not keep the member out of the others.
+    async fn open_community(&self, home: &Home, id: CommunityId, name: String) -> Result<()> {
+        match home.connect(id, Duty::Steward).await {
+            Ok(community) => return self.sit(home, community, name).await,
+            Err(error) => {
+                let why = format!("Cannot open {name} ({id:.8}): {error}");
+                eprintln!("{why}");
+                lock(&self.unopened).insert(id, why);
+            }
+        }
         Ok(())
     }
 
     async fn sit(&self, home: &Home, community: Community, name: String) -> Result<()> {
         let seat = Seat::take(home.clone(), community, name, self.pushes.clone()).await?;
         lock(&self.seats).push(seat.clone());
+        lock(&self.unopened).remove(&seat.community.id());
         // A connection that began meanwhile was too late for its first pushes, and too early to find it here.
         seat.push_again().await;
         Ok(())
@@ -100,7 +112,8 @@ impl Account {
 
     pub fn seat(&self, id: CommunityId) -> Result<Arc<Seat>> {
         let seat = lock(&self.seats).iter().find(|seat| seat.community.id() == id).cloned();
-        seat.context("this home has no such community")
+        let why = || lock(&self.unopened).get(&id).cloned();
+        seat.with_context(|| why().unwrap_or_else(|| "this home has no such community".into()))
     }
 
     pub fn subscribe(&self) -> broadcast::Receiver<Arc<Push>> {
@@ -116,6 +129,7 @@ impl Account {
                 npub: home.identity().npub(),
                 protected: home.is_protected(),
                 communities: self.seats().iter().map(|seat| seat.id()).collect(),
+                unopened: lock(&self.unopened).values().cloned().collect(),
                 backed_up: home.backed_up().into_iter().map(Id).collect(),
             },
         };
@@ -258,7 +272,12 @@ impl Account {
         lock(&self.seats).retain(|other| !Arc::ptr_eq(other, &seat));
         // What could not be written no longer matters.
         _ = seat.community.close().await;
-        Ok(home.forget(id).await?)
+        let forgotten = home.forget(id).await;
+        // Another program has it open. It is still this home's, and so is its queued work.
+        if let Err(Error::InUse) = forgotten {
+            self.open_community(&home, id, seat.known_as.clone()).await?;
+        }
+        Ok(forgotten?)
     }
 
     pub async fn close(&self) -> Result<()> {

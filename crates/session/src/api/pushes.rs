@@ -60,6 +60,8 @@ pub enum Account {
         npub: String,
         protected: bool,
         communities: Vec<Id<CommunityId>>,
+        /// Why each of the home's other communities could not be opened.
+        unopened: Vec<String>,
         /// The communities in the last backup that this home wrote, or was restored from.
         #[serde(rename = "backedUp")]
         backed_up: Vec<Id<CommunityId>>,

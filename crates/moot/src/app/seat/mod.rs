@@ -22,7 +22,7 @@ pub struct Seat {
     pub community: Community,
     pub home: Home,
     /// What its invite or its files call it, for as long as its own name cannot be read.
-    known_as: String,
+    pub known_as: String,
     pushes: Pushes,
     roster: Mutex<Arc<Roster>>,
     banned: tokio::sync::Mutex<Option<roster::Banned>>,

@@ -1,0 +1,11 @@
+# An emptied database sent a message to another community
+
+**How it showed.** A member of two communities lost the contents of one `state.db`, or the file. That community vanished from every list with no word, and `moot send general` posted in the other one.
+
+**Cause.** A database with no card was taken for one whose first write had never finished. With one community left, that became the default.
+
+**Fix.** An empty file, `has-card`, is made beside the database once the card is stored. A missing card is then damage, and the error names the file and the way out. A home from an earlier version gets the file when it is next opened.
+
+**Tests.** `e2e::bad_day::an_emptied_or_missing_database`.
+
+**Cost.** One more file for each community.
