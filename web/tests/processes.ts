@@ -53,7 +53,7 @@ export class App extends Process {
   api = "";
   token = "";
 
-  constructor(private readonly home: string) {
+  constructor(readonly home: string) {
     super();
   }
 

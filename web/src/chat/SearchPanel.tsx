@@ -1,7 +1,8 @@
 import { Search, SearchX } from "lucide-react";
-import { use, useState } from "react";
+import { use, useEffect, useEffectEvent, useState } from "react";
 import { create } from "zustand";
-import type { Channel } from "../api/types";
+import { onPush } from "../api/connection";
+import type { Channel, Post, Push } from "../api/types";
 import { CommunityId, useChannels, useQuery } from "../state/community";
 import { roomForPanel, setPanel } from "../state/overlays";
 import { go } from "../state/route";
@@ -55,6 +56,12 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
   const channels = useChannels();
   const [limit, setLimit] = useState(PAGE);
   const results = useQuery("search", { text, channel, limit });
+  const recheck = useEffectEvent((push: Push) => {
+    const isFound = ({ id }: Post) => results.data?.some((post) => post.id === id) ?? true;
+    const isRewritten = push.event === "posts" && push.changed.some(isFound);
+    if ((isRewritten || push.event === "stale") && push.community === community) results.retry();
+  });
+  useEffect(() => onPush(recheck), []);
   return (
     <Loaded query={results}>
       {(posts) =>

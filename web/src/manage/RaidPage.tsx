@@ -66,6 +66,9 @@ function Selection({ onBanned }: { onBanned(): void }) {
   const end = Math.ceil(now / stepMs) * stepMs;
   const start = span === ANY_TIME ? null : end - span * 1000;
   const since = window.since ?? start;
+  // A disk that is behind also keeps a member from being caught up, but holds nothing and has no part in the time.
+  const { caughtUp, hold } = useCommunity();
+  const isClockUnchecked = start !== null && !caughtUp && hold !== null;
   const nothingChosen = since === null && invite === ANY_INVITE;
 
   const query = useQuery("select", {
@@ -133,11 +136,15 @@ function Selection({ onBanned }: { onBanned(): void }) {
           </Loaded>
         </div>
         <div className="form-actions">
-          <span className="help">Untick anyone who should stay.</span>
+          <span className="help">
+            {isClockUnchecked
+              ? "Your app cannot check this computer’s clock yet. Wait for the relays, or choose “Any time” and an invite."
+              : "Untick anyone who should stay."}
+          </span>
           <Button
             tone="danger"
             icon={Ban}
-            isDisabled={chosen.length === 0 || !query.current}
+            isDisabled={chosen.length === 0 || !query.current || isClockUnchecked}
             onPress={() => openDialog(<BanDialog people={chosen} raid onBanned={onBanned} />)}
           >
             Ban {count(chosen.length, "account")}

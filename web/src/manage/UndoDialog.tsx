@@ -16,14 +16,20 @@ export function UndoDialog({ person }: { person: Person }) {
   const ask = useAsk();
   const [openedByDevice] = useState(Date.now);
   // The correction comes from the relays, which may not have been in reach when the dialog opened.
-  const opened = openedByDevice + useCommunity().clockCorrection;
+  const { clockCorrection, caughtUp } = useCommunity();
+  const opened = openedByDevice + clockCorrection;
   const [span, setSpan] = useState(DAY);
   const [demote, setDemote] = useState(person.rank > 0);
   const which = { by: person.key, since: span ? opened - span * 1000 : 0 };
   const plan = useQuery("planUndo", which);
   const undo = async () => {
     // The demotion comes first, or they could do it all again meanwhile.
-    if (demote) await ask("demote", { member: person.key });
+    if (demote && !(await ask("demote", { member: person.key })).saved) {
+      setDemote(false);
+      throw new Error(
+        "Taking their role away is queued, and nothing is undone yet. Undo the rest once you are online.",
+      );
+    }
     report(`Undid ${person.name}’s actions.`)(await ask("undo", which));
   };
   return (
@@ -41,7 +47,10 @@ export function UndoDialog({ person }: { person: Person }) {
         {({ steps, left }) => (
           <>
             <Listing title="This will" lines={steps} />
-            {steps.length === 0 && <p className="note">They did nothing in that time that can be undone.</p>}
+            {!caughtUp && <p className="note waiting">Your app has not caught up, so they may have done more.</p>}
+            {caughtUp && steps.length === 0 && (
+              <p className="note">They did nothing in that time that can be undone.</p>
+            )}
             <Listing title="These cannot be undone" lines={left.map(({ summary }) => summary)} />
           </>
         )}

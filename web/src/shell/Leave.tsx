@@ -13,7 +13,7 @@ export function LeaveDialog() {
 }
 
 export function ForgetDialog() {
-  const { id, name } = useCommunity();
+  const { id, name, membership } = useCommunity();
   return (
     <FormDialog
       title={`Remove ${name || "this community"}?`}
@@ -22,6 +22,9 @@ export function ForgetDialog() {
       onSubmit={() => call("forget", { target: id })}
     >
       <p>This deletes its messages and keys from this device. Nobody else is affected.</p>
+      {membership === "leaving" && (
+        <p className="note trouble">Your leave has not taken effect yet. If it is still queued, you stay a member.</p>
+      )}
     </FormDialog>
   );
 }

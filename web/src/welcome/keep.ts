@@ -5,7 +5,7 @@
 
 /** As the server gave it, before anything was rendered. */
 const PAGE = document.documentElement.cloneNode(true) as HTMLElement;
-const FOLDER = new URL("..", import.meta.url);
+const FOLDER = new URL(/* @vite-ignore */ "..", import.meta.url);
 
 export const isKept = location.protocol === "blob:";
 
