@@ -144,6 +144,7 @@ impl Command {
             Change::Remove { channel, who } => {
                 let (channel, targets) =
                     (private(session, &channel).await?, session.members(&who).await?);
+                session.refuse_strangers(&targets).await?;
                 let done =
                     format!("Took {} out of #{}.", session.describe(&targets).await?, channel.name);
                 let scope = channel.id.scope();

@@ -62,6 +62,10 @@ pub struct Whom {
 impl Whom {
     async fn keys(self, session: &Session<'_>) -> Result<Vec<MemberKey>> {
         let waiting = applicants(session).await?;
+        ensure!(
+            !waiting.is_empty() || !session.has_doubts(),
+            "it is not known yet who is waiting for approval"
+        );
         ensure!(!waiting.is_empty(), "nobody is waiting for approval");
         if self.all {
             return Ok(waiting.iter().map(|applicant| applicant.member).collect());

@@ -1,5 +1,6 @@
 //! The `moot` command from the outside, with every client and relay a process with real sockets and disks.
 
+mod bad_day;
 mod commands;
 mod following;
 mod harness;
