@@ -6,6 +6,6 @@
 
 **Fix.** `stored_after` syncs the database's log before it gives any post, and fails if it cannot.
 
-**Test.** `a_bot_is_given_no_serial_…` in the runtime's `store::tests` makes that sync fail. No test cuts the power.
+**Test.** `a_bot_is_given_no_serial_…` in the runtime's `store::tests` makes that sync fail, and fails itself if the sync is left out. No test cuts the power.
 
 **Cost.** One sync for each call that gives posts.

@@ -6,6 +6,6 @@
 
 **Fix.** It is still not announced. But if it would be shown as history, it is stored as that, with its mark, and the follower is told of a gap, at most every 30 s. Pages then have it without asking the relays again.
 
-**Test.** `hostile::restrictions::a_live_post_that_may_precede_a_restriction_is_kept_as_history`.
+**Test.** `hostile::restrictions::a_live_post_that_may_precede_a_restriction_is_kept_as_history` and `a_follower_gets_a_slow_post`. Both fail with the fix switched off.
 
 **Cost.** A restricted member who backdates can put marked posts into a follower's store, as they already could into history. No request is added. A slow reaction is still left out.
