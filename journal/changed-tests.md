@@ -164,3 +164,8 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | --- | --- | --- |
 | `former_staff.rs` marks its test as an open bug (178b0d5) | Accepted | A fix was undone because it hid void bans, and the bug went back on the list. The four cases and the limit are the same. The mark holds if any one case is slow, so meanwhile it guards none of the others |
 | The checker's archive skips withdrawals, attestations and loans | As strict | They were new kinds of payload, so nothing that was judged is left out. Withdrawals hold only names, and the rotation in an attestation was published by its signer too. A loan holds text keys, sealed to the owner. Those open no message, which is all that `secrecy` asks about |
+| Relays of `e2e`, the black box and `runtime/tests/home.rs` get addresses that no other relay can take | As strict | No assertion changes. The relay that must be out of reach still is |
+| The burying plots make their junk faster, and with no limit on tries | Stricter | They now always get all 5,000 envelopes |
+| The plots of floods leave one copy of each real mark out of what a member downloads | Accepted | Marks are read with or without a flood. They leave the calm rate too, which had raised the allowance. Junk, repeats and the limit are as before |
+| `app/follow_after_forget` waits for the channels, and the story of the slow disk prints more | As strict | No assertion changes |
+| `witnesses.rs` asserts that a banned moderator cannot vouch for a new store | Stricter | An admin is tried too, and the send must go out under the new key in the end |
