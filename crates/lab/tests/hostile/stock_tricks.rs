@@ -333,6 +333,21 @@ fn demotes_within_two_minutes(lag_s: u64) -> bool {
 
 #[test]
 fn a_demotion_takes_effect_though_every_stock_relay_is_slow() {
-    assert!(demotes_within_two_minutes(2));
-    known_bug("slow-stock-relays-hold-staff", demotes_within_two_minutes(5));
+    for lag_s in [2, 5] {
+        assert!(demotes_within_two_minutes(lag_s), "{lag_s}");
+    }
+}
+
+#[test]
+fn and_though_a_stranger_keeps_junk_among_the_rotations_too() {
+    let mut moot = Moot::on(8, false);
+    let rotations = [moot.address.control.address(Place::Rotations)];
+    moot.members[OWNER].lag = Duration::from_secs(4);
+    moot.restart_with_records(OWNER);
+    moot.command(OWNER, Command::Staff(StaffCommand::Demote(moot.key(MEG))));
+    for junk in (0..18_u64).map(u64::to_le_bytes) {
+        moot.publish(XAN, |by, _| Envelope::new(by.key, KIND, by.date, &rotations, &junk));
+        moot.wait(10);
+    }
+    assert_eq!(moot.fold(YUL).rank(moot.key(MEG)), Rank::MEMBER);
 }

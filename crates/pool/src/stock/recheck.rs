@@ -3,12 +3,13 @@
 //! Such a relay may drop live events for a slow reader without saying so, and it cannot say how far it has sent. So every
 //! sync asks it for the rotations that it has stored since the last one, and now and then for the other control events.
 //!
-//! The question for anyone's rotations is short, and usually all that is needed. But anyone can fill its answer. Then each
-//! tier of staff is asked about by name, and nobody can bury a senior's rotation. Whoever fills a tier's answer, or makes it
-//! large, is left out of it, and asked about apart from the date of what we have seen. So it does not all come again.
+//! The question for anyone's rotations is short, and usually all that is needed. But anyone can fill its answer. Then the staff
+//! are asked about by name. If they fill that answer too, each tier is, and nobody can bury a senior's rotation. Whoever fills
+//! a tier's answer, or makes it large, is left out of it, and asked about apart from the date of what we have seen. So it does
+//! not all come again.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,10 +32,14 @@ const PASSED_OVER: usize = 3;
 /// Authors that one sync asks about apart, seniors first.
 const APART: usize = 4;
 
+/// The most staff that one question names together, so that it fits 64 KB.
+const STAFF_TOGETHER: usize = 900;
+
 /// How long the short question is left out after its answer was crowded.
 const CROWDED: Duration = Duration::from_secs(120);
 
-/// The least time between questions for all control events, and the time for each member of staff that they must name.
+/// The least time between questions for all control events, and the time for each member of staff that they must name. It counts
+/// from their last answer. They take a round trip for each tier, so on a slow line no quick sync would otherwise come in between.
 const SWEEP: Duration = Duration::from_secs(20);
 const SWEEP_PER_AUTHOR: Duration = Duration::from_millis(500);
 
@@ -49,6 +54,8 @@ pub struct Checked {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     AnyonesRotations,
+    /// Those of all the tiers. It takes one round trip, so strangers cannot make a sync on a slow line too old to count.
+    StaffsRotations,
     Rotations,
     Control,
 }
@@ -56,7 +63,8 @@ enum Subject {
 #[derive(Debug)]
 struct Question {
     subject: Subject,
-    feed: u32,
+    /// Unset if that depends on the author's tier.
+    feed: Option<u32>,
     filter: Filter,
     limit: usize,
     passed_over: usize,
@@ -67,7 +75,7 @@ struct Question {
 pub struct Rechecked {
     /// When the last was asked, in Unix milliseconds.
     checked_ms: Option<u64>,
-    /// The same of the last that asked for all control events, and by our other clock too.
+    /// The same of the last that asked for all control events, and when it was answered.
     swept: Option<(u64, Duration)>,
     crowded_until: Duration,
     /// Those who have crowded an answer, with the date of the newest that they had in it.
@@ -75,6 +83,11 @@ pub struct Rechecked {
 }
 
 impl Rechecked {
+    fn has_busy_staff(&self, since: u64) -> bool {
+        let mut busy = self.busy.iter();
+        busy.any(|(&(subject, _), &date)| subject == Subject::Rotations && date >= since)
+    }
+
     /// For an event by staff that has come in another way. If it is large, no sync need bring it again.
     pub fn note(&mut self, seen: Seen, is_among_rotations: bool) {
         let subjects = [Some(Subject::Control), is_among_rotations.then_some(Subject::Rotations)];
@@ -89,8 +102,8 @@ impl Rechecked {
 #[derive(Debug)]
 pub struct Recheck {
     pub asked_ms: u64,
-    /// When it was asked, if it asks for all control events.
-    sweeps: Option<Duration>,
+    /// It asks for all control events.
+    sweeps: bool,
     streams: Checked,
     /// The date from which it asks for rotations.
     since: u64,
@@ -113,7 +126,7 @@ impl Recheck {
         let sweeps = context.now >= swept_at + SWEEP.max(SWEEP_PER_AUTHOR * authors as u32);
         let mut recheck = Self {
             asked_ms: context.unix_ms,
-            sweeps: sweeps.then_some(context.now),
+            sweeps,
             streams,
             since: since(checked_ms, context),
             page_size,
@@ -123,21 +136,37 @@ impl Recheck {
         if sweeps {
             recheck.ask_each_tier(Subject::Control, since(swept_ms, context), done, context);
         }
-        let is_busy = |(&(subject, _), &date): (&(Subject, Key), &u64)| {
-            subject == Subject::Rotations && date >= recheck.since
-        };
-        let is_crowded = context.now < done.crowded_until || done.busy.iter().any(is_busy);
+        let is_crowded = context.now < done.crowded_until || done.has_busy_staff(recheck.since);
         match &recheck.streams.rotations {
             Some((Some(feed), filter)) if !is_crowded => recheck.questions.push(Question {
                 subject: Subject::AnyonesRotations,
-                feed: *feed,
+                feed: Some(*feed),
                 filter: Filter { since: recheck.since, ..Filter::clone(filter) },
                 limit: NEWEST.min(page_size),
                 passed_over: 0,
             }),
-            _ => recheck.ask_each_tier(Subject::Rotations, recheck.since, done, context),
+            _ => recheck.ask_staff(done, context),
         }
         recheck
+    }
+
+    fn ask_staff(&mut self, done: &mut Rechecked, context: &Context) {
+        let tiers = self.streams.control.iter().map(|(_, tier)| &tier.authors);
+        let authors: BTreeSet<_> = tiers.clone().flatten().copied().collect();
+        let is_together = tiers.len() > 1
+            && tiers.clone().all(|tier| !tier.is_empty())
+            && authors.len() <= STAFF_TOGETHER
+            && !done.has_busy_staff(self.since);
+        match &self.streams.rotations {
+            Some((_, rotations)) if is_together => self.questions.push(Question {
+                subject: Subject::StaffsRotations,
+                feed: None,
+                filter: Filter { since: self.since, authors, ..Filter::clone(rotations) },
+                limit: NEWEST.min(self.page_size),
+                passed_over: 0,
+            }),
+            _ => self.ask_each_tier(Subject::Rotations, self.since, done, context),
+        }
     }
 
     fn ask_each_tier(
@@ -158,7 +187,7 @@ impl Recheck {
             };
             let question = |since, authors| {
                 let filter = Filter { since, authors, ..Filter::clone(place) };
-                Question { subject, feed: *feed, filter, limit, passed_over: 0 }
+                Question { subject, feed: Some(*feed), filter, limit, passed_over: 0 }
             };
             let mut rest = tier.authors.clone();
             for (&(_, author), &date) in done.busy.iter().filter(|((of, _), _)| *of == subject) {
@@ -190,10 +219,11 @@ impl Recheck {
         let is_asked_for = self.answer.len() < *limit
             && seen.date >= filter.since
             && (filter.authors.is_empty() || filter.authors.contains(&seen.author));
-        is_asked_for.then(|| {
-            self.answer.push(seen);
-            *feed
-        })
+        let mut tiers = self.streams.control.iter();
+        let of_tier = tiers.find(|(_, tier)| tier.authors.contains(&seen.author));
+        let feed = feed.or(of_tier.map(|&(feed, _)| feed)).filter(|_| is_asked_for)?;
+        self.answer.push(seen);
+        Some(feed)
     }
 
     /// An answer has ended. Returns whether there is more to ask.
@@ -210,6 +240,12 @@ impl Recheck {
                 if is_full || is_large || has_stranger =>
             {
                 done.crowded_until = context.now + CROWDED;
+                match has_stranger {
+                    true => self.ask_staff(done, context),
+                    false => self.ask_each_tier(Subject::Rotations, self.since, done, context),
+                }
+            }
+            Some(Question { subject: Subject::StaffsRotations, .. }) if is_full || is_large => {
                 self.ask_each_tier(Subject::Rotations, self.since, done, context);
             }
             Some(question @ Question { subject: Subject::Rotations, .. }) if longer.is_some() => {
@@ -220,7 +256,7 @@ impl Recheck {
         }
         if self.questions.is_empty() {
             done.checked_ms = Some(self.asked_ms);
-            done.swept = self.sweeps.map(|at| (self.asked_ms, at)).or(done.swept);
+            done.swept = self.sweeps.then_some((self.asked_ms, context.now)).or(done.swept);
         }
         !self.questions.is_empty()
     }
