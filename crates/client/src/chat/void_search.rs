@@ -92,6 +92,11 @@ impl VoidSearch {
         self.pass.is_some() || self.attested.is_some() || self.buried.search.is_some()
     }
 
+    /// Whether everyone whose term has ended has been listed, or given up for publishing too much.
+    pub fn has_listed_all(&self) -> bool {
+        self.pass.is_none() && self.all_listed.is_some()
+    }
+
     pub fn has_served(&self, key: MemberKey) -> bool {
         self.signers.contains(&key)
     }

@@ -5,7 +5,6 @@ use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
 use crate::hidden_pasts::{say, sealed_under};
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::obstruction::rotation_without_keys;
 
@@ -45,10 +44,12 @@ fn ticks_to_send(feeds: bool, rounds: u8, has_past: bool) -> usize {
 
 #[test]
 fn their_void_events_and_junk_do_not_slow_a_start_while_three_relays_are_silent() {
-    let is_prompt = |feeds| {
+    for feeds in [true, false] {
         let calm = ticks_to_send(feeds, 0, false);
-        // The look under her junk waits a second for the silent ones.
-        [true, false].into_iter().all(|has_past| ticks_to_send(feeds, 10, has_past) <= calm + 50)
-    };
-    known_bug("former-staff-slow-every-start", is_prompt(true) && is_prompt(false));
+        for has_past in [true, false] {
+            let haunted = ticks_to_send(feeds, 10, has_past);
+            // The look under her junk waits a second for the silent ones.
+            assert!(haunted <= calm + 50, "{haunted} ticks against {calm}");
+        }
+    }
 }
