@@ -1,21 +1,16 @@
-# Starts have become slower
+# Starts had become slower
 
-**This bug is open.**
+**How it showed.** Two fault scenarios that passed at 8d005a7 failed in every run on 32 idle cores. In `return-after-200-epochs`, catching up took 4.3 s where it had taken 1.2 s, against a limit of 2 s. Joining took 7 s against a limit of 5 s.
+In `strict-relays` a start took 7.3 s where it had taken 3.5 s, so three quarters of the members were not caught up when the load began.
 
-**How it showed.** Two fault scenarios that passed at 8d005a7 now fail. They were played side by side on 32 idle cores, three times at each commit, in turn. These are the p99s in seconds.
+**The cause.** A trace showed two.
 
-| | 8d005a7 | 8370f60 | Limit |
-| --- | --- | --- | --- |
-| `return-after-200-epochs`, catching up | 1.1, 1.4, 1.2 | 4.3, 4.3, 4.4 | 2 |
-| `return-after-200-epochs`, joining | 4.6, 4.5, 4.5 | 7.3, 6.5, 7.4 | 5 |
-| `strict-relays`, catching up | 3.5, 3.6, 3.5 | 7.8, 7.3, 7.1 | |
-| `strict-relays`, joining | 3.5, 3.6, 3.5 | 7.6, 7.2, 7.9 | |
+- The [search for buried removals](bug-uncited-at-start.md) began only once every relay had answered, and then downloaded all the removals since the last pack again, 16 at a time. That took about 20 round trips.
+- One relay ended its pages early, and [was asked for them for ever](bug-short-pages-asked-for-ever.md). So every start waited 2 s for it.
 
-In `strict-relays`, three quarters of the members are not caught up when the load begins, so the lab calls the run failed.
+**The fix.** One list now covers the whole time since the last pack. A relay with feeds first names the envelopes of the removals that the client holds, and none of those is fetched. That is two round trips, and they overlap the wait for the slower relays.
+A client whose disk is up to date asks as it connects, and loses no time at all. Junk ends the list as soon as one member of staff has 16 KB of it there, and it begins again without them. Only junk whose signature holds counts, or a stock relay could have anyone left out.
 
-**The likely cause.** Several fixes have added questions that must be answered before a first send, and a connection takes one question about the log at a time. The largest is probably the
-[search for buried removals](bug-uncited-at-start.md), which takes a round trip for each 16 removals since the last pack. Part of the loss is older than that search. Neither part has been traced.
+**Tests.** `hostile::round_trips`, and the two scenarios.
 
-**Why the fixes stay.** Without them a member can send under a key that someone who is banned still holds.
-
-**Tests.** `make faults ONLY=return-after-200-epochs` and `make faults ONLY=strict-relays`. They measure time, so they are not part of `make test`.
+**The cost.** Whoever is left out for junk is now left out of the whole list, and not of one span. That can hide only their own removals. Stock relays still send every removal whole.

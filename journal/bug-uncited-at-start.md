@@ -5,7 +5,7 @@
 **The cause.** A start takes only the newest events of each rank, and trusts their parents to lead to the rest.
 
 **The fix.** The envelope of a demotion, kick or ban now carries an address of its own. If a rank has signed more than a page since the last pack, a client that has caught up lists the removals and rotations of that time before it sends.
-A steward cites all that it knows when it packs, so there is no need to look further back. The client's own log says how many to expect, so it asks in short spans, and leaves out whoever fills one with junk. The code is `crates/client/src/buried_removals.rs`.
+A steward cites all that it knows when it packs, so there is no need to look further back. It takes [one list](bug-slower-starts.md) for all that time, and leaves out whoever puts junk in it. The code is `crates/client/src/buried_removals.rs`.
 
 **What we rejected.** Listing every control event since the last visit would download the log twice, and eight times over from stock relays.
 
@@ -15,5 +15,4 @@ Only a question about each member of staff would show it, which a steward asks, 
 **Tests.** In `hostile::eclipse`: `by_accident_under_a_page`, `by_accident_under_the_events` and the two `under_their_*`.
 
 **The cost.** One more tag on a removal's envelope, by which a relay can tell removals from other events. Older envelopes lack it, and are found only as before.
-A start may take one more request to each relay. It goes out with the first ones, so it adds no round trip if the disk has the last pack and there have been few removals since. Otherwise each 16 removals add one. None is made while stewards are packing, as they are in a ban wave, and none is periodic.
-After a long absence that is probably most of why [starts have become slower](bug-slower-starts.md).
+A start may take two more requests to each relay. They go out with the first ones, so they add no round trip if the disk has the last pack and nearly all removals since. Otherwise they add two. None is made while stewards are packing, as they are in a ban wave, and none is periodic.

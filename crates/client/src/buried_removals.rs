@@ -3,7 +3,8 @@
 //! After an absence a relay sends only the newest events of each rank, and their parents lead to the rest. But staff who sign at
 //! the same moment, or in a partition, do not cite each other. A steward cites all that it knows when it packs the log. So if
 //! more than a page has been signed since the last pack, we list the removals and rotations of that time, which have addresses
-//! of their own. Our own log says how many to expect, so the list is taken in short spans that junk cannot make long.
+//! of their own. One list covers all of it, and a relay with feeds is asked for none of those that we hold. Whoever puts junk
+//! there is left out, and the list begins again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use folkmoot_protocol::wire::Place;
 use crate::core::Core;
 use crate::crowding::Stragglers;
 use crate::limits::*;
-use crate::net::{Found, Incoming, Purpose, RelaySet, Search, SearchId, Topic};
+use crate::net::{Found, Incoming, Purpose, Search, SearchId, Topic};
 use crate::payload::DecodedPayload;
 use crate::rules;
 
@@ -26,127 +27,145 @@ pub struct BuriedRemovals {
     state: State,
     /// Envelopes from the streams of control events that took a place in a page and held no event of their publisher's.
     junk: usize,
-    early: Option<Early>,
-    /// It is asked once each time that we come online.
-    has_asked_early: bool,
+    list: Option<List>,
+    early: Early,
+    /// Those whose junk is in the way. It outlasts connections, since junk that is on its way can cost us those.
+    left_out: BTreeSet<MemberKey>,
 }
 
-/// A first list, which goes out beside the first questions of a connection. It is usually all that is needed, and then a start
-/// takes no longer for it.
-#[derive(Debug)]
-struct Early {
-    search: SearchId,
-    since: u64,
-    staff_version: [u8; 32],
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Clone, Copy)]
 enum State {
     /// The relays have not been read since we last connected.
     #[default]
     Unread,
     /// They had been by this Unix second. While a steward is packing, its next pack does the work for us.
     Due(u64),
-    Listing(Box<Listing>),
+    /// From this Unix second on.
+    Listing {
+        since: u64,
+        lists_left: u32,
+    },
     Done,
 }
 
-#[derive(Debug)]
-struct Listing {
-    /// The Unix seconds that are left to list. The newest come first.
-    since: u64,
-    until: Option<u64>,
-    /// A relay that is too slow for one span is not waited for again.
-    relays: RelaySet,
-    /// Those whose junk is too large to read on, and those whose junk may have filled the present span.
-    left_out: BTreeSet<MemberKey>,
-    passed_over: BTreeSet<MemberKey>,
-    searches_left: u32,
-    span: Option<Span>,
+/// The last moment at which we have considered a list ahead of time. Such a list is usually all that is needed.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Early {
+    #[default]
+    Never,
+    /// A short one goes out beside the first questions of a connection.
+    Connected,
+    /// A whole one goes out while the slower relays have yet to answer those.
+    Settled,
 }
 
 #[derive(Debug)]
-struct Span {
-    since: u64,
+struct List {
     search: SearchId,
+    since: u64,
+    staff_version: [u8; 32],
+    count: usize,
+    /// It went out before the log had been read, and has room for only a few that we lack.
+    is_short: bool,
+    /// It went out before the slower relays had answered.
+    is_early: bool,
     stragglers: Stragglers,
-    /// How many removals and rotations of that time we held when we asked.
-    held: usize,
+    /// Only those whose signatures hold, or a relay could have anyone left out.
     envelopes: Vec<Sent>,
 }
 
 #[derive(Debug)]
 struct Sent {
     publisher: MemberKey,
-    /// Its event, if the publisher signed that too.
-    original: Option<EventId>,
+    event: Option<EventId>,
     bytes: usize,
 }
 
 impl BuriedRemovals {
     pub fn is_searching(&self) -> bool {
-        matches!(self.state, State::Listing(_))
+        matches!(self.state, State::Listing { .. })
     }
 
-    pub fn note(&mut self, core: &Core, incoming: &Incoming, payload: Option<&DecodedPayload>) {
+    pub fn note(&mut self, core: &mut Core, incoming: &Incoming, payload: Option<&DecodedPayload>) {
         let envelope = &incoming.event;
-        let original = match payload {
-            Some(DecodedPayload::Event(event)) if event.signer() == envelope.pubkey => {
-                Some(event.id())
-            }
+        let event = match payload {
+            Some(DecodedPayload::Event(event)) => Some(event),
             _ => None,
         };
         if let Some(Topic::Control(_)) = incoming.topic {
-            self.junk += usize::from(original.is_none());
-        } else if let State::Listing(listing) = &mut self.state
-            && let Some(span) = &mut listing.span
-            && core.net.is_from(span.search, incoming)
-            && span.envelopes.len() < CROWDING_NOTED
+            self.junk += usize::from(event.is_none_or(|event| event.signer() != envelope.pubkey));
+        } else if let Some(list) = &mut self.list
+            && core.net.is_from(list.search, incoming)
+            && list.envelopes.len() < REMOVALS_NOTED
+            && envelope.authenticate().is_ok()
         {
-            let (publisher, bytes) = (envelope.pubkey, envelope.content.len());
-            span.envelopes.push(Sent { publisher, original, bytes });
+            let (publisher, event) = (envelope.pubkey, event.map(|event| event.id()));
+            list.envelopes.push(Sent { publisher, event, bytes: envelope.size() });
+            core.net.stirred = true;
         }
     }
 
     /// `has_answers` says that the relays in reach have been read since we last connected.
     pub fn drive(&mut self, core: &mut Core, has_answers: bool) {
+        if core.settled {
+            self.leave_out_flooders(core);
+        }
         if !has_answers {
-            if let State::Listing(listing) = std::mem::take(&mut self.state) {
-                listing.span.into_iter().for_each(|span| core.net.cancel(span.search));
+            if !matches!(std::mem::take(&mut self.state), State::Unread) {
+                self.cancel(core);
             }
-            return self.ask_early(core);
+            self.ask_early(core);
+            if self.list.as_ref().is_some_and(|list| list.is_wasteful(core)) {
+                self.cancel(core);
+            }
+            return;
         }
         if let State::Unread = self.state {
             self.state = State::Due(core.io.unix_s());
         }
         if let State::Due(read_at) = self.state {
             self.state = self.plan(core, read_at);
-            if self.early.take().is_some_and(|early| early.has_shown_all(core, &self.state)) {
-                self.state = State::Done;
+            if !self.list.as_ref().is_some_and(|early| early.will_do(core, self.state)) {
+                self.cancel(core);
             }
         }
-        if let State::Listing(listing) = &mut self.state
-            && !listing.drive(core)
-        {
+        if self.is_searching() && !self.go_on(core) {
             (self.state, self.junk, core.net.stirred) = (State::Done, 0, true);
+        }
+        if let State::Done = self.state {
+            self.left_out.clear();
+        }
+    }
+
+    fn cancel(&mut self, core: &mut Core) {
+        self.list.take().into_iter().for_each(|list| core.net.cancel(list.search));
+    }
+
+    fn leave_out_flooders(&mut self, core: &mut Core) {
+        let flooders = self.list.as_ref().map(|list| list.flooders(&core.authority));
+        if let Some(flooders) = flooders.filter(|flooders| !flooders.is_empty()) {
+            self.left_out.extend(flooders);
+            self.cancel(core);
         }
     }
 
     fn ask_early(&mut self, core: &mut Core) {
         if core.net.open().is_empty() || core.net.is_line_kept() {
-            self.early.take().into_iter().for_each(|early| core.net.cancel(early.search));
-            self.has_asked_early = false;
-        } else if !std::mem::replace(&mut self.has_asked_early, true)
-            && let State::Listing(listing) = self.plan(core, core.io.unix_s())
-            && listing.held_dates(&core.authority, listing.since).len() <= REMOVALS_AT_ONCE / 2
-        {
-            let search = search(core, rules::rank_tiers(&core.authority).concat());
-            let search = search.since(listing.since).sample(REMOVALS_AT_ONCE as u32);
-            self.early = Some(Early {
-                search: core.net.search(search.at(Priority::Rotation), &core.io),
-                since: listing.since,
-                staff_version: core.authority.staff_version(),
-            });
+            self.early = Early::Never;
+            return self.cancel(core);
+        }
+        let moment = if core.settled { Early::Settled } else { Early::Connected };
+        if moment <= self.early {
+            return;
+        }
+        self.early = moment;
+        let planned = self.plan(core, core.io.unix_s());
+        if self.list.as_ref().is_some_and(|list| list.will_do(core, planned)) {
+            return;
+        }
+        self.cancel(core);
+        if let State::Listing { since, .. } = planned {
+            self.ask(core, since);
         }
     }
 
@@ -168,111 +187,133 @@ impl BuriedRemovals {
         if by_rank.into_values().max().unwrap_or(0) + self.junk < NEWEST_CONTROL as usize {
             return State::Done;
         }
-        State::Listing(Box::new(Listing {
-            since,
-            until: None,
-            relays: RelaySet::ALL,
-            left_out: BTreeSet::new(),
-            passed_over: BTreeSet::new(),
-            searches_left: REMOVAL_SEARCHES,
-            span: None,
-        }))
+        State::Listing { since, lists_left: REMOVAL_SEARCHES }
     }
-}
 
-impl Early {
-    /// Whether every relay that has been read has sent all that `planned` would ask for.
-    fn has_shown_all(self, core: &mut Core, planned: &State) -> bool {
-        let found = core.net.so_far(self.search).unwrap_or_default();
-        core.net.cancel(self.search);
-        matches!(planned, State::Listing(listing) if self.since <= listing.since)
-            && self.staff_version == core.authority.staff_version()
-            && (core.net.read() - found.answered).is_empty()
-            && found.continuing.is_empty()
-    }
-}
-
-impl Listing {
-    /// Returns whether it goes on.
-    fn drive(&mut self, core: &mut Core) -> bool {
-        if let Some(span) = &mut self.span {
-            let is_late = span.stragglers.are_late(core, &[span.search]);
-            let so_far = is_late.then(|| core.net.so_far(span.search)).flatten();
-            let Some(found) = so_far.or_else(|| core.net.finished(span.search)) else {
-                return true;
-            };
-            core.net.cancel(span.search);
-            if self.span.take().is_some_and(|span| !self.take_answer(core, &span, found)) {
+    /// Returns whether there is more to wait for.
+    fn go_on(&mut self, core: &mut Core) -> bool {
+        if let Some(list) = &mut self.list {
+            let Some(found) = list.answer(core) else { return true };
+            let (is_short, padders) = (list.is_short, list.padders(&core.authority));
+            self.cancel(core);
+            if found.continuing.is_empty() || (!is_short && padders.is_empty()) {
                 return false;
+            } else if !is_short {
+                self.left_out.extend(padders);
             }
         }
-        // Whoever is about to be removed may have filled those addresses.
-        core.net.is_line_kept() || self.ask(core)
-    }
-
-    fn ask(&mut self, core: &mut Core) -> bool {
-        let mut staff = rules::rank_tiers(&core.authority).concat();
-        staff.retain(|key| !self.left_out.contains(key) && !self.passed_over.contains(key));
-        if staff.is_empty() || self.searches_left == 0 {
+        let State::Listing { since, lists_left: lists_left @ 1.. } = self.state else {
             return false;
-        }
-        self.searches_left -= 1;
-        let dates = self.held_dates(&core.authority, self.since);
-        let since = dates.get(REMOVALS_AT_ONCE).map_or(self.since, |_| dates[REMOVALS_AT_ONCE - 1]);
-        let held = dates.partition_point(|&date| date >= since);
-        let count = held.min(2 * REMOVALS_AT_ONCE) + UNKNOWN_REMOVALS;
-        let search = search(core, staff).on(self.relays);
-        let search = search.since(since).until(self.until).sample(count as u32);
-        self.span = Some(Span {
-            since,
-            search: core.net.search(search, &core.io),
-            stragglers: Stragglers::default(),
-            held,
-            envelopes: Vec::new(),
-        });
-        true
-    }
-
-    /// Returns whether there is more to list. A span that may have been cut short is asked for again, if that can help.
-    fn take_answer(&mut self, core: &Core, span: &Span, found: Found) -> bool {
-        if found.answered.len() >= core.net.majority() {
-            self.relays = found.answered;
-        }
-        let (mut seen, mut junk) = (BTreeSet::new(), BTreeMap::<_, usize>::new());
-        for &Sent { publisher, original, bytes } in &span.envelopes {
-            let is_listed = |id| {
-                core.authority.event_rank(id).is_some()
-                    && core.authority.event(id).is_some_and(|event| belongs(event))
-            };
-            if !original.is_some_and(|id| is_listed(id) && seen.insert(id)) {
-                *junk.entry(publisher).or_default() += bytes;
-            }
-        }
-        let large = junk.iter().filter(|&(_, &bytes)| bytes > REMOVALS_JUNK_BYTES);
-        self.left_out.extend(large.map(|(&publisher, _)| publisher));
-        let has_learned = self.held_dates(&core.authority, span.since).len() > span.held;
-        if !found.continuing.is_empty() && (has_learned || !junk.is_empty()) {
-            self.passed_over.extend(junk.into_keys());
+        };
+        // Whoever is about to be removed may have filled those addresses.
+        if core.net.is_line_kept() {
             return true;
         }
-        self.passed_over.clear();
-        self.until = Some(span.since.saturating_sub(1));
-        span.since > self.since
+        self.state = State::Listing { since, lists_left: lists_left - 1 };
+        self.ask(core, since);
+        self.list.is_some()
     }
 
-    /// The dates of the removals and rotations that we hold from `since` on and have yet to list, the newest first.
-    fn held_dates(&self, authority: &Authority, since: u64) -> Vec<u64> {
-        let left = since..=self.until.unwrap_or(u64::MAX);
+    fn ask(&mut self, core: &mut Core, since: u64) {
+        let mut staff = rules::rank_tiers(&core.authority).concat();
+        staff.retain(|key| !self.left_out.contains(key));
+        if staff.is_empty() {
+            return;
+        }
+        let mut held = self.held(&core.authority, since);
+        let from = held.get(HELD_REMOVALS).map_or(since, |_| held[HELD_REMOVALS - 1].at());
+        held.truncate(HELD_REMOVALS);
+        let held = Vec::from_iter(held.iter().map(|event| core.at(Place::Event(event.id()))));
+        let is_short = !core.settled;
+        let room = if is_short { FEW_REMOVALS / 2 } else { UNKNOWN_REMOVALS };
+        let count = (held.len() + room).max(FEW_REMOVALS);
+        let search = search(core, staff).since(from).sample(count as u32);
+        let search = if is_short { search.at(Priority::Rotation) } else { search };
+        self.list = Some(List {
+            search: core.net.search(search.but_for(held), &core.io),
+            since,
+            staff_version: core.authority.staff_version(),
+            count,
+            is_short,
+            is_early: !self.is_searching(),
+            stragglers: Stragglers::default(),
+            envelopes: Vec::new(),
+        });
+    }
+
+    /// The removals and rotations that we hold from `since` on and would list, the newest first.
+    fn held<'a>(&self, authority: &'a Authority, since: u64) -> Vec<&'a ControlEvent> {
         let held = authority.events().filter(|event| {
-            left.contains(&event.at())
+            event.at() >= since
                 && belongs(event)
                 && rules::is_staff(authority, event.signer())
                 && !self.left_out.contains(&event.signer())
         });
-        let mut dates = Vec::from_iter(held.map(|event| event.at()));
-        dates.sort_unstable_by(|a, b| b.cmp(a));
-        dates
+        let mut held = Vec::from_iter(held.map(|event| &**event));
+        held.sort_by_key(|event| std::cmp::Reverse(event.at()));
+        held
     }
+}
+
+impl List {
+    /// Whether every relay that has been read has sent all that `planned` would ask for, or may yet.
+    fn will_do(&self, core: &Core, planned: State) -> bool {
+        let found = core.net.so_far(self.search).unwrap_or_default();
+        matches!(planned, State::Listing { since, .. } if self.since <= since)
+            && self.staff_version == core.authority.staff_version()
+            && (core.net.is_running(self.search) || (core.net.read() - found.answered).is_empty())
+            && (!self.is_short || found.continuing.is_empty())
+    }
+
+    /// What our disk has may be long out of date, and then the packs are the way to get the rest. So a short list must bring little.
+    fn is_wasteful(&self, core: &Core) -> bool {
+        let has_stock = !(core.net.reachable() - core.net.with_feeds()).is_empty();
+        self.is_short && (if has_stock { self.count } else { self.envelopes.len() }) > FEW_REMOVALS
+    }
+
+    fn answer(&mut self, core: &mut Core) -> Option<Found> {
+        let so_far = core.net.so_far(self.search).unwrap_or_default();
+        // The relays that have yet to be read have had their wait.
+        let has_all = so_far.answered.len() >= core.net.majority()
+            && self.is_early
+            && (core.net.read() - so_far.answered).is_empty();
+        let is_over = has_all || self.stragglers.are_late(core, &[self.search]);
+        is_over.then_some(so_far).or_else(|| core.net.finished(self.search))
+    }
+
+    /// Those who have sent too much that is of no use. Copies of real events are not, since a relay can get those of honest staff.
+    fn flooders(&self, authority: &Authority) -> BTreeSet<MemberKey> {
+        let mut copies = BTreeMap::<_, usize>::new();
+        let (mut junk, mut waiting) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+        for &Sent { publisher, event, bytes } in &self.envelopes {
+            let count = copies.entry((publisher, event)).or_default();
+            *count += 1;
+            let tally = match event.filter(|_| *count <= REMOVAL_COPIES) {
+                Some(id) if counts(authority, id) => continue,
+                Some(id) if authority.holds(id) && !authority.is_placed(id) => &mut waiting,
+                _ => &mut junk,
+            };
+            *tally.entry(publisher).or_default() += bytes;
+        }
+        junk.retain(|_, bytes| *bytes > REMOVALS_JUNK_BYTES);
+        waiting.retain(|_, bytes| *bytes > WAITING_FLOOD);
+        junk.into_keys().chain(waiting.into_keys()).collect()
+    }
+
+    /// Those who have taken a place in it with anything but one envelope of a removal or a rotation of their own.
+    fn padders(&self, authority: &Authority) -> BTreeSet<MemberKey> {
+        let mut seen = BTreeSet::new();
+        let padding = self.envelopes.iter().filter(|sent| {
+            let is_own = |id| authority.event(id).is_some_and(|own| own.signer() == sent.publisher);
+            !sent.event.is_some_and(|id| counts(authority, id) && is_own(id) && seen.insert(id))
+        });
+        padding.map(|sent| sent.publisher).collect()
+    }
+}
+
+/// Whether it is a removal or a rotation that its signer had the rank for.
+fn counts(authority: &Authority, id: EventId) -> bool {
+    authority.event_rank(id).is_some() && authority.event(id).is_some_and(|event| belongs(event))
 }
 
 fn search(core: &Core, staff: Vec<MemberKey>) -> Search {

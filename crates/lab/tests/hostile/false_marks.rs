@@ -18,7 +18,7 @@ fn meg_marks_a_pack(moot: &mut Moot, at: u64) {
     moot.wait(2);
 }
 
-fn ticks_until_yul_sends(moot: &mut Moot) -> usize {
+pub fn ticks_until_yul_sends(moot: &mut Moot) -> usize {
     moot.restart_with_records(YUL);
     moot.members[YUL].events.clear();
     say(moot, YUL);

@@ -1,7 +1,12 @@
 //! Messages that a reader fetches well after they were sent.
 
-use folkmoot_client::Command;
+use std::time::Duration;
+
+use folkmoot_client::{Arrival, Command, Event, Hidden, Setting, StaffCommand};
 use folkmoot_feeds::{Priority, Reply};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::Payload;
 
 use crate::moot::*;
 use crate::traffic::*;
@@ -57,4 +62,72 @@ fn a_page_of_history_has_the_newest_messages_of_a_busy_second() {
     moot.wait(2);
     let shown = moot.shown(YUL);
     assert!(texts[10..].iter().all(|text| shown.contains(&text.as_str())), "{shown:?}");
+}
+
+#[test]
+fn a_leavers_last_message_is_shown_however_long_it_has_waited_for_its_key() {
+    let mut moot = Moot::on(3, false);
+    let control = moot.address.control.clone();
+    moot.tamper = Box::new(move |passing| {
+        let payload = passing.envelope().and_then(|envelope| control.open(&envelope.content).ok());
+        let is_key = payload.is_some_and(|payload| !matches!(payload, Payload::Control(_)));
+        Vec::from_iter((passing.member != YUL || !is_key).then_some(passing.frame))
+    });
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(1);
+    moot.post(XAN, "goodbye", moot.now().unix_ms);
+    moot.wait(1);
+    moot.command(XAN, Command::Leave);
+    moot.wait(40);
+    assert!(moot.shown(YUL).is_empty());
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.wait(120);
+    assert_eq!(moot.shown(YUL), ["goodbye"]);
+}
+
+/// It may be backdated, or only slow.
+#[test]
+fn what_comes_long_after_a_leave_and_is_dated_before_it_is_neither_news_nor_lost() {
+    let mut moot = Moot::on(3, true);
+    let sent_ms = moot.now().unix_ms;
+    moot.command(XAN, Command::Leave);
+    moot.wait(40);
+    moot.post(XAN, "late", sent_ms);
+    moot.wait(1);
+    assert!(moot.shown(YUL).is_empty());
+    let events = &moot.members[YUL].events;
+    let is_history = |event: &Event| {
+        matches!(
+            event,
+            Event::Message(Arrival { live: false, hidden: Some(Hidden::Unverified), .. })
+        )
+    };
+    assert!(events.iter().any(is_history));
+    assert!(events.iter().any(|event| matches!(event, Event::Unannounced { .. })));
+}
+
+/// The stall passes for a long round trip, so the ids that the relays replay are fetched only seconds after they come.
+#[test]
+fn what_was_said_before_a_lockdown_is_announced_after_a_new_connection_has_stalled() {
+    let mut moot = Moot::on(3, true);
+    let address = general_address(&mut moot);
+    moot.members[YUL].running = false;
+    moot.post(XAN, "in time", moot.now().unix_ms);
+    moot.wait(20);
+    moot.set(OWNER, Field::Lockdown, Setting::Number(moot.unix_s()));
+    moot.wait(20);
+    moot.tamper = Box::new(move |passing| match passing.frame {
+        Said::Record(Reply::Event { number, .. }) if passing.cause.reads(address) => {
+            vec![Reply::Ids { number, ids: passing.ids() }.into()]
+        }
+        other => vec![other],
+    });
+    moot.members[YUL].lag = Duration::from_secs(12);
+    moot.wake(YUL);
+    moot.wait(90);
+    let arrivals = moot.members[YUL].events.iter().filter_map(|event| match event {
+        Event::Message(arrival) => Some((arrival.live, arrival.hidden)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(arrivals), [(true, Some(Hidden::Unverified))]);
 }

@@ -39,9 +39,10 @@ pub fn burst_page(page: &[Seen]) -> Option<usize> {
     (is_burst && longer > page.len()).then_some(longer)
 }
 
-/// A page after which the gap has more, and no more was wanted.
+/// All that was wanted of a gap, which has more. A relay may end its answers early, so it can be several of them.
 #[derive(Debug)]
 struct FullPage {
+    /// The first request for it.
     page: Page,
     /// The envelopes that came as ids, and those that came whole.
     ids: Vec<ShortId>,
@@ -56,6 +57,8 @@ pub struct Newest {
     held: BTreeMap<ShortId, Key>,
     /// They wait for their envelopes, which tell who wrote them.
     full: Vec<FullPage>,
+    /// Those that are not full yet.
+    begun: Vec<FullPage>,
 }
 
 impl Newest {
@@ -78,14 +81,15 @@ impl Newest {
         self.held.contains_key(id)
     }
 
-    pub fn note_full(&mut self, page: &Page, ids: &[ShortId], whole: &[Seen], backlog: &Backlog) {
-        if page.passed_over < backlog.authors {
-            self.full.push(FullPage {
-                page: page.clone(),
-                ids: ids.to_vec(),
-                whole: whole.to_vec(),
-            });
-        }
+    /// The relay has answered a request by date, and has more. `is_full` says that no more is wanted.
+    pub fn note_answer(&mut self, page: &Page, ids: &[ShortId], whole: &[Seen], is_full: bool) {
+        let is_same = |begun: &mut FullPage| begun.page.filter == page.filter;
+        let begun = self.begun.extract_if(.., is_same).last().filter(|_| page.after.is_some());
+        let empty = || FullPage { page: page.clone(), ids: Vec::new(), whole: Vec::new() };
+        let mut all = begun.unwrap_or_else(empty);
+        all.ids.extend(ids);
+        all.whole.extend(whole);
+        if is_full { self.full.push(all) } else { self.begun.push(all) }
     }
 
     /// Whether the list may yet have to go on.
@@ -95,6 +99,7 @@ impl Newest {
 
     pub fn forget_pages(&mut self) {
         self.full.clear();
+        self.begun.clear();
     }
 
     /// Has each list go on that too few authors have filled.
