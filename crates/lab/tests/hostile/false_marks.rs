@@ -104,9 +104,28 @@ fn a_backdated_mark_slows_no_start_once_its_signer_is_banned() {
     assert!(took <= usual, "{took} ticks against {usual}");
 }
 
+/// Her newest events take a round trip to fetch whatever their dates, so the control has them too.
 #[test]
 fn nor_while_she_sits() {
-    let usual = start_after_many_bans(|_| {});
+    let usual = start_after_many_bans(|moot| meg_marks_a_pack(moot, moot.unix_s()));
     let took = start_after_many_bans(|moot| meg_marks_a_pack(moot, 0));
-    known_bug("false-dates-slow-every-start", took <= usual);
+    assert!(took <= usual, "{took} ticks against {usual}");
+}
+
+#[test]
+fn nor_do_her_bans_that_are_dated_far_ahead() {
+    let [usual, took] = [0, YEAR_S].map(|ahead| {
+        start_after_many_bans(|moot| {
+            for _ in 0..400 {
+                let targets = vec![SecretKey::random(&mut moot.rng).public()];
+                let ban = moot.draft(MEG, Action::Ban { targets, purge: false, reason: None });
+                let event =
+                    Draft { at: ban.at + ahead, ..ban }.sign(&moot.secret_key(MEG)).unwrap();
+                let offset = moot.fold(OWNER).frontier();
+                moot.publish(MEG, |publisher, rng| publisher.control(&event, offset, rng));
+                moot.wait(1);
+            }
+        })
+    });
+    assert!(took <= usual, "{took} ticks against {usual}");
 }
