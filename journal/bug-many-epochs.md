@@ -9,12 +9,14 @@
 1. It reads through the late envelopes of its own span of time, junk and all. That costs the same in any community. It stops at the size of the keys, at 16 MB, or after 5 s.
 2. It asks for the keys in batches of 14,400, beginning with the epochs that were current at the page's time. That costs the same under any junk.
 
-**What is left.** A page begins no batch after 15 s, and then says that it is incomplete. It takes a large community and much junk within that page's span.
+The choice is made for each epoch. A write key whose junk has cost more than its epoch's envelope keys is left out of the first way, and only those epochs are then asked for in the second.
+
+**What is left.** A page begins no batch after 15 s, and then says that it is incomplete. It takes a large community and much junk within that page's span, spread over so many write keys that none stands out. A banned account has all those from before its ban.
 Going on to the end would let a banned account make each page of 40,000 members and 200 epochs send 256 MB to each relay, and take ten minutes to derive it. Nothing would be shown meanwhile.
 
 A relay cannot be asked to tell the two apart more cheaply. The banned account has the write key, and knows every member's envelope key in those epochs, so it can make its own keys match any shorter description of them.
 A cure needs someone whom readers trust to list the late messages once for everyone, as a steward does for its own copies. That has not been tried.
 
-**Tests.** `hostile::late_writes::a_late_message_is_read_…` and the story `history/late_message_many_epochs_ago`. `hostile::late_writes::a_page_is_whole_however_many_…` shows what is left, and is expected to fail.
+**Tests.** `hostile::late_writes::a_late_message_is_read_…`, `a_page_is_whole_however_many_…` and the story `history/late_message_many_epochs_ago`. `hostile::late_writes::a_page_is_whole_though_…` shows what is left, and is expected to fail.
 
 **The cost.** While junk narrows history, a page of a large community may download 16 MB of it, send half a megabyte of keys to each relay for each batch, and take 15 s more.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkmoot_feeds::WriteKey;
+use folkmoot_feeds::{Key, WriteKey};
 use folkmoot_pool::Budget;
 use folkmoot_protocol::ids::{EventId, MemberKey, PublicKey, Scope};
 use folkmoot_protocol::wire::{Payload, Place, Received, ShortId, Tag};
@@ -37,6 +37,7 @@ pub struct Origin {
     relay: RelayId,
     pub bytes: usize,
     writers: Writers,
+    write_key: Option<PublicKey>,
     has_member_key: bool,
     /// The former member whose envelope key it has.
     former_member: Option<MemberKey>,
@@ -49,6 +50,9 @@ pub struct HistoryGuard {
     asked: Writers,
     strangers_bytes: usize,
     late: Budget,
+    /// The write keys that searches have named, and how much of that junk has come under each.
+    named: BTreeSet<Key>,
+    late_bytes: BTreeMap<PublicKey, usize>,
     in_time: BTreeMap<RelayId, Budget>,
     /// The envelope keys last asked for in each scope, and the junk that each relay has sent under them.
     member_keys: BTreeMap<Scope, BTreeSet<PublicKey>>,
@@ -86,6 +90,7 @@ impl HistoryGuard {
             relay: incoming.receipt.relay,
             bytes: event.size(),
             writers: if is_read_through { Writers::KeyHolders } else { self.asked },
+            write_key: event.write_key(),
             has_member_key,
             former_member: self.former_keys.get(&event.pubkey).copied(),
         }
@@ -97,7 +102,7 @@ impl HistoryGuard {
     }
 
     pub fn note_junk(&mut self, core: &mut Core, origin: Origin, junk: Junk) {
-        let Origin { relay, bytes, writers, has_member_key, former_member } = origin;
+        let Origin { relay, bytes, writers, write_key, has_member_key, former_member } = origin;
         if let Some(member) = former_member {
             *self.under_former_keys.entry(member).or_default() += bytes;
         }
@@ -109,7 +114,12 @@ impl HistoryGuard {
             Writers::Anyone => self.strangers_bytes = self.strangers_bytes.saturating_add(bytes),
             // A relay without feeds cannot keep junk out, so it is read to the end.
             _ if !has_feeds => {}
-            Writers::KeyHolders => self.late.charge(bytes, HISTORY_JUNK, core.io.now),
+            Writers::KeyHolders => {
+                self.late.charge(bytes, HISTORY_JUNK, core.io.now);
+                if let Some(key) = write_key.filter(|key| self.named.contains(&(*key).into())) {
+                    *self.late_bytes.entry(key).or_default() += bytes;
+                }
+            }
             Writers::InTime if junk == Junk::Rubbish => {
                 charge_relay(self.in_time.entry(relay).or_default(), bytes, core.io.now)
             }
@@ -126,6 +136,10 @@ impl HistoryGuard {
         let flooded: RelaySet = flooded.map(|(&relay, _)| relay).collect();
         let is_majority = (core.net.open() - flooded).len() <= (flooded & core.net.all()).len();
         if is_majority { RelaySet::ALL } else { RelaySet::ALL - flooded }
+    }
+
+    pub(super) fn late_bytes(&self, write_key: &PublicKey) -> usize {
+        self.late_bytes.get(write_key).copied().unwrap_or_default()
     }
 
     /// The relays whose junk that is in time does not keep them out.
@@ -206,7 +220,9 @@ impl PageSearch {
         });
         let unplaced = core.unplaced.write_keys(scope).take(named);
         let keys = unplaced.map(|key| (key.into(), WriteKey::Open)).chain(keys);
-        let search = Search::new(Purpose::History, tags.to_vec()).under(keys.collect());
+        let keys = BTreeMap::from_iter(keys);
+        guard.named.extend(keys.keys());
+        let search = Search::new(Purpose::History, tags.to_vec()).under(keys);
         // Junk under these keys narrows every relay's part in the search, so no relay may get away with making it up.
         let search = if writers == Writers::KeyHolders { search.checked() } else { search };
         let search = search.until(until).page(count).on(guard.relays_in_time(core));

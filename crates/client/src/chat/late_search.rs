@@ -2,15 +2,17 @@
 //!
 //! There are two ways. Asking for the members' envelope keys costs the same however much junk there is, and grows with the
 //! community. Reading through the junk costs the same in any community. Where the keys are many the junk is tried first, for
-//! as long as that is the cheaper way.
+//! as long as that is the cheaper way. That is decided for each epoch, since junk must be under an epoch's write key.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_feeds::WriteKey;
-use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::ids::{PublicKey, Scope};
 use folkmoot_protocol::wire::Tag;
 use tracing::debug;
 
+use super::history_search::HistoryGuard;
 use super::member_keys::MemberKeys;
 use super::{Reader, write_keys};
 use crate::core::Core;
@@ -28,13 +30,25 @@ pub struct Span {
 }
 
 #[derive(Debug, Clone, Copy)]
+struct ReadingThrough {
+    search: SearchId,
+    /// How many bytes of history the reader had taken in when it began, and at how many it gives up.
+    from_bytes: usize,
+    most_bytes: usize,
+}
+
+#[derive(Debug, Clone, Copy)]
 enum Stage {
-    /// It gives up once the reader has taken in so many bytes of history in all.
-    Junk { search: SearchId, most_bytes: usize },
+    Junk(ReadingThrough),
     /// Waiting for the secrets that give the next batch of keys.
-    Secrets { since: Duration },
+    Secrets {
+        since: Duration,
+    },
     /// `left_out` is how many former members it leaves out for their junk.
-    Keys { search: SearchId, left_out: usize },
+    Keys {
+        search: SearchId,
+        left_out: usize,
+    },
 }
 
 #[derive(Debug)]
@@ -42,6 +56,9 @@ pub struct LateSearch {
     span: Span,
     found: Found,
     keys: MemberKeys,
+    /// The write keys whose junk is being read through, each with how much had been counted before, and those that had too much.
+    open: BTreeMap<PublicKey, usize>,
+    flooded: BTreeSet<PublicKey>,
     batch: usize,
     stage: Stage,
     began: Duration,
@@ -55,20 +72,52 @@ impl LateSearch {
     /// `found` is how the search for what was in time has ended.
     pub fn start(core: &mut Core, reader: &mut Reader, span: Span, found: Found) -> Self {
         let (keys, began) = (MemberKeys::of(core, span.scope, span.until), core.io.now);
-        let (relays, mut stage) = (core.net.with_feeds(), Stage::Secrets { since: began });
-        if let bytes @ 1.. = keys.cheaper_junk_bytes().min(BURIED_BYTES) {
-            let placed = write_keys::of(core, span.scope).map(|key| key.key);
-            let all = placed.chain(core.unplaced.write_keys(span.scope).map(Into::into));
-            let search = Search::new(Purpose::History, span.tags.clone())
-                .under(all.map(|key| (key, WriteKey::Open)).collect())
-                .since(found.next.map_or(0, |next| next + 1))
-                .until(span.until)
-                .on(relays & reader.history_guard.relays_in_time(core));
-            let search = core.net.search(search, &core.io);
-            reader.history_guard.reading_through.insert(search);
-            stage = Stage::Junk { search, most_bytes: reader.history_bytes.saturating_add(bytes) };
+        let mut late = Self {
+            span,
+            found,
+            keys,
+            open: BTreeMap::new(),
+            flooded: BTreeSet::new(),
+            batch: 0,
+            stage: Stage::Secrets { since: began },
+            began,
+            relays: core.net.with_feeds(),
+            unsearched: RelaySet::default(),
+        };
+        if let bytes @ 1.. = late.keys.cheaper_junk_bytes().min(BURIED_BYTES) {
+            let keys = late.keys.write_keys(core).into_iter();
+            late.open = keys.map(|key| (key, reader.history_guard.late_bytes(&key))).collect();
+            late.read_through(core, reader, reader.history_bytes.saturating_add(bytes));
         }
-        Self { span, found, keys, batch: 0, stage, began, relays, unsearched: RelaySet::default() }
+        late
+    }
+
+    fn read_through(&mut self, core: &mut Core, reader: &mut Reader, most_bytes: usize) {
+        let Span { scope, ref tags, until, .. } = self.span;
+        let placed = write_keys::of(core, scope).map(|key| key.key);
+        let all = placed.chain(core.unplaced.write_keys(scope).map(Into::into));
+        let open = all.filter(|key| !self.flooded.contains(&PublicKey(key.0)));
+        let search = Search::new(Purpose::History, tags.clone())
+            .under(open.map(|key| (key, WriteKey::Open)).collect())
+            .since(self.found.next.map_or(0, |next| next + 1))
+            .until(until)
+            .on(self.relays & reader.history_guard.relays_in_time(core));
+        let search = core.net.search(search, &core.io);
+        reader.history_guard.reading_through.insert(search);
+        self.stage =
+            Stage::Junk(ReadingThrough { search, from_bytes: reader.history_bytes, most_bytes });
+    }
+
+    /// Sets aside the write keys whose junk has cost more than their epochs' envelope keys would, and says whether there are new ones.
+    /// One always stays, since a filter that names none takes all.
+    fn set_aside_flooded(&mut self, guard: &HistoryGuard) -> bool {
+        let most = self.keys.cheaper_junk_bytes_of_one().max(JUNK_NOTICED);
+        let (before, room) = (self.flooded.len(), self.open.len().saturating_sub(1));
+        // What earlier searches met counts too, once this one has met any.
+        let is_flooded =
+            |key: &PublicKey, earlier: &mut usize| guard.late_bytes(key) > most.max(*earlier);
+        self.flooded.extend(self.open.extract_if(.., is_flooded).take(room).map(|(key, _)| key));
+        self.flooded.len() > before
     }
 
     /// How the page has ended, once it has.
@@ -81,9 +130,7 @@ impl LateSearch {
         loop {
             let guard = &mut reader.history_guard;
             match self.stage {
-                Stage::Junk { search, most_bytes } => {
-                    self.end_junk(core, reader, search, most_bytes)?
-                }
+                Stage::Junk(reading) => self.end_junk(core, reader, reading)?,
                 Stage::Secrets { .. }
                     if self.relays.is_empty() || self.batch >= self.keys.batches() =>
                 {
@@ -134,17 +181,36 @@ impl LateSearch {
         &mut self,
         core: &mut Core,
         reader: &mut Reader,
-        search: SearchId,
-        most_bytes: usize,
+        ReadingThrough { search, from_bytes, most_bytes }: ReadingThrough,
     ) -> Option<()> {
         let guard = &mut reader.history_guard;
         if let Some(Found { answered, .. }) = core.net.finished(search) {
             // The relays that were left out for their junk can still be asked for the keys.
             let asked = self.relays & guard.relays_in_time(core);
             (self.unsearched, self.relays) = (asked - answered, self.relays - asked - answered);
-        } else if reader.history_bytes > most_bytes || core.io.due(self.began + LATE_JUNK_WAIT) {
+            if !self.flooded.is_empty() {
+                if self.relays.is_empty() {
+                    let write_key = |epoch| core.keyring.write_key(epoch);
+                    self.keys.retain(|epoch| {
+                        write_key(epoch).is_some_and(|key| self.flooded.contains(&key))
+                    });
+                }
+                self.relays = self.relays | answered;
+            }
+        } else if core.io.now < self.began + LATE_SEARCH && self.set_aside_flooded(guard) {
+            debug!("an epoch has more junk than is worth reading through");
+            guard.reading_through.remove(&search);
+            core.net.cancel(search);
+            self.read_through(core, reader, most_bytes);
+            return None;
+        } else if reader.history_bytes > most_bytes
+            // Until so much has come, a wait is not the junk's doing.
+            || (reader.history_bytes - from_bytes > 2 * JUNK_NOTICED && core.io.due(self.began + LATE_JUNK_WAIT))
+        {
             debug!("a page has more junk than is worth reading through");
-            self.relays = self.relays - core.net.so_far(search).unwrap_or_default().answered;
+            if self.flooded.is_empty() {
+                self.relays = self.relays - core.net.so_far(search).unwrap_or_default().answered;
+            }
             core.net.cancel(search);
         } else {
             return None;

@@ -51,10 +51,15 @@ fn most_unanswered(moot: &Moot) -> Option<usize> {
     pages.max()
 }
 
-/// A liar closes the write key with the address of a rotation that it keeps back, so Ann's message is late everywhere.
-/// The relays are wiped, and given the envelopes again in that order.
 fn bury_a_message_under_a_key_closed_early(moot: &mut Moot, later_rotations: usize) {
     let write_key = moot.seal(XAN, "", 0).2.write_key;
+    let date = lose_a_message_to_a_key_closed_early(moot, later_rotations);
+    bury(moot, write_key, date);
+}
+
+/// A liar closes the write key with the address of a rotation that it keeps back, so Ann's message is late everywhere.
+/// The relays are wiped, and given the envelopes again in that order. Gives the message's date.
+fn lose_a_message_to_a_key_closed_early(moot: &mut Moot, later_rotations: usize) -> u64 {
     let stored = |moot: &Moot| -> Vec<_> {
         let events = moot.relays[0].as_ref().unwrap().events();
         events.map(|json| format!("[\"EVENT\",{json}]")).collect()
@@ -85,7 +90,7 @@ fn bury_a_message_under_a_key_closed_early(moot: &mut Moot, later_rotations: usi
     (0..later_rotations)
         .for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
     moot.wait(17);
-    bury(moot, write_key, date);
+    date
 }
 
 #[test]
@@ -128,11 +133,28 @@ pub fn with_more_members(count: usize) -> Moot {
     moot
 }
 
+/// The same with the junk shared out among the write keys of all the epochs.
+fn bury_a_message_in_every_epoch() -> Moot {
+    let mut moot = with_more_members(2_000);
+    let date = lose_a_message_to_a_key_closed_early(&mut moot, 74);
+    let (address, view) = (general_address(&mut moot), moot.members[OWNER].client.view());
+    let epochs = view.authority().rotations(Scope::Community).map(|rotation| rotation.event.id());
+    let write_keys = epochs.map(|epoch| view.keyring().text_key(epoch).unwrap().write_key());
+    let mut write_keys = Vec::from_iter(write_keys);
+    // A banned account lacks the current one.
+    write_keys.pop();
+    let mut flooder = Flooder::at(&mut moot, vec![address], None);
+    for (date, key) in (date - 10..date + 10).cycle().zip(write_keys.iter().cycle()).take(1_000) {
+        flooder.write_key = Some(key.clone());
+        flooder.strike_as_of(&mut moot, date);
+    }
+    moot
+}
+
 /// The junk is cheaper to read through than 2,000 members' keys in 77 epochs are to name.
 #[test]
 fn a_late_message_is_read_through_the_junk_where_the_envelope_keys_would_cost_more() {
-    let mut moot = with_more_members(2_000);
-    bury_a_message_under_a_key_closed_early(&mut moot, 74);
+    let mut moot = bury_a_message_in_every_epoch();
     let asks_for_keys = Rc::new(Cell::new(false));
     let seen = asks_for_keys.clone();
     moot.tamper = Box::new(move |passing| {
@@ -147,10 +169,8 @@ fn a_late_message_is_read_through_the_junk_where_the_envelope_keys_would_cost_mo
     assert!(bytes < 4 * MOST_BYTES && !asks_for_keys.get(), "{bytes} bytes");
 }
 
-/// Yul's line is too slow for either way to end in time.
-fn read_among_too_many_keys_and_too_much_junk() -> Moot {
-    let mut moot = with_more_members(2_000);
-    bury_a_message_under_a_key_closed_early(&mut moot, 74);
+/// Yul's line is too slow to read all the junk in time, or to ask for all the keys.
+fn read_on_a_slow_line(mut moot: Moot) -> Moot {
     (moot.members[YUL].line, moot.members[YUL].lag) = (Some(125_000), Duration::from_millis(200));
     read_on_a_new_device(&mut moot);
     moot
@@ -158,7 +178,15 @@ fn read_among_too_many_keys_and_too_much_junk() -> Moot {
 
 #[test]
 fn a_page_is_whole_however_many_the_envelope_keys_and_however_much_the_junk() {
-    let moot = read_among_too_many_keys_and_too_much_junk();
+    let mut moot = with_more_members(2_000);
+    bury_a_message_under_a_key_closed_early(&mut moot, 74);
+    let moot = read_on_a_slow_line(moot);
+    assert_eq!((moot.shown(YUL), most_unanswered(&moot)), (vec!["late"], Some(0)));
+}
+
+#[test]
+fn a_page_is_whole_though_the_junk_is_under_every_write_key() {
+    let moot = read_on_a_slow_line(bury_a_message_in_every_epoch());
     known_bug("many-epochs", moot.shown(YUL) == ["late"] && most_unanswered(&moot) == Some(0));
 }
 
@@ -172,7 +200,7 @@ fn a_late_message_is_read_under_junk_in_a_large_community() {
 
 #[test]
 fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
-    let moot = read_among_too_many_keys_and_too_much_junk();
+    let moot = read_on_a_slow_line(bury_a_message_in_every_epoch());
     assert_eq!(most_unanswered(&moot), Some(3));
 }
 
