@@ -12,8 +12,11 @@ A test on the virtual clock shows this. The records of the two runs were not kep
 **The cost.** A relay whose every answer takes over 4 s may be left out of a page's last step. See [what is left of that](bug-page-leaves-two-slow-relays.md).
 A liar that [sends junk slowly](bug-liar-drips-a-page.md) can still hold a page for 30 s.
 
-**What is left.** Two later runs each had one read that called itself incomplete beside six honest relays. Neither cause is proved.
+## Two more causes
 
-- Seed 6073 had one late relay. A call of the app can take several fetches, each of which may wait for that relay, and the 12 s are for the whole call. Giving each fetch its own limit has not been tried.
-  A wait for former staff's rotations does not add to it in `hostile::whole_pages::waits_for_one_late_relay`.
-- In seed 6091 two relays were killed during a page, and a third had outlasted an earlier page. Waiting for such a relay when the page would otherwise be incomplete has not been tried.
+Seeds 6073 and 6091 each had one read that called itself incomplete beside six honest relays. Their records suggested two causes. Both were real, though it is not proved that they were what those runs met.
+
+- A call of the app can take several fetches, each of which may wait for a late relay, and the 12 s were for the whole call. Each fetch now has 12 s, and the call 36 s. `a_page_has_time_for_four_fetches` in `moot` checks the limits.
+- A relay that had outlasted one page got only a second from the next, even if two others had gone meanwhile. It now gets the full 8 s whenever the page would otherwise be incomplete. `hostile::whole_pages::a_page_waits_for_a_relay_that_was_late` shows it.
+
+**The cost.** Under junk the app may show what the device has only after 36 s. While two relays are out and a third hangs, every page takes 8 s before it says that it is incomplete.

@@ -1,11 +1,14 @@
 //! A page of history has every saved message that can be fetched, and says so if some may be missing.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
 use folkmoot_feeds::Signature;
 use folkmoot_protocol::codec::Codec;
-use folkmoot_protocol::control::{Action, Draft, Field, Permissions, Rank};
+use folkmoot_protocol::control::{Action, Draft, Edit, Field, Permissions, Rank, Value};
 use folkmoot_protocol::crypto::hash;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{Header, PieceName, SignedHeader};
@@ -560,5 +563,89 @@ fn waits_for_one_late_relay_do_not_add_up_after_a_start() {
         let mut events = moot.members[YUL].events.iter();
         assert!(events.any(|event| matches!(event, Event::Finished { .. })), "{lag} s");
         assert!(moot.shown(YUL).len() >= 50 && !is_doubted(&moot), "{lag} s");
+    }
+}
+
+/// As in seed 6091 of the check under load.
+#[test]
+fn a_page_waits_for_a_relay_that_was_late_before_if_two_others_are_out() {
+    for ticks_into_the_page in [0, 60] {
+        let mut moot = Moot::on(8, true);
+        moot.command(YUL, Command::Unfollow(moot.general()));
+        for number in 0..120 {
+            moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+            (0..10).for_each(|_| moot.tick());
+        }
+        let ask = Command::History { channel: moot.general(), until: None, count: 50 };
+        moot.relay_lag = [(0, Duration::from_secs(9))].into();
+        moot.command(YUL, ask.clone());
+        moot.wait(20);
+        let lag = |relay| Duration::from_millis(if relay == 0 { 3_000 } else { 500 });
+        moot.relay_lag = (0..3).map(|relay| (relay, lag(relay))).collect();
+        moot.members[YUL].events.clear();
+        moot.command(YUL, ask);
+        (0..ticks_into_the_page).for_each(|_| moot.tick());
+        (1..3).for_each(|relay| _ = moot.stop_relay(relay));
+        moot.wait(11);
+        let mut events = moot.members[YUL].events.iter();
+        assert!(events.any(|event| matches!(event, Event::Finished { .. })));
+        assert!(!is_doubted(&moot), "{ticks_into_the_page}");
+    }
+}
+
+/// What one liar that drips junk looks like, when it is true.
+#[test]
+fn a_page_waits_for_the_only_honest_holder_while_it_slowly_sends_a_strangers_junk() {
+    let mut moot = Moot::on(8, false);
+    stop(&mut moot, OWNER..=XAN);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(1);
+    let (address, others) = (general_address(&mut moot), moot.relays.split_off(1));
+    moot.post(XAN, "saved", moot.now().unix_ms);
+    let flooder = Flooder::at(&mut moot, vec![address], None);
+    (1..=2).for_each(|later| {
+        let date = moot.unix_s() + later;
+        flooder.strike_as_of(&mut moot, date)
+    });
+    moot.relays.extend(others);
+    let on_the_way = Rc::new(RefCell::new(VecDeque::new()));
+    let delayed = on_the_way.clone();
+    moot.tamper = Box::new(move |p| {
+        if (p.member, p.relay) != (YUL, 0) || !lists(p.cause, address) {
+            return vec![p.frame];
+        }
+        delayed.borrow_mut().push_back(p.frame);
+        Vec::new()
+    });
+    moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+    for _ in 0..6 {
+        moot.wait(5);
+        let next = on_the_way.borrow_mut().pop_front();
+        next.into_iter().for_each(|frame| moot.inject(0, YUL, frame));
+    }
+    assert_eq!(moot.shown(YUL), ["saved"]);
+}
+
+#[test]
+fn a_page_is_whole_though_the_reader_follows_a_new_list_of_relays_meanwhile() {
+    for (feeds, ticks) in
+        BOTH_KINDS.into_iter().flat_map(|feeds| [0, 10, 20, 30, 40].map(|ticks| (feeds, ticks)))
+    {
+        let mut moot = Moot::on(4, feeds);
+        moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+        moot.post(XAN, "said", moot.now().unix_ms);
+        stop(&mut moot, OWNER..=XAN);
+        let list = Value::Plain(moot.address.relays[..3].join("\n"));
+        let edit = Action::Edit { edits: vec![Edit { field: Field::Relays, value: list }] };
+        let edit = Draft { under: None, ..moot.draft(OWNER, edit) };
+        moot.members[YUL].lag = Duration::from_millis(100);
+        moot.restart_with_records(YUL);
+        moot.members[YUL].events.clear();
+        moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
+        (0..ticks).for_each(|_| moot.tick());
+        moot.forge(OWNER, edit);
+        moot.wait(12);
+        assert_eq!(moot.members[YUL].client.status().relays.len(), 3);
+        assert_eq!((moot.shown(YUL), is_doubted(&moot)), (vec!["said"], false), "{ticks}");
     }
 }

@@ -33,8 +33,11 @@ pub const ROSTER_REST: u32 = 19;
 /// Messages fetched from the relays at a time: a few pages, so that most pages need no round trip.
 pub const HISTORY_BATCH: usize = 200;
 
-/// How long a page waits for the relays before giving what this device has.
+/// How long a page waits for one fetch from the relays before giving what this device has. A late relay can add 8 s to each.
 pub const HISTORY_PATIENCE: Duration = Duration::from_secs(12);
+
+/// The same for all the fetches of a page, of which junk can make any number.
+pub const PAGE_PATIENCE: Duration = Duration::from_secs(36);
 
 /// How long a staff call waits to be saved before it answers that it is queued.
 pub const STAFF_PATIENCE: Duration = Duration::from_secs(10);
