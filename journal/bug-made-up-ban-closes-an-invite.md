@@ -6,6 +6,15 @@
 
 **The cause.** A limited invite [needs approval](bug-invite-outlives-ban.md) while one of its users is banned, and any moderator can say that an account came by any invite.
 
-**What was tried.** Nothing yet. Nobody gets in who should not. A pardon of the made-up account should end it, and so does a new invite.
+**An attempt that failed.** We left out a ban if its signer had also admitted its targets, and had since been kicked or banned. The test then passed. But a moderator who runs a steward often admits a raider and then bans him.
+Once she was banned herself, say for a stolen key, that raider came back by his old link and read on. That is worse, so we undid it. `hostile::invites::a_real_ban_still_closes` fails with that change.
+
+**Why no rule over the present log can do better.** The two stories leave the same events: an admission by the invite, a ban, and the ban of their signer. She holds the made-up account's key, so she can also sign whatever a real one would.
+Only the invite's own signature in the request to join tells them apart, and admissions do not carry it.
+
+**What is left to try.** An admission could carry that signature for each account, which is 64 more bytes and a format that older programs refuse. Every admission so far lacks it, so the raider above would still come back wherever he joined
+before the change. We have not built that.
+
+Nobody gets in who should not, and a moderator can do the same openly, since she may edit any invite. A pardon of the made-up account ends it, and so does a new invite.
 
 **Test.** `hostile::invites::a_made_up_ban` is expected to fail.

@@ -23,6 +23,14 @@ While the moderator is offline, every relay gives every client the same answers 
 We keep the fourth, and leave the choice to a senior. A hold with no removal waiting could be ended safely, but the two would only add a ban, so we did not build that.
 [Feeding the log](bug-drip-feed.md) with help from other staff is the same case: at any moment the gap is a past that has yet to come.
 
+**An attempt that failed.** That argument assumes that an honest moderator may sign above a past that no relay has. So we had every rotator but the owner publish again all that others had signed
+since her own last rotation or the owner's last pack. A denied past would then be her fault alone, and the rules for one signer would apply. That ended the hold of the two, and passed the tests of hidden pasts as they were.
+
+But a hider chooses how large that past is, and the copies came to 6.6 MB in one of those tests. With 200 small events, on relays that take one a second, the rotation was saved long before its copies.
+Its signer went offline, the owner's steward rotated past it, and a member sent under a key that the banned account held. If the rotation waited for the copies instead, that lockout would take 200 s, and longer at the hider's will.
+A rotation could say in a new format whether its copies are complete, but the two would say that theirs are not. So we undid it: a hold that a senior ends with one command is better than a leak.
+`hostile::hidden_pasts::a_ban_above_a_hidden_past_is_prompt` fails with that change.
+
 **Tests.** `security/withheld_parent`, and in `hostile::obstruction` `a_seniors_steward` and `it_demotes_whoever`, and `hostile::crafty_staff::a_withheld_parent_below`. `hostile::obstruction::two_of_the_staff_together` shows what is left.
 
 **Cost.** A steward now demotes unasked. If five relays lie or are out of a senior's reach, and the rest show a rotation without its ban, that steward gives the banned account a new key until the ban reaches it.

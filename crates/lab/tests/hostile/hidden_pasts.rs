@@ -11,6 +11,7 @@ use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{Envelope, KIND, Payload, Place};
 
 use crate::moot::*;
+use crate::throttle::Throttle;
 
 /// A second moderator, who is honest.
 pub const MAX: usize = 5;
@@ -267,4 +268,19 @@ fn a_member_cannot_have_a_steward_copy_what_the_relays_hold() {
     // Each run of a steward may push the few events that are not packed yet.
     let (added, allowed) = (stored(&moot) - before, 4 * 2 * fold.unpacked_bytes() + 10_000);
     assert!(added <= allowed, "{added} bytes were added to {before}, and {allowed} may be");
+}
+
+/// Max can neither wait until he has published all of that past himself, nor count on doing so afterwards.
+#[test]
+fn a_ban_above_a_hidden_past_is_prompt_and_safe_on_relays_that_limit_events() {
+    let mut moot = with_two_moderators(true);
+    only_run(&mut moot, &[ANN, MAX]);
+    hide_a_past(&mut moot, 200, 50);
+    moot.throttle = Some(Throttle::new(1, 5));
+    let epoch = max_locks_xan_out(&mut moot);
+    only_run(&mut moot, &[]);
+    [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+    say(&mut moot, YUL);
+    moot.wait(90);
+    assert!(sealed_under(&moot, YUL).iter().all(|&used| used == epoch));
 }

@@ -250,3 +250,22 @@ fn a_made_up_ban_does_not_make_an_invite_need_approval() {
     assert!(admits_without_approval(false));
     known_bug("made-up-ban-closes-an-invite", admits_without_approval(true));
 }
+
+/// In the log this is just what Meg's made-up ban looks like.
+#[test]
+fn a_real_ban_still_closes_an_invite_once_the_steward_who_admitted_and_banned_is_removed() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    (moot.members[OWNER].running, moot.members[MEG].is_steward) = (false, true);
+    moot.restart_with_records(MEG);
+    let raider = moot.arrive(&invite);
+    moot.wait(30);
+    assert_eq!(membership(&moot, raider), Membership::Member);
+    moot.ban(MEG, moot.key(raider));
+    moot.wake(OWNER);
+    moot.wait(10);
+    moot.ban(OWNER, moot.key(MEG));
+    let disguise = moot.arrive(&invite);
+    moot.wait(30);
+    assert_eq!(membership(&moot, disguise), Membership::Joining(Joining::AwaitingApproval));
+}
