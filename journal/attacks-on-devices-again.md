@@ -8,7 +8,7 @@ An independent review read the fixes for restored homes, slow disks, deletions, 
 | --- | --- |
 | A search told the relays which posts it had found | [Fixed](bug-deleted-text-still-shown.md) |
 | Junk on one relay kept a search from checking its results | [Fixed](bug-one-relay-spoils-searches.md) |
-| A lockdown that arrived late hid saved posts from everyone | [Partly fixed](bug-late-restriction-hides-saved-posts.md) |
+| A lockdown that arrived late hid saved posts from everyone | [Fixed](bug-late-restriction-hides-saved-posts.md) |
 | A ban by name hit the innocent once the impostor's post was hidden | [Fixed](bug-namesake-on-a-hidden-post.md) |
 | On a stalled disk a ban left raiders out, and on a full one an undo was refused | [Fixed](bug-stalled-disk-misleads-staff.md) |
 | Under a small quorum, one queued message held every send for 15 s | [Fixed](bug-queued-work-waits-for-a-majority.md) |

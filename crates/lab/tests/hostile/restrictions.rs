@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use folkmoot_client::{Act, Arrival, Command, Event, Hidden, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Edit, Field, Value};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
+use crate::throttle::Throttle;
 
 const SHOWN: Option<Hidden> = None;
 const MARKED: Option<Hidden> = Some(Hidden::Unverified);
@@ -436,4 +438,22 @@ fn a_steward_does_not_confirm_her_own_lockdown_before_it_is_saved() {
     moot.wait(10);
     moot.post(XAN, "brazen", moot.now().unix_ms);
     assert_eq!(read_afresh(&mut moot, ["meanwhile", "brazen"]), [MARKED, Some(Hidden::StaffOnly)]);
+}
+
+#[test]
+fn many_timeouts_on_relays_that_limit_events_take_one_merge_and_hold_nothing_for_good() {
+    let mut moot = Moot::on(3, false);
+    moot.throttle = Some(Throttle::new(1, 5));
+    let until = Setting::Number(moot.unix_s() + 86_400);
+    for _ in 0..60 {
+        let raider = SecretKey::random(&mut moot.rng).public();
+        let edits = vec![(Field::Timeout(raider), until.clone())];
+        moot.command(MEG, Command::Staff(StaffCommand::Edit(edits)));
+    }
+    moot.wait(5);
+    moot.command(MEG, Command::Send { channel: moot.general(), body: Body::text("hello") });
+    moot.wait(300);
+    assert_eq!((moot.members[MEG].client.status().unsaved, moot.shown(OWNER)), (0, vec!["hello"]));
+    let meg = moot.key(MEG);
+    assert_eq!(moot.fold(OWNER).events().filter(|event| event.signer() == meg).count(), 61);
 }
