@@ -10,8 +10,8 @@ She could also write at the addresses of rotations and requests, or publish even
 **The fix.** Once an ending has waited 15 s with a quorum connected, it gets the line to itself. The signer stops reading juniors who have been busy on any stream, reads only its peers where anyone can write, pauses its upkeep,
 and connects afresh to the stock relays that are behind, which drops their queues. In twelve mixes of address, size and kind, the ban was then signed within 7 to 21 s.
 
-**What is left.** Other members on such a line still fall behind while she sits, and get her ban late (`stream-delays-members`). They cannot stop reading a sitting moderator. It has not been played on real processes.
+**What is left.** Other members on such a line [needed a fix of their own](bug-stream-delays-members.md). It has not been played on real processes.
 
-**Tests.** In `hostile::stock_tricks`: `a_moderators_steady_stream` and `nor_does_a_stream`. `a_member_on_a_slow_line` shows what is left.
+**Tests.** In `hostile::stock_tricks`: `a_moderators_steady_stream` and `nor_does_a_stream`.
 
 **The cost.** If an ending has waited 15 s on a slow line, and an honest target has lately published over 64 KB, what the signer has not read by then is void. Requests to join wait until the ending is signed.

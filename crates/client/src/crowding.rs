@@ -29,6 +29,8 @@ pub struct Crowding {
     suspects: BTreeSet<Publisher>,
     /// Those of them who have been looked past since we last connected.
     passed: BTreeSet<Publisher>,
+    /// Those who are [streaming](crate::busy_staff) there. A question about them would bring the stream back.
+    pub left_out: BTreeSet<MemberKey>,
     searches: Vec<SearchId>,
     stragglers: Stragglers,
     /// Nothing was left to look past after we last connected. What has come since then has pushed nothing out.
@@ -85,7 +87,8 @@ impl Crowding {
         let staff = core.authority.staff().into_iter().map(|(key, _)| key);
         let rest = Vec::from_iter(staff.filter(|&key| !self.suspects.contains(&Some(key))));
         // A suspect may only have passed another's rotation on.
-        let apart = self.suspects.difference(&self.passed).flatten().map(|&key| vec![key]);
+        let apart = self.suspects.difference(&self.passed).flatten();
+        let apart = apart.filter(|key| !self.left_out.contains(key)).map(|&key| vec![key]);
         for authors in apart.chain([rest]).filter(|authors| !authors.is_empty()) {
             let search = Search::new(Purpose::Control, vec![core.at(Place::Rotations)]).by(authors);
             let search = search.sample(NEWEST_ROTATIONS).at(Priority::Rotation);

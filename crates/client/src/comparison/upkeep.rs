@@ -18,6 +18,8 @@ pub struct Upkeep {
     /// The Unix second at which our last connection to each relay ended.
     ended_s: BTreeMap<RelayId, u64>,
     pub bookmarks: Bookmarks,
+    /// No comparison of the log begins while one of the staff is [filling it](crate::busy_staff).
+    pub spares_log: bool,
 }
 
 impl Upkeep {
@@ -67,7 +69,10 @@ impl Upkeep {
                     _ => Role::Member,
                 };
             let refilling = if subject == Subject::Log { refilling } else { RelaySet::default() };
-            let may_read = readings < MARK_READINGS && core.informed && core.on_listed_relays;
+            let may_read = readings < MARK_READINGS
+                && core.informed
+                && core.on_listed_relays
+                && !(self.spares_log && subject == Subject::Log);
             let was_reading = watch.is_reading();
             let (links, bookmarks) = (&self.links, &mut self.bookmarks);
             watch.drive(

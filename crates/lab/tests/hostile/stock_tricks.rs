@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field, Rank};
-use folkmoot_protocol::ids::{ChannelId, EventId};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, KIND, Place, Tag};
 
@@ -202,7 +202,101 @@ fn a_member_on_a_slow_line_has_the_ban_of_such_a_streams_author_in_time() {
         moot.wait(1);
         moot.drop_frames_of_closed_links(YUL);
     }
-    known_bug("stream-delays-members", moot.fold(YUL).is_banned(moot.key(MEG)));
+    assert!(moot.fold(YUL).is_banned(moot.key(MEG)));
+}
+
+/// Yul is on a slow line, and Meg has just done `act` in each of 40 seconds.
+fn behind_a_stream(mut act: impl FnMut(&mut Moot)) -> Moot {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[OWNER, MEG, YUL]);
+    moot.members[YUL].line = Some(125_000);
+    for _ in 0..40 {
+        act(&mut moot);
+        wait_on_yuls_line(&mut moot, 1);
+    }
+    moot
+}
+
+fn wait_on_yuls_line(moot: &mut Moot, seconds: u64) {
+    for _ in 0..seconds {
+        moot.wait(1);
+        moot.drop_frames_of_closed_links(YUL);
+    }
+}
+
+fn has_megs_ban_in_time(mut act: impl FnMut(&mut Moot)) -> bool {
+    let mut moot = behind_a_stream(&mut act);
+    assert!(can_ban_meg_within(&mut moot, 5));
+    for _ in 0..9 {
+        act(&mut moot);
+        wait_on_yuls_line(&mut moot, 1);
+    }
+    moot.fold(YUL).is_banned(moot.key(MEG))
+        && moot.members[YUL].client.status().epoch == Some(moot.epoch())
+}
+
+fn publish_junk(moot: &mut Moot, place: Place<'_>, bytes: usize) {
+    let (key, address) = (moot.secret_key(MEG), moot.address.control.address(place));
+    let content = vec![moot.unix_s() as u8; bytes];
+    everywhere(moot, &Envelope::new(&key, KIND, moot.unix_s(), &[address], &content).frame);
+}
+
+#[test]
+fn so_she_has_whatever_its_size_and_address() {
+    for bytes in [8_000, 15_000, 45_000] {
+        for at in 0..3 {
+            let in_time = has_megs_ban_in_time(|moot| {
+                let place = [Place::Control, Place::Rotations, Place::Inbox(moot.key(YUL))][at];
+                publish_junk(moot, place, bytes);
+            });
+            assert!(in_time, "{bytes} bytes at address {at}");
+        }
+    }
+}
+
+#[test]
+fn so_she_has_if_it_is_of_events_that_count() {
+    assert!(has_megs_ban_in_time(|moot| {
+        let ban = long_ban(moot, 15_000);
+        moot.forge(MEG, moot.draft(MEG, ban));
+    }));
+}
+
+#[test]
+fn so_has_an_admin_on_a_slow_line() {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[OWNER, ANN]);
+    moot.members[ANN].line = Some(125_000);
+    for second in 0..50 {
+        publish_junk(&mut moot, Place::Control, 15_000);
+        if second == 40 {
+            assert!(can_ban_meg_within(&mut moot, 1));
+        }
+        moot.wait(1);
+        moot.drop_frames_of_closed_links(ANN);
+    }
+    known_bug("stream-delays-members", moot.fold(ANN).is_banned(moot.key(MEG)));
+}
+
+/// Honest staff can be that busy, and a stranger's junk can then stop the stream of anyone's rotations.
+#[test]
+fn a_member_still_follows_the_bans_and_rotations_of_someone_so_busy() {
+    let mut moot = behind_a_stream(|moot| publish_junk(moot, Place::Control, 15_000));
+    only_run(&mut moot, &[MEG, YUL]);
+    let (stranger, rotations) =
+        (moot.secret_key(XAN), moot.address.control.address(Place::Rotations));
+    for n in 0..3 {
+        let junk = Envelope::new(&stranger, KIND, moot.unix_s(), &[rotations], &[n; 15_000]);
+        everywhere(&mut moot, &junk.frame);
+    }
+    wait_on_yuls_line(&mut moot, 5);
+    moot.ban(MEG, moot.key(XAN));
+    wait_on_yuls_line(&mut moot, 2);
+    assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    say(&mut moot, YUL);
+    wait_on_yuls_line(&mut moot, 5);
+    assert_eq!(sealed_under(&moot, YUL), [moot.fold(MEG).epoch(Scope::Community).unwrap()]);
 }
 
 /// A ban makes the steward rotate the community and a dozen private channels in one second, and none of those cites another.

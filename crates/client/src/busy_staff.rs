@@ -1,0 +1,156 @@
+//! Keeps one of the staff from filling a member's line, and so from putting off the news of their own removal.
+//!
+//! Each relay without feeds sends its own copy of every event, in the order of arrival. So a member stops listening to the control
+//! events of anyone whose copies come to too much, and asks one relay at a time for them instead. Their rotations are still
+//! listened to on every relay. Staff must read everything before they sign, so they have `staff::floods` instead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use folkmoot_pool::Budget;
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::wire::Place;
+use tracing::info;
+
+use crate::core::Core;
+use crate::limits::*;
+use crate::net::{Incoming, Purpose, Search, SearchId, Topic};
+use crate::rules;
+
+#[derive(Debug, Default)]
+pub struct BusyStaff {
+    published: BTreeMap<(MemberKey, Among), Budget>,
+    busy: BTreeMap<MemberKey, Busy>,
+    poll: Option<SearchId>,
+    polls: usize,
+    next_poll: Duration,
+    /// The relays seem to have a queue of such copies for us.
+    is_behind: bool,
+}
+
+/// Where an envelope was published. Anyone can write among keys, so junk there pauses the stream and loses nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Among {
+    Control,
+    Rotations,
+    Keys,
+}
+
+#[derive(Debug)]
+struct Busy {
+    /// When we last had a new envelope of theirs, and the Unix second after its date.
+    heard: Duration,
+    since: u64,
+    /// They have been busy among the rotations, which honest staff never are.
+    buries_rotations: bool,
+}
+
+/// The staff who are left out of the streams of their ranks.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Polled {
+    pub all: BTreeSet<MemberKey>,
+    /// Those of them whose rotations are listened to.
+    pub rotators: Vec<MemberKey>,
+    /// If any of them is not, the rest of the staff. Only they are then read at the address of rotations.
+    pub others: Vec<MemberKey>,
+}
+
+impl BusyStaff {
+    /// Counts an envelope. Returns whether it is part of a stream among keys, and so is junk.
+    pub fn count(&mut self, core: &mut Core, incoming: &Incoming) -> bool {
+        let (envelope, now) = (&incoming.event, core.io.now);
+        let (author, copies) = (envelope.pubkey, (core.net.open() - core.net.with_feeds()).len());
+        let is_polled = self.poll.is_some_and(|poll| core.net.is_from(poll, incoming));
+        let is_streamed = incoming.live && copies > 1 && incoming.purpose == Purpose::Control;
+        // Its signature must hold, or a relay could frame anyone.
+        if !(is_polled || is_streamed)
+            || !may_be_polled(core, author)
+            || envelope.authenticate().is_err()
+        {
+            return false;
+        }
+        let since = envelope.created_at.saturating_add(1);
+        if let Some(busy) = self.busy.get_mut(&author).filter(|_| is_polled) {
+            (busy.heard, busy.since) = (now, since.max(busy.since));
+            return false;
+        }
+        let among = match incoming.topic {
+            _ if envelope.addresses.contains(&core.at(Place::Rotations)) => Among::Rotations,
+            Some(Topic::Control(_)) => Among::Control,
+            _ => Among::Keys,
+        };
+        let budget = self.published.entry((author, among)).or_default();
+        budget.charge(copies * envelope.size(), STAFF_COPIES, now);
+        if budget.available_at(STAFF_COPIES) <= now {
+            return false;
+        }
+        self.is_behind |= envelope.created_at.abs_diff(core.io.unix_s()) > BEHIND_S;
+        core.net.stirred = true;
+        if among != Among::Keys {
+            let busy = self.busy.entry(author).or_insert_with(|| {
+                info!(%author, "asking one relay at a time for a stream of control events");
+                Busy { heard: now, since: since.min(core.io.unix_s()), buries_rotations: false }
+            });
+            busy.buries_rotations |= among == Among::Rotations;
+        }
+        among == Among::Keys
+    }
+
+    /// Whether a comparison of the log would download a stream again, from every relay.
+    pub fn has_any(&self) -> bool {
+        !self.busy.is_empty()
+    }
+
+    fn sitting(&self, core: &Core) -> impl Iterator<Item = (MemberKey, &Busy)> {
+        let all = self.busy.iter().map(|(&key, busy)| (key, busy));
+        all.filter(|&(key, _)| may_be_polled(core, key))
+    }
+
+    pub fn polled(&self, core: &Core) -> Polled {
+        let rotators = self.sitting(core).filter(|(_, busy)| !busy.buries_rotations);
+        let rotators = rotators.map(|(key, _)| key).take(FILTER_AUTHORS).collect();
+        let all = BTreeSet::from_iter(self.sitting(core).map(|(key, _)| key));
+        let mut others = Vec::new();
+        if self.sitting(core).any(|(_, busy)| busy.buries_rotations) {
+            let staff = core.authority.staff().into_iter().map(|(key, _)| key);
+            others.extend(staff.filter(|key| !all.contains(key)).take(FILTER_AUTHORS));
+        }
+        Polled { all, rotators, others }
+    }
+
+    pub fn drive(&mut self, core: &mut Core) {
+        let before = self.busy.len();
+        self.busy.retain(|_, busy| !core.io.due(busy.heard + BUSY_STAFF_QUIET));
+        core.net.stirred |= self.busy.len() != before;
+        if std::mem::take(&mut self.is_behind) {
+            core.net.drop_queues(&core.io);
+        }
+        if let Some(poll) = self.poll {
+            // A relay that is slow to answer has had its turn.
+            if core.net.finished(poll).is_none() && !core.io.due(self.next_poll + BUSY_STAFF_POLL) {
+                return;
+            }
+            core.net.cancel(poll);
+            self.poll = None;
+        }
+        let (relays, authors) = (core.net.open(), self.sitting(core).count());
+        if authors == 0 || relays.is_empty() || !core.io.due(self.next_poll) {
+            return;
+        }
+        // Each author is asked about on each relay in turn.
+        let (round, turn) = (self.polls / authors, self.polls % authors);
+        let next = self.sitting(core).nth(turn).zip(relays.iter().nth(round % relays.len()));
+        let Some(((author, busy), relay)) = next else { return };
+        let search = Search::new(Purpose::Control, vec![core.at(Place::Control)]).by(vec![author]);
+        let search = search.since(busy.since).sample(BUSY_STAFF_NEWEST).on(relay.into());
+        self.poll = Some(core.net.search(search, &core.io));
+        (self.polls, self.next_poll) = (self.polls + 1, core.io.now + BUSY_STAFF_POLL);
+    }
+}
+
+/// The owner cannot be removed, so she has nothing to put off.
+fn may_be_polled(core: &Core, author: MemberKey) -> bool {
+    author != core.address.owner
+        && rules::is_staff(&core.authority, author)
+        && !rules::is_staff(&core.authority, core.key())
+}
