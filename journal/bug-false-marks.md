@@ -7,9 +7,8 @@ With no steward online, a member who started did not learn of that ban, and sent
 
 **The fix.** A mark is believed only if it counts, its signer is still staff, and its date is at most five minutes ahead. Otherwise the latest mark that is believed stands in.
 
-**What is left.** Sitting staff are still believed. One of them can hide a ban that an accident has buried, with a mark whose date is later than the ban and has come (`uncited-under-a-false-pack`).
-Removing them ends that.
+**What is left.** Sitting staff are still believed. A mark of theirs [no longer hides an equal's or a senior's ban](bug-uncited-under-a-false-pack.md).
 
-**Tests.** `hostile::false_marks::a_mark_dated_ahead` and `a_backdated_mark`. `nor_does_one_by_a_sitting` is expected to fail.
+**Tests.** `hostile::false_marks::a_mark_dated_ahead` and `a_backdated_mark`.
 
 **The cost.** Once whoever made the last packs has left the staff, starts list removals from further back, until the next pack.

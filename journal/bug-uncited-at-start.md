@@ -9,7 +9,7 @@ A steward cites all that it knows when it packs, so there is no need to look fur
 
 **What we rejected.** Listing every control event since the last visit would download the log twice, and eight times over from stock relays.
 
-**What is left.** Any of the staff can sign a pack's mark. Four equals who do so, and do not cite the ban, still hide it until a steward is online (`uncited-under-a-false-pack`). So can one of the sitting staff, [if an accident has buried the ban](bug-false-marks.md). So do some 500 later removals that do not cite it.
+**What is left.** Any of the staff can sign a pack's mark, which [took a fix of its own](bug-uncited-under-a-false-pack.md). Some 500 later removals that do not cite a ban still hide it.
 Only a question about each member of staff would show it, which a steward asks, and which is too much for every start. Within a minute of a real pack the list is put off, and messages do not wait for it.
 
 **Tests.** In `hostile::eclipse`: `by_accident_under_a_page`, `by_accident_under_the_events` and the two `under_their_*`.

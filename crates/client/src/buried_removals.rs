@@ -316,7 +316,7 @@ fn counts(authority: &Authority, id: EventId) -> bool {
     authority.event_rank(id).is_some() && authority.event(id).is_some_and(|event| belongs(event))
 }
 
-fn search(core: &Core, staff: Vec<MemberKey>) -> Search {
+pub fn search(core: &Core, staff: Vec<MemberKey>) -> Search {
     let addresses = vec![core.at(Place::Removals), core.at(Place::Rotations)];
     Search::new(Purpose::Control, addresses).by(staff).checked()
 }
@@ -330,17 +330,20 @@ fn belongs(event: &ControlEvent) -> bool {
 /// Its signer chooses the date of a mark. So we believe none by former staff, and none that is further ahead than an honest
 /// clock can be. If the last marks are such, an earlier one stands in.
 fn packed_at(authority: &Authority, now: u64) -> u64 {
-    let date_of = |mark: &ControlEvent| {
-        let is_believed = *mark.action() == Action::Merge { packed: true }
-            && rules::is_staff(authority, mark.signer())
-            && authority.event_rank(mark.id()).is_some();
-        let date = is_believed.then(|| {
-            let parents = mark.parents().iter().filter_map(|&id| authority.event(id));
-            parents.map(|parent| parent.at()).max().unwrap_or(0).min(mark.at())
-        });
-        date.filter(|&date| date <= now + UNCORRECTED_SLACK_S)
-    };
+    let date_of = |mark: &ControlEvent| mark_date(authority, mark, now);
     let last = authority.unpacked().iter().filter_map(|mark| date_of(mark)).min();
     let earlier = || authority.events().filter_map(|mark| date_of(mark)).max();
     last.or_else(earlier).unwrap_or(0).min(now)
+}
+
+/// The date up to which an event says that the log is packed, if it is a mark that we believe.
+pub fn mark_date(authority: &Authority, mark: &ControlEvent, now: u64) -> Option<u64> {
+    let is_believed = *mark.action() == Action::Merge { packed: true }
+        && rules::is_staff(authority, mark.signer())
+        && authority.event_rank(mark.id()).is_some();
+    let date = is_believed.then(|| {
+        let parents = mark.parents().iter().filter_map(|&id| authority.event(id));
+        parents.map(|parent| parent.at()).max().unwrap_or(0).min(mark.at())
+    });
+    date.filter(|&date| date <= now + UNCORRECTED_SLACK_S)
 }

@@ -11,7 +11,6 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::request::Ask;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::witnesses::{say, sealed_under, start, stop, stop_everyone};
 
@@ -342,7 +341,7 @@ fn under_the_events_of_five_equals_who_claim_to_have_packed_the_log() {
             moot.forge(by, Draft { action: Action::Merge { packed: true }, parents, ..draft });
         }
     });
-    known_bug("uncited-under-a-false-pack", is_found);
+    assert!(is_found);
 }
 
 #[test]

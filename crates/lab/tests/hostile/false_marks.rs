@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
-use folkmoot_protocol::control::{Action, Draft};
+use folkmoot_client::StaffCommand;
+use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::shut_out::everywhere;
 use crate::witnesses::{say, sealed_under, stop_everyone};
 
 const YEAR_S: u64 = 365 * 86_400;
@@ -72,7 +76,105 @@ fn nor_does_one_by_a_sitting_moderator_whose_date_has_come() {
         is_a_buried_ban_found(&mut moot)
     };
     assert!(is_found_after(0));
-    known_bug("uncited-under-a-false-pack", is_found_after(90));
+    assert!(is_found_after(90));
+}
+
+fn ban_of(target: MemberKey) -> Action {
+    Action::Ban { targets: vec![target], purge: false, reason: None }
+}
+
+/// Ann's ban of Xan is a head. Five other admins bury it under `bans` each, and mark the log as packed.
+#[test]
+fn nor_do_marks_by_equals_however_many_removals_they_put_on_top() {
+    for (feeds, bans, is_new_device) in [(true, 4, false), (true, 40, true), (false, 40, false)] {
+        let mut moot = Moot::on(8, feeds);
+        let invite = moot.invite();
+        let equals = Vec::from_iter((0..5).map(|_| moot.arrive(&invite)));
+        moot.wait(10);
+        for &equal in &equals {
+            let (to, rank, permissions) = (moot.key(equal), Rank::ADMIN, Permissions::ADMIN);
+            moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+        }
+        moot.members.iter_mut().for_each(|member| member.running = false);
+        stop_everyone(&mut moot);
+        // It is kept out of the buckets that the search of a gap reads.
+        let ban = moot.draft(ANN, ban_of(moot.key(XAN))).sign(&moot.secret_key(ANN)).unwrap();
+        moot.publish(ANN, |publisher, rng| publisher.control(&ban, u64::MAX / 2, rng));
+        let mut last = Vec::new();
+        for round in 0..bans {
+            moot.wait(20);
+            for &equal in &equals {
+                let target = SecretKey::random(&mut moot.rng).public();
+                let draft = moot.draft(equal, ban_of(target));
+                let id = moot.forge(equal, draft.clone());
+                if round + 1 == bans {
+                    last.push((equal, Draft { parents: vec![id], ..draft }));
+                }
+            }
+        }
+        for (equal, draft) in last {
+            moot.forge(equal, Draft { action: Action::Merge { packed: true }, ..draft });
+        }
+        moot.wait(100);
+        if is_new_device {
+            moot.members[YUL].records.clear();
+        }
+        ticks_until_yul_sends(&mut moot);
+        assert!(moot.fold(YUL).is_banned(moot.key(XAN)), "{feeds} {bans}");
+    }
+}
+
+#[test]
+fn a_heap_under_an_equals_mark_does_not_hold_a_member_on_a_slow_line_for_good() {
+    let mut moot = Moot::on(8, false);
+    let (to, rank, permissions) = (moot.key(XAN), Rank::MODERATOR, Permissions::MODERATOR);
+    moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    stop_everyone(&mut moot);
+    let (key, address) = (moot.secret_key(XAN), moot.address.control.address(Place::Removals));
+    for n in 0..100 {
+        let junk = Envelope::new(&key, KIND, moot.unix_s(), &[address], &[n; 45_000]);
+        everywhere(&mut moot, &junk.frame);
+    }
+    let at = moot.unix_s();
+    meg_marks_a_pack(&mut moot, at);
+    moot.members[YUL].line = Some(125_000);
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    assert!((0..60).any(|_| {
+        moot.wait(1);
+        moot.drop_frames_of_closed_links(YUL);
+        !sealed_under(&moot, YUL).is_empty()
+    }));
+}
+
+#[test]
+fn looking_under_an_honest_moderators_mark_takes_one_request_and_only_once() {
+    let requests_after_marks_by = |steward| {
+        let mut moot = Moot::on(8, true);
+        moot.members[YUL].lag = Duration::from_millis(200);
+        // The first mark is on her disk, the second comes with a gap, and then nothing is new.
+        [0, 1, 2].map(|start| {
+            moot.members[YUL].running = start == 0;
+            if start < 2 {
+                for _ in 0..20 {
+                    moot.forge(steward, moot.draft(steward, Action::Merge { packed: false }));
+                    moot.wait(1);
+                }
+                moot.forge(steward, moot.draft(steward, Action::Merge { packed: true }));
+            }
+            moot.wait(100);
+            ticks_until_yul_sends(&mut moot);
+            let (removals, packer) =
+                (moot.address.control.address(Place::Removals), moot.key(steward).into());
+            let filters = moot
+                .requests(0, YUL)
+                .filter(|asked| asked.reads(removals))
+                .filter_map(Asked::filter);
+            filters.filter(|filter| !filter.authors.contains(&packer)).count()
+        })
+    };
+    assert_eq!(requests_after_marks_by(MEG), [1, 1, 0]);
+    assert_eq!(requests_after_marks_by(OWNER), [0; 3]);
 }
 
 /// Ann has banned 300 accounts, and the steward has packed them. Gives the ticks that a start takes with 200 ms of lag.
