@@ -8,7 +8,6 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::shut_out::everywhere;
 use crate::witnesses::{say, sealed_under, stop_everyone};

@@ -457,3 +457,38 @@ fn many_timeouts_on_relays_that_limit_events_take_one_merge_and_hold_nothing_for
     let meg = moot.key(MEG);
     assert_eq!(moot.fold(OWNER).events().filter(|event| event.signer() == meg).count(), 61);
 }
+
+/// Gives a lockdown, or a timeout of Xan, for so many seconds. With none, it is lifted.
+fn restrict(moot: &mut Moot, by: usize, is_timeout: bool, seconds: u64) {
+    let (field, number) = match is_timeout {
+        true => (Field::Timeout(moot.key(XAN)), moot.unix_s() + seconds),
+        false => (Field::Lockdown, moot.unix_s()),
+    };
+    moot.set(by, field, Setting::Number(if seconds == 0 { 0 } else { number }));
+    moot.wait(10);
+}
+
+#[test]
+fn a_second_restriction_uncovers_nothing_that_was_sent_under_the_first() {
+    for (is_timeout, hidden) in [(false, Hidden::StaffOnly), (true, Hidden::TimedOut)] {
+        let mut moot = Moot::new();
+        restrict(&mut moot, ANN, is_timeout, 600);
+        moot.post(XAN, "brazen", moot.now().unix_ms);
+        moot.wait(10);
+        restrict(&mut moot, OWNER, is_timeout, 3_600);
+        assert_eq!(read_afresh(&mut moot, ["brazen"]), [Some(hidden)]);
+    }
+}
+
+#[test]
+fn nor_does_it_hide_what_was_said_while_the_first_was_lifted_or_cut_short() {
+    for (is_timeout, seconds) in [(false, 0), (true, 0), (true, 3)] {
+        let mut moot = Moot::new();
+        restrict(&mut moot, ANN, is_timeout, 600);
+        restrict(&mut moot, ANN, is_timeout, seconds);
+        say(&mut moot, XAN, "in between");
+        moot.wait(10);
+        restrict(&mut moot, OWNER, is_timeout, 3_600);
+        assert_eq!(read_afresh(&mut moot, ["in between"]), [MARKED], "{is_timeout} {seconds}");
+    }
+}

@@ -85,20 +85,39 @@ impl Authority {
     pub fn edition_about(&self, field: Field, member: MemberKey) -> Option<(&Value, EventId)> {
         // Asked for every message, and hardly ever set.
         let unrestricted = self.edition(field)?;
-        let (graph, rank) = (&self.graph, self.rank(member));
-        if graph.grants(member).is_empty() && self.owner() != Some(member) {
+        if self.graph.grants(member).is_empty() && self.owner() != Some(member) {
             return Some(unrestricted);
         }
-        let held_then = |grant: Slot, edit: Slot| {
+        let node = &self.graph[self.editions.winner(self.view(), field, self.outranks(member))?];
+        Some((&edit_of(node, field).value, node.event.id()))
+    }
+
+    /// The counting edits of a field, the last placed first. With `about`, those that [`edition_about`](Self::edition_about) goes by.
+    pub fn edits(
+        &self,
+        field: Field,
+        about: Option<MemberKey>,
+    ) -> impl Iterator<Item = (&Value, EventId)> {
+        let outranks = about.map(|member| self.outranks(member));
+        let candidates =
+            self.editions.candidates.get(&field).into_iter().flat_map(|all| all.iter().rev());
+        let counting = candidates.filter(move |&&slot| {
+            self.view().is_authorised(slot)
+                && outranks.as_ref().is_none_or(|outranks| outranks(slot))
+        });
+        counting.map(move |&slot| (&edit_of(&self.graph[slot], field).value, self.graph.id(slot)))
+    }
+
+    fn outranks(&self, member: MemberKey) -> impl Fn(Slot) -> bool {
+        let (graph, rank) = (&self.graph, self.rank(member));
+        let held_then = move |grant: Slot, edit: Slot| {
             let ended = |term: &TermState| term.endings.meets(&graph[edit].past);
             !graph.in_past(edit, grant) && self.terms.get(grant).is_some_and(|term| !ended(term))
         };
-        let outranks = |edit: Slot| {
+        move |edit: Slot| {
             let then = graph.grants(member).iter().filter(|&&grant| held_then(grant, edit));
             graph[edit].rank() > then.map(|&grant| graph.term(grant).1.rank).fold(rank, Ord::max)
-        };
-        let node = &graph[self.editions.winner(self.view(), field, outranks)?];
-        Some((&edit_of(node, field).value, node.event.id()))
+        }
     }
 
     /// The counting edit that first set a field: the one with the lowest offset, and then the lowest id.
