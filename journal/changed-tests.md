@@ -169,3 +169,8 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | The plots of floods leave one copy of each real mark out of what a member downloads | Accepted | Marks are read with or without a flood. They leave the calm rate too, which had raised the allowance. Junk, repeats and the limit are as before |
 | `app/follow_after_forget` waits for the channels, and the story of the slow disk prints more | As strict | No assertion changes |
 | `witnesses.rs` asserts that a banned moderator cannot vouch for a new store | Stricter | An admin is tried too, and the send must go out under the new key in the end |
+| `attestations.rs` lets a banned rotator's own attestation mark pages until she is purged | Accepted, at a cost | It is looser. But a reader gets the same bytes when she has really spoken, and then the old rule dropped her message in silence. The old demand stays, as the open bug `false-attestation-marks-pages` |
+| `unattested.rs` purges the rotator, and has the sender's trace deleted | As strict | Both keep the epoch one that nobody vouches for, which is the case that the assertions are about |
+| Other tests of open bugs in `attestations.rs` and `unattested.rs` became plain assertions | Stricter | They require one exact answer, and some now play both kinds of relay and a move |
+| Tests that give a staff command under a fault name its target by key | Accepted, at a cost | The account, the faults and the assertions are the same. But they had to change because a bare name is now refused there, and [that cost](bug-namesake-on-an-unread-post.md) is real |
+| "A restored tab…" accepts the browser's own error page | As strict | The other user's page must still not be shown, and any other error fails |
