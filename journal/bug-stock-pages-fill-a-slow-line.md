@@ -1,9 +1,18 @@
 # Pages from stock relays can fill a slow line
 
-**This bug is open.**
+**This bug is fixed in part.**
 
-**How it showed.** In simulator seed 29200651 (`--scarce --compound --insider`), a rotation waited behind pages of history.
+**How it showed.** In simulator seed 29200651 (`--scarce --compound --insider`), a rotation waited behind pages of history. On a line of 250 kbit/s, a page of 50 long messages from eight stock relays takes over half a minute.
 
-**The cause.** A page from a stock relay has a bound in events, but none in bytes, and the relay knows no priorities.
+**Cause.** A page from a stock relay had a bound in events, but none in bytes, and the relay knows no priorities.
 
-**What was tried.** Nothing. Other changes have altered what the seed plays, and it now passes, so no test shows the bug.
+**Fix.** Each connection times its answers, from the first event to the last (`pool/src/stock/line.rs`). The first lists of a start are enough for that. History and refills are then
+asked for in parts that take about a quarter of a second each, with at least four events. Where no answer takes any time, nothing changes.
+
+**What is left.** NIP-01 cannot ask for the rest of a second, so all that is dated in one second still comes in pages of the relay's full size. And nothing bounds the bytes of four events:
+from eight relays, even one event of 64 KB fills such a line for 16 s. A connection that has had no answer of 2 KB is taken for fast.
+
+**Test.** `hostile::peak::a_page_from_stock_relays_holds_up_no_rotation_on_a_slow_line`. `a_page_from_stock_relays_holds_up_no_rotation_though_all_of_it_is_from_one_second` is expected to fail.
+
+**Cost.** On a slow line a page takes more round trips, and each part brings the last second of the one before again. In that test the 50 messages have come after about 80 s, and the page ends after about 170 s.
+A relay that sends its answers slowly is asked for small parts too.

@@ -14,6 +14,27 @@ pub struct Slice {
     pub limit: usize,
 }
 
+/// What a slice has brought so far.
+#[derive(Debug, Clone, Default)]
+pub struct Tally {
+    pub count: usize,
+    /// The earliest date, and how many events have it.
+    oldest: Option<u64>,
+    at_oldest: usize,
+    buckets: BTreeSet<u8>,
+}
+
+impl Tally {
+    pub fn add(&mut self, date: u64, bucket: Option<u8>) {
+        if self.oldest.is_none_or(|oldest| date < oldest) {
+            (self.oldest, self.at_oldest) = (Some(date), 0);
+        }
+        self.at_oldest += usize::from(self.oldest == Some(date));
+        self.count += 1;
+        self.buckets.extend(bucket);
+    }
+}
+
 #[derive(Debug, Clone)]
 pub struct Listing {
     since: u64,
@@ -24,6 +45,8 @@ pub struct Listing {
     wanted: usize,
     /// Parts of one second that must be read by themselves.
     crowded: Vec<(u64, RangeInclusive<u8>)>,
+    /// They count toward `wanted`, because the short slice that led to them did not.
+    counts_crowded: bool,
     /// More events share a second and a bucket than fit in a page, which takes a deliberate flood.
     pub truncated: bool,
 }
@@ -36,28 +59,24 @@ enum Rest {
 
 impl Listing {
     pub fn new(since: u64, until: Option<u64>, wanted: usize) -> Self {
-        Self { since, rest: Rest::Until(until), wanted, crowded: Vec::new(), truncated: false }
+        let (rest, crowded) = (Rest::Until(until), Vec::new());
+        Self { since, rest, wanted, crowded, counts_crowded: false, truncated: false }
     }
 
-    /// What to ask for next, from a relay whose pages hold `size`.
-    pub fn next(&self, size: usize) -> Option<Slice> {
+    /// What to ask for next, from a relay whose pages hold `size`. Except within one second, it is no more than `most`.
+    pub fn next(&self, size: usize, most: usize) -> Option<Slice> {
         if let Some((second, buckets)) = self.crowded.last() {
             let buckets = Some(buckets.clone()).filter(|buckets| *buckets != ALL_BUCKETS);
             return Some(Slice { since: *second, until: Some(*second), buckets, limit: size });
         }
         let Rest::Until(until) = self.rest else { return None };
-        let limit = self.wanted.min(size);
+        let limit = self.wanted.min(size).min(most);
         (limit > 0).then_some(Slice { since: self.since, until, buckets: None, limit })
     }
 
-    /// Takes in the answer to `slice`: how many events it held, the date of the oldest, and their buckets.
-    pub fn answered(
-        &mut self,
-        slice: &Slice,
-        count: usize,
-        oldest: u64,
-        buckets_seen: &BTreeSet<u8>,
-    ) {
+    /// Takes in the answer to `slice`, from a relay whose pages hold `size`.
+    pub fn answered(&mut self, slice: &Slice, size: usize, tally: Tally) {
+        let Tally { count, oldest, at_oldest, buckets: buckets_seen } = tally;
         let full = count >= slice.limit;
         if let Some((second, buckets)) = self.crowded.pop() {
             let (first, last) = buckets.into_inner();
@@ -74,12 +93,17 @@ impl Listing {
                 self.crowded.extend([(second, first..=middle), (second, middle + 1..=last)]);
             }
             self.truncated |= full && first == last;
+            self.wanted = self.wanted.saturating_sub(if self.counts_crowded { count } else { 0 });
             return;
         } else if matches!(self.rest, Rest::Exhausted) {
             return;
         }
-        self.wanted = self.wanted.saturating_sub(count);
-        let oldest = oldest.min(slice.until.unwrap_or(u64::MAX));
+        let is_short = slice.limit < self.wanted.min(size);
+        // The next slice brings the oldest second again.
+        let repeated = if is_short { at_oldest } else { 0 };
+        (self.wanted, self.counts_crowded) =
+            (self.wanted.saturating_sub(count - repeated), is_short);
+        let oldest = oldest.unwrap_or(u64::MAX).min(slice.until.unwrap_or(u64::MAX));
         self.rest = if !full {
             Rest::Exhausted
         } else if slice.until != Some(oldest) {
@@ -115,9 +139,14 @@ mod tests {
     use super::*;
 
     /// Runs a listing against events given as (second, bucket), and returns the places of those seen.
-    fn run(listing: &mut Listing, events: &[(u64, u8)], size: usize) -> BTreeSet<usize> {
+    fn run(
+        listing: &mut Listing,
+        events: &[(u64, u8)],
+        size: usize,
+        most: usize,
+    ) -> BTreeSet<usize> {
         let mut seen = BTreeSet::new();
-        while let Some(slice) = listing.next(size) {
+        while let Some(slice) = listing.next(size, most) {
             let dates = slice.since..=slice.until.unwrap_or(u64::MAX);
             let buckets = slice.buckets.clone().unwrap_or(ALL_BUCKETS);
             let mut found: Vec<_> = (0..events.len())
@@ -125,12 +154,9 @@ mod tests {
                 .collect();
             found.sort_by_key(|&i| std::cmp::Reverse(events[i].0));
             found.truncate(slice.limit);
-            listing.answered(
-                &slice,
-                found.len(),
-                found.last().map_or(0, |&i| events[i].0),
-                &found.iter().map(|&i| events[i].1).collect(),
-            );
+            let mut tally = Tally::default();
+            found.iter().for_each(|&i| tally.add(events[i].0, Some(events[i].1)));
+            listing.answered(&slice, size, tally);
             seen.extend(found);
         }
         seen
@@ -141,7 +167,7 @@ mod tests {
         for (events, truncated) in [(9, false), (20, true)] {
             let mut listing = Listing::new(0, None, usize::MAX);
             // The other bucket makes the second fill a page in both cases.
-            run(&mut listing, &[vec![(5, 7); events], vec![(5, 8); 9]].concat(), 10);
+            run(&mut listing, &[vec![(5, 7); events], vec![(5, 8); 9]].concat(), 10, 10);
             assert_eq!(listing.truncated, truncated, "{events} in one bucket");
         }
     }
@@ -151,12 +177,13 @@ mod tests {
         fn successive_listings_skip_nothing(
             events in prop::collection::vec((0..6_u64, any::<u8>()), 0..400),
             size in 8..40_usize,
+            most in 2..60_usize,
             count in 1..60_usize,
         ) {
             let (mut seen, mut until) = (BTreeSet::new(), None);
             loop {
                 let mut listing = Listing::new(0, until, count);
-                seen.extend(run(&mut listing, &events, size));
+                seen.extend(run(&mut listing, &events, size, most));
                 prop_assume!(!listing.truncated);
                 until = listing.rest();
                 if until.is_none() {
