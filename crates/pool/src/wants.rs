@@ -151,6 +151,21 @@ impl Wants {
         }
     }
 
+    /// Makes the next fetch from the ids of another queue, whose own fetch may take long. That queue keeps all the rest.
+    pub fn ask_for(&mut self, other: &mut Self, arrivals: &mut Arrivals, context: &mut Context) {
+        other.asked_elsewhere.append(&mut self.asked_elsewhere);
+        let swap = |one: &mut Self, other: &mut Self| {
+            std::mem::swap(&mut one.new, &mut other.new);
+            std::mem::swap(&mut one.asked_elsewhere, &mut other.asked_elsewhere);
+        };
+        swap(self, other);
+        self.ask_new(arrivals, context);
+        if self.asked.is_empty() {
+            self.ask_again(Haste::Thrifty, arrivals, context);
+        }
+        swap(self, other);
+    }
+
     /// The next fetch, or the unanswered one.
     pub fn fetch(&self) -> Option<Vec<ShortId>> {
         (!self.asked.is_empty()).then(|| self.asked.iter().map(|want| want.id).collect())

@@ -240,7 +240,6 @@ fn a_gap_on_an_open_connection_closes_while_strangers_fill_the_lines() {
 }
 
 #[test]
-#[should_panic(expected = "siege-gap-starved is still open")]
 fn a_gap_closes_in_a_siege_though_the_primary_has_skipped() {
-    assert!(gap_closes_in_a_siege(Some(0)), "siege-gap-starved is still open");
+    assert!(gap_closes_in_a_siege(Some(0)));
 }
