@@ -11,6 +11,7 @@ use moot_lab::simulate::Relay;
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
+use crate::traffic::withhold;
 
 pub fn say(moot: &mut Moot, member: usize) {
     moot.command(member, Command::Send { channel: moot.general(), body: Body::text("secret") });
@@ -365,6 +366,27 @@ fn a_member_who_slept_through_a_wipe_and_a_refill_can_send_with_a_relay_down() {
     say(&mut moot, YUL);
     moot.wait(10);
     assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
+/// With every relay discounted he would need the answers of all eight, and two never give one.
+#[test]
+fn a_hold_does_not_return_after_a_wipe_of_every_relay_while_two_are_silent() {
+    let mut moot = Moot::on(8, true);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(5);
+    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    wipe(&mut moot, 0..8);
+    moot.wait(60);
+    let lies = withhold(&mut moot, |passing| passing.member == YUL && passing.relay < 2);
+    moot.wake(YUL);
+    moot.wait(15);
+    for second in (0..60).step_by(3) {
+        say(&mut moot, YUL);
+        moot.wait(3);
+        assert_eq!(moot.members[YUL].client.outbox(), [], "after {second} s");
+    }
+    lies.assert_told();
 }
 
 #[test]
