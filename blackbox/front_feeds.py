@@ -8,6 +8,7 @@ import feeds
 from feeds import LARGEST, record, short
 
 TEASES = {"tease", "tease_empty"}
+HISTORY_PRIORITY = 6
 FORGERIES = {"damage", "rewrap"}
 REFUSALS = ["rate-limited: busy", "error: overloaded", "auth-required: no"]
 
@@ -102,6 +103,8 @@ class FeedLiar:
                     kept.append(record("CLOSE", asked.number))
                 continue
             elif asked.kind == "FETCH" and self.lying("tease") or asked.kind == "SYNC" and self.lying("no_sync"):
+                continue
+            elif asked.kind == "LIST" and asked.priority == HISTORY_PRIORITY and self.lying("no_pages"):
                 continue
             else:
                 self.asked[asked.number] = asked
