@@ -15,5 +15,5 @@ An admin's junk may also hide her void grant to another rotator. So an attestati
 
 - The rotations of the signer and of those whom they appointed have over 1,024 attestations.
 - The community is older than attestations.
-- The community has over 1,000 members, where not every sender attests. There one envelope that names a made-up rotation also marks its page. Having every sender attest would fix that, at the price of a third more envelopes in a ban wave.
+- The community has over 1,000 members, where not every sender attests. There one envelope that names a made-up rotation also marks its page. With every sender attesting at any size, that page was whole. It was undone, because by arithmetic it adds a third to the envelopes of a ban wave, whose deadlines matter more and are hard to keep already.
   `hostile::attestations::an_envelope_that_only_names_a_made_up_rotation_marks_no_page_of_a_large` is expected to fail.

@@ -1,4 +1,4 @@
-# Late relays made a page run out of time
+# Late relays make a page run out of time (partly fixed)
 
 **How it showed.** In two runs under load, a read ran out of time and called itself incomplete, although six or more honest relays were in reach. Some relays were delaying their answers by up to 6 s.
 
@@ -12,11 +12,19 @@ A test on the virtual clock shows this. The records of the two runs were not kep
 **The cost.** A relay whose every answer takes over 4 s may be left out of a page's last step. See [what is left of that](bug-page-leaves-two-slow-relays.md).
 A liar that [sends junk slowly](bug-liar-drips-a-page.md) can still hold a page for 30 s.
 
-## Two more causes
+## Three more causes
 
-Seeds 6073 and 6091 each had one read that called itself incomplete beside six honest relays. Their records suggested two causes. Both were real, though it is not proved that they were what those runs met.
+Seeds 6073, 6091 and 7057 each had a read that called itself incomplete beside six honest relays.
 
-- A call of the app can take several fetches, each of which may wait for a late relay, and the 12 s were for the whole call. Each fetch now has 12 s, and the call 36 s. `a_page_has_time_for_four_fetches` in `moot` checks the limits.
+- A call of the app can take several fetches, each of which may wait for a late relay, and the 12 s were for the whole call. Each fetch now has 12 s, and the call 19 s. That alone did not mend seed 6073.
+- One fetch can also outlast its caller, since a late relay serves our pages in turn and each turn gives it more time. Leaving it out sooner could lose what only it holds. So while a page waits only for late relays,
+  its caller now waits up to twice as long. The story `promises/pages-take-turns-at-a-late-relay` shows it.
 - A relay that had outlasted one page got only a second from the next, even if two others had gone meanwhile. It now gets the full 8 s whenever the page would otherwise be incomplete. `hostile::whole_pages::a_page_waits_for_a_relay_that_was_late` shows it.
 
-**The cost.** Under junk the app may show what the device has only after 36 s. While two relays are out and a third hangs, every page takes 8 s before it says that it is incomplete.
+**The cost.** Beside a late relay the app may take 19 s over a page, and `moot read` twice its `--timeout`. While two relays are out and a third hangs, every page takes 8 s before it says that it is incomplete.
+
+**What is left.**
+
+- Pages can take turns at a late relay for up to 30 s. With 36 s for a call, seed 6073 kept `prompt_read`, but broke `no_hang`, which allows 20 s. With 19 s it held in one run. `hostile::whole_pages::pages_that_take_turns` is expected to fail.
+- In two of three runs of seed 6091, with two relays down and three that had just stopped lying, two pages of one app called themselves incomplete after 5 s. That is the wait for a sync or for a gap in the log, so the cause is another, and is not known.
+- In one run of seed 7041 on a busy machine, a new device's `moot read` ran out of time under junk and beside a liar. Its cause is not known either.

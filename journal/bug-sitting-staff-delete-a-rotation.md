@@ -23,3 +23,5 @@ and a change of relays all that there are. If the keys are deleted too, the mess
 - Whoever has had an invite can see who sent in which channel at those times, private channels included. A stock relay can link a channel's addresses across rotations.
 - A member who floods a channel's traces with more than can be read in 10 s has those pages marked, until a purge. Among over 14,400 members, anyone who has had an invite can.
 - A new record on the disk, which older programs refuse.
+
+**Not covered, by reading.** A refill does not copy traces, so they are gone if every stock relay loses its disk while nothing cites the rotation. An attestation has room for 45,000 bytes of events, so two padded grants do not fit.

@@ -30,6 +30,8 @@ pub struct Status {
     pub endless_log: bool,
     /// A link that the member has opened names a rotation that has not been found. It holds nothing up.
     pub behind_link: bool,
+    /// A page of history has been answered by most relays, and waits only for late ones. That ends by itself.
+    pub page_awaits_late_relays: bool,
     pub flood: Option<JunkFlood>,
     /// Messages and staff work not yet saved.
     pub unsaved: usize,

@@ -142,6 +142,10 @@ impl TraceSearch {
         self.relays - found.map(|found| found.answered | found.former_answered).unwrap_or_default()
     }
 
+    pub fn has_read_most(&self, core: &Core) -> bool {
+        2 * self.unread(core).len() < self.relays.len()
+    }
+
     /// Whether any relay may yet answer.
     pub fn is_running(&mut self, core: &mut Core) -> bool {
         let junk_bytes = core.attestations.junk_bytes();

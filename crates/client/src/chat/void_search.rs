@@ -45,6 +45,8 @@ pub struct VoidSearch {
     /// Bytes other than rotations that count: those among each signer's rotations, and all together.
     spent: BTreeMap<MemberKey, usize>,
     total: usize,
+    /// The size of the largest envelope among the rotations.
+    largest: usize,
     /// The envelopes that have been counted, and those that have come since the stage last changed.
     envelopes: BTreeSet<ShortId>,
     in_stage: BTreeSet<ShortId>,
@@ -136,6 +138,9 @@ impl VoidSearch {
         let Some(pass) = &mut self.pass else { return };
         core.net.stirred = true;
         pass.has_found |= self.in_stage.insert(envelope.id.short());
+        if matches!(pass.stage, Stage::Rotations { .. }) {
+            self.largest = self.largest.max(envelope.size());
+        }
         if !self.envelopes.insert(envelope.id.short()) {
             return;
         }
@@ -267,7 +272,10 @@ impl VoidSearch {
             }
             // Envelopes are checked, so a relay cannot keep this going with its own.
             Stage::Rotations { count, .. } if found.next.is_some() && pass.has_found => {
-                Some(Stage::Rotations { until: found.next, count: count.saturating_mul(2) })
+                // Each page takes several round trips, so small envelopes are asked for up to the whole budget at once.
+                let filling = VOID_SEARCH_BYTES_OF_ONE / self.largest.max(1);
+                let count = count.saturating_mul(2).max(filling);
+                Some(Stage::Rotations { until: found.next, count })
             }
             Stage::Rotations { .. } => {
                 self.listed.extend(pass.signers.iter().map(|&signer| (signer, pass.since)));

@@ -1,5 +1,7 @@
 //! Staff cannot hide what was said under a rotation by having stock relays delete it.
 
+use std::time::Duration;
+
 use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::attestation::Attestation;
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
@@ -7,6 +9,7 @@ use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Payload, Place};
+use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::attestations::{bury_rotations, flood, grow, say};
 use crate::moot::*;
@@ -226,4 +229,22 @@ fn a_move_does_not_leave_behind_what_was_said_under_a_deleted_rotation() {
     moot.restart_with_records(OWNER);
     moot.wait(60);
     assert!(Move::new(&mut moot).begin().retire().iter().any(|owed| owed.lacks_keys));
+}
+
+/// Meg gave her rotation to no other.
+#[test]
+fn a_page_waits_for_the_traces_of_its_only_stock_relay() {
+    let mut moot = Moot::on(3, false);
+    delete_after(&mut moot, |moot| say(moot, XAN, "said"));
+    let attested = moot.address.control.address(Place::Traces(moot.general())).to_string();
+    let held = moot.relays[0].as_ref().unwrap().events().filter(|json| !json.contains(&attested));
+    let held = Vec::from_iter(held.map(|json| format!("[\"EVENT\",{json}]")));
+    for relay in 1..3 {
+        moot.stop_relay(relay);
+        moot.relays[relay] =
+            Some(Relay::new(&RelayPlot { feeds: true, page: 500, tricks: vec![] }));
+        held.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
+    moot.relay_lag = [(0, Duration::from_millis(1_500))].into();
+    assert_eq!(read_afresh(&mut moot), MARKED);
 }

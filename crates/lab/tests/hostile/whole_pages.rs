@@ -596,6 +596,15 @@ fn a_page_waits_for_a_relay_that_was_late_before_if_two_others_are_out() {
 /// What one liar that drips junk looks like, when it is true.
 #[test]
 fn a_page_waits_for_the_only_honest_holder_while_it_slowly_sends_a_strangers_junk() {
+    assert_eq!(read_from_a_slow_holder_under(2), whole("saved"));
+}
+
+#[test]
+fn a_page_says_so_if_it_stops_waiting_for_a_relay_that_is_still_sending() {
+    assert_eq!(read_from_a_slow_holder_under(10), (vec![], true));
+}
+
+fn read_from_a_slow_holder_under(junk: u64) -> (Vec<String>, bool) {
     let mut moot = Moot::on(8, false);
     stop(&mut moot, OWNER..=XAN);
     moot.command(YUL, Command::Unfollow(moot.general()));
@@ -603,7 +612,7 @@ fn a_page_waits_for_the_only_honest_holder_while_it_slowly_sends_a_strangers_jun
     let (address, others) = (general_address(&mut moot), moot.relays.split_off(1));
     moot.post(XAN, "saved", moot.now().unix_ms);
     let flooder = Flooder::at(&mut moot, vec![address], None);
-    (1..=2).for_each(|later| {
+    (1..=junk).for_each(|later| {
         let date = moot.unix_s() + later;
         flooder.strike_as_of(&mut moot, date)
     });
@@ -618,12 +627,12 @@ fn a_page_waits_for_the_only_honest_holder_while_it_slowly_sends_a_strangers_jun
         Vec::new()
     });
     moot.command(YUL, Command::History { channel: moot.general(), until: None, count: 50 });
-    for _ in 0..6 {
+    for _ in 0..8 {
         moot.wait(5);
         let next = on_the_way.borrow_mut().pop_front();
         next.into_iter().for_each(|frame| moot.inject(0, YUL, frame));
     }
-    assert_eq!(moot.shown(YUL), ["saved"]);
+    (moot.shown(YUL).into_iter().map(str::to_owned).collect(), is_doubted(&moot))
 }
 
 #[test]
@@ -647,5 +656,55 @@ fn a_page_is_whole_though_the_reader_follows_a_new_list_of_relays_meanwhile() {
         moot.wait(12);
         assert_eq!(moot.members[YUL].client.status().relays.len(), 3);
         assert_eq!((moot.shown(YUL), is_doubted(&moot)), (vec!["said"], false), "{ticks}");
+    }
+}
+
+/// As in seeds 6073 and 7057 of the check under load. While this is said, the app waits for up to 19 s.
+#[test]
+fn pages_that_take_turns_at_a_late_relay_say_that_they_wait_only_for_it() {
+    let mut moot = Moot::on(8, true);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    for number in 0..120 {
+        moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+        (0..10).for_each(|_| moot.tick());
+    }
+    moot.relay_lag = [(0, Duration::from_secs(4))].into();
+    moot.members[YUL].events.clear();
+    for until in 0..6 {
+        let until = Some(moot.unix_s() - until);
+        moot.command(YUL, Command::History { channel: moot.general(), until, count: 50 });
+    }
+    let is_finished = |event: &&Event| matches!(event, Event::Finished { .. });
+    let mut seconds = 0;
+    while moot.members[YUL].events.iter().filter(is_finished).count() < 6 {
+        assert!(seconds == 0 || moot.members[YUL].client.status().page_awaits_late_relays);
+        moot.wait(1);
+        seconds += 1;
+    }
+    assert!(seconds < 36 && !is_doubted(&moot), "{seconds} s");
+    known_bug("late-pages-after-lies", seconds < 19);
+}
+
+/// As in seeds 7041 and 7045.
+#[test]
+fn a_former_moderators_small_junk_does_not_keep_a_page_waiting_for_distant_relays() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(8, feeds);
+        moot.post(XAN, "said", moot.now().unix_ms);
+        moot.ban(OWNER, moot.key(MEG));
+        let addresses = vec![moot.address.control.address(Place::Rotations)];
+        let flooder = Flooder { key: moot.secret_key(MEG), write_key: None, addresses, bytes: 50 };
+        for _ in 0..24 {
+            (0..10).for_each(|_| flooder.strike(&mut moot));
+            moot.wait(1);
+        }
+        moot.relay_lag = [0, 1].map(|relay| (relay, Duration::from_millis(400))).into();
+        moot.restart_with_records(YUL);
+        moot.members[YUL].events.clear();
+        let began = moot.now().elapsed;
+        read_history(&mut moot);
+        let took = moot.now().elapsed - began;
+        assert_eq!((moot.shown(YUL), is_doubted(&moot)), (vec!["said"], false));
+        assert!(took < Duration::from_secs(4), "{took:?}");
     }
 }

@@ -36,8 +36,8 @@ pub const HISTORY_BATCH: usize = 200;
 /// How long a page waits for one fetch from the relays before giving what this device has. A late relay can add 8 s to each.
 pub const HISTORY_PATIENCE: Duration = Duration::from_secs(12);
 
-/// The same for all the fetches of a page, of which junk can make any number.
-pub const PAGE_PATIENCE: Duration = Duration::from_secs(36);
+/// The same for all the fetches of a page, of which junk can make any number. No call should take 20 s.
+pub const PAGE_PATIENCE: Duration = Duration::from_secs(19);
 
 /// How long a staff call waits to be saved before it answers that it is queued.
 pub const STAFF_PATIENCE: Duration = Duration::from_secs(10);

@@ -1,5 +1,7 @@
 //! Gives [`folkmoot_session::history`] a community's store, relays and clock.
 
+use std::pin::pin;
+
 use folkmoot_client::{Command, Outcome};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::history::{self, Connection, Coverage, Fetched, Request, Source, Stretch};
@@ -9,11 +11,16 @@ use super::Community;
 use crate::driver::{Clock, SystemClock};
 use crate::{Error, Result};
 
+/// How often a fetch waits out its caller's patience, if late relays are all that keep it. Each search of a page may wait for them
+/// afresh, and for its turn behind other pages.
+const WAITS_FOR_LATE_RELAYS: usize = 2;
+
 impl Community {
     /// A page with no holes, or with the reasons why it may have some. It fetches whatever the store may lack.
     ///
     /// `give_up` is called before each fetch, with the Unix second that the fetch goes back from. If the future that
-    /// it returns is ready before the relays have answered, the page is whatever the store has.
+    /// it returns is ready before the relays have answered, the page is whatever the store has. It is called
+    /// once more if only a few late relays are awaited.
     pub async fn history<F: Future>(
         &self,
         channel: ChannelId,
@@ -77,10 +84,17 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
     }
 
     async fn fetch(&mut self, until: Option<u64>, count: usize) -> Result<Option<Fetched>> {
-        tokio::select! {
-            biased;
-            fetched = self.community.fetch_history(self.id, until, count) => fetched.map(Some),
-            _ = (self.give_up)(until) => Ok(None),
+        let mut fetching = pin!(self.community.fetch_history(self.id, until, count));
+        for _ in 0..WAITS_FOR_LATE_RELAYS {
+            tokio::select! {
+                biased;
+                fetched = &mut fetching => return fetched.map(Some),
+                _ = (self.give_up)(until) => {}
+            }
+            if !self.community.stored_snapshot().await?.status.page_awaits_late_relays {
+                break;
+            }
         }
+        Ok(None)
     }
 }
