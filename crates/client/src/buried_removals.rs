@@ -12,7 +12,7 @@ use std::time::Duration;
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent};
-use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::Place;
 
 use crate::core::Core;
@@ -228,7 +228,11 @@ impl BuriedRemovals {
         let room = if is_short { FEW_REMOVALS / 2 } else { UNKNOWN_REMOVALS };
         let count = (held.len() + room).max(FEW_REMOVALS);
         let search = search(core, staff).since(from).sample(count as u32);
-        let search = if is_short { search.at(Priority::Rotation) } else { search };
+        // A connection takes one request of each priority. The slower relays are still listing control events, so this goes
+        // beside those, unless it would hold up the search for our key.
+        let epoch = core.authority.epoch(Scope::Community);
+        let has_key = epoch.is_some_and(|epoch| core.keyring.secret(epoch).is_some());
+        let search = if is_short || has_key { search.at(Priority::Rotation) } else { search };
         self.list = Some(List {
             search: core.net.search(search.but_for(held), &core.io),
             since,
