@@ -8,7 +8,7 @@ A stranger's junk among the rotations had the same effect from 3 s of lag, since
 
 **The fix.** The 20 s count from the answer. Under a stranger's junk, one question names all the staff, and the tiers are asked about only if the staff themselves fill its answer.
 
-**Tests.** `hostile::stock_tricks::a_demotion_takes_effect_though` and `and_though_a_stranger`.
+**Tests.** `hostile::stock_tricks::a_demotion_takes_effect_though` and `and_a_message_goes_out`.
 
 **The cost.** The long syncs are further apart by the time that they take. A start still takes about ten round trips, so with such lag it takes most of a minute. With 8 s or more, no answer is fresh enough, by design.
 So is none while staff crowd the rotations and a round trip for each tier comes to that much.

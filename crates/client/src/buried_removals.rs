@@ -6,6 +6,7 @@
 //! of their own. One list covers all of it, and a relay with feeds is asked for none of those that we hold. Whoever puts junk
 //! there is left out, and the list begins again.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -221,7 +222,11 @@ impl BuriedRemovals {
             return;
         }
         let mut held = self.held(&core.authority, since);
-        let from = held.get(HELD_REMOVALS).map_or(since, |_| held[HELD_REMOVALS - 1].at());
+        // Their signers choose the dates, and must not move the start of the list into the future.
+        let now = core.io.unix_s();
+        held.sort_by_key(|event| (event.at() > now, Reverse(event.at())));
+        let excess = held.get(HELD_REMOVALS).filter(|event| event.at() <= now);
+        let from = excess.map_or(since, |event| event.at());
         held.truncate(HELD_REMOVALS);
         let held = Vec::from_iter(held.iter().map(|event| core.at(Place::Event(event.id()))));
         let is_short = !core.settled;
@@ -245,7 +250,7 @@ impl BuriedRemovals {
         });
     }
 
-    /// The removals and rotations that we hold from `since` on and would list, the newest first.
+    /// The removals and rotations that we hold from `since` on and would list.
     fn held<'a>(&self, authority: &'a Authority, since: u64) -> Vec<&'a ControlEvent> {
         let held = authority.events().filter(|event| {
             event.at() >= since
@@ -253,9 +258,7 @@ impl BuriedRemovals {
                 && rules::is_staff(authority, event.signer())
                 && !self.left_out.contains(&event.signer())
         });
-        let mut held = Vec::from_iter(held.map(|event| &**event));
-        held.sort_by_key(|event| std::cmp::Reverse(event.at()));
-        held
+        held.map(|event| &**event).collect()
     }
 }
 
@@ -277,31 +280,27 @@ impl List {
 
     fn answer(&mut self, core: &mut Core) -> Option<Found> {
         let so_far = core.net.so_far(self.search).unwrap_or_default();
-        // The relays that have yet to be read have had their wait.
+        // The relays that have yet to be read have had their wait, unless they have begun to answer.
         let has_all = so_far.answered.len() >= core.net.majority()
             && self.is_early
-            && (core.net.read() - so_far.answered).is_empty();
+            && ((core.net.read() | so_far.holders) - so_far.answered).is_empty();
         let is_over = has_all || self.stragglers.are_late(core, &[self.search]);
         is_over.then_some(so_far).or_else(|| core.net.finished(self.search))
     }
 
-    /// Those who have sent too much that is of no use. Copies of real events are not, since a relay can get those of honest staff.
+    /// Those who have sent too much. Honest staff can have many envelopes of one real event, so those are no junk.
     fn flooders(&self, authority: &Authority) -> BTreeSet<MemberKey> {
-        let mut copies = BTreeMap::<_, usize>::new();
-        let (mut junk, mut waiting) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+        let mut spent = BTreeMap::<_, usize>::new();
         for &Sent { publisher, event, bytes } in &self.envelopes {
-            let count = copies.entry((publisher, event)).or_default();
-            *count += 1;
-            let tally = match event.filter(|_| *count <= REMOVAL_COPIES) {
-                Some(id) if counts(authority, id) => continue,
-                Some(id) if authority.holds(id) && !authority.is_placed(id) => &mut waiting,
-                _ => &mut junk,
+            let allowance = match event {
+                Some(id) if counts(authority, id) => REMOVALS_OF_ONE_BYTES,
+                Some(id) if authority.holds(id) && !authority.is_placed(id) => WAITING_FLOOD,
+                _ => REMOVALS_JUNK_BYTES,
             };
-            *tally.entry(publisher).or_default() += bytes;
+            *spent.entry((publisher, allowance)).or_default() += bytes;
         }
-        junk.retain(|_, bytes| *bytes > REMOVALS_JUNK_BYTES);
-        waiting.retain(|_, bytes| *bytes > WAITING_FLOOD);
-        junk.into_keys().chain(waiting.into_keys()).collect()
+        spent.retain(|&(_, allowance), bytes| *bytes > allowance);
+        spent.into_keys().map(|(publisher, _)| publisher).collect()
     }
 
     /// Those who have taken a place in it with anything but one envelope of a removal or a rotation of their own.

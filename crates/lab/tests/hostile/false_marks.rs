@@ -12,7 +12,7 @@ use crate::moot::*;
 use crate::shut_out::everywhere;
 use crate::witnesses::{say, sealed_under, stop_everyone};
 
-const YEAR_S: u64 = 365 * 86_400;
+pub const YEAR_S: u64 = 365 * 86_400;
 
 fn meg_marks_a_pack(moot: &mut Moot, at: u64) {
     let draft = Draft { at, ..moot.draft(MEG, Action::Merge { packed: false }) };

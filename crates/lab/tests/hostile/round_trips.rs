@@ -10,7 +10,7 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
-use crate::false_marks::ticks_until_yul_sends;
+use crate::false_marks::{YEAR_S, ticks_until_yul_sends};
 use crate::moot::*;
 use crate::witnesses::stop_everyone;
 
@@ -146,4 +146,38 @@ fn a_relay_that_forges_junk_by_whoever_banned_buries_no_ban() {
         _ => vec![p.frame],
     });
     assert!(yul_finds_the_ban(&mut moot));
+}
+
+#[test]
+fn bans_that_are_dated_far_ahead_bury_no_ban() {
+    for feeds in [true, false] {
+        let mut moot = Moot::on(3, feeds);
+        (ANN..=XAN).for_each(|member| moot.members[member].running = false);
+        for _ in 0..520 {
+            let target = SecretKey::random(&mut moot.rng).public();
+            let ban = moot.draft(MEG, ban_of(target));
+            let ban = Draft { at: ban.at + YEAR_S, ..ban }.sign(&moot.secret_key(MEG)).unwrap();
+            let offset = moot.fold(OWNER).frontier();
+            moot.publish(MEG, |publisher, rng| publisher.control(&ban, offset, rng));
+            moot.wait(1);
+        }
+        moot.wait(100);
+        bury_a_ban(&mut moot);
+        assert!(yul_finds_the_ban(&mut moot), "{feeds}");
+    }
+}
+
+/// A signer who reaches too few relays makes a new envelope every 20 s.
+#[test]
+fn repeats_by_whoever_banned_bury_no_ban() {
+    for feeds in [true, false] {
+        let mut moot = Moot::on(3, feeds);
+        let repeated = bury_a_ban(&mut moot);
+        let repeated = moot.fold(YUL).event(repeated).unwrap().clone();
+        for _ in 0..600 {
+            moot.publish(ANN, |publisher, rng| publisher.control(&repeated, 0, rng));
+            moot.wait(20);
+        }
+        assert!(yul_finds_the_ban(&mut moot), "{feeds}");
+    }
 }

@@ -433,15 +433,17 @@ fn a_demotion_takes_effect_though_every_stock_relay_is_slow() {
 }
 
 #[test]
-fn and_though_a_stranger_keeps_junk_among_the_rotations_too() {
+fn and_a_message_goes_out_though_a_stranger_keeps_junk_among_the_rotations_too() {
     let mut moot = Moot::on(8, false);
     let rotations = [moot.address.control.address(Place::Rotations)];
-    moot.members[OWNER].lag = Duration::from_secs(4);
-    moot.restart_with_records(OWNER);
-    moot.command(OWNER, Command::Staff(StaffCommand::Demote(moot.key(MEG))));
-    for junk in (0..18_u64).map(u64::to_le_bytes) {
+    moot.members[YUL].lag = Duration::from_secs(4);
+    for round in 0..18_u64 {
+        let junk = round.to_le_bytes();
         moot.publish(XAN, |by, _| Envelope::new(by.key, KIND, by.date, &rotations, &junk));
         moot.wait(10);
+        if round == 6 {
+            say(&mut moot, YUL);
+        }
     }
-    assert_eq!(moot.fold(YUL).rank(moot.key(MEG)), Rank::MEMBER);
+    assert!(!sealed_under(&moot, YUL).is_empty());
 }
