@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use folkmoot_client::{Arrival, Command, Event, Hidden, Setting, StaffCommand};
+use folkmoot_client::{Arrival, Command, Event, Hidden, Setting};
 use folkmoot_feeds::{Priority, Reply};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::wire::Payload;
 
 use crate::moot::*;
@@ -67,14 +66,17 @@ fn a_page_of_history_has_the_newest_messages_of_a_busy_second() {
 #[test]
 fn a_leavers_last_message_is_shown_however_long_it_has_waited_for_its_key() {
     let mut moot = Moot::on(3, false);
+    let invite = moot.invite();
+    let guest = moot.arrive(&invite);
+    moot.wait(10);
     let control = moot.address.control.clone();
     moot.tamper = Box::new(move |passing| {
         let payload = passing.envelope().and_then(|envelope| control.open(&envelope.content).ok());
         let is_key = payload.is_some_and(|payload| !matches!(payload, Payload::Control(_)));
         Vec::from_iter((passing.member != YUL || !is_key).then_some(passing.frame))
     });
-    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    moot.wait(1);
+    moot.ban(OWNER, moot.key(guest));
+    moot.wait(5);
     moot.post(XAN, "goodbye", moot.now().unix_ms);
     moot.wait(1);
     moot.command(XAN, Command::Leave);
@@ -111,17 +113,25 @@ fn what_comes_long_after_a_leave_and_is_dated_before_it_is_neither_news_nor_lost
 fn what_was_said_before_a_lockdown_is_announced_after_a_new_connection_has_stalled() {
     let mut moot = Moot::on(3, true);
     let address = general_address(&mut moot);
+    // Our relay replays what it has in memory, where the model skips it.
+    let mut missed = Vec::new();
+    moot.tamper = Box::new(move |passing| match passing.frame {
+        _ if !passing.cause.reads(address) => vec![passing.frame],
+        Said::Record(Reply::Skipped { feed, offset }) => vec![
+            Reply::Ids { number: feed, ids: missed.clone() }.into(),
+            Reply::Reached { feed, offset }.into(),
+        ],
+        _ if passing.member == OWNER && missed.is_empty() => {
+            missed = passing.ids();
+            vec![passing.frame]
+        }
+        other => vec![other],
+    });
     moot.members[YUL].running = false;
     moot.post(XAN, "in time", moot.now().unix_ms);
     moot.wait(20);
     moot.set(OWNER, Field::Lockdown, Setting::Number(moot.unix_s()));
     moot.wait(20);
-    moot.tamper = Box::new(move |passing| match passing.frame {
-        Said::Record(Reply::Event { number, .. }) if passing.cause.reads(address) => {
-            vec![Reply::Ids { number, ids: passing.ids() }.into()]
-        }
-        other => vec![other],
-    });
     moot.members[YUL].lag = Duration::from_secs(12);
     moot.wake(YUL);
     moot.wait(90);
