@@ -10,7 +10,9 @@ In `strict-relays` a start took 7.3 s where it had taken 3.5 s, so three quarter
 
 **The fix.** One list now covers the whole time since the last pack. A relay with feeds first names the envelopes of the removals that the client holds, and none of those is fetched. That is two round trips, and they overlap the wait for the slower relays.
 A client whose disk is up to date asks as it connects, and loses no time at all. Junk ends the list as soon as one member of staff has 16 KB of it there, and it begins again without them. Only junk whose signature holds counts, or a stock relay could have anyone left out.
+A relay that ends its pages early still takes some twenty round trips to be read. It is not waited for if the other seven have answered and have kept their disks, since any saved event is then on an honest one of those.
 
 **Tests.** `hostile::round_trips`, and the two scenarios.
 
 **The cost.** Whoever is left out for junk is now left out of the whole list, and not of one span. That can hide only their own removals. Stock relays still send every removal whole.
+An event that was never saved, and that only such a last relay has, can now come after the first send.

@@ -283,7 +283,9 @@ impl List {
         // The relays that have yet to be read have had their wait, unless they have begun to answer.
         let has_all = so_far.answered.len() >= core.net.majority()
             && self.is_early
-            && ((core.net.read() | so_far.holders) - so_far.answered).is_empty();
+            && core
+                .net
+                .can_spare((core.net.read() | so_far.holders) - so_far.answered, so_far.answered);
         let is_over = has_all || self.stragglers.are_late(core, &[self.search]);
         is_over.then_some(so_far).or_else(|| core.net.finished(self.search))
     }

@@ -68,7 +68,8 @@ impl FirstAnswers {
             *self = Self::AwaitingOthers { since, deadline: core.io.now + SLOWER_RELAYS_WAIT };
         }
         if let Self::AwaitingOthers { deadline, .. } = *self
-            && (core.net.all_in_reach_answered(since) || core.io.due(deadline))
+            && (core.net.can_spare(core.net.yet_to_answer(since), core.net.read_since(since))
+                || core.io.due(deadline))
         {
             let deadline = deadline - SLOWER_RELAYS_WAIT + SLOW_HOLDERS_WAIT;
             *self = Self::AwaitingHolders { since, deadline };

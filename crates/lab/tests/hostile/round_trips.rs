@@ -70,15 +70,13 @@ fn removals_that_are_held_are_not_downloaded_again() {
     assert!(many <= few + 8, "{many} envelopes against {few}");
 }
 
-/// A relay may do that to bound its work.
-#[test]
-fn a_relay_that_ends_its_pages_early_is_not_asked_for_them_for_ever() {
-    let mut moot = after_bans(true, 40);
+/// Has the first `relays` leave an id out of each page of control events. Counts those pages.
+fn end_pages_early(moot: &mut Moot, relays: usize) -> Rc<Cell<usize>> {
     let control = moot.address.control.address(Place::Control);
     let lists = Rc::new(Cell::new(0));
     let counter = lists.clone();
     moot.tamper = Box::new(move |mut p| {
-        if p.relay == 0 && !p.live && p.cause.reads(control) {
+        if p.relay < relays && !p.live && p.cause.reads(control) {
             counter.set(counter.get() + usize::from(p.frame.is_end()));
             if let Said::Record(Reply::Ids { ids, .. }) = &mut p.frame {
                 ids.truncate(ids.len().max(2) - 1);
@@ -86,10 +84,48 @@ fn a_relay_that_ends_its_pages_early_is_not_asked_for_them_for_ever() {
         }
         vec![p.frame]
     });
+    lists
+}
+
+/// A relay may do that to bound its work.
+#[test]
+fn a_relay_that_ends_its_pages_early_is_not_asked_for_them_for_ever() {
+    let mut moot = after_bans(true, 40);
+    let lists = end_pages_early(&mut moot, 1);
     ticks_until_yul_sends(&mut moot);
     moot.wait(20);
     assert!(lists.get() <= 16, "{} lists", lists.get());
     assert!(moot.members[YUL].client.status().relays.iter().all(|relay| relay.caught_up));
+}
+
+/// Two of them and three liars could be all that saved a ban.
+#[test]
+fn a_start_does_not_wait_for_one_such_relay_but_does_for_two() {
+    let [one, two] = [1, 2].map(|relays| {
+        let mut moot = after_bans(true, 40);
+        end_pages_early(&mut moot, relays);
+        ticks_until_yul_sends(&mut moot)
+    });
+    assert!(one < two, "{one} ticks against {two}");
+}
+
+/// Every wait for a fetch goes by the round trip, so liars could otherwise hold a rotation's past back for as long as the stall.
+#[test]
+fn a_stall_on_a_new_connection_does_not_pass_for_its_round_trip() {
+    let mut moot = Moot::on(3, true);
+    moot.members[YUL].lag = LAG;
+    moot.wake(YUL);
+    moot.wait(70);
+    moot.wake(YUL);
+    while moot.members[YUL].client.status().relays.iter().any(|relay| !relay.connected) {
+        moot.tick();
+    }
+    moot.members[YUL].running = false;
+    moot.wait(7);
+    moot.members[YUL].running = true;
+    moot.wait(3);
+    let relays = moot.members[YUL].client.status().relays;
+    assert!(relays.iter().all(|relay| relay.round_trip_ms.unwrap() < 1_000), "{relays:?}");
 }
 
 /// Ann's ban of Xan lies under 60 others of hers that do not cite it, and that Yul has. Gives one of those.

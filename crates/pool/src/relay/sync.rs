@@ -19,6 +19,11 @@ use crate::{Class, Stream, StreamId};
 
 type Subscriptions = BTreeMap<StreamId, Subscription>;
 
+/// A first answer that is slower than this may have met a stall. Every wait for a fetch goes by it, so it is measured again.
+const DOUBTED_ROUND_TRIP: Duration = Duration::from_secs(4);
+/// That waits so long, for what the stall has piled up to drain.
+const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
 #[derive(Debug, Clone, Copy)]
 struct Question {
     request: u32,
@@ -39,6 +44,7 @@ pub struct Sync {
     last_asked: Option<Duration>,
     /// The quickest answer. The slower ones measure queues, which waiting longer would not help.
     round_trip: Option<Duration>,
+    measure_again_at: Option<Duration>,
     retry: Retry,
 }
 
@@ -77,6 +83,10 @@ impl Sync {
         let took = now - question.at;
         self.patience.answered(took);
         let round_trip = Some(took).filter(|_| !question.is_repeat);
+        if round_trip.is_some() {
+            let is_doubted = self.round_trip.is_none() && took > DOUBTED_ROUND_TRIP;
+            self.measure_again_at = is_doubted.then_some(now + MEASURE_AGAIN_AFTER);
+        }
         self.round_trip = self.round_trip.into_iter().chain(round_trip).min();
         (self.unsettled, self.retry) =
             (self.unsettled.or(Some((question, offset))), Retry::default());
@@ -136,7 +146,8 @@ impl Sync {
         let wanted =
             self.synced_at < Some(reading.sync_from) && self.unsettled.is_none() && would_count();
         let keepalive = self.last_asked.filter(|_| !wanted).map(|at| at + context.config.keepalive);
-        let due = keepalive.unwrap_or_default().max(self.retry.at);
+        let due = keepalive.unwrap_or_default().min(self.measure_again_at.unwrap_or(Duration::MAX));
+        let due = due.max(self.retry.at);
         if due > context.now {
             return context.timers.set(Timer::Keepalive, due);
         }
