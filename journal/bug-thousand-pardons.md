@@ -8,8 +8,8 @@
 
 **Tests.** `hostile::pardons::a_thousand_come_back`, on the virtual clock, with three liars and a thief who goes on signing. Ten of the thousand have clients, and the rest only ask.
 
-**What is left.** `scenarios/faults/pardon-thousand.toml` plays it with a thousand clients. We ran it three times with a debug build, on three cores that were shared with other work. Each time, 99 in 100 were back within a minute of asking.
+**On real processes.** `scenarios/faults/pardon-thousand.toml` plays it with a thousand clients. We ran it three times with a debug build, on three cores that were shared with other work. Each time, 99 in 100 were back within a minute of asking.
 One run kept every promise, but its members were not caught up when the load began. In the other two, some returners took 18 to 36 s to adopt a rotation, which breaks `adoption`.
-Only members who share a thread in the lab were late, and the others took at most 4.1 s, so the cores may be to blame. That is not shown.
+Only members who share a thread in the lab were late, and the others took at most 4.1 s, so the cores may be to blame. With a release build on five cores, after [starts had been made quicker](bug-slower-starts.md), it passed its one run.
 
 **The cost.** None.
