@@ -13,6 +13,7 @@ asked for in parts that take about a quarter of a second each, with at least fou
 from eight relays, even one event of 64 KB fills such a line for 16 s. A connection that has had no answer of 2 KB is taken for fast.
 
 **Test.** `hostile::peak::a_page_from_stock_relays_holds_up_no_rotation_on_a_slow_line`. `a_page_from_stock_relays_holds_up_no_rotation_though_all_of_it_is_from_one_second` is expected to fail.
+`hostile::slow_refills` has a steward refill a relay on such a line. Without the fix her connections die behind the pages, so the refill never ends, and her sends wait for minutes.
 
 **Cost.** On a slow line a page takes more round trips, and each part brings the last second of the one before again. In that test the 50 messages have come after about 80 s, and the page ends after about 170 s.
 A relay that sends its answers slowly is asked for small parts too.
