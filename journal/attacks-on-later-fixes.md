@@ -11,14 +11,15 @@ An independent review attacked the fixes that nobody had attacked yet, and then 
 | Moves | A private channel is deleted before a move, and restored after it | [Fixed](bug-move-drops-deleted-channels.md) |
 | Reading from former relays | A move from three relays to more, while two of the three are silent | [Fixed](bug-few-former-relays-hide-a-message.md) |
 | Signing late restrictions again | With 60 timeouts on relays that take an event a second, each is late again, and their author's messages wait until the timeouts end | [Fixed](bug-late-restriction-hides-saved-posts.md), since nothing is signed again |
-| Refills | A steward on a line of 500 kbit/s refills a stock relay. Her connections die behind the pages, so it never ends, and her sends wait for minutes | See [`stock-pages-fill-a-slow-line`](bug-stock-pages-fill-a-slow-line.md) |
+| Refills | A steward on a line of 500 kbit/s refills a stock relay. Her connections die behind the pages, so it never ends, and her sends wait for minutes | [Fixed](bug-stock-pages-fill-a-slow-line.md) |
+| Turns for a starved gap | A relay drops the fetch of one turn, and the siege ends before the next | [Fixed](bug-dropped-turn-strands-a-gap.md) |
 | One list of buried removals | A moderator signs 520 bans that are dated a year ahead. Or a signer who was cut off for 20 minutes has left 60 envelopes of one ban. Either way a buried ban is missed | See [TODO.md](../TODO.md#sends-under-a-stale-key) |
 
 If the only holders of a buried ban answer 0.6 s later than the rest, it is missed too. That takes more than three faulty relays, like [`slow-holders`](bug-slow-holders.md).
 
 ## What held
 
-About 750 random runs had 250 steps each, on three, five or eight relays of either kind or of both. They mixed:
+About 780 random runs had 250 steps each, on three, five or eight relays of either kind or of both. They mixed:
 
 - changes of some or all relays, one after another, after which the old ones were switched off;
 - kills, also of the owner in the middle of a move, and some that lost the last second of the disk;
@@ -27,11 +28,12 @@ About 750 random runs had 250 steps each, on three, five or eight relays of eith
 - rotations that raced a demotion, bans, pardons, leaves, and a private channel that the owner was mostly not in.
 
 No run lost a saved message, gave a whole page that lacked one, kept one from a follower without reporting a gap, sent under a key that was 10 s stale, or panicked.
-In about a dozen, a send or a move had not ended some minutes after the faults had. All but one of those had stock relays and a line of at most 1 Mbit/s. The other was a move on rate-limited relays, which ended after 12 minutes.
+In 11, a send or a move had not ended some minutes after the faults had. All but one of those had stock relays and slow lines, and were played before pages from stock relays followed the line. The other was a move on rate-limited relays, which ended after 12 minutes.
 The program that played them was not kept.
 
 **Only read, and nothing found.** The pool's changes for the peak, batches of envelope keys, the bookmarks and rests of comparisons, the wait for slow holders, lent text keys, cancellations that are given to relays again,
-the mending of a relay's journal, the single question about all staff on stock relays, and sends that no longer wait for the past of former staff.
+the mending of a relay's journal, the single question about all staff on stock relays, sends that no longer wait for the past of former staff,
+the signatures that are no longer checked, and the wait for a rotation's announced past.
 
 **Seen, and left.** A private channel with no members is not copied in a move, so its history is gone if former members are added to it again afterwards.
 After relays have only been added to a list of three or fewer, a read does not say that it may be incomplete when two of the first are down. Members' comparisons copy their channels soon after.

@@ -153,7 +153,6 @@ impl Wants {
 
     /// Makes the next fetch from the ids of another queue, whose own fetch may take long. That queue keeps all the rest.
     pub fn ask_for(&mut self, other: &mut Self, arrivals: &mut Arrivals, context: &mut Context) {
-        other.asked_elsewhere.append(&mut self.asked_elsewhere);
         let swap = |one: &mut Self, other: &mut Self| {
             std::mem::swap(&mut one.new, &mut other.new);
             std::mem::swap(&mut one.asked_elsewhere, &mut other.asked_elsewhere);
@@ -164,6 +163,11 @@ impl Wants {
             self.ask_again(Haste::Thrifty, arrivals, context);
         }
         swap(self, other);
+    }
+
+    /// Returns to that queue the ids of a fetch that has been released.
+    pub fn hand_back(&mut self, other: &mut Self) {
+        other.asked_elsewhere.append(&mut self.asked_elsewhere);
     }
 
     /// The next fetch, or the unanswered one.

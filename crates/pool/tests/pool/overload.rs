@@ -1,6 +1,8 @@
 //! What a message costs, and what happens when the relays' lines cannot carry them all.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_feeds::{Envelope, Filter, NostrId, Reply, WriteKey};
@@ -242,4 +244,42 @@ fn a_gap_on_an_open_connection_closes_while_strangers_fill_the_lines() {
 #[test]
 fn a_gap_closes_in_a_siege_though_the_primary_has_skipped() {
     assert!(gap_closes_in_a_siege(Some(0)));
+}
+
+/// One relay alone has the gap. It drops the one fetch that the gap makes in its turn, and then the siege ends.
+#[test]
+fn a_gap_closes_after_a_siege_though_a_fetch_in_its_turn_was_dropped() {
+    const STRANGERS: usize = 10;
+    let mut world = World::new(8, STRANGERS + 1);
+    for stranger in &mut world.readers[..STRANGERS] {
+        stranger.pool.listen(SENIORS, stream(Class::Rotations, Filter::at([CONTROL]))).unwrap();
+    }
+    world.relays.iter_mut().for_each(|relay| relay.bytes_per_second = Some(STRANGERS * 20_000));
+    let besiege = |world: &mut World| {
+        let envelope = world.envelope(CONTROL);
+        world.put(&envelope, 0..8);
+        world.run(ms(10));
+    };
+    (0..200).for_each(|_| besiege(&mut world));
+    let (primary, holder) = (world.primary(), (world.primary() + 1) % 8);
+    let missed = Vec::from_iter((0..300).map(|_| world.say_on([holder])));
+    let has_dropped = Rc::new(Cell::new(false));
+    let dropped = has_dropped.clone();
+    // Until then the gap is listed twice, which would make up for the loss.
+    let mut is_listed = false;
+    world.relays[holder].drops = Some(Box::new(move |request| {
+        let fetches_at = |priority| request.contains("Fetch") && request.contains(priority);
+        is_listed |= fetches_at("priority: History,");
+        is_listed && fetches_at("priority: Chat,") && !dropped.replace(true)
+    }));
+    world.pool().listen(CHAT, chat()).unwrap();
+    world.answer_late(primary, Reply::Skipped { feed: 0, offset: 0 });
+    let has_had_a_turn = (0..2_000).any(|_| {
+        besiege(&mut world);
+        has_dropped.get()
+    });
+    assert!(has_had_a_turn);
+    world.relays.iter_mut().for_each(|relay| relay.bytes_per_second = None);
+    world.run(secs(120));
+    assert_eq!(missed.iter().filter(|id| !world.has(id)).count(), 0);
 }
