@@ -13,9 +13,9 @@ An independent review attacked the fixes that nobody had attacked yet, and then 
 | Signing late restrictions again | With 60 timeouts on relays that take an event a second, each is late again, and their author's messages wait until the timeouts end | [Fixed](bug-late-restriction-hides-saved-posts.md), since nothing is signed again |
 | Refills | A steward on a line of 500 kbit/s refills a stock relay. Her connections die behind the pages, so it never ends, and her sends wait for minutes | [Fixed](bug-stock-pages-fill-a-slow-line.md) |
 | Turns for a starved gap | A relay drops the fetch of one turn, and the siege ends before the next | [Fixed](bug-dropped-turn-strands-a-gap.md) |
-| One list of buried removals | A moderator signs 520 bans that are dated a year ahead. Or a signer who was cut off for 20 minutes has left 60 envelopes of one ban. Either way a buried ban is missed | See [TODO.md](../TODO.md#sends-under-a-stale-key) |
+| One list of buried removals | A moderator signs 520 bans that are dated a year ahead. Or a signer who was cut off for 20 minutes has left 60 envelopes of one ban. Either way a buried ban is missed | Fixed, in `buried_removals.rs`. Both attacks were played again, and failed |
 
-If the only holders of a buried ban answer 0.6 s later than the rest, it is missed too. That takes more than three faulty relays, like [`slow-holders`](bug-slow-holders.md).
+If the only holders of a buried ban answer 1.5 s later than the rest, it is still missed. At 0.9 s it is found. That takes more than three faulty relays, like [`slow-holders`](bug-slow-holders.md).
 
 ## What held
 
