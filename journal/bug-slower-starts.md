@@ -14,7 +14,8 @@ A relay that ends its pages early still takes some twenty round trips to be read
 
 **Tests.** `hostile::round_trips`, and the two scenarios. On five cores of a busy machine, two runs of `return-after-200-epochs` caught up in 1.4 and 1.5 s, and joined in 4.4 and 4.5 s.
 Two runs before the last of these changes had missed the first limit (3.1 and 2.8 s). `strict-relays` passed both its runs, and caught up in 4.6 and 4.7 s, which is still a second slower than at 8d005a7.
-These runs lacked the look under a pack's mark, which adds a question to some starts.
+These runs lacked the look under a pack's mark, which adds a question to some starts. One run with it caught up in 1.96 s and joined in 4.7 s, so there is little room left.
+That question waits for the first answers and downloads what is already held, which is the next thing to change.
 
 **The cost.** Whoever is left out for junk is now left out of the whole list, and not of one span. That can hide only their own removals. Stock relays still send every removal whole.
 An event that was never saved, and that only such a last relay has, can now come after the first send.
