@@ -153,15 +153,16 @@ def restricted(f):
 
 @check
 def restrictions_hide_nothing(f):
-    """A whole read has what was saved before a restriction was signed. The last reads have all that no standing one covers."""
+    """A whole read has what was said before a restriction or after it. The last reads have all that no standing one covers."""
     saved = [m for m in restricted(f) if m.saved < EVER]
     spans = lambda m: f.restricted_spans(m.who)
-    earlier = [m for m in saved if all(m.saved < span.signed or span.over + DEADLINE < m.t for span in spans(m))]
+    is_outside = lambda m, span, read: m.saved < span.signed or span.over < min(m.t - 1, read.asked - DEADLINE)
     ends = lambda e: f.clock(e.until) if e.until else EVER if e.sets == ["lockdown", True] else -EVER
     covers = lambda e, m: f.clock(e.at) <= m.last_sealed and m.t < ends(e) + 1
     uncovered = [m for m in saved if not any(covers(e, m) for span in spans(m) for e in span.last)]
     for read in f.lines["read"] if saved else ():
-        lacks = [m for m in missing(f, read, earlier) if read.whole and was_in_reach(f, read, m)]
+        outside = [m for m in saved if all(is_outside(m, span, read) for span in spans(m))]
+        lacks = [m for m in missing(f, read, outside) if read.whole and was_in_reach(f, read, m)]
         lacks = lacks or [m for m in missing(f, read, uncovered) if read.final and f.survives(m)]
         yield lacks and f"{at(read)}: a read of #{read.channel} lacks {some(m.text for m in lacks)}"
 
