@@ -177,3 +177,5 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | `former_staff.rs` asserts its four cases again | Stricter | It is the test as it was before 178b0d5 |
 | The control of `false_marks::nor_while_she_sits` has the moderator sign a truly dated mark | Accepted | Any event of hers costs a round trip, so the old control measured that too. The two scenes now differ only in the date, and the false one must still cost nothing more |
 | Three tests in `late_writes.rs` spread their junk over every write key | As strict | The junk and the assertions are the same. The old scene must now be read whole, and what is left of the bug has its own test |
+| The store's test of posts that move reads a real page, where it sent the job that fixed their dates | As strict | That job is gone, and the assertions are the same |
+| The pool's tests of a listing also vary the size of its parts | Stricter | The assertions are the same |
