@@ -36,5 +36,5 @@ The program that played them was not kept.
 the mending of a relay's journal, the single question about all staff on stock relays, sends that no longer wait for the past of former staff,
 the signatures that are no longer checked, and the wait for a rotation's announced past.
 
-**Seen, and left.** A private channel with no members is not copied in a move, so its history is gone if former members are added to it again afterwards.
-After relays have only been added to a list of three or fewer, a read does not say that it may be incomplete when two of the first are down. Members' comparisons copy their channels soon after.
+**Seen by reading, and shown later.** A private channel with no members was not copied in a move, which [is fixed](bug-move-drops-empty-channels.md).
+After relays have only been added to a list of three or fewer, a read does not say that it may be incomplete when two of the first are down. That [is open](bug-added-relays-hide-a-message.md).

@@ -77,10 +77,13 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
                 let members = view.authority().members(*scope);
                 let members = members.filter(|&member| !*lacks_keys || member != view.me());
                 let named = members.take(COPIERS_NAMED).map(|key| names::describe(view, key));
+                let who = match view.authority().member_count(*scope) {
+                    0 => "it has none now, so a former one must first be added again".to_owned(),
+                    _ => Vec::from_iter(named).join(", "),
+                };
                 format!(
                     "- {name} is not wholly copied from {from}. One of its members who has all its keys \
-                     must open the app or run `moot relays copy`: {}.",
-                    Vec::from_iter(named).join(", ")
+                     must open the app or run `moot relays copy`: {who}."
                 )
             }
         });

@@ -13,6 +13,7 @@ use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::flooder::Flooder;
 use crate::held_messages::gaps;
+use crate::known_bug::known_bug;
 use crate::mentions::mention_yul;
 use crate::moot::*;
 use crate::moves::*;
@@ -381,10 +382,10 @@ fn a_private_channel_that_is_deleted_during_a_move_is_whole_once_it_is_restored(
     }
 }
 
-/// Fewer relays saved a message before the move than do now, so it takes fewer of them to hide one.
-#[test]
-fn a_page_is_incomplete_without_as_few_former_relays_as_saved_a_message_then() {
-    const MORE: std::ops::Range<usize> = 3..8;
+const MORE: std::ops::Range<usize> = 3..8;
+
+/// Two of three relays save a message in the vault. Five more are added while its members are away.
+fn with_more_relays_than_saved_a_message() -> Moot {
     let mut moot = with_a_private_channel(true);
     let behind = moot.stop_relay(2);
     moot.command(ANN, Command::Send { channel: VAULT, body: Body::text("on two") });
@@ -396,8 +397,23 @@ fn a_page_is_incomplete_without_as_few_former_relays_as_saved_a_message_then() {
     let mut change = Move::new(&mut moot);
     change.list(OLD.start..MORE.end, 0..0);
     change.finish(Command::Fill(urls(MORE)));
-    change.list(MORE, OLD);
     drop(change);
+    moot
+}
+
+#[test]
+fn a_page_is_incomplete_without_the_relays_that_saved_a_message_before_others_were_added() {
+    let mut moot = with_more_relays_than_saved_a_message();
+    (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+    let (read, unanswered) = read_afresh(&mut moot, VAULT);
+    known_bug("added-relays-hide-a-message", read.contains("on two") || unanswered >= SAVED_ACKS);
+}
+
+/// Fewer relays saved a message before the move than do now, so it takes fewer of them to hide one.
+#[test]
+fn a_page_is_incomplete_without_as_few_former_relays_as_saved_a_message_then() {
+    let mut moot = with_more_relays_than_saved_a_message();
+    Move::new(&mut moot).list(MORE, OLD);
 
     let holders = [0, 1].map(|relay| moot.stop_relay(relay));
     let (read, unanswered) = read_afresh(&mut moot, VAULT);
@@ -409,6 +425,27 @@ fn a_page_is_incomplete_without_as_few_former_relays_as_saved_a_message_then() {
     let (read, unanswered) = read_afresh(&mut moot, VAULT);
     assert_eq!((read.len(), unanswered), (3, 1));
     assert!(are_deletions_known(&mut moot));
+}
+
+/// Everyone is put out of the vault, and is added again after `meanwhile`. Says whether its history can then be read.
+fn is_whole_after_being_empty(meanwhile: impl FnOnce(&mut Moot)) -> bool {
+    let mut moot = with_a_private_channel(true);
+    let members = vec![moot.key(YUL), moot.key(ANN)];
+    let (scope, targets) = (VAULT.scope(), members.clone());
+    moot.order(OWNER, StaffCommand::Kick { scope, targets, reason: String::new() });
+    meanwhile(&mut moot);
+    moot.order(OWNER, StaffCommand::AddToChannel { channel: VAULT, members });
+    moot.wait(60);
+    read_afresh(&mut moot, VAULT).0.len() == 2
+}
+
+#[test]
+fn a_private_channel_that_is_empty_during_a_move_is_owed_and_stays_whole() {
+    assert!(is_whole_after_being_empty(|_| {}));
+    let mut is_owed = false;
+    let is_whole =
+        is_whole_after_being_empty(|moot| is_owed = !Move::new(moot).begin().retire().is_empty());
+    assert!(is_whole && is_owed);
 }
 
 /// Whether a search of Yul's in the vault would call its results checked.
