@@ -8,13 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_pool::Budget;
+use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_protocol::wire::Place;
+use folkmoot_protocol::wire::{Place, Received};
 use tracing::info;
 
 use crate::core::Core;
 use crate::limits::*;
-use crate::net::{Incoming, Purpose, Search, SearchId, Topic};
+use crate::net::{Incoming, Purpose, RelayId, RelaySet, Search, SearchId, Topic};
+use crate::payload::DecodedPayload;
 use crate::rules;
 
 #[derive(Debug, Default)]
@@ -36,13 +38,39 @@ enum Among {
     Keys,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Busy {
     /// When we last had a new envelope of theirs, and the Unix second after its date.
     heard: Duration,
     since: u64,
-    /// They have been busy among the rotations, which honest staff never are.
+    /// The relays that have been asked since then for all of that last second, and what such answers have cost.
+    reread: RelaySet,
+    rereading: Budget,
+    /// They have been busy with junk among the rotations, which honest staff never are.
     buries_rotations: bool,
+}
+
+impl Busy {
+    fn note_polled(&mut self, envelope: &Received, now: Duration) {
+        if envelope.created_at < self.since {
+            self.rereading.charge(envelope.size(), STAFF_COPIES, now);
+        } else {
+            (self.heard, self.since) = (now, envelope.created_at.saturating_add(1));
+            self.reread = RelaySet::default();
+        }
+    }
+
+    /// A later event leads to those before it. But nothing may lead to the rest of the last second, so after a pause we ask for that.
+    fn narrow(&mut self, search: Search, relay: RelayId, now: Duration) -> Search {
+        let may_reread = now >= self.heard + BUSY_STAFF_PAUSE
+            && !self.reread.contains(relay)
+            && self.rereading.available_at(STAFF_COPIES) <= now;
+        if !may_reread {
+            return search.since(self.since).sample(BUSY_STAFF_NEWEST);
+        }
+        self.reread = self.reread | relay.into();
+        search.since(self.since.saturating_sub(1)).sample(BUSY_STAFF_LAST_SECOND)
+    }
 }
 
 /// The staff who are left out of the streams of their ranks.
@@ -57,7 +85,12 @@ pub struct Polled {
 
 impl BusyStaff {
     /// Counts an envelope. Returns whether it is part of a stream among keys, and so is junk.
-    pub fn count(&mut self, core: &mut Core, incoming: &Incoming) -> bool {
+    pub fn count(
+        &mut self,
+        core: &mut Core,
+        incoming: &Incoming,
+        payload: Option<&DecodedPayload>,
+    ) -> bool {
         let (envelope, now) = (&incoming.event, core.io.now);
         let (author, copies) = (envelope.pubkey, (core.net.open() - core.net.with_feeds()).len());
         let is_polled = self.poll.is_some_and(|poll| core.net.is_from(poll, incoming));
@@ -69,12 +102,14 @@ impl BusyStaff {
         {
             return false;
         }
-        let since = envelope.created_at.saturating_add(1);
         if let Some(busy) = self.busy.get_mut(&author).filter(|_| is_polled) {
-            (busy.heard, busy.since) = (now, since.max(busy.since));
+            busy.note_polled(envelope, now);
             return false;
         }
+        // Honest staff can sign many rotations at once, and a relay can send their old ones again.
+        let is_rotation = matches!(payload, Some(DecodedPayload::Event(event)) if matches!(event.action(), Action::Rotate { .. }));
         let among = match incoming.topic {
+            _ if is_rotation => Among::Control,
             _ if envelope.addresses.contains(&core.at(Place::Rotations)) => Among::Rotations,
             Some(Topic::Control(_)) => Among::Control,
             _ => Among::Keys,
@@ -89,7 +124,8 @@ impl BusyStaff {
         if among != Among::Keys {
             let busy = self.busy.entry(author).or_insert_with(|| {
                 info!(%author, "asking one relay at a time for a stream of control events");
-                Busy { heard: now, since: since.min(core.io.unix_s()), buries_rotations: false }
+                let since = envelope.created_at.saturating_add(1).min(core.io.unix_s());
+                Busy { heard: now, since, ..Busy::default() }
             });
             busy.buries_rotations |= among == Among::Rotations;
         }
@@ -139,10 +175,11 @@ impl BusyStaff {
         }
         // Each author is asked about on each relay in turn.
         let (round, turn) = (self.polls / authors, self.polls % authors);
-        let next = self.sitting(core).nth(turn).zip(relays.iter().nth(round % relays.len()));
-        let Some(((author, busy), relay)) = next else { return };
+        let next = self.busy.iter_mut().filter(|(key, _)| may_be_polled(core, **key)).nth(turn);
+        let next = next.zip(relays.iter().nth(round % relays.len()));
+        let Some(((&author, busy), relay)) = next else { return };
         let search = Search::new(Purpose::Control, vec![core.at(Place::Control)]).by(vec![author]);
-        let search = search.since(busy.since).sample(BUSY_STAFF_NEWEST).on(relay.into());
+        let search = busy.narrow(search, relay, core.io.now).on(relay.into());
         self.poll = Some(core.net.search(search, &core.io));
         (self.polls, self.next_poll) = (self.polls + 1, core.io.now + BUSY_STAFF_POLL);
     }
