@@ -9,7 +9,7 @@ use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
 use crate::moot::*;
-use crate::shut_out::everywhere;
+use crate::shut_out::{everywhere, with_another_tag};
 use crate::witnesses::{say, sealed_under, stop_everyone};
 
 pub const YEAR_S: u64 = 365 * 86_400;
@@ -35,6 +35,10 @@ pub fn ticks_until_yul_sends(moot: &mut Moot) -> usize {
 /// While everyone is away Ann bans Xan, and her other device signs a page of events that do not cite the ban.
 /// Gives whether Yul, who starts 100 s later, has the ban by the time that she sends.
 fn is_a_buried_ban_found(moot: &mut Moot) -> bool {
+    is_a_buried_ban_found_after(moot, |_| {})
+}
+
+fn is_a_buried_ban_found_after(moot: &mut Moot, meanwhile: impl FnOnce(&mut Moot)) -> bool {
     stop_everyone(moot);
     let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
     moot.forge(ANN, moot.draft(ANN, ban));
@@ -44,6 +48,7 @@ fn is_a_buried_ban_found(moot: &mut Moot) -> bool {
         draft.at = moot.unix_s();
         draft.parents = vec![moot.forge(ANN, draft.clone())];
     }
+    meanwhile(moot);
     moot.wait(100);
     ticks_until_yul_sends(moot);
     moot.fold(YUL).is_banned(moot.key(XAN))
@@ -76,6 +81,38 @@ fn nor_does_one_by_a_sitting_moderator_whose_date_has_come() {
     };
     assert!(is_found_after(0));
     assert!(is_found_after(90));
+}
+
+/// Meg's mark does not speak for her equal, who fills the answers with junk or with events that are not envelopes.
+#[test]
+fn nor_does_it_if_an_accomplice_puts_junk_on_top() {
+    for (feeds, is_odd) in [(true, false), (false, false), (false, true)] {
+        for (count, bytes) in [(40, 50), (40, 2_000), (40, 45_000), (200, 50)] {
+            let mut moot = Moot::on(8, feeds);
+            let invite = moot.invite();
+            let equal = moot.arrive(&invite);
+            moot.wait(10);
+            let (to, rank, permissions) =
+                (moot.key(equal), Rank::MODERATOR, Permissions::MODERATOR);
+            moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+            moot.members[equal].running = false;
+            let at = moot.unix_s() + 90;
+            meg_marks_a_pack(&mut moot, at);
+            let (key, address) =
+                (moot.secret_key(equal), moot.address.control.address(Place::Removals));
+            let is_found = is_a_buried_ban_found_after(&mut moot, |moot| {
+                for n in 0..count {
+                    let junk =
+                        Envelope::new(&key, KIND, moot.unix_s(), &[address], &vec![n; bytes]).frame;
+                    everywhere(
+                        moot,
+                        &if is_odd { with_another_tag(&junk, &key) } else { junk.to_string() },
+                    );
+                }
+            });
+            assert!(is_found, "{feeds} {is_odd} {count} {bytes}");
+        }
+    }
 }
 
 fn ban_of(target: MemberKey) -> Action {
