@@ -179,3 +179,14 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | Three tests in `late_writes.rs` spread their junk over every write key | As strict | The junk and the assertions are the same. The old scene must now be read whole, and what is left of the bug has its own test |
 | The store's test of posts that move reads a real page, where it sent the job that fixed their dates | As strict | That job is gone, and the assertions are the same |
 | The pool's tests of a listing also vary the size of its parts | Stricter | The assertions are the same |
+
+## The check under load, during a move
+
+An independent review read these two changes, and ran the self-test, whose 80 verdicts were right. It played no seed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| The proxy searches fewer processes, passes on unchanged records as they came, and runs the nodes under `nice` | As strict | No fault, limit or check changes. A record that a lie drops or adds still makes the proxy write the message anew. `nice` can only make the nodes later |
+| Deadlines and reads are judged during a move, with at most three faults among the old and the new relays | Stricter, but for one case | A move used to excuse every deadline. Outside a move the count is the same. But `lockout` under a small quorum had judged a sender who reached five old relays, and now excused one if new relays were at fault too. It judges those again |
+| A member's messages near his own timeout are left out of the usual checks | Accepted | Only seeds from 7020 time out a member with the real app. Three new checks require that such a message is read unless a restriction covers it, is not published under one, and is saved or reported. It has no deadline |
+| The self-test has a third record, and a list of cases for each | As strict | No case is gone, and a check without one is still an error |

@@ -43,6 +43,30 @@ fn a_moderators_large_envelopes_do_not_fill_a_slow_line_at_every_sync() {
     assert!(goes_on(45_000));
 }
 
+/// The same for the owner, wherever in her periodic work the junk comes. Her line is freed of what closed connections had queued.
+#[test]
+fn nor_do_they_put_off_her_ban_whenever_they_come() {
+    let is_prompt = |start_s| {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[OWNER, YUL]);
+        moot.wait(start_s);
+        moot.members.iter_mut().for_each(|member| member.line = Some(125_000));
+        junk_dated_ahead(&moot, 4, 45_000).iter().for_each(|junk| everywhere(&mut moot, junk));
+        let wait = |moot: &mut Moot, seconds| {
+            for _ in 0..seconds {
+                wait_on_yuls_line(moot, 1);
+                moot.drop_frames_of_closed_links(OWNER);
+            }
+        };
+        wait(&mut moot, 200);
+        assert!(is_saved_within(&mut moot, YUL, 30));
+        can_ban_meg_within(&mut moot, 0);
+        wait(&mut moot, 30);
+        moot.fold(OWNER).is_banned(moot.key(MEG))
+    };
+    known_bug("heap-keeps-the-owners-line-full", (0..32).all(is_prompt));
+}
+
 #[test]
 fn an_equals_junk_does_not_hide_a_rotation_that_was_not_pushed() {
     let is_safe = |count| {

@@ -12,6 +12,7 @@ use folkmoot_protocol::wire::{Payload, Place};
 use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::attestations::{bury_rotations, flood, grow, say};
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, stop};
 use crate::traffic::*;
@@ -247,4 +248,38 @@ fn a_page_waits_for_the_traces_of_its_only_stock_relay() {
     }
     moot.relay_lag = [(0, Duration::from_millis(1_500))].into();
     assert_eq!(read_afresh(&mut moot), MARKED);
+}
+
+/// Yul has stopped or slept while Xan spoke under Meg's rotation. Unless that was deleted, he is shown the message.
+fn is_told_of_a_gap(is_deleted: bool, has_slept: bool) -> bool {
+    let mut moot = Moot::on(8, false);
+    moot.wait(10);
+    let since_ms = moot.members[YUL].client.followed_until_ms();
+    assert!(since_ms.is_some());
+    if is_deleted {
+        delete_after(&mut moot, |moot| say(moot, XAN, "said"));
+    } else {
+        stop(&mut moot, [YUL]);
+        moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+        say(&mut moot, XAN, "said");
+    }
+    moot.wait(120);
+    moot.members[YUL].events.clear();
+    if has_slept {
+        moot.wake(YUL);
+    } else {
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+    }
+    moot.wait(900);
+    assert_eq!(moot.shown(YUL).is_empty(), is_deleted);
+    moot.members[YUL].events.iter().any(|event| matches!(event, Event::Gap { .. }))
+}
+
+#[test]
+fn a_follower_who_returns_is_told_of_a_gap_under_a_deleted_rotation() {
+    for has_slept in [false, true] {
+        assert!(!is_told_of_a_gap(false, has_slept));
+        known_bug("follower-misses-a-deleted-rotation", is_told_of_a_gap(true, has_slept));
+    }
 }
