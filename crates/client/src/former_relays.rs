@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use folkmoot_pool::Backoff;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::request::Ask;
@@ -49,7 +50,7 @@ impl LeftBehind {
             let check = self.check.get_or_insert_with(|| {
                 // Of the many members who have it, a few are enough.
                 let is_staff = rules::is_staff(&core.authority, core.key());
-                let wait = core.crowd_delay(SEARCH_AGAIN.1);
+                let wait = core.crowd_delay(SEARCH_AGAIN.longest);
                 Check::Due(core.io.now + if is_staff { Duration::ZERO } else { wait })
             });
             match check {
@@ -159,9 +160,10 @@ impl Offers {
                 (_, false) => Told::Lacking(0),
             };
             let wait = match *told {
-                Told::Lacking(times) => {
-                    core.io.backoff((PASS_ON_AGAIN, LONGEST_ROTATION_CHECK), times)
-                }
+                Told::Lacking(times) => core.io.backoff(
+                    Backoff { first: PASS_ON_AGAIN, longest: LONGEST_ROTATION_CHECK },
+                    times,
+                ),
                 Told::Unasked | Told::Yes => LONGEST_ROTATION_CHECK,
             };
             *check = Check::Due(core.io.now + wait);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use folkmoot_pool::Backoff;
 use folkmoot_protocol::codec::Codec;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -103,11 +104,8 @@ impl Io {
     }
 
     /// A wait that doubles with each attempt between two bounds, less a random part so that clients spread out.
-    pub fn backoff(&mut self, (first, longest): (Duration, Duration), attempts: u32) -> Duration {
-        first
-            .saturating_mul(1 << attempts.min(16))
-            .min(longest)
-            .mul_f64(self.rng.random_range(0.6..1.0))
+    pub fn backoff(&mut self, backoff: Backoff, attempts: u32) -> Duration {
+        backoff.wait(attempts, &mut self.rng)
     }
 
     pub fn up_to(&mut self, most: Duration) -> Duration {

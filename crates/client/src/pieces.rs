@@ -65,7 +65,7 @@ pub struct PieceStore {
 
 impl PieceStore {
     pub fn new() -> Self {
-        let (cache, needs) = (PieceCache::new(PIECES.0), BTreeMap::new());
+        let (cache, needs) = (PieceCache::new(PIECE_BYTES), BTreeMap::new());
         Self { cache, needs, fetches: Vec::new(), misses: 0, last_used: None, version: 0 }
     }
 
@@ -125,7 +125,7 @@ impl PieceStore {
                 core.net.stirred = true;
             }
         }
-        if self.last_used.take_if(|used| core.io.due(*used + PIECES.1)).is_some() {
+        if self.last_used.take_if(|used| core.io.due(*used + PIECES_LINGER)).is_some() {
             // Whoever still needs something says so again.
             self.needs.clear();
             self.cache.shrink_to(PIECES_KEPT);
@@ -136,8 +136,9 @@ impl PieceStore {
             return;
         }
         let (mut first, mut again) = (Vec::new(), Vec::new());
-        self.needs
-            .retain(|_, need| need.renewed || need.searching || core.io.now < need.due + PIECES.1);
+        self.needs.retain(|_, need| {
+            need.renewed || need.searching || core.io.now < need.due + PIECES_LINGER
+        });
         for (name, need) in self
             .needs
             .iter_mut()

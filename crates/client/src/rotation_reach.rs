@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use folkmoot_pool::Backoff;
 use folkmoot_protocol::ids::{EventId, Scope};
 
 use crate::core::Core;
@@ -166,7 +167,8 @@ impl Tracked {
         }
         self.checks += 1;
         let first = if is_staff(core) { STAFF_ROTATION_CHECK } else { ROTATION_ARRIVES };
-        let time = core.io.now + core.io.backoff((first, LONGEST_ROTATION_CHECK), self.checks);
+        let time = core.io.now
+            + core.io.backoff(Backoff { first, longest: LONGEST_ROTATION_CHECK }, self.checks);
         core.io.wake_at(time);
         Check::Due(time)
     }

@@ -94,7 +94,7 @@ impl Heads {
         for &id in heads.difference(&self.checked) {
             if self.heads.len() < HEADS_CHECKED && !self.heads.contains_key(&id) {
                 let spread = core.crowd_delay(Duration::MAX) * ROTATION_CHECK_SPREAD;
-                let check = Check::Due(core.io.now + HEAD_CHECK.0 + spread);
+                let check = Check::Due(core.io.now + HEAD_CHECK.first + spread);
                 let (past, offered) = Default::default();
                 self.heads.insert(id, Head { check, checks: 0, events: vec![id], past, offered });
             }
@@ -202,11 +202,11 @@ impl Sweep {
         if self.signers.is_empty()
             && !unswept.is_empty()
             && core.settled
-            && core.io.due(*self.next.get_or_insert(core.io.now + STAFF_SWEEP.0))
+            && core.io.due(*self.next.get_or_insert(core.io.now + FIRST_STAFF_SWEEP))
         {
             self.signers = rules::rank_tiers(&core.authority).concat();
             (self.asking, self.swept) = (unswept, core.net.open());
-            self.next = Some(core.io.now + STAFF_SWEEP.1);
+            self.next = Some(core.io.now + NEXT_STAFF_SWEEP);
         }
         if let Some(signer) = self.signers.pop() {
             let search = Search::new(Purpose::Control, vec![core.at(Place::Control)]);

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
+use folkmoot_pool::Backoff;
 use folkmoot_protocol::control::Unverified;
 use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::{Payload, Place};
@@ -137,12 +138,15 @@ impl Proof {
 
     /// Returns whether it is time to pass the signer's envelope on.
     fn offer(&mut self, core: &mut Core, relay: RelayId, epoch: EventId, is_steward: bool) -> bool {
-        let wait = if is_steward { Duration::ZERO } else { core.crowd_delay(SEARCH_AGAIN.1) };
+        let wait = if is_steward { Duration::ZERO } else { core.crowd_delay(SEARCH_AGAIN.longest) };
         let now = core.io.now;
         if *self.pass_on.get_or_insert(now + wait) > now || !core.may_pass_on(epoch) {
             return false;
         }
-        let again = core.io.backoff((PASS_ON_AGAIN, REPLICATION_CHECK.1), self.failures / 4);
+        let again = core.io.backoff(
+            Backoff { first: PASS_ON_AGAIN, longest: LONGEST_REPLICATION_CHECK },
+            self.failures / 4,
+        );
         self.pass_on = Some(now + again);
         // Its signer may have buried it under envelopes of their own, and then only our copy can be shown.
         if std::mem::replace(&mut self.has_passed_on, true)

@@ -473,7 +473,7 @@ impl Watch {
             let (compared_s, under_way) =
                 (target.compared_s(), self.under_way(context.comparisons, relay, is_whole));
             if context.refilling.contains(relay) {
-                self.call(now + REPLICATION_CHECK.0);
+                self.call(now + REPLICATION_CHECK);
             } else if compared_s > since_s {
                 steady.insert(relay);
                 let owed = (reachable - under_way)

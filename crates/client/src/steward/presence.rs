@@ -134,7 +134,7 @@ impl Presence {
         if claim_ms > 0 && devices <= 2 * DEVICES {
             self.claims.insert(
                 other,
-                core.io.now + Duration::from_millis(claim_ms.into()).min(ROTATING_CLAIM.1),
+                core.io.now + Duration::from_millis(claim_ms.into()).min(LONGEST_CLAIM),
             );
         } else if devices < DEVICES {
             self.others.insert(other, core.io.now);
@@ -148,7 +148,7 @@ impl Presence {
             true => time + THROTTLED_BATCH_INTERVAL,
             false => time,
         };
-        say(core, self.device, time.min(ROTATING_CLAIM.1).as_millis() as u32);
+        say(core, self.device, time.min(LONGEST_CLAIM).as_millis() as u32);
     }
 
     /// `requests` is the stream that shows whether we are listening at the request address.
@@ -168,9 +168,9 @@ impl Presence {
             None => return,
         };
         self.informed =
-            self.informed || core.io.due(since + NEW_STEWARD.0 + core.net.round_trip() * 3);
+            self.informed || core.io.due(since + NEW_STEWARD_LISTENS + core.net.round_trip() * 3);
         // A command that runs for a moment should not have the others waiting for it after it has gone.
-        if unattended && core.io.due(self.announce_at.max(since + NEW_STEWARD.1)) {
+        if unattended && core.io.due(self.announce_at.max(since + NEW_STEWARD_STAYS)) {
             self.announce_at = core.io.now + PRESENCE;
             core.io.wake_at(self.announce_at);
             if self.ahead(core, |_| true) < ANNOUNCED_STEWARDS {

@@ -41,7 +41,7 @@ impl Schedule {
     /// Our own rotation took in everything up to the start of `making`, so the next batch is counted from then. If its keys
     /// were slow to go out the next one's will be, and it starts that much sooner.
     pub fn rotated(&mut self, rotation: EventId, making: Range<Duration>) {
-        let slow = (making.end - making.start).saturating_sub(SLOW_ROTATION.0).min(SLOW_ROTATION.1);
+        let slow = (making.end - making.start).saturating_sub(SLOW_ROTATION).min(MOST_OFF_A_BATCH);
         self.last_rotation = Some(ms(making.start) - ms(slow));
         self.own = Some((rotation, making.end));
     }
@@ -70,7 +70,7 @@ impl Schedule {
                 .authority
                 .events()
                 .rev()
-                .take(PACK_AT.0)
+                .take(PACK_AT_EVENTS)
                 .filter(|event| is_forced(event.action()));
             self.last_removal = earlier.find(answered).map(|event| claimed(event));
             return self.reconsider(core, scope, |event| claimed(event));
