@@ -6,14 +6,15 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Bugs
 
 - [Every bug, one to a file](bugs.md)
+- [A moderator's bad day](attacks-bad-day.md)
 - [Attacks on attestations, loans and audits](attacks-on-attestations-and-audits.md)
 - [A second attack on restores, disks, searches and names](attacks-on-devices-again.md)
+- [Attacks on the later fixes](attacks-on-later-fixes.md)
 - [Attacks on the fixes for removal, again](attacks-on-removal-again.md)
 - [Attacks on the fixes for lost messages](attacks-on-the-fixes-for-lost-messages.md)
 - [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
 - [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
 - [Changed tests, and who checked them](changed-tests.md)
-- [Judging a change of all the relays under load](a-move-under-load.md)
 
 ## Authority and keys
 

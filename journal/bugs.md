@@ -18,6 +18,10 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A follower passed what only the former relays held](bug-follower-passes-former-relays.md)
 - [A copy left out the chat of all but 32 void epochs](bug-copy-skips-many-void-epochs.md)
 - [One member's false receipt lost a private channel](bug-false-receipt.md)
+- [After relays are added to a short list, a read can lack a message and call itself whole](bug-added-relays-hide-a-message.md) (open)
+- [A move dropped a private channel that had no members](bug-move-drops-empty-channels.md)
+- [A move leaves a deleted private channel behind](bug-move-drops-deleted-channels.md)
+- [During a move to more relays, a read does not miss the few former ones](bug-few-former-relays-hide-a-message.md)
 - [A change of relays that was set aside held up the next for ever](bug-set-aside-move-holds-the-next.md)
 
 ## Refilling a relay
@@ -34,7 +38,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 ## Reading and following
 
 - [What was said under a void rotation was missing from a read](bug-void-rotation-forgotten.md)
-- [Sixteen accomplices hide a deleted rotation](bug-accomplices-bury-a-rotation.md) (open)
+- [Sixteen accomplices hid a deleted rotation](bug-accomplices-bury-a-rotation.md)
 - [A read missed a rotation by someone whose appointment was void](bug-void-grant-hides-a-rotation.md)
 - [A short command kept mentions from being reported](bug-short-command-swallows-mentions.md)
 - [A follower who restarted never saw what was waiting for its key](bug-restart-while-locked.md)
@@ -42,17 +46,19 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A page gave up on relays that it had not yet asked](bug-page-gives-up-before-asking.md)
 - [A page left out one or two slow relays](bug-page-leaves-two-slow-relays.md) (open)
 - [A stranger's false write proofs were held against honest stock relays](bug-false-write-proofs-shut-out.md)
-- [One liar can make a page run out of time](bug-liar-drips-a-page.md) (open)
+- [One liar can make a page run out of time (open)](bug-liar-drips-a-page.md) (open)
 - [Relays that damaged their answers made history very slow](bug-made-up-junk-slows-history.md)
 - [Junk in one second hid all older history on stock relays](bug-heap-in-one-second.md)
 - [Junk hid a message that few honest relays held](bug-minority-history.md)
 - [Former staff could hide messages behind more void rotations](bug-ninth-void.md)
-- [Sitting staff can hide a rotation by deleting it (open)](bug-sitting-staff-delete-a-rotation.md) (open)
+- [Sitting staff could hide a rotation by deleting it](bug-sitting-staff-delete-a-rotation.md)
 - [A made-up rotation marked pages as incomplete for good](bug-made-up-rotation-marks-pages.md)
 - [Kicking an author made their messages look made up](bug-removed-authors-attestation.md)
 - [A move of a large community lost messages that nobody had attested to](bug-large-move-drops-unattested.md)
 - [Refills left the attestations behind](bug-refill-drops-attestations.md)
-- [A message with no attestation that counts is left out with no mark (open)](bug-unattested-message-unmarked.md) (open)
+- [A message with no attestation that counts was left out with no mark](bug-unattested-message-unmarked.md)
+- [An older program's message can be left out with no mark (open)](bug-older-program-unmarked.md) (open)
+- [A false attestation marks pages until its member is purged (open)](bug-false-attestation-marks-pages.md) (open)
 - [Former staff can mark pages with junk (partly fixed)](bug-former-staff-junk-marks-pages.md) (open)
 - [A rotation whose past was lost left a hole in history](bug-rotation-without-its-past.md)
 - [Under junk, late messages were not found above 900 keys (mostly fixed)](bug-many-epochs.md) (open)
@@ -82,9 +88,9 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A rotation that stock relays did not push was not noticed](bug-stock-sync.md)
 - [A saved ban that nothing cited was never learned](bug-uncited-ban.md)
 - [A member who started missed a ban that lay under later events](bug-uncited-at-start.md)
-- [A false claim to have packed the log hides a buried ban](bug-uncited-under-a-false-pack.md) (open)
+- [A false claim to have packed the log hid a buried ban](bug-uncited-under-a-false-pack.md)
 - [A banned moderator's false mark of a pack went on hiding bans](bug-false-marks.md)
-- [Sitting staff can slow every start with false dates](bug-false-dates-slow-every-start.md) (open)
+- [Sitting staff could slow every start with false dates](bug-false-dates-slow-every-start.md)
 - [A stranger's copy of a rotation kept it from being passed on](bug-strangers-copy.md)
 - [A moderator hid her own rotation, so that nobody could send or ban her](bug-irremovable.md)
 - [The relays that hold a rotation are slower than those that hide it](bug-slow-holders.md) (open)
@@ -116,9 +122,9 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Four large envelopes came again with every sync](bug-heavy-syncs.md)
 - [An equal's junk hid a rotation from a sync](bug-buried-at-sync.md)
 - [A steady stream from a moderator put off her ban on a slow line](bug-steady-stream.md)
-- [Slow stock relays hold a staff command](bug-slow-stock-relays-hold-staff.md) (open)
+- [Slow stock relays held a staff command](bug-slow-stock-relays-hold-staff.md)
 - [A made-up ban makes an invite need approval](bug-made-up-ban-closes-an-invite.md) (open)
-- [A moderator's steady stream delays members on slow lines](bug-stream-delays-members.md) (open)
+- [A moderator's steady stream delayed members on slow lines](bug-stream-delays-members.md) (open)
 - [A steward could demote an honest junior for one accident](bug-honest-moderator-demoted.md)
 - [Every start downloaded all of a moderator's odd events](bug-odd-heap.md)
 - [A member handed round an envelope that no relay would store](bug-unstorable-envelope.md)
@@ -132,6 +138,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 - [A relay that dropped one request was never used again](bug-unanswered-once.md)
 - [What others published on an honest relay was held against that relay](bug-shut-out.md)
+- [One message that the relays refuse holds up every later one](bug-refused-message-holds-the-outbox.md)
 - [One liar's endless answer kept a returner from sending](bug-endless-answers.md)
 - [A stranger's burst made a client hang up on honest relays](bug-closed-subscription-burst.md)
 
@@ -163,7 +170,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [What was shown rolled back after a kill](bug-shown-state-rolls-back.md)
 - [A stalled disk left raiders out of a ban](bug-stalled-disk-misleads-staff.md)
 - [A full disk hides work that could not be cancelled](bug-full-disk-hides-uncancelled-work.md)
-- [A full disk hides a message that could not be cancelled](bug-full-disk-hides-uncancelled-message.md) (open)
+- [A full disk hides a message that could not be cancelled](bug-full-disk-hides-uncancelled-message.md)
 - [After a queued join, a message went to the previous community](bug-queued-join-sends-elsewhere.md)
 - [Deleted text was still shown](bug-deleted-text-still-shown.md)
 - [The last of 16 mentioned members is not told of a deletion](bug-last-mention-misses-a-deletion.md)
@@ -181,7 +188,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 - [A command hit the namesake of an account that had just gone](bug-namesake-outside-the-list.md)
 - [Approving a name admitted its namesake](bug-approve-admits-a-namesake.md)
-- [A name on a post that this device had not read](bug-namesake-on-an-unread-post.md) (open)
+- [A name on a post that this device had not read](bug-namesake-on-an-unread-post.md)
 - [A name on a post that had been hidden](bug-namesake-on-a-hidden-post.md)
 - [A name changed hands, and private words went to everyone](bug-channel-name-changes-hands.md)
 - [A rogue admin spoils a channel's name for good](bug-undone-rename-spoils-a-name.md)
@@ -191,17 +198,27 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A restore of only the changed files was not noticed](bug-partial-restore-is-not-noticed.md)
 - [A ban that was refused still revoked the invite](bug-refused-ban-revokes-the-invite.md)
 - [A reader missed an edit from before its author's ban](bug-ban-hides-an-earlier-edit.md)
+- [An emptied database sent a message to another community](bug-emptied-database-sends-elsewhere.md)
+- [The app left out a damaged community without a word](bug-app-hides-a-damaged-community.md)
+- [A dialog acted on another community](bug-dialog-changes-community.md)
+- [Open search results kept deleted text](bug-open-search-keeps-deleted-text.md)
+- [The raid page chose whom to ban by an unchecked clock](bug-raid-page-trusts-the-clock.md)
+- [An undo was called done while offline](bug-offline-undo-is-called-done.md)
+- [Forgetting a community dropped a queued leave](bug-forget-drops-a-queued-leave.md)
+- [A key from another community was reported as removed](bug-foreign-key-is-reported-removed.md)
 
 ## The peak
 
 - [In a ban wave, sends waited for a moment without any gap](bug-overlapping-gaps-hold-sends.md)
+- [In a ban wave, members searched for bans that were on their way](bug-announced-past-is-searched-for.md)
 - [Every steward compared the relays, which broke the peak](bug-every-steward-compares.md)
 - [One late NIP-11 answer multiplied a client's traffic](bug-late-document-disables-feeds.md)
 - [A new device downloaded the log again and again](bug-cold-start-digs-again.md)
 - [One relay that replayed control events caused most of idle members' traffic](bug-replaying-relay-is-asked-for-ever.md)
 - [Readers answered slow relays with more work](bug-slow-primary-is-treated-as-a-liar.md)
 - [A busy reader who was away filled the gap too slowly](bug-chat-gap-closes-slowly.md)
-- [A reader with a gap missed messages during a siege](bug-siege-gap-starved.md) (open)
+- [A reader with a gap missed messages during a siege](bug-siege-gap-starved.md)
+- [A fetch that was dropped in a siege was never made again](bug-dropped-turn-strands-a-gap.md)
 - [Pages from stock relays can fill a slow line](bug-stock-pages-fill-a-slow-line.md) (open)
 - [A new device on a slow line downloaded much of the log twice](bug-slow-line-adopts-late.md)
 
@@ -209,20 +226,35 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 - [An app that takes itself for removed gave a page with holes as whole](bug-removed-device-page-is-not-partial.md)
 - [A post that was slow to arrive was lost to a lockdown](bug-lockdown-hides-a-slow-post.md)
-- [A banned moderator's events slowed every command while three relays were silent](bug-former-staff-slow-every-start.md) (open)
+- [A banned moderator's events slowed every command while three relays were silent](bug-former-staff-slow-every-start.md)
 - [Just after every relay was wiped, a device that was behind gave sure answers](bug-all-wiped-sure-answer.md)
 - [A reader who was away missed an edit from before a lockdown](bug-lockdown-hides-an-earlier-edit.md)
 - [A post that came before word of its author's timeout stayed](bug-post-under-a-timeout-stays.md)
-- [A lockdown that arrived late hid what had been said meanwhile](bug-late-restriction-hides-saved-posts.md) (open)
+- [A lockdown that arrived late hid what had been said meanwhile](bug-late-restriction-hides-saved-posts.md)
+- [A ban waited behind old events that the relays already had](bug-old-past-holds-up-a-ban.md)
 - [Three liars backdated a sender's messages under a small quorum](bug-liars-set-the-clock.md)
 - [One liar made a read doubt a former moderator's term](bug-liar-holds-the-void-listing.md)
 - [A change of relays among liars took minutes, or never ended](bug-slow-move.md)
-- [Late relays made a page run out of time](bug-late-pages-after-lies.md) (open)
-- [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md) (open)
+- [A read during a change of relays called itself incomplete](bug-move-spoils-reads.md)
+- [A little junk by former staff made every read slow](bug-former-staff-junk-slows-reads.md)
+- [A page dropped a relay that was still sending](bug-page-drops-a-sending-relay.md)
+- [A post that took an earlier date was on two pages](bug-moved-post-on-two-pages.md)
+- [A follower showed nothing new until its first page had ended](bug-follow-waits-for-history.md)
+- [A second lockdown uncovered what was posted under the first](bug-second-lockdown-shows-posts.md)
+- [A burst of rotations holds back a message](bug-rotations-starve-old-gaps.md) (open)
+- [Late relays make a page run out of time (partly fixed)](bug-late-pages-after-lies.md) (open)
+- [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md)
+- [Messages that were on their way during a rotation were shown out of order](bug-resent-posts-are-shuffled.md)
 - [A slow disk made the app's calls queue up](bug-slow-disk-delays-calls.md)
 - [A rotation with a withheld parent marked every read as incomplete](bug-withheld-rotation-spoils-reads.md)
-- [A follower missed messages around a stall](bug-stalled-follower-misses-messages.md) (open)
-- [Starts have become slower](bug-slower-starts.md) (open)
+- [A follower whose connections had stalled missed a leaver's last messages](bug-stalled-follower-misses-messages.md)
+- [A stall passed for a round trip, and made rotations late](bug-stall-passes-for-a-round-trip.md)
+- [A relay that ended its pages early was asked for them for ever](bug-short-pages-asked-for-ever.md)
+- [Starts had become slower](bug-slower-starts.md)
+
+## Tests and checks
+
+- [Some tests failed only now and then](bug-unsteady-tests.md)
 
 ## Others
 
