@@ -8,8 +8,9 @@ so the reader downloads all of that a second time before it begins to notice. Me
 
 **Attempts, none of which was kept.**
 
-1. The pool went back to its smallest fetch whenever history was given up half fetched. That made no difference that we could measure.
+1. The pool went back to its smallest fetch whenever history was given up half fetched. Alone, that made no difference to the plots.
 2. As well as that, repeated junk counted against any narrower search. Two tests of `hostile::late_writes` then failed, because their page, on a slow line, did not end in 90 s.
 3. Repeats counted only in the step that first names the write keys. The plots' reads fell to 320 to 690 KB, but three of those tests failed in the same way.
 
-We did not find out why those pages take longer, or whether they end at all. That is the next thing to look at, since it may be a fault of `chat/late_search.rs` that is there already.
+Those pages do end, but a minute later: after about 85 to 100 s, where they now take 24 to 42 s. Counting the repeats is enough to cause that. We did not find out what they wait for.
+That is the next thing to look at, since other junk may bring about the same wait already.
