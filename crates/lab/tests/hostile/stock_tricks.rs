@@ -471,3 +471,17 @@ fn and_a_message_goes_out_though_a_stranger_keeps_junk_among_the_rotations_too()
     }
     assert!(!sealed_under(&moot, YUL).is_empty());
 }
+
+#[test]
+fn a_demotion_takes_effect_on_slow_relays_though_a_stranger_keeps_junk_among_the_rotations() {
+    let mut moot = Moot::on(8, false);
+    let rotations = [moot.address.control.address(Place::Rotations)];
+    moot.members[OWNER].lag = Duration::from_secs(4);
+    moot.restart_with_records(OWNER);
+    moot.command(OWNER, Command::Staff(StaffCommand::Demote(moot.key(MEG))));
+    for junk in (0..18_u64).map(u64::to_le_bytes) {
+        moot.publish(XAN, |by, _| Envelope::new(by.key, KIND, by.date, &rotations, &junk));
+        moot.wait(10);
+    }
+    assert_eq!(moot.fold(YUL).rank(moot.key(MEG)), Rank::MEMBER);
+}
