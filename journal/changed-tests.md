@@ -179,6 +179,12 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | Three tests in `late_writes.rs` spread their junk over every write key | As strict | The junk and the assertions are the same. The old scene must now be read whole, and what is left of the bug has its own test |
 | The store's test of posts that move reads a real page, where it sent the job that fixed their dates | As strict | That job is gone, and the assertions are the same |
 | The pool's tests of a listing also vary the size of its parts | Stricter | The assertions are the same |
+| In `stock_tricks.rs`, a test of a member's message under a stranger's junk took the place of one of a demotion just after a start | **Weaker, so restored** | The new one has no start and no staff action. The old one was run, still passes, and is back beside it |
+| The slow holder of `whole_pages.rs` has 40 s to send its page, and not 30 | Accepted | A second case needs the time. The old case keeps its assertion, and was run and passes with 30 s too |
+| A page of the app has time for two late fetches, and not four | Accepted | That test and its limit were new, and 36 s broke `no_hang`. Before them a page had time for one. What is left is in `late-pages-after-lies` |
+| Two new tests in `late_reading.rs` set their scenes so that they fail without their fixes | Stricter | The assertions are the same |
+| Tests in `round_trips.rs` and `whole_moves.rs` share their set-up with new ones | As strict | The old cases and assertions are the same |
+| `lockout` judges a sender who reached five of the old relays during a move | Stricter | It only adds cases |
 
 ## The check under load, during a move
 
