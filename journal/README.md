@@ -14,6 +14,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Attacks on the fixes for lost messages](attacks-on-the-fixes-for-lost-messages.md)
 - [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
 - [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
+- [Attacks on the last fixes](attacks-on-the-last-fixes.md)
 - [Changed tests, and who checked them](changed-tests.md)
 
 ## Authority and keys

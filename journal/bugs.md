@@ -52,6 +52,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Junk hid a message that few honest relays held](bug-minority-history.md)
 - [Former staff could hide messages behind more void rotations](bug-ninth-void.md)
 - [Sitting staff could hide a rotation by deleting it](bug-sitting-staff-delete-a-rotation.md)
+- [A follower is told of no gap under a deleted rotation](bug-follower-misses-a-deleted-rotation.md) (open)
 - [A made-up rotation marked pages as incomplete for good](bug-made-up-rotation-marks-pages.md)
 - [Kicking an author made their messages look made up](bug-removed-authors-attestation.md)
 - [A move of a large community lost messages that nobody had attested to](bug-large-move-drops-unattested.md)
@@ -120,11 +121,13 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A rotation on top of a long chain held every send](bug-long-chain.md)
 - [A flood of the log kept its author's ban from some members](bug-flood-outruns-ban.md)
 - [Four large envelopes came again with every sync](bug-heavy-syncs.md)
+- [Four large envelopes keep the owner's line full](bug-heap-keeps-the-owners-line-full.md) (open)
 - [An equal's junk hid a rotation from a sync](bug-buried-at-sync.md)
 - [A steady stream from a moderator put off her ban on a slow line](bug-steady-stream.md)
 - [Slow stock relays held a staff command](bug-slow-stock-relays-hold-staff.md)
 - [A made-up ban makes an invite need approval](bug-made-up-ban-closes-an-invite.md) (open)
 - [A moderator's steady stream delayed members on slow lines](bug-stream-delays-members.md) (open)
+- [Members stopped hearing staff who had been busy](bug-busy-staff-go-unheard.md)
 - [A steward could demote an honest junior for one accident](bug-honest-moderator-demoted.md)
 - [Every start downloaded all of a moderator's odd events](bug-odd-heap.md)
 - [A member handed round an envelope that no relay would store](bug-unstorable-envelope.md)

@@ -251,7 +251,7 @@ fn a_page_waits_for_the_traces_of_its_only_stock_relay() {
 }
 
 /// Yul has stopped or slept while Xan spoke under Meg's rotation. Unless that was deleted, he is shown the message.
-fn is_told_of_a_gap(is_deleted: bool, has_slept: bool) -> bool {
+fn is_told_of_a_gap(is_deleted: bool, has_slept: bool, away_s: u64) -> bool {
     let mut moot = Moot::on(8, false);
     moot.wait(10);
     let since_ms = moot.members[YUL].client.followed_until_ms();
@@ -263,7 +263,7 @@ fn is_told_of_a_gap(is_deleted: bool, has_slept: bool) -> bool {
         moot.order(MEG, StaffCommand::Rotate(Scope::Community));
         say(&mut moot, XAN, "said");
     }
-    moot.wait(120);
+    moot.wait(away_s);
     moot.members[YUL].events.clear();
     if has_slept {
         moot.wake(YUL);
@@ -279,7 +279,12 @@ fn is_told_of_a_gap(is_deleted: bool, has_slept: bool) -> bool {
 #[test]
 fn a_follower_who_returns_is_told_of_a_gap_under_a_deleted_rotation() {
     for has_slept in [false, true] {
-        assert!(!is_told_of_a_gap(false, has_slept));
-        known_bug("follower-misses-a-deleted-rotation", is_told_of_a_gap(true, has_slept));
+        assert!(!is_told_of_a_gap(false, has_slept, 120));
+        assert!(is_told_of_a_gap(true, has_slept, 120));
     }
+}
+
+#[test]
+fn so_is_one_who_was_away_for_ten_seconds() {
+    known_bug("follower-misses-a-deleted-rotation", is_told_of_a_gap(true, false, 10));
 }
