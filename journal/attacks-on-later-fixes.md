@@ -37,4 +37,4 @@ the mending of a relay's journal, the single question about all staff on stock r
 the signatures that are no longer checked, and the wait for a rotation's announced past.
 
 **Seen by reading, and shown later.** A private channel with no members was not copied in a move, which [is fixed](bug-move-drops-empty-channels.md).
-After relays have only been added to a list of three or fewer, a read does not say that it may be incomplete when two of the first are down. That [is open](bug-added-relays-hide-a-message.md).
+After relays have only been added to a list of three or fewer, a read does not say that it may be incomplete when two of the first are down. That [is fixed too](bug-added-relays-hide-a-message.md).

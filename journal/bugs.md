@@ -18,7 +18,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A follower passed what only the former relays held](bug-follower-passes-former-relays.md)
 - [A copy left out the chat of all but 32 void epochs](bug-copy-skips-many-void-epochs.md)
 - [One member's false receipt lost a private channel](bug-false-receipt.md)
-- [After relays are added to a short list, a read can lack a message and call itself whole](bug-added-relays-hide-a-message.md) (open)
+- [After relays are added to a short list, a read can lack a message and call itself whole](bug-added-relays-hide-a-message.md)
 - [A move dropped a private channel that had no members](bug-move-drops-empty-channels.md)
 - [A move leaves a deleted private channel behind](bug-move-drops-deleted-channels.md)
 - [During a move to more relays, a read does not miss the few former ones](bug-few-former-relays-hide-a-message.md)

@@ -9,6 +9,7 @@ use folkmoot_protocol::wire::{NostrId, Tag};
 
 use super::Reader;
 use super::following::enough_relays;
+use crate::comparison::CopyCheck;
 use crate::core::Core;
 use crate::limits::{AMENDMENTS_PAGE, AMENDMENTS_PATIENCE, RESUME_SLACK_S};
 use crate::net::{Found, Purpose, Search, SearchId};
@@ -20,6 +21,8 @@ enum Stage {
     Waiting,
     /// With the Unix second up to which the answer will be whole.
     Searching(SearchId, u64),
+    /// These seconds are whole, unless the silent relays were enough under a shorter list.
+    Checking(CopyCheck, RangeInclusive<u64>),
     /// What has come for these seconds may be under keys that are still being fetched.
     Opening(RangeInclusive<u64>),
     Ended(Option<RangeInclusive<u64>>),
@@ -58,21 +61,30 @@ impl Page {
                     let exhausted = found.answered - found.continuing;
                     let next = found.next.filter(|_| exhausted.len() < enough_relays(core));
                     let from = next.map_or(self.since, |next| self.since.max(next + 1));
-                    self.stage = Stage::Opening(from..=until);
+                    let scopes = self.channels.iter().map(|channel| channel.scope()).collect();
+                    let check = CopyCheck::new(core, scopes, core.net.all() - found.answered);
+                    self.stage = Stage::Checking(check, from..=until);
                 }
                 Some(_) => self.stage = Stage::Ended(None),
                 None => {}
             },
             _ => {}
         }
-        match &self.stage {
+        if let Stage::Checking(check, whole) = &mut self.stage
+            && let Some(may_hide) = check.poll(core)
+        {
+            self.stage = if may_hide { Stage::Ended(None) } else { Stage::Opening(whole.clone()) };
+        }
+        match &mut self.stage {
             Stage::Ended(_) => {}
             Stage::Opening(whole) if core.settled && !is_opening => {
                 self.stage = Stage::Ended(Some(whole.clone()))
             }
             stage if core.io.due(self.deadline) => {
-                if let Stage::Searching(search, _) = stage {
-                    core.net.cancel(*search);
+                match stage {
+                    Stage::Searching(search, _) => core.net.cancel(*search),
+                    Stage::Checking(check, _) => check.cancel(core),
+                    _ => {}
                 }
                 self.stage = Stage::Ended(None);
             }

@@ -8,8 +8,10 @@ use folkmoot_protocol::ids::{ChannelId, EventId};
 use folkmoot_protocol::wire::Tag;
 
 use super::{AttestationSearch, Doubt, Reader, VoidSearch, missing_keys};
+use crate::comparison::CopyCheck;
 use crate::core::Core;
 use crate::limits::HISTORY_KEY_WAIT;
+use crate::net::RelaySet;
 use crate::{Outcome, former_relays, orphans};
 
 /// What a page has covered.
@@ -22,6 +24,8 @@ pub struct Extent {
     pub locked: usize,
     pub unanswered: usize,
     pub buried: bool,
+    /// The listed relays among the unanswered.
+    pub silent: RelaySet,
 }
 
 #[derive(Debug)]
@@ -32,6 +36,9 @@ pub struct PageEnd {
     lacks_key: Doubt,
     unknown_address: Doubt,
     search: AttestationSearch,
+    copies: CopyCheck,
+    /// What `copies` has found.
+    may_hide: Option<bool>,
     began: Duration,
 }
 
@@ -65,10 +72,17 @@ impl PageEnd {
         let questions = lacks_key.questions().chain(unknown_address.questions());
         let questions = questions.chain(unlocated.iter().copied().filter(|_| !lacks_key.is_firm));
         let search = AttestationSearch::of_epochs(core, questions);
-        Self { extent, unlocated, lacks_key, unknown_address, search, began: core.io.now }
+        let scopes = (extent.unanswered < core.saved_acks()).then_some(scope);
+        let copies = CopyCheck::new(core, scopes.into_iter().collect(), extent.silent);
+        let (may_hide, began) = (None, core.io.now);
+        Self { extent, unlocated, lacks_key, unknown_address, search, copies, may_hide, began }
     }
 
     pub fn poll(&mut self, core: &mut Core) -> Option<Outcome> {
+        self.may_hide = self.may_hide.or_else(|| self.copies.poll(core));
+        if self.may_hide? {
+            self.extent.unanswered = core.saved_acks();
+        }
         let unused = match self.search.poll(core) {
             Some(answer) => {
                 let silent = core.net.count().saturating_sub(answer.found.answered.len());

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use folkmoot_feeds::Incarnation;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{self, SecretKey};
-use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Envelope, Payload, Place, Received, Tag};
 
@@ -25,6 +25,12 @@ use crate::rules;
 
 /// For each source, the Unix second up to which a relay has been given what that source held.
 pub type Covered = BTreeMap<RelayId, u64>;
+
+/// What a reader takes from a mark that says `covered`, and is written at this Unix second.
+pub fn as_read(covered: &Covered, written_s: u64) -> Covered {
+    let read = |until: u64| until.min(written_s).saturating_sub(MARK_CLOCKS_S);
+    covered.iter().map(|(&source, &until)| (source, read(until))).collect()
+}
 
 /// What a mark says.
 #[derive(Debug, Default)]
@@ -68,13 +74,19 @@ pub struct Marks {
 impl Marks {
     /// `None` while we lack the scope's current keys.
     pub fn of(core: &Core, subject: Subject) -> Option<Self> {
+        Self::placed_under(core, subject, core.authority.epoch(subject.scope())?)
+    }
+
+    /// The same at the places that a private channel had in this epoch. Members' marks count only under the current keys,
+    /// since those who have been removed hold the earlier ones.
+    pub fn placed_under(core: &Core, subject: Subject, place_epoch: EventId) -> Option<Self> {
         let (authority, scope) = (&core.authority, subject.scope());
         let (community, epoch) = (authority.epoch(Scope::Community)?, authority.epoch(scope)?);
         let private = (scope != Scope::Community).then_some(epoch);
         let chat_key = core.keyring.chat_key(community, private)?;
         // Outsiders must not be able to watch a private channel's marks, which show when it is in use.
         let secret = match private {
-            Some(epoch) => core.keyring.address(authority, epoch)?,
+            Some(_) => core.keyring.address(authority, place_epoch)?,
             None => core.address.control.0.clone(),
         };
         let what = (subject == Subject::Log, scope).to_bytes();
@@ -127,9 +139,9 @@ impl Marks {
             && rotations >= Rotations::of(core, self.subject).old_at(event.created_at);
         let covered = self.names.iter().filter(|_| is_enough).filter_map(|(&relay, (_, name))| {
             let &(_, until) = sources.iter().find(|(source, _)| source == name)?;
-            Some((relay, until.min(event.created_at).saturating_sub(MARK_CLOCKS_S)))
+            Some((relay, until))
         });
-        let covered: Covered = covered.collect();
+        let covered = as_read(&covered.collect(), event.created_at);
         let audited =
             covered.keys().copied().filter(|relay| audited.contains(&self.names[relay].1));
         Mark { audited: audited.collect(), covered, incarnation: incarnation.map(Incarnation) }

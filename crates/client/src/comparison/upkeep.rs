@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::bookmarks::Bookmarks;
 use super::watch::{Context, Link, Role, Watch};
-use super::{Comparisons, Subject};
+use super::{Comparisons, ShortLists, Subject};
 use crate::core::Core;
 use crate::epochs::Epochs;
 use crate::limits::*;
@@ -24,6 +24,7 @@ pub struct Upkeep {
 
 impl Upkeep {
     pub fn receive(&mut self, core: &mut Core, incoming: &Incoming) {
+        ShortLists::receive(core, incoming);
         let Some(link) = self.links.get(&incoming.receipt.relay) else { return };
         self.watches.values_mut().for_each(|watch| watch.receive(core, link, incoming));
     }

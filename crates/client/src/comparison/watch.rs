@@ -18,9 +18,9 @@ use rand::Rng;
 use tracing::debug;
 
 use super::bookmarks::Bookmarks;
-use super::marks::{Covered, Marks, Rotations};
+use super::marks::{Covered, Marks, Rotations, as_read};
 use super::subject::NOTHING_UNKNOWN;
-use super::{Comparisons, Copied, Reach, Subject, Terms, Ticket};
+use super::{Comparisons, Copied, Reach, Subject, Terms, Ticket, added};
 use crate::Connection;
 use crate::core::Core;
 use crate::epochs::Epochs;
@@ -71,6 +71,8 @@ struct Target {
     reading: Option<SearchId>,
     is_read: bool,
     covered: Covered,
+    /// What its marks say, as far as we have read or written them since the last look began.
+    marked: Covered,
     /// `covered` says more than its marks do.
     is_ahead: bool,
     /// The sources with which it has been compared all the way back since it last started.
@@ -88,7 +90,7 @@ impl Target {
     }
 
     fn forget(&mut self) {
-        (self.covered, self.audited) = Default::default();
+        (self.covered, self.marked, self.audited) = Default::default();
     }
 
     /// The sources for which we have only marks that may be replays.
@@ -305,9 +307,8 @@ impl Watch {
             if is_of_this_run {
                 target.audited = target.audited | mark.audited;
             }
-            for (source, until) in mark.covered {
-                target.covered.insert(source, until.max(target.covered_s(source)));
-            }
+            added::extend(&mut target.covered, &mark.covered);
+            added::extend(&mut target.marked, &mark.covered);
         }
     }
 
@@ -387,7 +388,9 @@ impl Watch {
             self.targets.values_mut().for_each(Target::forget);
         }
         for relay in core.net.open().iter() {
-            let reading = &mut self.targets.entry(relay).or_default().reading;
+            let Target { reading, marked, .. } = self.targets.entry(relay).or_default();
+            // A rotation may have put them out of a reader's reach.
+            marked.clear();
             if reading.is_none() {
                 *reading = Some(core.net.search(marks.search(core, relay).patient(true), &core.io));
             }
@@ -727,8 +730,13 @@ impl Watch {
                     target.is_ahead = true;
                 }
             }
+            // Readers need to be shown that the relays of a short list have been copied, even if nothing was lacking.
+            let is_news = || {
+                let covered = as_read(&target.covered, core.io.unix_s());
+                added::is_news(core, self.subject, &covered, &target.marked)
+            };
             if target.is_ahead
-                && is_worth_marks
+                && (is_worth_marks || is_news())
                 && (reason == Reason::Skim || copied.whole.contains_key(&relay))
             {
                 ahead.insert(relay);
@@ -752,6 +760,7 @@ impl Watch {
                 continue;
             };
             target.written.replace(mark.id).iter().for_each(|earlier| core.net.withdraw(earlier));
+            target.marked = as_read(&target.covered, core.io.unix_s());
             (target.is_ahead, self.written_s) = (false, core.io.unix_s());
             core.net.post(Priority::Refill, mark, relay.into(), core.io.now + CONTROL_LIFETIME);
         }

@@ -13,7 +13,6 @@ use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::flooder::Flooder;
 use crate::held_messages::gaps;
-use crate::known_bug::known_bug;
 use crate::mentions::mention_yul;
 use crate::moot::*;
 use crate::moves::*;
@@ -406,7 +405,68 @@ fn a_page_is_incomplete_without_the_relays_that_saved_a_message_before_others_we
     let mut moot = with_more_relays_than_saved_a_message();
     (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
     let (read, unanswered) = read_afresh(&mut moot, VAULT);
-    known_bug("added-relays-hide-a-message", read.contains("on two") || unanswered >= SAVED_ACKS);
+    assert!(read.contains("on two") || unanswered >= SAVED_ACKS);
+    assert!(!are_deletions_known(&mut moot));
+}
+
+#[test]
+fn a_page_is_whole_without_the_first_relays_once_its_channel_has_been_copied_to_the_added_ones() {
+    // The first visit ends so soon after the change that more could still have been saved under the short list.
+    for visits in [&[1_000][..], &[15, 60]] {
+        let mut moot = with_more_relays_than_saved_a_message();
+        for &seconds in visits {
+            visit(&mut moot, YUL, seconds);
+            moot.wait(30);
+        }
+        (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+        let (read, unanswered) = read_afresh(&mut moot, VAULT);
+        assert_eq!((read.len(), unanswered), (3, 2), "{visits:?}");
+        assert!(are_deletions_known(&mut moot));
+    }
+}
+
+#[test]
+fn a_page_is_whole_without_the_first_relays_after_a_rotation_that_a_member_has_stayed_through() {
+    for scope in [Scope::Community, VAULT.scope()] {
+        let mut moot = with_more_relays_than_saved_a_message();
+        moot.restart_with_records(YUL);
+        moot.wait(700);
+        (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+        moot.restart_with_records(ANN);
+        moot.wait(5);
+        moot.order(ANN, StaffCommand::Rotate(scope));
+        stop(&mut moot, [ANN]);
+        moot.wait(1_400);
+        let (read, unanswered) = read_afresh(&mut moot, VAULT);
+        assert_eq!((read.len(), unanswered), (3, 2), "{scope:?}");
+    }
+}
+
+#[test]
+fn a_page_is_whole_without_the_first_relays_after_rotations_that_have_moved_the_staffs_marks() {
+    let mut moot = with_more_relays_than_saved_a_message();
+    moot.wait(60);
+    visit(&mut moot, ANN, 60);
+    (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+    for scope in [VAULT.scope(), Scope::Community, VAULT.scope()] {
+        moot.restart_with_records(ANN);
+        moot.wait(5);
+        moot.order(ANN, StaffCommand::Rotate(scope));
+        moot.wait(5);
+        stop(&mut moot, [ANN]);
+    }
+    let (read, unanswered) = read_afresh(&mut moot, VAULT);
+    assert_eq!((read.len(), unanswered), (3, 2));
+}
+
+#[test]
+fn a_public_page_is_whole_without_the_first_relays_though_there_was_nothing_to_copy() {
+    let mut moot = with_more_relays_than_saved_a_message();
+    moot.wait(700);
+    stop(&mut moot, OWNER..=YUL);
+    (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+    let general = moot.general();
+    assert_eq!(read_afresh(&mut moot, general).1, 2);
 }
 
 /// Fewer relays saved a message before the move than do now, so it takes fewer of them to hide one.
