@@ -185,6 +185,8 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | Two new tests in `late_reading.rs` set their scenes so that they fail without their fixes | Stricter | The assertions are the same |
 | Tests in `round_trips.rs` and `whole_moves.rs` share their set-up with new ones | As strict | The old cases and assertions are the same |
 | `lockout` judges a sender who reached five of the old relays during a move | Stricter | It only adds cases |
+| Tests of open bugs in `traces.rs` and `whole_moves.rs` became plain assertions | Stricter | The scenes are the same, one gains an assertion, and what is left of the other bug has its own test |
+| The new story `promises/pages-take-turns-at-a-late-relay` is played only by hand | **Weaker for `make test`** | The story is unchanged and never failed, but it came within a second of its limit on a busy machine. `make test` still checks that the client says when it waits for a late relay, but no longer that the caller then waits longer |
 
 ## The check under load, during a move
 
