@@ -244,6 +244,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A post that took an earlier date was on two pages](bug-moved-post-on-two-pages.md)
 - [A follower showed nothing new until its first page had ended](bug-follow-waits-for-history.md)
 - [A second lockdown uncovered what was posted under the first](bug-second-lockdown-shows-posts.md)
+- [A page just after a new list of relays called itself incomplete](bug-page-at-a-new-list.md) (open)
 - [A change of relays just after a wipe is slow, and holds sends (open)](bug-move-after-a-wipe.md) (open)
 - [A burst of rotations holds back a message](bug-rotations-starve-old-gaps.md) (open)
 - [Late relays make a page run out of time (partly fixed)](bug-late-pages-after-lies.md) (open)

@@ -198,3 +198,5 @@ An independent review read these two changes, and ran the self-test, whose 80 ve
 | Deadlines and reads are judged during a move, with at most three faults among the old and the new relays | Stricter, but for one case | A move used to excuse every deadline. Outside a move the count is the same. But `lockout` under a small quorum had judged a sender who reached five old relays, and now excused one if new relays were at fault too. It judges those again |
 | A member's messages near his own timeout are left out of the usual checks | Accepted | Only seeds from 7020 time out a member with the real app. Three new checks require that such a message is read unless a restriction covers it, is not published under one, and is saved or reported. It has no deadline |
 | The self-test has a third record, and a list of cases for each | As strict | No case is gone, and a check without one is still an error |
+
+The later commit a575e37 was judged from its diff, by a reviewer who did not write it. It is stricter: a whole read must now also have what was said just after a restriction ended.
