@@ -8,6 +8,7 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::throttle::Throttle;
 
@@ -491,4 +492,31 @@ fn nor_does_it_hide_what_was_said_while_the_first_was_lifted_or_cut_short() {
         restrict(&mut moot, OWNER, is_timeout, 3_600);
         assert_eq!(read_afresh(&mut moot, ["in between"]), [MARKED], "{is_timeout} {seconds}");
     }
+}
+
+/// Ann's lockdown is saved at once. With `is_lost`, her device is gone before it can sign the merge that says so.
+fn read_of_a_post_under_a_lockdown(is_lost: bool) -> Option<Hidden> {
+    let mut moot = Moot::new();
+    moot.tamper = Box::new(move |p| {
+        let is_unheard = is_lost && p.member == ANN && p.frame.is_ok();
+        Vec::from_iter((!is_unheard).then_some(p.frame))
+    });
+    let edits = vec![(Field::Lockdown, Setting::Number(moot.unix_s()))];
+    moot.command(ANN, Command::Staff(StaffCommand::Edit(edits)));
+    moot.wait(1);
+    moot.members[ANN].running = !is_lost;
+    assert!(moot.fold(YUL).edition(Field::Lockdown).is_some());
+    moot.wait(10);
+    moot.post(XAN, "brazen", moot.now().unix_ms);
+    let [hidden] = read_afresh(&mut moot, ["brazen"]);
+    hidden
+}
+
+#[test]
+fn a_post_under_a_lockdown_is_hidden_though_no_merge_follows() {
+    let staff_only = Some(Hidden::StaffOnly);
+    assert_eq!(read_of_a_post_under_a_lockdown(false), staff_only);
+    let hidden = read_of_a_post_under_a_lockdown(true);
+    assert_ne!(hidden, SHOWN);
+    known_bug("unconfirmed-lockdown-shows-posts", hidden == staff_only);
 }
