@@ -10,6 +10,21 @@ use folkmoot_protocol::wire::Payload;
 use crate::moot::*;
 use crate::traffic::*;
 
+fn say_goodbye_and_leave(moot: &mut Moot) {
+    moot.post(XAN, "goodbye", moot.now().unix_ms);
+    moot.wait(1);
+    moot.command(XAN, Command::Leave);
+    moot.wait(40);
+}
+
+#[track_caller]
+fn assert_goodbye_is_shown_once_relays_behave(moot: &mut Moot, within_s: u64) {
+    assert!(moot.shown(YUL).is_empty());
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    moot.wait(within_s);
+    assert_eq!(moot.shown(YUL), ["goodbye"]);
+}
+
 #[test]
 fn a_leavers_last_message_is_shown_however_long_it_takes_to_fetch() {
     let mut moot = Moot::on(3, true);
@@ -36,15 +51,9 @@ fn a_leavers_last_message_is_shown_however_long_it_takes_to_fetch() {
             other => vec![other],
         }
     });
-    moot.post(XAN, "goodbye", moot.now().unix_ms);
-    moot.wait(1);
-    moot.command(XAN, Command::Leave);
-    moot.wait(40);
+    say_goodbye_and_leave(&mut moot);
     lies.assert_told();
-    assert!(moot.shown(YUL).is_empty());
-    moot.tamper = Box::new(|passing| vec![passing.frame]);
-    moot.wait(31);
-    assert_eq!(moot.shown(YUL), ["goodbye"]);
+    assert_goodbye_is_shown_once_relays_behave(&mut moot, 31);
 }
 
 #[test]
@@ -77,14 +86,8 @@ fn a_leavers_last_message_is_shown_however_long_it_has_waited_for_its_key() {
     });
     moot.ban(OWNER, moot.key(guest));
     moot.wait(5);
-    moot.post(XAN, "goodbye", moot.now().unix_ms);
-    moot.wait(1);
-    moot.command(XAN, Command::Leave);
-    moot.wait(40);
-    assert!(moot.shown(YUL).is_empty());
-    moot.tamper = Box::new(|passing| vec![passing.frame]);
-    moot.wait(120);
-    assert_eq!(moot.shown(YUL), ["goodbye"]);
+    say_goodbye_and_leave(&mut moot);
+    assert_goodbye_is_shown_once_relays_behave(&mut moot, 120);
 }
 
 /// It may be backdated, or only slow.

@@ -44,6 +44,11 @@ pub fn start(moot: &mut Moot, stopped: Stopped) {
     stopped.into_iter().for_each(|(relay, server)| moot.relays[relay] = server);
 }
 
+fn restart(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
+    let stopped = stop(moot, relays);
+    start(moot, stopped);
+}
+
 fn wipe(moot: &mut Moot, relays: impl IntoIterator<Item = usize>) {
     let mut stopped = stop(moot, relays);
     stopped.iter_mut().for_each(|(_, server)| server.as_mut().unwrap().wipe());
@@ -113,20 +118,24 @@ fn a_steward_who_is_behind_does_not_make_witnesses_of_emptied_relays() {
     }
 }
 
+/// Relays 3 and 4 lose a rotation, and come back from `backups` while Yul sleeps.
+fn assert_backups_do_not_vouch(moot: &mut Moot, backups: Stopped) {
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    moot.wait(5);
+    let holders = lose_a_rotation(moot);
+    let epoch = moot.epoch();
+    start(moot, backups);
+    restart(moot, [3, 4]);
+    moot.wait(10);
+    moot.wake(YUL);
+    assert_yul_waits_for(moot, holders, epoch);
+}
+
 #[test]
 fn relays_that_a_running_member_sees_come_back_from_a_backup_do_not_vouch() {
     let mut moot = Moot::on(8, true);
     let backups = Vec::from_iter([3, 4].map(|relay| (relay, moot.relays[relay].clone())));
-    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    moot.wait(5);
-    let holders = lose_a_rotation(&mut moot);
-    let epoch = moot.epoch();
-    start(&mut moot, backups);
-    let restarted = stop(&mut moot, [3, 4]);
-    start(&mut moot, restarted);
-    moot.wait(10);
-    moot.wake(YUL);
-    assert_yul_waits_for(&mut moot, holders, epoch);
+    assert_backups_do_not_vouch(&mut moot, backups);
 }
 
 #[test]
@@ -240,19 +249,9 @@ fn a_full_replay_on_wiped_stock_relays_is_seen_through() {
 fn relays_that_a_running_member_sees_come_back_from_a_backup_of_an_earlier_run_do_not_vouch() {
     let mut moot = Moot::on(8, true);
     let backups = Vec::from_iter([3, 4].map(|relay| (relay, moot.relays[relay].clone())));
-    let restarted = stop(&mut moot, [3, 4]);
-    start(&mut moot, restarted);
+    restart(&mut moot, [3, 4]);
     moot.wait(10);
-    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    moot.wait(5);
-    let holders = lose_a_rotation(&mut moot);
-    let epoch = moot.epoch();
-    start(&mut moot, backups);
-    let restarted = stop(&mut moot, [3, 4]);
-    start(&mut moot, restarted);
-    moot.wait(10);
-    moot.wake(YUL);
-    assert_yul_waits_for(&mut moot, holders, epoch);
+    assert_backups_do_not_vouch(&mut moot, backups);
 }
 
 #[test]
@@ -344,16 +343,14 @@ fn three_hung_relays_cost_a_longer_wait_only_once_after_two_others_have_restarte
     stop_everyone(&mut moot);
     moot.relay_lag.extend((5..8).map(|relay| (relay, Duration::from_secs(3_600))));
     for (restarts, seconds) in [(0, 3), (1, 3), (2, 11), (0, 3)] {
-        let restarted = stop(&mut moot, 0..restarts);
-        start(&mut moot, restarted);
+        restart(&mut moot, 0..restarts);
         assert_eq!(seconds_to_send(&mut moot), Some(seconds), "after {restarts} restarts");
         stop_everyone(&mut moot);
     }
 }
 
-/// The steward refills them from her disk, so they lack the envelope of the rotation that Yul knew.
-#[test]
-fn a_member_who_slept_through_a_wipe_and_a_refill_can_send_with_a_relay_down() {
+/// The steward refills every relay from her disk, so they lack the envelope of the rotation that Yul knew.
+fn sleep_through_a_wipe_and_a_refill() -> Moot {
     let mut moot = Moot::on(8, true);
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
     moot.wait(5);
@@ -361,6 +358,12 @@ fn a_member_who_slept_through_a_wipe_and_a_refill_can_send_with_a_relay_down() {
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
     wipe(&mut moot, 0..8);
     moot.wait(60);
+    moot
+}
+
+#[test]
+fn a_member_who_slept_through_a_wipe_and_a_refill_can_send_with_a_relay_down() {
+    let mut moot = sleep_through_a_wipe_and_a_refill();
     stop(&mut moot, [0]);
     moot.wake(YUL);
     say(&mut moot, YUL);
@@ -371,13 +374,7 @@ fn a_member_who_slept_through_a_wipe_and_a_refill_can_send_with_a_relay_down() {
 /// With every relay discounted he would need the answers of all eight, and two never give one.
 #[test]
 fn a_hold_does_not_return_after_a_wipe_of_every_relay_while_two_are_silent() {
-    let mut moot = Moot::on(8, true);
-    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    moot.wait(5);
-    (ANN..=YUL).for_each(|member| moot.members[member].running = false);
-    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
-    wipe(&mut moot, 0..8);
-    moot.wait(60);
+    let mut moot = sleep_through_a_wipe_and_a_refill();
     let lies = withhold(&mut moot, |passing| passing.member == YUL && passing.relay < 2);
     moot.wake(YUL);
     moot.wait(15);
