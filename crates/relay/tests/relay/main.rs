@@ -9,6 +9,7 @@ mod limits;
 mod line;
 mod listing_cost;
 mod live;
+mod many_addresses;
 mod memory;
 mod nips;
 mod one_address;

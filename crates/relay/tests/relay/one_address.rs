@@ -13,11 +13,11 @@ use crate::client::{Client, dial, envelope, metric, now, sign, wait_until};
 use crate::feed_client::{Draft, Reader, WHOLE, address, at, json, keys, open};
 
 const STRANGER: &str = "192.0.2.1";
-const MEMBER: &str = "192.0.2.2";
-const TOO_FAST: &str = "rate-limited: too many events from your address; slow down";
+pub const MEMBER: &str = "192.0.2.2";
+pub const TOO_FAST: &str = "rate-limited: too many events from your address; slow down";
 
 /// Nothing is earned back during a test. A connection may publish 100 events, and an address 200.
-const SMALL_BURSTS: Limits = Limits {
+pub const SMALL_BURSTS: Limits = Limits {
     events_per_connection_s: Some(1e-6),
     burst_events: 100,
     publishers_per_client: Some(2.0),
@@ -25,20 +25,20 @@ const SMALL_BURSTS: Limits = Limits {
 };
 
 /// A relay with one shard, whose clients say which address they have.
-struct Proxied {
+pub struct Proxied {
     relay: Relay,
     _data: TempDir,
 }
 
 impl Proxied {
-    fn with(limits: Limits) -> Self {
+    pub fn with(limits: Limits) -> Self {
         let data = tempfile::tempdir().unwrap();
         let client_address_header = Some("X-Client".into());
         let config = Config { limits, client_address_header, ..Config::new(data.path()) };
         Self { relay: Relay::start(config).unwrap(), _data: data }
     }
 
-    fn connect(&self, from: &str) -> Client {
+    pub fn connect(&self, from: &str) -> Client {
         let mut request = self.relay.url().into_client_request().unwrap();
         request.headers_mut().insert("X-Client", from.parse().unwrap());
         Client(tungstenite::client(request, dial(&self.relay.url())).unwrap().0)
