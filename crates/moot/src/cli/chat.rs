@@ -3,12 +3,13 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use folkmoot_client::Command as Order;
+use folkmoot_client::{Command as Order, Status};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
 use folkmoot_runtime::Sent;
 use folkmoot_session::names;
+use folkmoot_session::status::obstacle;
 use folkmoot_session::timeline::{Acks, Post};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::json;
@@ -147,7 +148,14 @@ async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> R
 
 async fn await_saved(session: &Session<'_>, messages: Vec<Sent>) -> Result<()> {
     for mut sent in messages {
-        let Some(saved) = session.wait(session.patience(), sent.saved()).await? else {
+        let watched = sent.clone();
+        // What holds every message is explained more fully by the status.
+        let explain = |status: &Status| match (status.hold, watched.hold()) {
+            (None, Some(hold)) if !status.disk_behind => hold.to_string(),
+            _ => obstacle(status),
+        };
+        let waiting = session.wait_explained_by(explain, session.patience(), sent.saved());
+        let Some(saved) = waiting.await? else {
             let reason =
                 sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());
             return Err(Queued { id: Some(sent.id), reason }.into());

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::Body;
@@ -13,7 +13,7 @@ use folkmoot_session::timeline::Update;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-pub const SPAMMER: &str = "Spammer (demo bot)";
+const SPAMMER: &str = "Spammer (demo bot)";
 
 #[derive(Debug, Clone, Copy)]
 enum Act {
@@ -40,6 +40,7 @@ const CAST: [(&str, &str, Act); 3] = [
 
 #[derive(Debug)]
 pub struct Bot {
+    name: &'static str,
     community: Community,
     channel: ChannelId,
     act: Act,
@@ -55,9 +56,15 @@ pub async fn join(folder: &Path, invite: &Invite) -> Result<Vec<Bot>> {
         if let Act::Answer = act {
             community.follow(channel).await?;
         }
-        anyhow::Ok(Bot { community, channel, act })
+        anyhow::Ok(Bot { name, community, channel, act })
     });
     try_join_all(bots).await
+}
+
+/// The spammer's name with the start of its key. A name alone is refused once three relays are down, or its channel is long.
+pub fn spammer(bots: &[Bot]) -> Result<String> {
+    let bot = bots.iter().find(|bot| bot.name == SPAMMER).context("the demo has no spammer")?;
+    Ok(names::label(bot.name, bot.community.me()))
 }
 
 impl Bot {

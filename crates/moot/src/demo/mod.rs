@@ -95,7 +95,7 @@ async fn play(
              Ctrl-C stops everything, and deletes it.",
             bots.len(),
             app.link(),
-            bots::SPAMMER,
+            bots::spammer(&bots)?,
         ),
     );
     try_join_all(bots.into_iter().map(bots::Bot::run)).await?;

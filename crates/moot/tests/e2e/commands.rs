@@ -5,9 +5,9 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Kind, World, eventually, until};
+use crate::harness::{Kind, Member, World, eventually, until};
 
 #[test]
 fn mistakes_get_a_reason_and_change_nothing() {
@@ -161,4 +161,23 @@ fn the_demo_can_be_joined_and_leaves_nothing_behind() {
         |url: &Value| TcpStream::connect(url.as_str().unwrap().trim_start_matches("ws://")).is_ok();
     assert_eq!((relays.len(), relays.iter().any(is_up)), (8, false));
     assert!(!Path::new(started["owner_home"].as_str().unwrap()).exists());
+}
+
+#[test]
+fn the_ban_that_the_demo_suggests_works_once_three_relays_are_killed() {
+    let world = World::empty(Kind::Ours, 0);
+    let demo = world.home("unused").start(["demo", "--no-open", "--port", "0"]);
+    demo.prints("Ctrl-C stops everything");
+    let advice = demo.output();
+    let between = |from, to| advice.split_once(from).unwrap().1.split_once(to).unwrap().0;
+    for pid in between("process ids are [", "]").split(", ").take(3) {
+        kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    }
+    let folder = Path::new(between("--home ", "/you app"));
+    let ban = ["ban", "--purge", between("ban --purge '", "'"), "--timeout", "2m"];
+    let status = Member::new(folder, "owner").start(ban).wait();
+
+    demo.signal(Signal::INT);
+    demo.exits(0);
+    assert!(status.success(), "{ban:?}");
 }

@@ -58,3 +58,13 @@ fn a_message_that_went_out_before_its_sender_was_banned_ends_as_unconfirmed() {
     assert!(answer["id"].is_string(), "{answer}");
     assert!(answer["reason"].as_str().unwrap().contains("banned"), "{answer}");
 }
+
+#[test]
+fn a_message_that_waits_for_slow_mode_does_not_blame_the_relays() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [ana]) = (&world.owner, world.admit(["ana"]));
+    olive.ok(["channel", "set", "general", "--slow-mode", "1h"]);
+    ana.say("one");
+    let sending = ana.start(["send", "general", "two", "--timeout", "1h"]);
+    sending.prints("waiting for slow mode…");
+}

@@ -39,7 +39,7 @@ impl Updates {
 }
 
 /// A message in the outbox.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Sent {
     pub id: MessageId,
     progress: watch::Receiver<Progress>,
