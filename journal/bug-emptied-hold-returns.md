@@ -7,3 +7,5 @@
 **The fix.** A wiped relay is now known [by its store](bug-replayed-relay-vouches.md), and counts again once staff have vouched for it.
 
 **Test.** `hostile::witnesses::a_member_who_slept_through_a_wipe_…` shows that cause, and `a_hold_does_not_return_…` does so beside two silent relays, with a send every 3 s for a minute. Both fail if a wiped relay is taken for a restored one again. The first record is gone, and the seed now wipes the relays at another time. Three replays of it did not break `prompt_send`.
+
+**Cost.** That of [knowing a relay by its store](bug-replayed-relay-vouches.md).

@@ -7,3 +7,5 @@
 **The fix.** At first, whoever ended a term vouched for every store again. Now only the owner's vouchers count, and her term never ends.
 
 **Test.** `hostile::witnesses::a_refilled_relay_still_counts`.
+
+**Cost.** Until the owner has been online, a refilled relay [counts as faulty](bug-replayed-relay-vouches.md) for a device that knew its old store.

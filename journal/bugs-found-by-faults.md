@@ -89,6 +89,8 @@ Each correction was checked by the author of the checker, who did not make it.
 
 ## Still open
 
+This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+
 - **A liar can frame honest primaries**, by announcing envelopes that it minted itself and gave the others late or never.
   That costs latency, at most the grace (4 s then, 1 s now), and no message. This is reasoned: no scenario does it.
 - **A flood by sitting staff is paid for in full** until they are demoted: 114 to 181 KB/s for an idle member at 100 junk

@@ -167,7 +167,7 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | Relays of `e2e`, the black box and `runtime/tests/home.rs` get addresses that no other relay can take | As strict | No assertion changes. The relay that must be out of reach still is |
 | The burying plots make their junk faster, and with no limit on tries | Stricter | They now always get all 5,000 envelopes |
 | The plots of floods leave one copy of each real mark out of what a member downloads | Accepted | Marks are read with or without a flood. They leave the calm rate too, which had raised the allowance. Junk, repeats and the limit are as before |
-| `app/follow_after_forget` waits for the channels, and the story of the slow disk prints more | As strict | No assertion changes |
+| `app/follow-after-forget` waits for the channels, and the story of the slow disk prints more | As strict | No assertion changes |
 | `witnesses.rs` asserts that a banned moderator cannot vouch for a new store | Stricter | An admin is tried too, and the send must go out under the new key in the end |
 | `attestations.rs` lets a banned rotator's own attestation mark pages until she is purged | Accepted, at a cost | It is looser. But a reader gets the same bytes when she has really spoken, and then the old rule dropped her message in silence. The old demand stays, as the open bug `false-attestation-marks-pages` |
 | `unattested.rs` purges the rotator, and has the sender's trace deleted | As strict | Both keep the epoch one that nobody vouches for, which is the case that the assertions are about |

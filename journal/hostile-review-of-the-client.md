@@ -85,6 +85,8 @@ A plain cap on restarts would not have done for the first: the admin could use t
 
 ## Open
 
+This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+
 All were found by reading, and are in the [threat model](../docs/threat-model.md#relays).
 
 | Severity | Finding | Why it stays |

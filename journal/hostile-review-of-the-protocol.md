@@ -80,6 +80,8 @@ the cohorts leave someone else out. Backdating works in history.
 
 ## Open
 
+This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+
 Four more were closed by [the next review](hostile-review-of-the-client.md#left-open-by-the-first-review).
 
 | Severity | Finding | Why it stays |

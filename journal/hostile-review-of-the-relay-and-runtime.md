@@ -107,6 +107,8 @@ Three causes. The first two are the client's, and each has a plot in `races.rs` 
 
 ## Open
 
+This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+
 The first and third were seen, and the rest are from reading. Those on filters, on merging and on `--mirror` have since been
 fixed: see [the stalls](bug-relay-stalls.md) and [the mirror](bug-mirror-never-ends.md).
 
