@@ -1,6 +1,7 @@
 # The journal
 
 Each file records one design decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses.
+What the fixes cost is gathered in [one page](../docs/costs.md).
 An entry describes the code as it was then, and may use [older names](../docs/glossary.md). Those under "Replaced" describe mechanisms that are gone.
 
 ## Bugs
@@ -59,6 +60,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Checking the promises](checking-the-promises.md), and [a lab without a coordinator](a-lab-without-a-coordinator.md)
 - [Scenarios for overload](overload-scenarios.md)
+- [Following the README as a new user](following-the-readme.md)
 - [What the simulator missed](what-the-simulator-missed.md), and [testing from outside](testing-from-outside.md)
 - Bugs found [by simulation](bugs-found-by-simulation.md), [by fault scenarios](bugs-found-by-faults.md) and [by fuzzing](fuzzing.md)
 - Hostile reviews of [the protocol](hostile-review-of-the-protocol.md), [the client](hostile-review-of-the-client.md), and [the relay and runtime](hostile-review-of-the-relay-and-runtime.md)
