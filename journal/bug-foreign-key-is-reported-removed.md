@@ -5,7 +5,8 @@
 **Cause.** A whole key was never looked up.
 
 **Fix.** `kick`, `timeout`, `unban`, `undo` and `channel remove` refuse a key that the log has never admitted or banned. `ban` and `grant` do have an effect on one, so they warn. The app offers only accounts that it knows.
+An independent review found that the local API still called the same actions saved. It now refuses them by the same rule.
 
-**Tests.** `e2e::bad_day::a_key_from_another_community`.
+**Tests.** `e2e::bad_day::a_key_from_another_community` and `hostile::foreign_keys`.
 
 **Cost.** None.

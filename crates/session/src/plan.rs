@@ -68,6 +68,7 @@ pub fn staff(
             Ok(StaffCommand::Edit(edits))
         }
     };
+    staff::refuse_strangers(view, &known_targets(&call))?;
     let command = match call {
         StaffCall::SetRelays { relays, anyway } => return Ok(Work::Relays { relays, anyway }),
         StaffCall::RescueRelays { relays, accept_risk: true } => return Ok(Work::Rescue(relays)),
@@ -159,6 +160,15 @@ pub fn staff(
         }
     };
     Ok(Work::Commands(vec![command]))
+}
+
+/// The accounts to which this call can do nothing unless they have been admitted or banned.
+fn known_targets(call: &StaffCall) -> Vec<MemberKey> {
+    match call {
+        StaffCall::Kick { members, .. } | StaffCall::Unban { members } => bare(members.clone()),
+        StaffCall::Timeout { member, .. } | StaffCall::Undo { by: member, .. } => vec![member.0],
+        _ => Vec::new(),
+    }
 }
 
 fn given<const N: usize>(fields: [(Field, Option<Setting>); N]) -> Edits {

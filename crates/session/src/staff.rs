@@ -17,6 +17,18 @@ const PRESETS: [(RoleId, &str, Rank, Permissions); 2] = [
     (RoleId([0x0d; 16]), "moderator", Rank::MODERATOR, Permissions::MODERATOR),
 ];
 
+/// Those of `keys` that this community has never admitted or banned. An account has another key in each community.
+pub fn strangers(view: &View, keys: &[MemberKey]) -> Vec<MemberKey> {
+    let is_known = |key| view.member(key).is_some() || view.authority().is_banned(key);
+    keys.iter().copied().filter(|&key| !is_known(key)).collect()
+}
+
+/// Call it before an action that can do nothing to a stranger.
+pub fn refuse_strangers(view: &View, keys: &[MemberKey]) -> Result<()> {
+    let Some(key) = strangers(view, keys).pop() else { return Ok(()) };
+    Err(Error::Unknown { what: "member", name: key.to_string() })
+}
+
 pub fn is_preset(role: RoleId) -> bool {
     PRESETS.iter().any(|(id, ..)| *id == role)
 }
