@@ -80,6 +80,10 @@ impl Options {
             return Ok(current.clone());
         }
         ensure!(all.len() <= 1, "you are in several communities: choose one with `moot use NAME`");
+        ensure!(
+            all.is_empty() || home.current().is_none(),
+            "the community that you last chose is missing from this home: `moot recover` it, or choose another with `moot use NAME`"
+        );
         all.pop().ok_or_else(|| {
             anyhow!("you are in no community yet: `moot create` one, or `moot join` one")
         })

@@ -26,6 +26,24 @@ fn an_emptied_or_missing_database_sends_nothing_to_another_community() {
 }
 
 #[test]
+fn a_missing_folder_sends_nothing_to_another_community() {
+    let world = World::on(Kind::Ours, 1);
+    let olive = &world.owner;
+    let address = olive.field(["address"], "address");
+    let id = olive.list(["communities"], "id").remove(0);
+    olive.ok(["create", "Other", "--relay", world.relays[0].url()]);
+    olive.ok(["use", &id]);
+    fs::remove_dir_all(olive.home.join("communities").join(&id)).unwrap();
+    olive.fails(["send", "general", "private words"], "is missing from this home");
+    assert!(olive.list(["-c", "Other", "read", "general"], "text").is_empty());
+
+    // One that was forgotten on purpose is not missed.
+    olive.ok(["recover", &address]);
+    olive.ok(["forget", "--force", &id]);
+    olive.say("in the only one left");
+}
+
+#[test]
 fn a_queued_leave_is_not_forgotten_unasked() {
     let mut world = World::on(Kind::Ours, 1);
     let [ana] = world.admit(["ana"]);
