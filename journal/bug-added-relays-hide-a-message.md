@@ -6,6 +6,7 @@
 
 **Fix.** When the silent relays were enough under an earlier, shorter list, a read asks the other relays for the scope's marks. It is incomplete unless they show that enough of the silent ones were copied after the last message
 could be saved under that list, which is taken to be 30 s after it was replaced. A search for edits and deletions does the same. Members used to write no mark if there was nothing to copy, and now write one if it is the first to show this.
+Only marks on the added relays count. An independent review showed why: if the owner is killed as she signs the longer list, it arrives long after its date, and the first relays' marks of that time had passed for the copy.
 Counting every earlier list without the marks would have called all reads incomplete for ever while a community's first relay is down.
 
 **Cost.** Nothing changes for a community whose list never grew from fewer than four relays, and no format changes. In the others:
@@ -16,4 +17,4 @@ Counting every earlier list without the marks would have called all reads incomp
 
 Both last until the relays are back or the owner has taken them off the list. The fix is for pages and searches. A follower still goes by the present list when it decides that it has caught up.
 
-**Test.** `hostile::whole_moves::a_page_is_incomplete_without_the_relays`. `a_page_is_whole_without_the_first_relays` and `a_public_page_is_whole_without` show that it ends with the copy.
+**Test.** `hostile::whole_moves::a_page_is_incomplete_without_the_relays`. `marks_from_before_a_longer_list` is the late list. `a_page_is_whole_without_the_first_relays` and `a_public_page_is_whole_without` show that it ends with the copy.

@@ -1,6 +1,6 @@
 //! Messages that were saved before relays were added to a short list, when fewer relays were enough.
 //!
-//! Those few can hide such a message until its scope has been copied from them, which the other relays' marks show.
+//! Those few can hide such a message until its scope has been copied from them, which the added relays' marks show.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -119,9 +119,11 @@ fn may_hide(core: &Core, scope: Scope, silent: RelaySet) -> bool {
     let shown = core.short_lists.shown.get(&scope);
     lists_of(core, scope).any(|list| {
         let marked = shown.into_iter().flat_map(|shown| &shown.covered);
-        let answering = marked.filter(|&(&relay, _)| !silent.contains(relay));
-        let uncopied = answering.fold(silent, |rest, (_, each)| rest - list.copied(core, each));
-        (uncopied & core.net.named(&list.relays)).len() >= saved_acks_among(list.relays.len())
+        // The next list may have arrived long after its date, and until then the first relays were marked as usual.
+        let first = core.net.named(&list.relays);
+        let added = marked.filter(|&(&relay, _)| !(silent | first).contains(relay));
+        let uncopied = added.fold(silent, |rest, (_, each)| rest - list.copied(core, each));
+        (uncopied & first).len() >= saved_acks_among(list.relays.len())
     })
 }
 

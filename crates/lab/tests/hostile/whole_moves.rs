@@ -409,6 +409,37 @@ fn a_page_is_incomplete_without_the_relays_that_saved_a_message_before_others_we
     assert!(!are_deletions_known(&mut moot));
 }
 
+/// The owner is killed as she adds the relays, so her list is dated long before anyone gets it.
+#[test]
+fn marks_from_before_a_longer_list_arrived_do_not_make_a_page_whole() {
+    let mut moot = with_a_private_channel(true);
+    let plot = RelayPlot { feeds: true, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(MORE.end, || Some(Relay::new(&plot)));
+    moot.swallowing = Vec::from_iter(OLD.start..MORE.end);
+    let longer = Setting::Text(urls(OLD.start..MORE.end).join("\n"));
+    moot.command(OWNER, Command::Staff(StaffCommand::Edit(vec![(Field::Relays, longer)])));
+    moot.wait(1);
+    stop(&mut moot, [OWNER]);
+    moot.swallowing.clear();
+    for (text, seconds_to_copy) in [("copied", 1_500), ("on two", 0)] {
+        let behind = moot.stop_relay(2);
+        moot.command(ANN, Command::Send { channel: VAULT, body: Body::text(text) });
+        moot.wait(300);
+        moot.restart_with_records(ANN);
+        moot.relays[2] = behind;
+        moot.wait(seconds_to_copy);
+    }
+    stop(&mut moot, [ANN, YUL]);
+    moot.restart_with_records(OWNER);
+    moot.wait(120);
+    assert_eq!(moot.members[OWNER].client.status().relays.len(), MORE.end);
+
+    moot.address.relays = urls(OLD.start..MORE.end);
+    (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+    let (read, unanswered) = read_afresh(&mut moot, VAULT);
+    assert!(read.contains("on two") || unanswered >= SAVED_ACKS, "{read:?}, {unanswered}");
+}
+
 #[test]
 fn a_page_is_whole_without_the_first_relays_once_its_channel_has_been_copied_to_the_added_ones() {
     // The first visit ends so soon after the change that more could still have been saved under the short list.
