@@ -7,6 +7,6 @@ The deletion is then undone. A member on a new device reads an empty channel, an
 
 **Fix.** A deleted private channel is copied, and is owed until it has been, like any other. Deleted public channels always were.
 
-**Cost.** A move needs one member of each deleted private channel to come online, or else `--anyway`. Removing all its members before deleting it avoids that, and gives up its history at the next move.
+**Cost.** A move needs one member of each deleted private channel to come online, or else `--anyway`. That holds for [one without members](bug-move-drops-empty-channels.md) too.
 
 **Test.** `hostile::whole_moves::a_private_channel_that_is_deleted`.

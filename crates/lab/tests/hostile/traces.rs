@@ -8,14 +8,15 @@ use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{Payload, Place};
+use folkmoot_protocol::wire::{Payload, Place, Received};
 use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::attestations::{bury_rotations, flood, grow, say};
 use crate::known_bug::known_bug;
 use crate::moot::*;
-use crate::moves::{Move, stop};
+use crate::moves::{Move, VAULT, stop, with_a_private_channel};
 use crate::traffic::*;
+use crate::whole_copies::visit;
 use crate::whole_pages::{is_doubted, read_afresh, whole};
 
 const MARKED: (Vec<String>, bool) = (Vec::new(), true);
@@ -23,6 +24,22 @@ const MARKED: (Vec<String>, bool) = (Vec::new(), true);
 fn delete_by(moot: &mut Moot, member: usize) {
     let key = moot.key(member);
     moot.relays.iter_mut().flatten().for_each(|relay| relay.delete_by(key));
+}
+
+/// The same for what she has published since a Unix second.
+fn delete_since(moot: &mut Moot, member: usize, since: u64) {
+    let key = moot.key(member);
+    let is_kept = |json: &&str| {
+        let envelope = Received::parse(json).unwrap();
+        envelope.pubkey != key || envelope.created_at < since
+    };
+    let held = Vec::from_iter(moot.relays.iter().flatten().map(|relay| {
+        Vec::from_iter(relay.events().filter(is_kept).map(|json| format!("[\"EVENT\",{json}]")))
+    }));
+    delete_by(moot, member);
+    for (relay, frames) in held.iter().enumerate() {
+        frames.iter().for_each(|frame| moot.publish_to(relay, frame));
+    }
 }
 
 /// With no other staff online, Meg rotates, `talk` happens, and she deletes all that she has published.
@@ -230,6 +247,40 @@ fn a_move_does_not_leave_behind_what_was_said_under_a_deleted_rotation() {
     moot.restart_with_records(OWNER);
     moot.wait(60);
     assert!(Move::new(&mut moot).begin().retire().iter().any(|owed| owed.lacks_keys));
+}
+
+/// The owner is not in the channel. Yul, who has not seen Ann's rotation, is online for a while and lends her the keys that he has.
+#[test]
+fn nor_does_it_in_a_private_channel_that_the_owner_copies_by_lent_keys() {
+    for online_s in [2, 60] {
+        let mut moot = with_a_private_channel(false);
+        let members = vec![moot.key(XAN)];
+        moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
+        moot.wait(30);
+        stop(&mut moot, [OWNER, MEG, YUL]);
+        let since = moot.unix_s();
+        moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+        moot.command(XAN, Command::Send { channel: VAULT, body: Body::text("private") });
+        moot.wait(2);
+        stop(&mut moot, [ANN, XAN]);
+        delete_since(&mut moot, ANN, since);
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        Move::new(&mut moot).begin();
+        visit(&mut moot, YUL, online_s);
+        moot.restart_with_records(OWNER);
+        assert_ne!(Move::new(&mut moot).retire(), [], "{online_s} s");
+
+        visit(&mut moot, XAN, 60);
+        moot.restart_with_records(OWNER);
+        assert_eq!(Move::new(&mut moot).retire(), []);
+        moot.restart_with_records(XAN);
+        moot.wait(10);
+        moot.members[XAN].events.clear();
+        moot.command(XAN, Command::History { channel: VAULT, until: None, count: 50 });
+        moot.wait(40);
+        assert!(moot.shown(XAN).contains(&"private"));
+    }
 }
 
 /// Meg gave her rotation to no other.
