@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use folkmoot_protocol::ids::EventId;
+
+use crate::comparison::may_have_saved;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::RelaySet;
@@ -13,7 +16,7 @@ pub struct Former {
     reached: RelaySet,
     /// When their senders have had time to move.
     moved_by: Duration,
-    /// The relays that have been read there since that time.
+    /// The listed relays, and the former ones, that have been read there since that time.
     read: RelaySet,
 }
 
@@ -21,6 +24,8 @@ pub struct Former {
 pub enum Reading {
     Unfinished,
     Finished,
+    /// Only a few relays are left, but under an earlier list they were enough to save a message that we are owed.
+    Overdue,
     /// We have stopped waiting for so many relays that they may be all that saved some message.
     Abandoned,
 }
@@ -32,8 +37,9 @@ impl Former {
         Self { left_at: core.io.now, reached: none, moved_by, read: none }
     }
 
-    /// `hearing` are the relays from which we have all of its stream.
-    pub fn advance(&mut self, core: &mut Core, hearing: RelaySet) -> Reading {
+    /// `hearing` are the relays, listed or former, from which we have all of its stream. It came into use with `epoch`, and
+    /// some relay is to be read there from the Unix second `since`.
+    pub fn advance(&mut self, core: &mut Core, hearing: RelaySet, epoch: EventId, since: u64) -> Reading {
         // Senders who reach only relays that were cut off from us may not have heard of the rotation until now.
         let in_reach = self.reached | core.net.read_since(self.left_at);
         if std::mem::replace(&mut self.reached, in_reach) != in_reach {
@@ -43,18 +49,22 @@ impl Former {
             return Reading::Unfinished;
         }
         // A connection may have been dead for a while, so the relay must have answered a sync since.
-        self.read = self.read | (hearing & core.net.read_since(self.moved_by));
+        self.read = self.read | (hearing & core.net.answered_since(self.moved_by));
         let unread = (core.net.all() - self.read).len();
-        if unread == 0 {
+        let silent = (core.net.all() | core.net.former()) - self.read;
+        let may_hide = may_have_saved(core, silent, epoch, since);
+        if unread == 0 && !may_hide {
             Reading::Finished
         } else if !core.io.due(self.moved_by + FORMER_ADDRESS_PATIENCE)
-            || self.read.len() < core.quorum
+            || (self.read & core.net.all()).len() < core.quorum
         {
             Reading::Unfinished
-        } else if unread < core.saved_acks() {
-            Reading::Finished
-        } else {
+        } else if unread >= core.saved_acks() {
             Reading::Abandoned
+        } else if may_hide {
+            Reading::Overdue
+        } else {
+            Reading::Finished
         }
     }
 }

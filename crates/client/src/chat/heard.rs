@@ -47,6 +47,11 @@ impl Heard {
         self.lagging.get(&channel).map(|stored| by_number(core, stored)).unwrap_or_default()
     }
 
+    /// The earliest Unix second from which an earlier run left some relay unread in a followed channel.
+    pub fn earliest_lagging(&self) -> Option<u64> {
+        self.lagging.values().flatten().map(|&(_, from)| from).min()
+    }
+
     /// `resumes` says that `since` is where an earlier run stopped.
     pub fn start(&mut self, channel: ChannelId, since: u64, resumes: bool) {
         let stored = self.stored.get(&channel).filter(|_| resumes).cloned().unwrap_or_default();

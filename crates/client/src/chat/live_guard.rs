@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use folkmoot_feeds::limits::MAX_FILTER_VALUES;
 use folkmoot_feeds::{Key, WriteKey};
 use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::wire::Tag;
 use tracing::debug;
 
@@ -26,6 +27,7 @@ use crate::net::{Guard, Incoming, Pressure, Topic, WriteKeys};
 #[derive(Debug)]
 struct Replaced {
     former: Former,
+    epoch: EventId,
     /// We were not listening while it was in use, so a refill's copies may be all that is left of its messages.
     is_backlog: bool,
 }
@@ -100,7 +102,7 @@ impl LiveGuard {
         let moved = !following.owed().eq(narrowed.owed.iter().copied());
         let pressure = self.flood.drive(core, moved);
         let rotated = core.news.has(|action| matches!(action, Action::Rotate { .. }));
-        let retired = narrowed.retire(core);
+        let retired = narrowed.retire(core, following);
         if is_first
             || moved
             || rotated
@@ -140,7 +142,7 @@ impl Narrowed {
                 } else if self.retired.contains(&key.key) && !is_owed(&key) {
                     continue;
                 } else {
-                    let fresh = Replaced { former, is_backlog };
+                    let fresh = Replaced { former, epoch: key.epoch, is_backlog };
                     let known = replaced.remove(&key.key).filter(|_| !is_owed(&key));
                     self.replaced.insert(key.key, known.unwrap_or(fresh));
                 }
@@ -175,17 +177,19 @@ impl Narrowed {
     }
 
     /// Lets go of the keys under which every relay has been read, and says whether there were any.
-    fn retire(&mut self, core: &mut Core) -> bool {
+    fn retire(&mut self, core: &mut Core, following: &Following) -> bool {
         if self.replaced.is_empty() {
             return false;
         }
-        let ended = |topic| core.net.read_to_the_end(topic);
-        let hearing = ended(Topic::Chat) & ended(Topic::Mentions);
-        let lacks_late_writes = !(core.net.open() - ended(Topic::LateChat)).is_empty();
+        let hearing = |topic| core.net.read_to_the_end_with_former(topic);
+        let hearing = hearing(Topic::Chat) & hearing(Topic::Mentions);
+        let since = following.earliest_on_any_relay();
+        let lacks_late_writes = !(core.net.open() - core.net.read_to_the_end(Topic::LateChat)).is_empty();
         let (before, mut has_gap) = (self.replaced.len(), false);
-        let done = self.replaced.extract_if(.., |_, Replaced { former, is_backlog }| {
-            let reading = former.advance(core, hearing);
-            has_gap |= reading == Reading::Abandoned
+        let done = self.replaced.extract_if(.., |_, Replaced { former, epoch, is_backlog }| {
+            let reading = former.advance(core, hearing, *epoch, since);
+            // To wait on would keep the key open to the junk.
+            has_gap |= matches!(reading, Reading::Abandoned | Reading::Overdue)
                 || (reading == Reading::Finished && *is_backlog && lacks_late_writes);
             reading != Reading::Unfinished
         });

@@ -16,10 +16,11 @@ use crate::limits::{COPY_CHECK_WAIT, MARK_SLACK_S};
 use crate::moving::has_history;
 use crate::net::{Incoming, RelayId, RelaySet, SearchId};
 
-/// An earlier list, under which fewer relays saved a message than do now.
 #[derive(Debug)]
-struct ShortList {
+struct EarlierList {
     relays: Vec<String>,
+    /// Fewer relays saved a message under it than do now.
+    is_short: bool,
     replaced_by: EventId,
     /// The Unix second by which the last message was saved under it.
     closed_s: u64,
@@ -37,7 +38,7 @@ struct Shown {
 pub struct ShortLists {
     /// The edit of the list that they are shorter than.
     edit: Option<EventId>,
-    lists: Vec<ShortList>,
+    lists: Vec<EarlierList>,
     shown: BTreeMap<Scope, Shown>,
 }
 
@@ -52,17 +53,18 @@ impl ShortLists {
         let all = by_owner.filter_map(|event| Some((event, RelayList::set_by(event.action())?)));
         let all = Vec::from_iter(all);
         let acks = |list: &RelayList| saved_acks_among(list.listed.len());
-        let short = all.iter().filter(|(_, list)| acks(list) < acks(&present));
-        let short = short.map(|(event, list)| {
+        let earlier = all.iter().filter(|(event, _)| event.id() != newest.id());
+        let earlier = earlier.map(|(event, list)| {
             let mut others = all.iter().map(|&(other, _)| other);
             let next = others.find(|other| {
                 other.id() != event.id() && authority.in_past(event.id(), other.id())
             });
             let next = next.unwrap_or(newest);
             let closed_s = next.at().max(event.at()).saturating_add(MARK_SLACK_S);
-            ShortList { relays: list.listed.clone(), replaced_by: next.id(), closed_s }
+            let is_short = acks(list) < acks(&present);
+            EarlierList { relays: list.listed.clone(), is_short, replaced_by: next.id(), closed_s }
         });
-        self.lists = short.collect();
+        self.lists = earlier.collect();
     }
 
     /// For a new list of relays, whose numbers mean other relays.
@@ -94,17 +96,34 @@ pub(super) fn extend(covered: &mut Covered, more: &Covered) {
 }
 
 /// The short lists under which something may have been said in `scope`.
-fn lists_of(core: &Core, scope: Scope) -> impl Iterator<Item = &ShortList> {
-    core.short_lists.lists.iter().filter(move |list| has_history(core, list.replaced_by, scope))
+fn lists_of(core: &Core, scope: Scope) -> impl Iterator<Item = &EarlierList> {
+    let short = core.short_lists.lists.iter().filter(|list| list.is_short);
+    short.filter(move |list| has_history(core, list.replaced_by, scope))
 }
 
-impl ShortList {
+impl EarlierList {
     /// Those of its relays that are still listed, and of which a relay has been given all that they saved under it.
     fn copied(&self, core: &Core, covered: &Covered) -> RelaySet {
         let sources = covered.iter().filter(|&(_, &until)| until >= self.closed_s);
         let sources: RelaySet = sources.map(|(&source, _)| source).collect();
         sources & core.net.named(&self.relays) & core.net.all()
     }
+}
+
+/// Whether the `silent` relays, listed or former, were enough under an earlier list to save a message from the Unix second
+/// `since` on, at an address or under a key that came into use with `epoch`.
+///
+/// This is for followers. Marks are no help to them, since they may have read past a message's date before it was copied.
+pub fn may_have_saved(core: &Core, silent: RelaySet, epoch: EventId, since: u64) -> bool {
+    let authority = &*core.authority;
+    let began = authority.event(epoch).map_or(0, |rotation| rotation.at());
+    !silent.is_empty()
+        && core.short_lists.lists.iter().any(|list| {
+            since <= list.closed_s
+                && (began <= list.closed_s || !authority.in_past(list.replaced_by, epoch))
+                && (silent & core.net.named(&list.relays)).len()
+                    >= saved_acks_among(list.relays.len())
+        })
 }
 
 /// Whether a mark that is read as `covered` would show a copy of a short list's relay that the `marked` ones do not.

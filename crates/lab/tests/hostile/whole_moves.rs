@@ -8,11 +8,12 @@ use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::keys::{TextKey, lend};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{Payload, Place};
+use folkmoot_protocol::wire::{Payload, Place, Tag};
 use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::flooder::Flooder;
 use crate::held_messages::gaps;
+use crate::known_bug::known_bug;
 use crate::mentions::mention_yul;
 use crate::moot::*;
 use crate::moves::*;
@@ -386,18 +387,103 @@ const MORE: std::ops::Range<usize> = 3..8;
 /// Two of three relays save a message in the vault. Five more are added while its members are away.
 fn with_more_relays_than_saved_a_message() -> Moot {
     let mut moot = with_a_private_channel(true);
+    save_on_two(&mut moot, Body::text("on two"));
+    add_relays(&mut moot);
+    moot
+}
+
+fn save_on_two(moot: &mut Moot, body: Body) {
     let behind = moot.stop_relay(2);
-    moot.command(ANN, Command::Send { channel: VAULT, body: Body::text("on two") });
+    moot.command(ANN, Command::Send { channel: VAULT, body });
     moot.wait(10);
-    stop(&mut moot, [ANN, YUL]);
+    stop(moot, [ANN, YUL]);
     moot.relays[2] = behind;
+}
+
+fn add_relays(moot: &mut Moot) {
     let plot = RelayPlot { feeds: true, page: 500, tricks: Vec::new() };
     moot.relays.resize_with(MORE.end, || Some(Relay::new(&plot)));
-    let mut change = Move::new(&mut moot);
+    let mut change = Move::new(moot);
     change.list(OLD.start..MORE.end, 0..0);
     change.finish(Command::Fill(urls(MORE)));
-    drop(change);
-    moot
+}
+
+/// What a follower meets who comes back after a change of relays.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Comeback {
+    Plain,
+    /// She follows no channel, and is mentioned.
+    Mentioned,
+    /// She starts once more before the relays are back.
+    Restarted,
+    /// The relays that hold the message are former ones by now.
+    Moved,
+    /// Junk has her name the write keys that she takes.
+    Junk,
+}
+
+/// What Yul is shown, and how many gaps, if two of three relays saved a message while she was away. Relays are added, Ann's
+/// removal moves the channel's address, and those two are down for Yul's first half hour.
+fn followed_past_the_first_relays(comeback: Comeback) -> (Vec<String>, usize) {
+    let mut moot = with_a_private_channel(true);
+    moot.command(YUL, Command::Follow { channel: VAULT, since_ms: None });
+    moot.wait(400);
+    let mut since_ms = moot.members[YUL].client.followed_until_ms();
+    stop(&mut moot, [YUL]);
+    let mut body = Body::text("on two");
+    if let (Body::Post { mentions, .. }, Comeback::Mentioned) = (&mut body, comeback) {
+        mentions.push(moot.key(YUL));
+    }
+    save_on_two(&mut moot, body);
+    add_relays(&mut moot);
+    if comeback == Comeback::Moved {
+        Move::new(&mut moot).list(MORE, OLD);
+    }
+    let holders = [0, 1].map(|relay| moot.stop_relay(relay));
+    moot.wait(60);
+    moot.restart_with_records(ANN);
+    moot.wait(5);
+    moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+    stop(&mut moot, [ANN]);
+
+    moot.members[YUL].events.clear();
+    let start = |moot: &mut Moot, since_ms| {
+        moot.restart_with_records(YUL);
+        if comeback != Comeback::Mentioned {
+            moot.command(YUL, Command::Follow { channel: VAULT, since_ms });
+        }
+    };
+    start(&mut moot, since_ms);
+    if comeback == Comeback::Junk {
+        moot.wait(5);
+        let view = moot.members[YUL].client.view();
+        let (_, secret) = view.keyring().addresses(view.authority(), VAULT.scope()).pop().unwrap();
+        let addresses = vec![Tag::channel(&secret, VAULT)];
+        let flooder = Flooder { key: moot.secret_key(XAN), addresses, write_key: None, bytes: 10_000 };
+        (0..100).for_each(|_| flooder.strike(&mut moot));
+    }
+    moot.wait(1_800);
+    if comeback == Comeback::Restarted {
+        since_ms = moot.members[YUL].client.followed_until_ms();
+        start(&mut moot, since_ms);
+        moot.wait(1_800);
+    }
+    moot.relays.splice(0..2, holders);
+    moot.wait(300);
+    (moot.shown(YUL).into_iter().map(str::to_owned).collect(), gaps(&moot))
+}
+
+#[test]
+fn a_follower_is_shown_what_the_first_relays_saved_at_a_former_address_however_late_they_return() {
+    for comeback in [Comeback::Plain, Comeback::Mentioned, Comeback::Restarted, Comeback::Moved] {
+        let followed = followed_past_the_first_relays(comeback);
+        assert_eq!(followed, (vec!["on two".into()], 0), "{comeback:?}");
+    }
+}
+
+#[test]
+fn a_follower_is_told_of_a_gap_if_junk_keeps_her_from_waiting_for_the_first_relays() {
+    assert_eq!(followed_past_the_first_relays(Comeback::Junk).1, 1);
 }
 
 #[test]
@@ -471,6 +557,21 @@ fn a_page_is_whole_without_the_first_relays_after_a_rotation_that_a_member_has_s
         let (read, unanswered) = read_afresh(&mut moot, VAULT);
         assert_eq!((read.len(), unanswered), (3, 2), "{scope:?}");
     }
+}
+
+/// Yul has copied everything, but her marks were under a key that the rotation has replaced.
+#[test]
+fn a_page_is_whole_without_the_first_relays_after_a_rotation_that_no_member_has_stayed_through() {
+    let mut moot = with_more_relays_than_saved_a_message();
+    moot.wait(60);
+    visit(&mut moot, YUL, 60);
+    (0..2).for_each(|relay| drop(moot.stop_relay(relay)));
+    moot.restart_with_records(OWNER);
+    moot.wait(5);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    let (read, unanswered) = read_afresh(&mut moot, VAULT);
+    assert_eq!(read.len(), 3);
+    known_bug("added-relays-mark-whole-pages", unanswered == 2);
 }
 
 #[test]
