@@ -15,6 +15,9 @@ use crate::wire::ControlKey;
 
 const ADDRESS_PREFIX: &str = "folkmoot:community/";
 const INVITE_PREFIX: &str = "folkmoot:invite/";
+/// Programs from before attestations know only the earlier checksum, so no link that we write lets one in.
+const CHECKSUM: &str = "folkmoot/1/link-2";
+const EARLIER_CHECKSUM: &str = "folkmoot/1/link";
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum LinkError {
@@ -123,12 +126,12 @@ impl InviteId {
     }
 }
 
-fn checksum(bytes: &[u8]) -> [u8; 4] {
-    crypto::hash("folkmoot/1/link", &[bytes])
+fn checksum(label: &str, bytes: &[u8]) -> [u8; 4] {
+    crypto::hash(label, &[bytes])
 }
 
 fn write_link(f: &mut fmt::Formatter<'_>, prefix: &str, mut bytes: Vec<u8>) -> fmt::Result {
-    checksum(&bytes).encode(&mut bytes);
+    checksum(CHECKSUM, &bytes).encode(&mut bytes);
     write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode_to_string(bytes))
 }
 
@@ -145,8 +148,9 @@ fn read_link<T: Codec>(text: &str, prefix: &'static str) -> Result<T, LinkError>
 
 fn decode_link<T: Codec>(encoded: &str) -> Option<T> {
     let bytes = URL_SAFE_NO_PAD.decode_to_vec(encoded).ok()?;
-    let (bytes, _) = bytes.split_last_chunk().filter(|(bytes, sum)| checksum(bytes) == **sum)?;
-    T::from_bytes(bytes).ok()
+    let (bytes, sum) = bytes.split_last_chunk()?;
+    let is_intact = [CHECKSUM, EARLIER_CHECKSUM].iter().any(|label| checksum(label, bytes) == *sum);
+    is_intact.then(|| T::from_bytes(bytes).ok())?
 }
 
 impl fmt::Display for Address {

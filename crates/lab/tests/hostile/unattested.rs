@@ -216,7 +216,17 @@ fn in_a_community_older_than_attestations_a_purge_ends_the_doubt_about_a_made_up
     assert_eq!(read_afresh(&mut moot), whole("said"));
 }
 
-/// A reader sees the same when Meg has made her rotation up.
+#[test]
+fn an_older_programs_message_marks_its_page_in_an_older_community_though_its_rotator_is_purged() {
+    let mut moot = Moot::older_than_attestations(3, true);
+    post_with_older_programs_alone(&mut moot);
+    moot.restart_with_records(OWNER);
+    moot.wait(10);
+    purge(&mut moot, MEG);
+    known_bug("older-program-unmarked", read_afresh(&mut moot) == MARKED);
+}
+
+/// A reader sees the same when Meg has made her rotation up. It takes a link of the earlier form to let such programs in.
 #[test]
 fn an_older_programs_message_marks_its_page_though_its_rotator_is_purged_or_older_too() {
     let mut moot = Moot::on(3, true);

@@ -1,3 +1,4 @@
+use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::CryptoError;
 use folkmoot_protocol::invite::{LinkError, check_relays};
 use folkmoot_protocol::request::{Ask, Endorsement, Request, RequestKey};
@@ -52,6 +53,21 @@ fn a_link_that_was_cut_short_says_so() {
     assert_eq!(link.parse(), Ok(invite()));
     assert_eq!(link[..link.len() - 4].parse::<Invite>(), Err(LinkError::Damaged));
     assert!(matches!(link.parse::<Address>(), Err(LinkError::WrongPrefix(_))));
+}
+
+/// Programs from before attestations take a link for damaged unless it has the earlier checksum.
+#[test]
+fn a_link_of_the_earlier_form_is_read_but_never_written() {
+    let earlier = |prefix: &str, mut bytes: Vec<u8>| {
+        bytes.extend(folkmoot_protocol::crypto::hash::<4>("folkmoot/1/link", &[&bytes]));
+        format!("folkmoot:{prefix}/{}", base64_simd::URL_SAFE_NO_PAD.encode_to_string(bytes))
+    };
+    let link = earlier("invite", invite().to_bytes());
+    assert_eq!(link.parse(), Ok(invite()));
+    assert_ne!(link, invite().to_string());
+    let (address, link) = (invite().address, earlier("community", invite().address.to_bytes()));
+    assert_ne!(link, address.to_string());
+    assert_eq!(link.parse(), Ok(address));
 }
 
 #[test]
