@@ -6,11 +6,20 @@ This is what was left of [staff deleting a rotation](bug-sitting-staff-delete-a-
 
 **The cause.** Only pages of history and changes of relays read traces.
 
-**The fix.** After an absence of over a minute, a follower reads the traces of that time in its channels, and stores no mark until it has. It then knows of the rotation, and reports a gap after ten minutes without its keys.
+**The fix.** After any absence, a follower reads the traces of that time in its channels, and stores no mark until it has. It then knows of the rotation, and reports a gap after ten minutes without its keys.
+A relay that was out of reach is asked when it is back, also in a later run. At first only absences of over a minute counted, since they were told from the time between the relays' answers. Now a start or a lost quorum is one too.
 
-**What is left.** It does not cover shorter absences, or mentions in other channels. No fix has been tried for those.
+For mentions in other channels, it reads the newest attestations of that time for each of the sitting staff, before it stores the mentions' mark.
 
-**Test.** `hostile::traces::a_follower_who_returns`. `so_is_one_who_was_away_for_ten_seconds` is expected to fail.
+**What is left.** That search can miss a mention in three cases. Sixteen members have since attested to another rotation by the same signer. The device is new, and so has no absence to read. Or the community has over 1,000 members and the rotation moved no channel, so that nobody attested to it.
 
-**Cost.** One more request to each stock relay on a return. On an earlier commit that request made `stock_tricks::a_moderators_large_*` fail, by shifting the timing on [a line that another bug keeps full](bug-heap-keeps-the-owners-line-full.md).
+| Considered | Why not |
+| --- | --- |
+| Read every channel's traces, or every attestation | In slow talk that is nearly as much as all that the community has said meanwhile, for each member who returns |
+| Leave a trace at an address of the member who is mentioned | It must outlast rotations, so banned accounts could see who mentions whom |
+
+**Test.** `hostile::traces::a_follower_who_returns`, `so_is_one_who` and `nor_can_a_strangers_junk`. `nor_can_accomplices` is expected to fail.
+
+**Cost.** Where a relay lacks feeds and there are staff beside the owner, a return makes one more request of each stock relay for the traces, and one of every relay for the attestations. That is repeated for a signer who has over 32. No send waits for either.
+On an earlier commit the first request made `stock_tricks::a_moderators_large_*` fail, by shifting the timing on [a line that another bug keeps full](bug-heap-keeps-the-owners-line-full.md).
 That test is unchanged and passes now, but it does so only at some starting times, with or without this fix.

@@ -39,7 +39,13 @@ impl Former {
 
     /// `hearing` are the relays, listed or former, from which we have all of its stream. It came into use with `epoch`, and
     /// some relay is to be read there from the Unix second `since`.
-    pub fn advance(&mut self, core: &mut Core, hearing: RelaySet, epoch: EventId, since: u64) -> Reading {
+    pub fn advance(
+        &mut self,
+        core: &mut Core,
+        hearing: RelaySet,
+        epoch: EventId,
+        since: u64,
+    ) -> Reading {
         // Senders who reach only relays that were cut off from us may not have heard of the rotation until now.
         let in_reach = self.reached | core.net.read_since(self.left_at);
         if std::mem::replace(&mut self.reached, in_reach) != in_reach {

@@ -184,7 +184,8 @@ impl Narrowed {
         let hearing = |topic| core.net.read_to_the_end_with_former(topic);
         let hearing = hearing(Topic::Chat) & hearing(Topic::Mentions);
         let since = following.earliest_on_any_relay();
-        let lacks_late_writes = !(core.net.open() - core.net.read_to_the_end(Topic::LateChat)).is_empty();
+        let lacks_late_writes =
+            !(core.net.open() - core.net.read_to_the_end(Topic::LateChat)).is_empty();
         let (before, mut has_gap) = (self.replaced.len(), false);
         let done = self.replaced.extract_if(.., |_, Replaced { former, epoch, is_backlog }| {
             let reading = former.advance(core, hearing, *epoch, since);

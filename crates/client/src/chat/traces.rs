@@ -14,12 +14,12 @@ use folkmoot_protocol::wire::{NostrId, Place};
 use tracing::debug;
 
 use super::attestations::{Attestations, is_owners};
-use super::{Following, attester};
+use super::attester;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Purpose, RelaySet, Search, SearchId};
 use crate::record::Key;
-use crate::{Event, rules};
+use crate::rules;
 
 /// The epochs that we have left traces of in one channel, and the Unix second at which we did.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -189,61 +189,5 @@ impl TraceSearch {
         let unread = self.unread(core);
         core.net.cancel(self.search);
         unread
-    }
-}
-
-/// Reads the traces of each absence from the followed channels. A follower that was there has been sent the rotation itself.
-#[derive(Debug, Default)]
-pub struct Absences {
-    /// For each followed channel, the Unix second up to which we have listened or have read its traces.
-    covered: BTreeMap<ChannelId, u64>,
-    /// With the time at which it began.
-    reading: Option<(TraceSearch, Duration)>,
-}
-
-impl Absences {
-    /// Whether the followed channels may have been used at an address that their traces would show.
-    pub fn is_reading(&self) -> bool {
-        self.reading.is_some()
-    }
-
-    pub fn drive(&mut self, core: &mut Core, following: &Following) {
-        if !core.settled {
-            // It begins again on the next connection.
-            self.reading.take().into_iter().for_each(|(search, _)| _ = search.end(core));
-            return;
-        }
-        if let Some((search, since)) = &mut self.reading {
-            if search.is_awaited(core, core.net.all() - core.net.open(), *since, *since) {
-                return;
-            }
-            let silent = search.end(core);
-            if (core.net.all() - silent).len() < core.quorum {
-                core.io.emit(Event::Gap { until: core.io.unix_s() });
-            }
-            self.covered.values_mut().for_each(|covered| *covered = core.io.unix_s());
-            (self.reading, core.net.stirred) = (None, true);
-        }
-        let Some(heard) = following.heard.until() else { return };
-        let is_covered =
-            |(channel, _)| self.covered.get(&channel).is_some_and(|&until| until >= heard);
-        if following.running().all(is_covered) {
-            return;
-        }
-        let earlier = std::mem::take(&mut self.covered);
-        let mut missed = BTreeMap::new();
-        for (channel, began) in following.running() {
-            let covered = earlier.get(&channel).copied().unwrap_or(began);
-            if covered + TRACED_ABSENCE.as_secs() < heard {
-                missed.insert(channel, covered);
-            }
-            self.covered.insert(channel, covered.max(heard));
-        }
-        let Some(&since) = missed.values().min() else { return };
-        let search = TraceSearch::begin(core, missed.keys().copied(), since, None, core.net.open());
-        if let Some(search) = search {
-            self.reading = Some((search, core.io.now));
-            self.covered.extend(missed);
-        }
     }
 }

@@ -12,6 +12,7 @@ use folkmoot_protocol::wire::{Payload, Place, Received};
 use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::attestations::{bury_rotations, flood, grow, say};
+use crate::held_messages::gaps;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, stop, with_a_private_channel};
@@ -87,21 +88,26 @@ fn a_strangers_junk_neither_hides_a_trace_nor_marks_a_page() {
     }
 }
 
-#[test]
-fn accomplices_cannot_bury_a_trace_under_their_own_of_a_real_rotation() {
-    let mut moot = Moot::on(8, false);
+fn admit_accomplices(moot: &mut Moot) -> Vec<usize> {
     let invite = moot.invite();
     let accomplices = Vec::from_iter((0..20).map(|_| moot.arrive(&invite)));
     moot.wait(30);
-    stop(&mut moot, accomplices.clone());
-    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
-    let real = Unverified::clone(moot.fold(OWNER).event(moot.epoch()).unwrap());
-    delete_after(&mut moot, |moot| say(moot, XAN, "said"));
-    let place = Place::Traces(moot.general());
+    stop(moot, accomplices.clone());
+    accomplices
+}
+
+/// They leave traces in a channel if one is given, and otherwise plain attestations.
+fn attest_for_a_minute(
+    moot: &mut Moot,
+    members: &[usize],
+    rotation: &Unverified,
+    channel: Option<ChannelId>,
+) {
+    let place = channel.map_or(Place::Rotator(rotation.signer()), Place::Traces);
     for _ in 0..60 {
         moot.wait(1);
-        for &member in &accomplices {
-            let attestation = Attestation::new(&moot.secret_key(member), real.clone());
+        for &member in members {
+            let attestation = Attestation::new(&moot.secret_key(member), rotation.clone());
             let tweak = moot.address.control.attestation_tweak(moot.key(member));
             let key = moot.secret_key(member).tweaked(&tweak).unwrap();
             let payload = Payload::Attestation(Box::new(attestation));
@@ -110,6 +116,17 @@ fn accomplices_cannot_bury_a_trace_under_their_own_of_a_real_rotation() {
             });
         }
     }
+}
+
+#[test]
+fn accomplices_cannot_bury_a_trace_under_their_own_of_a_real_rotation() {
+    let mut moot = Moot::on(8, false);
+    let accomplices = admit_accomplices(&mut moot);
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    let real = Unverified::clone(moot.fold(OWNER).event(moot.epoch()).unwrap());
+    delete_after(&mut moot, |moot| say(moot, XAN, "said"));
+    let channel = moot.general();
+    attest_for_a_minute(&mut moot, &accomplices, &real, Some(channel));
     assert_eq!(read_afresh(&mut moot), MARKED);
 }
 
@@ -337,5 +354,96 @@ fn a_follower_who_returns_is_told_of_a_gap_under_a_deleted_rotation() {
 
 #[test]
 fn so_is_one_who_was_away_for_ten_seconds() {
-    known_bug("follower-misses-a-deleted-rotation", is_told_of_a_gap(true, false, 10));
+    for (has_slept, away_s) in [(false, 10), (true, 10), (false, 0), (true, 0)] {
+        assert!(!is_told_of_a_gap(false, has_slept, away_s));
+        assert!(is_told_of_a_gap(true, has_slept, away_s), "{has_slept}, {away_s} s");
+    }
+}
+
+#[test]
+fn so_is_one_who_returns_while_the_only_relays_with_the_trace_are_down() {
+    for restarts in [false, true] {
+        let mut moot = Moot::on(8, false);
+        moot.wait(10);
+        let mut since_ms = moot.members[YUL].client.followed_until_ms();
+        delete_after(&mut moot, |moot| {
+            moot.swallowing = (3..8).collect();
+            say(moot, XAN, "said");
+            moot.swallowing.clear();
+        });
+        let holders = [0, 1, 2].map(|relay| moot.stop_relay(relay));
+        for _ in 0..=usize::from(restarts) {
+            moot.restart_with_records(YUL);
+            moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+            moot.wait(if restarts { 900 } else { 100 });
+            since_ms = moot.members[YUL].client.followed_until_ms();
+        }
+        moot.members[YUL].events.clear();
+        moot.relays.splice(0..3, holders);
+        moot.wait(900);
+        assert_eq!(gaps(&moot), 1, "{restarts}");
+    }
+}
+
+fn mention_yul(moot: &mut Moot) {
+    let mut body = Body::text("@Yul");
+    if let Body::Post { mentions, .. } = &mut body {
+        mentions.push(moot.key(YUL));
+    }
+    moot.command(XAN, Command::Send { channel: moot.general(), body });
+    moot.wait(2);
+}
+
+/// Yul follows no channel, and has stopped or slept while `away` happened. Gives what he is shown, and how many gaps.
+fn mentioned(mut moot: Moot, has_slept: bool, away: impl FnOnce(&mut Moot)) -> (usize, usize) {
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(400);
+    away(&mut moot);
+    moot.wait(10);
+    moot.members[YUL].events.clear();
+    if has_slept {
+        moot.wake(YUL);
+    } else {
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::Unfollow(moot.general()));
+    }
+    moot.wait(1_100);
+    (moot.shown(YUL).len(), gaps(&moot))
+}
+
+#[test]
+fn so_is_one_who_was_mentioned_in_a_channel_that_he_does_not_follow() {
+    for has_slept in [false, true] {
+        let kept = mentioned(Moot::on(8, false), has_slept, |moot| {
+            stop(moot, [YUL]);
+            moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+            mention_yul(moot);
+        });
+        assert_eq!(kept, (1, 0));
+        let deleted =
+            mentioned(Moot::on(8, false), has_slept, |moot| delete_after(moot, mention_yul));
+        assert_eq!(deleted, (0, 1), "{has_slept}");
+    }
+}
+
+#[test]
+fn nor_can_a_strangers_junk_hide_the_rotation_from_him() {
+    let told = mentioned(Moot::on(8, false), false, |moot| {
+        delete_after(moot, mention_yul);
+        flood(moot, Place::Rotator(moot.key(MEG)));
+    });
+    assert_eq!(told, (0, 1));
+}
+
+#[test]
+fn nor_can_accomplices_who_attest_to_a_real_rotation() {
+    let mut moot = Moot::on(8, false);
+    let accomplices = admit_accomplices(&mut moot);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    let real = Unverified::clone(moot.fold(OWNER).event(moot.epoch()).unwrap());
+    let (_, gaps) = mentioned(moot, false, |moot| {
+        delete_after(moot, mention_yul);
+        attest_for_a_minute(moot, &accomplices, &real, None);
+    });
+    known_bug("follower-misses-a-deleted-rotation", gaps > 0);
 }

@@ -455,12 +455,7 @@ fn followed_past_the_first_relays(comeback: Comeback) -> (Vec<String>, usize) {
     };
     start(&mut moot, since_ms);
     if comeback == Comeback::Junk {
-        moot.wait(5);
-        let view = moot.members[YUL].client.view();
-        let (_, secret) = view.keyring().addresses(view.authority(), VAULT.scope()).pop().unwrap();
-        let addresses = vec![Tag::channel(&secret, VAULT)];
-        let flooder = Flooder { key: moot.secret_key(XAN), addresses, write_key: None, bytes: 10_000 };
-        (0..100).for_each(|_| flooder.strike(&mut moot));
+        flood_the_vault(&mut moot);
     }
     moot.wait(1_800);
     if comeback == Comeback::Restarted {
@@ -479,6 +474,26 @@ fn a_follower_is_shown_what_the_first_relays_saved_at_a_former_address_however_l
         let followed = followed_past_the_first_relays(comeback);
         assert_eq!(followed, (vec!["on two".into()], 0), "{comeback:?}");
     }
+}
+
+#[test]
+fn junk_gives_a_follower_no_gap_while_the_former_relays_answer() {
+    let mut moot = with_a_private_channel(true);
+    Move::new(&mut moot).begin();
+    moot.restart(YUL);
+    moot.command(YUL, Command::Follow { channel: VAULT, since_ms: Some(1) });
+    flood_the_vault(&mut moot);
+    moot.wait(1_800);
+    assert_eq!(gaps(&moot), 0);
+}
+
+fn flood_the_vault(moot: &mut Moot) {
+    moot.wait(5);
+    let view = moot.members[YUL].client.view();
+    let (_, secret) = view.keyring().addresses(view.authority(), VAULT.scope()).pop().unwrap();
+    let addresses = vec![Tag::channel(&secret, VAULT)];
+    let flooder = Flooder { key: moot.secret_key(XAN), addresses, write_key: None, bytes: 10_000 };
+    (0..100).for_each(|_| flooder.strike(moot));
 }
 
 #[test]
