@@ -15,6 +15,6 @@ Counting every earlier list without the marks would have called all reads incomp
 - The copy that is made as the relays are added is too early to count. The next comparison counts, which is when a member of the scope next connects, or some ten minutes later. If the first relays go down before that, reads are incomplete though nothing may be missing.
 - Plain members' marks count only until the next rotation, since a removed member could forge them, and staff believe only their equals and seniors. A client that stays online writes its marks again. If no mark counts and the first relays are down, reads are incomplete again.
 
-Both last until the relays are back or the owner has taken them off the list. The fix is for pages and searches. A follower still goes by the present list when it decides that it has caught up.
+Both last until the relays are back or the owner has taken them off the list. The fix is for pages and searches. [Followers have their own](bug-follower-leaves-the-first-relays.md), and the false marks are [an open bug](bug-added-relays-mark-whole-pages.md).
 
 **Test.** `hostile::whole_moves::a_page_is_incomplete_without_the_relays`. `marks_from_before_a_longer_list` is the late list. `a_page_is_whole_without_the_first_relays` and `a_public_page_is_whole_without` show that it ends with the copy.
