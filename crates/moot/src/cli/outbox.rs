@@ -1,12 +1,12 @@
 //! Listing and cancelling what is queued or was given up: messages, and staff work that has not been signed.
 
-use anyhow::Result;
-use folkmoot_client::{Command as Order, Progress, Refusal};
+use anyhow::{Result, ensure};
+use folkmoot_client::{Command as Order, Progress, Refusal, WorkId};
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 use folkmoot_runtime::Community;
-use folkmoot_session::audit;
 use folkmoot_session::status::obstacle;
+use folkmoot_session::{audit, names};
 use futures_util::future::try_join_all;
 use serde_json::json;
 
@@ -15,7 +15,7 @@ use super::output::{count, note, table};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Take this one out
+    /// Take out the one whose id starts so
     #[arg(long, value_name = "ID")]
     cancel: Option<String>,
     /// Forget the messages that were given up, once they have been listed
@@ -88,7 +88,24 @@ fn is_given_up(progress: &Progress) -> bool {
     matches!(progress, Progress::Refused(_) | Progress::Unconfirmed(_))
 }
 
-async fn cancel(community: &Community, id: &str) -> Result<()> {
+fn is_whole_id(text: &str) -> bool {
+    text.parse::<MessageId>().is_ok()
+        || text.parse::<WorkId>().is_ok_and(|id| id.to_string() == text)
+}
+
+async fn whole_id(community: &Community, start: &str) -> Result<String> {
+    let messages =
+        community.outbox().await?.into_iter().map(|(content, _)| content.id().to_string());
+    let work = community.queued_work().await?.into_iter().map(|work| work.id.to_string());
+    let start = start.to_lowercase();
+    let found = Vec::from_iter(messages.chain(work).filter(|id| id.starts_with(&start)));
+    ensure!(!start.is_empty() && !found.is_empty(), Refusal::NoSuchWork);
+    Ok(names::only("queued item", &start, found, String::clone)?)
+}
+
+/// `text` is an id, or the start of one.
+async fn cancel(community: &Community, text: &str) -> Result<()> {
+    let id = if is_whole_id(text) { text.to_owned() } else { whole_id(community, text).await? };
     let Ok(message) = id.parse::<MessageId>() else {
         community.command(Order::CancelWork(id.parse()?)).await?;
         return Ok(());

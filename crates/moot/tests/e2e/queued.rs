@@ -50,3 +50,22 @@ fn a_message_that_is_given_up_while_nobody_looks_is_kept_until_it_is_dismissed()
     ana.start(["send", "general", "again"]).wait();
     assert!(ana.list(["outbox"], "text").is_empty());
 }
+
+#[test]
+fn what_is_queued_can_be_cancelled_by_the_start_of_its_id() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, [ana]) = (world.owner.clone(), world.admit(["ana"]));
+    let target = ana.key();
+    world.only([]);
+    olive.queue("regretted");
+    olive.start(["ban", &target, "--timeout", "1"]).exits(3);
+    let ids = olive.list(["outbox"], "id");
+    assert_eq!(ids.len(), 2);
+    olive.fails(["outbox", "--cancel", ""], "nothing with that id is queued");
+    for id in ids {
+        olive.ok(["outbox", "--cancel", &id[..8]]);
+    }
+    world.only([0]);
+    assert!(olive.read().is_empty());
+    assert_eq!(ana.status()["membership"], "member");
+}
