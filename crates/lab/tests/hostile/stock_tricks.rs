@@ -64,7 +64,45 @@ fn nor_do_they_put_off_her_ban_whenever_they_come() {
         wait(&mut moot, 30);
         moot.fold(OWNER).is_banned(moot.key(MEG))
     };
-    known_bug("heap-keeps-the-owners-line-full", (0..32).all(is_prompt));
+    assert!((0..32).all(is_prompt));
+}
+
+/// They come once on each stream, and once for each of a steward's searches. No request is made twice, and no connection is lost.
+#[test]
+fn nor_do_they_keep_her_line_full() {
+    for start_s in 0..16 {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[OWNER, YUL]);
+        moot.wait(start_s);
+        moot.members.iter_mut().for_each(|member| member.line = Some(125_000));
+        junk_dated_ahead(&moot, 4, 45_000).iter().for_each(|junk| everywhere(&mut moot, junk));
+        moot.wait(200);
+        assert!(is_saved_within(&mut moot, YUL, 30), "{start_s}");
+        let bytes = moot.members[OWNER].received_bytes;
+        assert!(bytes < 14 << 20, "{start_s}: {bytes}");
+        assert!((0..8).all(|relay| moot.attempts(OWNER, relay) == 1), "{start_s}");
+        assert!(can_ban_meg_within(&mut moot, 2), "{start_s}");
+    }
+}
+
+/// Each new connection brings these again, for longer than the owner waits.
+#[test]
+fn nor_does_a_larger_heap_put_off_her_ban_long_afterwards() {
+    for start_s in [0, 7] {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[OWNER]);
+        moot.wait(start_s);
+        moot.members[OWNER].line = Some(125_000);
+        junk_dated_ahead(&moot, 16, 45_000).iter().for_each(|junk| everywhere(&mut moot, junk));
+        for second in 0..930 {
+            if second == 900 {
+                can_ban_meg_within(&mut moot, 0);
+            }
+            moot.wait(1);
+            moot.drop_frames_of_closed_links(OWNER);
+        }
+        assert!(moot.fold(OWNER).is_banned(moot.key(MEG)), "{start_s}");
+    }
 }
 
 #[test]
@@ -324,31 +362,31 @@ fn a_member_still_follows_the_bans_and_rotations_of_someone_so_busy() {
 }
 
 /// A ban makes the steward rotate the community and a dozen private channels in one second, and none of those cites another.
+fn is_found_among_rotations_of(channels: usize) -> bool {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[OWNER, YUL]);
+    for _ in 0..channels {
+        let channel = ChannelId::random(true, &mut moot.rng);
+        moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
+        let members = vec![moot.key(OWNER), moot.key(XAN)];
+        moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
+    }
+    moot.wait(100);
+    moot.restart_with_records(YUL);
+    moot.wait(1);
+    moot.tamper = Box::new(|p| if p.member == YUL && p.live { Vec::new() } else { vec![p.frame] });
+    moot.ban(OWNER, moot.key(XAN));
+    only_run(&mut moot, &[YUL]);
+    moot.wait(11);
+    let epoch = moot.epoch();
+    sends_only_under(&mut moot, epoch)
+}
+
 #[test]
 fn a_rotation_that_was_not_pushed_is_found_among_many() {
-    let is_safe = |channels| {
-        let mut moot = Moot::on(8, false);
-        only_run(&mut moot, &[OWNER, YUL]);
-        for _ in 0..channels {
-            let channel = ChannelId::random(true, &mut moot.rng);
-            moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
-            let members = vec![moot.key(OWNER), moot.key(XAN)];
-            moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
-        }
-        moot.wait(100);
-        moot.restart_with_records(YUL);
-        moot.wait(1);
-        moot.tamper =
-            Box::new(|p| if p.member == YUL && p.live { Vec::new() } else { vec![p.frame] });
-        moot.ban(OWNER, moot.key(XAN));
-        only_run(&mut moot, &[YUL]);
-        moot.wait(11);
-        let epoch = moot.epoch();
-        sends_only_under(&mut moot, epoch)
-    };
-    assert!(is_safe(0));
+    assert!(is_found_among_rotations_of(0));
     // Relays list the envelopes of one second by id, so each count is another draw.
-    assert!((10..16).all(is_safe));
+    assert!((10..16).all(is_found_among_rotations_of));
 }
 
 #[test]

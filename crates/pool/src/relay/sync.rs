@@ -132,7 +132,7 @@ impl Sync {
     ) {
         if self.unanswered.len() >= MAX_SYNCS {
             return;
-        } else if let Some(due) = self.ask_again_at(context) {
+        } else if let Some(due) = self.ask_again_at(channel, context) {
             if due > context.now {
                 return context.timers.set(Timer::AskAgain, due);
             }
@@ -154,9 +154,12 @@ impl Sync {
         self.ask(subscriptions, reading, channel, context);
     }
 
-    fn ask_again_at(&self, context: &Context) -> Option<Duration> {
+    fn ask_again_at(&self, channel: &Channel, context: &Context) -> Option<Duration> {
         let since = self.unanswered.last()?.at.max(context.resumed);
-        Some(since + self.patience.wait(Priority::Control, &context.config))
+        Some(
+            channel
+                .put_off(since + self.patience.wait(Priority::Control, &context.config), context),
+        )
     }
 
     fn ask(
@@ -175,7 +178,7 @@ impl Sync {
         let is_repeat = !self.unanswered.is_empty();
         self.unanswered.push(Question { request, at: context.now, is_repeat });
         self.last_asked = Some(context.now);
-        let due = self.ask_again_at(context);
+        let due = self.ask_again_at(channel, context);
         due.into_iter().for_each(|due| context.timers.set(Timer::AskAgain, due));
     }
 }

@@ -19,6 +19,39 @@ const ASSUMED_EVENT_BYTES: usize = 2 << 10;
 /// Fewer bytes than this may come in one packet, and say nothing of the line.
 const MEASURABLE_BYTES: usize = 2 << 10;
 
+/// Events of this size, from several relays at once, are what queues on a slow line.
+const LARGE_EVENT_BYTES: usize = 8 << 10;
+
+/// Large events that keep coming at this rate may be all that our line carries. It is 250 kbit/s.
+const SLOWEST_BYTES_PER_SECOND: u32 = 31_250;
+
+/// After this long without one, the queue has drained. Eight that share a line of 1 Mbit/s take about as long.
+const DRAINED_AFTER: Duration = Duration::from_secs(4);
+
+/// The most that they lengthen any wait, since a relay or a member can keep sending them.
+const LONGEST_QUEUE: Duration = Duration::from_secs(45);
+
+/// Whether large events from relays without feeds are filling the line that all of them share. An answer that is late then
+/// has probably been sent. To ask again, or to connect afresh, would only put one more copy in the queue.
+#[derive(Debug, Default)]
+pub struct Congestion {
+    until: Duration,
+}
+
+impl Congestion {
+    pub fn note_event(&mut self, bytes: usize, now: Duration) {
+        if bytes > LARGE_EVENT_BYTES {
+            let may_take = Duration::from_secs(bytes as u64) / SLOWEST_BYTES_PER_SECOND;
+            self.until = (self.until.max(now) + may_take).min(now + DRAINED_AFTER);
+        }
+    }
+
+    /// When to give up on an answer that would otherwise be `due`.
+    pub fn put_off(&self, due: Duration) -> Duration {
+        self.until.clamp(due, due + LONGEST_QUEUE)
+    }
+}
+
 /// The events of one answer, as they arrive.
 #[derive(Debug, Default)]
 pub struct Transfer {
