@@ -14,5 +14,5 @@ were in it, whose newest lead to their earlier ones. Whoever has sent 96 KB is l
 **The cost.** Nothing while the owner made the last pack. Otherwise the first start after a new mark takes one more request. That is one round trip, or two if anything is listed. It takes a few more if the packer's equals and seniors have signed over 32 removals and rotations.
 An honest mark looks just like a false one, so no start can do without asking. We tried to ask sooner, beside the search of a gap, but a connection has one request at a time, so that saved nothing. There is one more record on disk.
 
-**Not covered, by reading.** A start asks at most 32 times, or an admin who kept appointing could hold it for ever. So 32 equals who each fill an answer can still hide a ban. So can a false mark, if the ban's own signer has since removed someone on a device that had not heard of it, and the answer is full.
-A steward finds both.
+**Not covered, by reading.** A false mark can still hide a ban, if the ban's own signer has since removed someone on a device that had not heard of it, and the answer is full.
+A steward finds it. [Many equals together](bug-many-equals-hide-a-ban.md) no longer can.

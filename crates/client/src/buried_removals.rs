@@ -32,6 +32,8 @@ pub struct BuriedRemovals {
     early: Early,
     /// Those whose junk is in the way. It outlasts connections, since junk that is on its way can cost us those.
     left_out: BTreeSet<MemberKey>,
+    /// The staff of the last list.
+    listed: BTreeSet<MemberKey>,
 }
 
 #[derive(Debug, Default, Clone, Copy)]
@@ -44,6 +46,7 @@ enum State {
     /// From this Unix second on.
     Listing {
         since: u64,
+        /// After so many, it keeps to the staff of the one before.
         lists_left: u32,
     },
     Done,
@@ -203,24 +206,26 @@ impl BuriedRemovals {
                 self.left_out.extend(padders);
             }
         }
-        let State::Listing { since, lists_left: lists_left @ 1.. } = self.state else {
-            return false;
-        };
+        let State::Listing { since, lists_left } = self.state else { return false };
         // Whoever is about to be removed may have filled those addresses.
         if core.net.is_line_kept() {
             return true;
         }
-        self.state = State::Listing { since, lists_left: lists_left - 1 };
         self.ask(core, since);
+        self.state = State::Listing { since, lists_left: lists_left.saturating_sub(1) };
         self.list.is_some()
     }
 
     fn ask(&mut self, core: &mut Core, since: u64) {
         let mut staff = rules::rank_tiers(&core.authority).concat();
         staff.retain(|key| !self.left_out.contains(key));
+        if let State::Listing { lists_left: 0, .. } = self.state {
+            staff.retain(|key| self.listed.contains(key));
+        }
         if staff.is_empty() {
             return;
         }
+        self.listed = staff.iter().copied().collect();
         let mut held = self.held(&core.authority, since);
         // Their signers choose the dates, and must not move the start of the list into the future.
         let now = core.io.unix_s();

@@ -29,7 +29,9 @@ pub struct DoubtedPacks {
     bytes: BTreeMap<MemberKey, usize>,
     question: Option<Question>,
     questions: u32,
-    /// Too few relays answered one of them, so the next connection must ask again.
+    /// The staff of the last question that it has not settled.
+    unsettled: BTreeSet<MemberKey>,
+    /// Too few relays answered one of them, or someone was appointed too late for them, so the next connection must ask again.
     is_unsure: bool,
     is_done: bool,
 }
@@ -101,7 +103,11 @@ impl DoubtedPacks {
         let is_new = doubt.last_mark > self.checked_until;
         doubt.staff.retain(|&key| !self.has_sent_enough(key));
         doubt.staff.retain(|key| self.asked.get(key).is_none_or(|&since| since > doubt.since));
-        if is_new && !doubt.staff.is_empty() && self.questions < DOUBTED_SEARCHES {
+        if self.questions >= DOUBTED_SEARCHES {
+            self.is_unsure |= !doubt.staff.iter().all(|key| self.unsettled.contains(key));
+            doubt.staff.retain(|key| self.unsettled.contains(key));
+        }
+        if is_new && !doubt.staff.is_empty() {
             self.ask(core, doubt);
         } else {
             self.is_done = true;
@@ -116,6 +122,7 @@ impl DoubtedPacks {
     fn ask(&mut self, core: &mut Core, doubt: Doubt) {
         let search = search(core, doubt.staff.clone()).since(doubt.since).on(core.net.read());
         let search = core.net.search(search.sample(DOUBTED_REMOVALS as u32), &core.io);
+        self.unsettled = doubt.staff.iter().copied().collect();
         let (stragglers, answer) = Default::default();
         self.question = Some(Question { doubt, search, stragglers, answer });
         self.questions += 1;
@@ -131,7 +138,10 @@ impl DoubtedPacks {
         core.net.cancel(*search);
         core.net.stirred = true;
         self.is_unsure |= found.answered.len() < core.net.majority();
-        self.asked.extend(self.question.take().into_iter().flat_map(|each| each.settled(found)));
+        for (key, since) in self.question.take().into_iter().flat_map(|each| each.settled(found)) {
+            self.asked.insert(key, since);
+            self.unsettled.remove(&key);
+        }
         true
     }
 }

@@ -5,9 +5,11 @@ use std::time::Duration;
 use folkmoot_client::StaffCommand;
 use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 
+use crate::hidden_pasts::only_run;
 use crate::moot::*;
 use crate::shut_out::{everywhere, with_another_tag};
 use crate::witnesses::{say, sealed_under, stop_everyone};
@@ -266,4 +268,72 @@ fn nor_do_her_bans_that_are_dated_far_ahead() {
         })
     });
     assert!(took <= usual, "{took} ticks against {usual}");
+}
+
+/// Ann's ban of Xan is a head, and so many of her equals have each done `bury` since. Gives whether Yul has it when she sends.
+fn is_found_under_equals(count: usize, mut bury: impl FnMut(&mut Moot, &SecretKey, Draft)) -> bool {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[OWNER, YUL]);
+    let equals = Vec::from_iter((0..count).map(|_| SecretKey::random(&mut moot.rng)));
+    for equal in &equals {
+        let (to, rank, permissions) = (equal.public(), Rank::ADMIN, Permissions::ADMIN);
+        moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    }
+    moot.wait(100);
+    stop_everyone(&mut moot);
+    let ban = moot.draft(ANN, ban_of(moot.key(XAN)));
+    let key = moot.secret_key(ANN);
+    publish_apart(&mut moot, &key, ban);
+    for equal in &equals {
+        moot.wait(20);
+        let under = Some(moot.fold(OWNER).terms(equal.public())[0].grant);
+        let draft = Draft { under, ..moot.draft(ANN, Action::Merge { packed: false }) };
+        bury(&mut moot, equal, draft);
+    }
+    moot.wait(100);
+    ticks_until_yul_sends(&mut moot);
+    moot.fold(YUL).is_banned(moot.key(XAN))
+}
+
+/// It is kept out of the buckets that the search of a gap reads.
+fn publish_apart(moot: &mut Moot, key: &SecretKey, draft: Draft) -> EventId {
+    let event = draft.sign(key).unwrap();
+    let publisher = Publisher { control: &moot.address.control, key, date: moot.unix_s() };
+    let envelope = publisher.control(&event, u64::MAX / 2, &mut moot.rng);
+    everywhere(moot, &envelope.frame);
+    event.id()
+}
+
+#[test]
+fn nor_do_forty_equals_who_each_fill_an_answer_under_their_marks() {
+    for count in [5, 40] {
+        let is_found = is_found_under_equals(count, |moot, equal, draft| {
+            for _ in 0..33 {
+                let action = ban_of(SecretKey::random(&mut moot.rng).public());
+                publish_apart(moot, equal, Draft { action, ..draft.clone() });
+            }
+            let parents = vec![publish_apart(moot, equal, draft.clone())];
+            publish_apart(
+                moot,
+                equal,
+                Draft { parents, action: Action::Merge { packed: true }, ..draft },
+            );
+        });
+        assert!(is_found, "{count}");
+    }
+}
+
+#[test]
+fn nor_do_forty_equals_who_each_put_junk_among_the_removals() {
+    for count in [5, 40] {
+        let is_found = is_found_under_equals(count, |moot, equal, mut draft| {
+            let address = moot.address.control.address(Place::Removals);
+            for n in 0..20 {
+                let junk = Envelope::new(equal, KIND, moot.unix_s(), &[address], &[n; 17_000]);
+                everywhere(moot, &junk.frame);
+                draft.parents = vec![publish_apart(moot, equal, draft.clone())];
+            }
+        });
+        assert!(is_found, "{count}");
+    }
 }

@@ -361,8 +361,8 @@ fn a_member_still_follows_the_bans_and_rotations_of_someone_so_busy() {
     assert_eq!(sealed_under(&moot, YUL), [moot.fold(MEG).epoch(Scope::Community).unwrap()]);
 }
 
-/// A ban makes the steward rotate the community and a dozen private channels in one second, and none of those cites another.
-fn is_found_among_rotations_of(channels: usize) -> bool {
+/// Xan is in so many private channels, and Yul has just started.
+fn with_private_channels(channels: usize) -> Moot {
     let mut moot = Moot::on(8, false);
     only_run(&mut moot, &[OWNER, YUL]);
     for _ in 0..channels {
@@ -374,6 +374,12 @@ fn is_found_among_rotations_of(channels: usize) -> bool {
     moot.wait(100);
     moot.restart_with_records(YUL);
     moot.wait(1);
+    moot
+}
+
+/// A ban makes the steward rotate the community and a dozen private channels in one second, and none of those cites another.
+fn is_found_among_rotations_of(channels: usize) -> bool {
+    let mut moot = with_private_channels(channels);
     moot.tamper = Box::new(|p| if p.member == YUL && p.live { Vec::new() } else { vec![p.frame] });
     moot.ban(OWNER, moot.key(XAN));
     only_run(&mut moot, &[YUL]);
@@ -387,6 +393,34 @@ fn a_rotation_that_was_not_pushed_is_found_among_many() {
     assert!(is_found_among_rotations_of(0));
     // Relays list the envelopes of one second by id, so each count is another draw.
     assert!((10..16).all(is_found_among_rotations_of));
+}
+
+/// A sync takes 96 of them. The relays push none or some, and the steward is gone before she has cited them.
+#[test]
+fn so_are_all_of_more_than_a_sync_takes() {
+    let rotations = |moot: &Moot, member| {
+        let fold = moot.fold(member);
+        fold.events().filter(|event| matches!(event.action(), Action::Rotate { .. })).count()
+    };
+    for pushes_some in [false, true] {
+        let mut moot = with_private_channels(201);
+        let address = moot.address.control.address(Place::Rotations).to_string();
+        moot.tamper = Box::new(move |p| {
+            let text = p.frame.text();
+            let is_lucky = pushes_some && text.contains(&address) && !text.contains(r#""id":"0"#);
+            if p.member != YUL || !p.live || is_lucky { vec![p.frame] } else { Vec::new() }
+        });
+        moot.ban(OWNER, moot.key(XAN));
+        only_run(&mut moot, &[YUL]);
+        moot.wait(10);
+        say(&mut moot, YUL);
+        assert!((0..500).any(|_| {
+            moot.tick();
+            !sealed_under(&moot, YUL).is_empty()
+        }));
+        assert_eq!(rotations(&moot, YUL), rotations(&moot, OWNER), "{pushes_some}");
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+    }
 }
 
 #[test]

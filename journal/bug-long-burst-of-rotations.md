@@ -1,0 +1,15 @@
+# A sync missed a rotation among two hundred
+
+**How it showed.** A banned account was in 201 private channels, so the steward rotated all of them and the community in one second, and then went offline. The stock relays pushed none of it.
+Eleven seconds later a member sent under the old key. Nobody was hostile.
+
+**The cause.** None of those rotations cites another, and a sync with a stock relay takes at most 96 of one moment, so that junk cannot drag it out. The community's was not among them.
+
+**The fix.** A client with a stock relay that sees 64 rotations by one signer within 5 s lists that signer's rotations of that time, 3 s after their date. Sends wait for the list, and also until it begins if some were not pushed.
+A signer whose list brings 16 KB of junk is listed no more, which hides only their own rotations. The code is `crates/client/src/rotation_bursts.rs`.
+
+**Test.** `hostile::stock_tricks::so_are_all_of_more`.
+
+**The cost.** Nothing on relays with feeds alone, or for a smaller burst. Otherwise each member downloads the burst once more from each stock relay, and sends wait for that.
+
+**Not covered, by reading.** A list ends after 4,096 envelopes or 4 MB. A relay that limits its answers to fewer than 64 events shows no burst by itself.
