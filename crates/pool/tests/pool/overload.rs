@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_feeds::{Envelope, Filter, NostrId, Reply, WriteKey};
+use folkmoot_feeds::{Address, Envelope, Filter, NostrId, Reply, WriteKey};
 use folkmoot_pool::{Class, Stream};
 
 use crate::world::*;
@@ -282,4 +282,28 @@ fn a_gap_closes_after_a_siege_though_a_fetch_in_its_turn_was_dropped() {
     world.relays.iter_mut().for_each(|relay| relay.bytes_per_second = None);
     world.run(secs(120));
     assert_eq!(missed.iter().filter(|id| !world.has(id)).count(), 0);
+}
+
+/// Each rotation adds an address, under which the first message is already stored. They come faster than a relay answers.
+#[test]
+fn a_message_that_overtook_its_rotation_does_not_wait_for_a_burst_of_rotations_to_end() {
+    for (mut world, every) in [(World::new(8, 1), ms(25)), (World::stock(8), ms(25))] {
+        let mut addresses = vec![CHANNEL];
+        let mut early = None;
+        for rotation in 0..60 {
+            addresses.push(Address([100 + rotation; 16]));
+            if rotation == 10 {
+                let envelope = world.envelope(addresses[addresses.len() - 1]);
+                early = Some(world.put(&envelope, 0..8));
+                world.run(every);
+            }
+            let mut stream = stream(Class::Chat, Filter::at(addresses.clone()));
+            // Channels that were followed at different times leave a gap each.
+            let since = addresses.iter().zip(1..).map(|(&address, since)| (address, since));
+            stream.backlog.since = since.collect();
+            world.pool().listen(CHAT, stream).unwrap();
+            world.run(every);
+        }
+        assert!(world.has(&early.unwrap()));
+    }
 }
