@@ -206,8 +206,8 @@ impl Attestations {
     pub fn of_unopened(core: &Core) -> Vec<MemberKey> {
         let authority = &*core.authority;
         let scopes = core.scopes.iter().filter(|_| predates_attestations(authority));
-        let rotations = scopes.flat_map(|&scope| authority.rotations(scope));
-        let implied = rotations.map(|rotation| rotation.event.id()).filter(|&epoch| {
+        let rotations = scopes.flat_map(|&scope| authority.rotation_ids(scope));
+        let implied = rotations.filter(|&epoch| {
             core.keyring.text_key(epoch).is_none()
                 && !is_owners(core, epoch)
                 && authority.was_authorised(epoch)

@@ -284,26 +284,23 @@ fn a_gap_closes_after_a_siege_though_a_fetch_in_its_turn_was_dropped() {
     assert_eq!(missed.iter().filter(|id| !world.has(id)).count(), 0);
 }
 
-/// Each rotation adds an address, under which the first message is already stored. They come faster than a relay answers.
+/// Each rotation moves two channels, which were followed at different times and so leave a gap each. A relay lists only one
+/// before the next rotation.
 #[test]
 fn a_message_that_overtook_its_rotation_does_not_wait_for_a_burst_of_rotations_to_end() {
-    for (mut world, every) in [(World::new(8, 1), ms(25)), (World::stock(8), ms(25))] {
-        let mut addresses = vec![CHANNEL];
-        let mut early = None;
-        for rotation in 0..60 {
-            addresses.push(Address([100 + rotation; 16]));
-            if rotation == 10 {
-                let envelope = world.envelope(addresses[addresses.len() - 1]);
-                early = Some(world.put(&envelope, 0..8));
-                world.run(every);
-            }
+    for mut world in [World::new(8, 1), World::stock(8)] {
+        let moved = |rotation: u8| [100, 200].map(|first| Address([first + rotation; 16]));
+        let early = moved(5).map(|address| {
+            let envelope = world.envelope(address);
+            world.put(&envelope, 0..8)
+        });
+        for rotation in 0..30 {
+            let addresses = (0..=rotation).flat_map(moved);
             let mut stream = stream(Class::Chat, Filter::at(addresses.clone()));
-            // Channels that were followed at different times leave a gap each.
-            let since = addresses.iter().zip(1..).map(|(&address, since)| (address, since));
-            stream.backlog.since = since.collect();
+            stream.backlog.since = addresses.zip([1, 2].into_iter().cycle()).collect();
             world.pool().listen(CHAT, stream).unwrap();
-            world.run(every);
+            world.run(2 * ONE_WAY + TICK);
         }
-        assert!(world.has(&early.unwrap()));
+        assert_eq!(early.map(|id| world.has(&id)), [true; 2]);
     }
 }

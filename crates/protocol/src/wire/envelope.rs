@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use folkmoot_feeds as feeds;
 pub use folkmoot_feeds::{EPHEMERAL_KIND, KIND};
@@ -133,6 +133,17 @@ pub struct Received {
     pub content: Vec<u8>,
     /// The envelope, less the addresses and content above.
     rest: feeds::Envelope,
+    is_authentic: Remembered,
+}
+
+/// The outcome of a check that several parts of a client make of one envelope. It does not make two envelopes differ.
+#[derive(Debug, Default, Eq)]
+struct Remembered(OnceLock<bool>);
+
+impl PartialEq for Remembered {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Received {
@@ -146,7 +157,13 @@ impl Received {
             addresses: addresses.map(|address| Tag(address.0)).collect(),
             content: std::mem::take(&mut envelope.content),
             rest: envelope,
+            is_authentic: Remembered::default(),
         }
+    }
+
+    /// For an envelope that the caller has seen pass [`feeds::Envelope::is_authentic`].
+    pub fn authentic(id: feeds::NostrId, envelope: feeds::Envelope) -> Self {
+        Self { is_authentic: Remembered(true.into()), ..Self::new(id, envelope) }
     }
 
     pub fn parse(json: &str) -> Result<Self, EnvelopeError> {
@@ -177,8 +194,7 @@ impl Received {
         let addresses = self.addresses.iter().map(|&tag| tag.into()).collect();
         let compact =
             feeds::Envelope { addresses, content: self.content.clone(), ..self.rest.clone() };
-        compact
-            .is_authentic()
+        (self.is_authentic.0.get_or_init(|| compact.is_authentic()))
             .then(|| Envelope::signed(self.id, compact))
             .ok_or(EnvelopeError::Damaged)
     }
