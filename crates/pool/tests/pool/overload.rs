@@ -304,3 +304,25 @@ fn a_message_that_overtook_its_rotation_does_not_wait_for_a_burst_of_rotations_t
         assert_eq!(early.map(|id| world.has(&id)), [true; 2]);
     }
 }
+
+/// As in `scenarios/overload/surge.toml`, the burst asks for a quarter more than the lines carry. A reader who leaves is owed
+/// all that was sent 10 s earlier.
+#[test]
+#[should_panic(expected = "burst-makes-chat-late is still open")]
+fn a_burst_a_little_beyond_the_lines_is_shown_within_ten_seconds() {
+    const READERS: usize = 32;
+    const CAPACITY: usize = 96;
+    let mut world = World::new(8, READERS);
+    world.readers.iter_mut().for_each(|reader| reader.pool.listen(CHAT, chat()).unwrap());
+    let line = CAPACITY * (MESSAGE_BYTES + 60) * READERS / 8;
+    world.relays.iter_mut().for_each(|relay| relay.bytes_per_second = Some(line));
+    talk(&mut world, 15, secs(4));
+    let said = talk(&mut world, 120, secs(20));
+    talk(&mut world, 15, secs(30));
+    let delay = |reader: &Reader, (id, at): &(NostrId, Duration)| {
+        *reader.delivered.get(id).expect("a message was lost") - *at
+    };
+    let delays = world.readers.iter().flat_map(|reader| said.iter().map(|one| delay(reader, one)));
+    let worst = delays.max().unwrap();
+    assert!(worst <= secs(10), "burst-makes-chat-late is still open: {worst:?}");
+}
