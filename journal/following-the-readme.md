@@ -19,6 +19,7 @@ The `.example` relays were replaced by `moot relay` on this computer, so `wss://
 - [The demo suggested a ban that was refused](bug-demo-suggests-a-refused-ban.md) once three relays had been killed.
 - [A message that waited for slow mode blamed the relays](bug-slow-mode-blames-the-relays.md).
 - [`outbox --cancel` with the start of an id](bug-short-id-is-called-carried-out.md) said that the work had been carried out.
+- [`channel remove` said that it had taken out](bug-outsider-is-reported-taken-out.md) someone who was not in the channel.
 - The README put a relay's data in `/var/lib`, where an ordinary user cannot write.
 - Nothing said that invites stop working once the relays that they name are switched off, or what the lines that begin with `changed:` are.
 - After a rescue, reads exit with 0 while most former relays are gone. That is meant, but only the protocol said so.

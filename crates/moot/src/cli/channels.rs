@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use folkmoot_client::{Channel, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, MemberKey};
 use folkmoot_session::staff;
 use serde_json::json;
 
@@ -145,14 +145,33 @@ impl Command {
                 let (channel, targets) =
                     (private(session, &channel).await?, session.members(&who).await?);
                 session.refuse_strangers(&targets).await?;
-                let done =
-                    format!("Took {} out of #{}.", session.describe(&targets).await?, channel.name);
+                let done = describe_removal(session, &channel, &targets).await?;
                 let scope = channel.id.scope();
                 let kick = StaffCommand::Kick { scope, targets, reason: String::new() };
                 moderation::remove(session, scope, [kick], true, &done).await
             }
         }
     }
+}
+
+/// Those who are not in the channel are removed all the same, since their admission may be on its way.
+async fn describe_removal(
+    session: &Session<'_>,
+    channel: &Channel,
+    targets: &[MemberKey],
+) -> Result<String> {
+    let (view, name) = (session.community.latest_view().await?, &channel.name);
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        targets.iter().partition(|&&key| view.authority().is_member(channel.id.scope(), key));
+    let mut sentences = Vec::new();
+    if !inside.is_empty() {
+        sentences.push(format!("Took {} out of #{name}.", session.describe(&inside).await?));
+    }
+    if !outside.is_empty() {
+        let outside = session.describe(&outside).await?;
+        sentences.push(format!("As far as this device knew, #{name} did not include {outside}."));
+    }
+    Ok(sentences.join(" "))
 }
 
 pub async fn private(session: &Session<'_>, name: &str) -> Result<Channel> {

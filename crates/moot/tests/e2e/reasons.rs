@@ -68,3 +68,15 @@ fn a_message_that_waits_for_slow_mode_does_not_blame_the_relays() {
     let sending = ana.start(["send", "general", "two", "--timeout", "1h"]);
     sending.prints("waiting for slow mode…");
 }
+
+#[test]
+fn nobody_is_said_to_be_taken_out_of_a_channel_that_they_were_not_in() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [ana, bo]) = (&world.owner, world.admit(["ana", "bo"]));
+    olive.ok(["channel", "create", "den", "--private"]);
+    olive.ok(["channel", "add", "den", &ana.key()]);
+    let said = olive.ok(["channel", "remove", "den", &bo.key()]);
+    assert!(said.contains("#den did not include bo") && !said.contains("Took"), "{said}");
+    let said = olive.ok(["channel", "remove", "den", &ana.key()]);
+    assert!(said.starts_with("Took ana") && !said.contains("did not include"), "{said}");
+}
