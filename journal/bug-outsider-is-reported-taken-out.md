@@ -6,6 +6,8 @@
 
 **Fix.** It now says which of those named were not in the channel. It still signs their removal, since this device may not have seen their admission yet. The JSON answer is as before.
 
+Such a removal needs no new key. The command goes on to say that no relay has confirmed the channel's key, because it does not ask about a private channel's rotation from before its own start. That errs on the safe side, and is unchanged.
+
 **Test.** `e2e::reasons::nobody_is_said_to_be_taken_out`.
 
 **Cost.** None.
