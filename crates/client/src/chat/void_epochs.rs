@@ -76,7 +76,7 @@ pub fn void_appointees(authority: &Authority) -> impl Iterator<Item = MemberKey>
 }
 
 /// The grant and the ending of the term whose end made `event` void. That may be the term of whoever appointed its signer.
-fn ended_term<'a>(
+pub fn ended_term<'a>(
     authority: &'a Authority,
     mut event: &'a ControlEvent,
 ) -> Option<(&'a ControlEvent, &'a ControlEvent)> {

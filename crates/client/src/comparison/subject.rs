@@ -57,8 +57,7 @@ impl Subject {
         let Self::Chat(scope) = self else {
             return vec![core.at(Place::Control), core.at(Place::Archive)];
         };
-        let channels = rules::channels_ever(&core.authority, scope);
-        let (channels, mut tags) = (Vec::from_iter(channels), Vec::new());
+        let (channels, mut tags) = (rules::channels_ever(&core.authority, scope), Vec::new());
         let placed = core.keyring.addresses(&core.authority, scope);
         let placed = placed.iter().rev().map(|(_, secret)| secret);
         let all =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, SAVED_ACKS, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
-use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{TextKey, lend};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
@@ -663,4 +663,59 @@ fn are_deletions_known(moot: &mut Moot) -> bool {
     moot.members[YUL].events.iter().any(|event| {
         matches!(event, Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. })
     })
+}
+
+/// Ann makes a channel and Xan speaks there. Her demotion then arrives, which was signed before that.
+#[test]
+fn a_channel_that_is_void_during_a_move_is_whole_once_it_is_issued_again() {
+    for is_moved in [false, true] {
+        let (mut moot, channel) = (Moot::on(OLD.end, true), ChannelId([0x01; 16]));
+        let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+        let name = |moot: &mut Moot, by| {
+            moot.set(by, Field::ChannelName(channel), Setting::Text("raced".into()))
+        };
+        name(&mut moot, ANN);
+        moot.command(XAN, Command::Send { channel, body: Body::text("meanwhile") });
+        moot.wait(2);
+        moot.forge(OWNER, demotion);
+        moot.wait(60);
+        assert!(moot.members[OWNER].client.view().channel(channel).is_none());
+        if is_moved {
+            moot.restart_with_records(OWNER);
+            moot.wait(5);
+            Move::new(&mut moot).in_full();
+        }
+        name(&mut moot, OWNER);
+        assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"), "{is_moved}");
+    }
+}
+
+/// The same for a private channel, whose admissions and rotations are void too.
+fn is_void_vault_whole_again(meanwhile: impl FnOnce(&mut Moot)) -> bool {
+    let mut moot = Moot::on(OLD.end, true);
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    let make = |moot: &mut Moot, by| {
+        moot.set(by, Field::ChannelName(VAULT), Setting::Text("vault".into()));
+        let members = [by, XAN, YUL].map(|member| moot.key(member)).into();
+        moot.order(by, StaffCommand::AddToChannel { channel: VAULT, members });
+        moot.order(by, StaffCommand::Rotate(VAULT.scope()));
+    };
+    make(&mut moot, ANN);
+    moot.command(XAN, Command::Send { channel: VAULT, body: Body::text("meanwhile") });
+    moot.wait(2);
+    moot.forge(OWNER, demotion);
+    moot.wait(60);
+    meanwhile(&mut moot);
+    make(&mut moot, OWNER);
+    moot.wait(60);
+    read_afresh(&mut moot, VAULT).0.contains("meanwhile")
+}
+
+#[test]
+fn so_is_a_private_one_that_is_void() {
+    assert!(is_void_vault_whole_again(|_| {}));
+    let mut is_owed = false;
+    let is_whole =
+        is_void_vault_whole_again(|moot| is_owed = !Move::new(moot).begin().retire().is_empty());
+    assert!(is_whole && is_owed);
 }

@@ -1,0 +1,14 @@
+# A move left behind a channel whose making was void
+
+**How it showed.** An independent review played it. An admin makes a channel and a member speaks there. A demotion that raced this then voids the channel, and the owner changes the relays and retires the old ones.
+When she issues the channel again from the audit log, it is empty, and the read calls itself whole. Without the move, the message is there.
+
+**Cause.** Copies went by the channels that count. But like [a deleted one](bug-move-drops-deleted-channels.md), a void one can come back.
+
+**Fix.** Moves, refills and comparisons also cover channels whose making is void only because a term had ended. Nobody is a member of such a private channel, so a move owes it until it is issued again.
+
+**Tests.** `hostile::whole_moves::a_channel_that_is_void` and `so_is_a_private_one_that_is_void`.
+
+**Cost.** A former admin can make such channels up by backdating. A made-up private one makes a move need `--anyway`, as an empty one that she made while in office already did.
+
+**Not covered, by reading.** Only the first 32 such channels are copied, so that she cannot slow every comparison. The copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.
