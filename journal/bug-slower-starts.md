@@ -19,3 +19,14 @@ That question waits for the first answers and downloads what is already held, wh
 
 **The cost.** Whoever is left out for junk is now left out of the whole list, and not of one span. That can hide only their own removals. Stock relays still send every removal whole.
 An event that was never saved, and that only such a last relay has, can now come after the first send.
+
+## The farthest relay
+
+`strict-relays` then failed once more on an idle machine: 13 of 200 members were not caught up when the load began. A trace showed that every start ended when the farthest relay had been read, and that this took eight round trips of 0.4 s.
+Two of them stood needlessly between the lists of control events, which go one at a time.
+
+- The question whether the relay has the start of the log. It now waits until the relay has been read, since the relay is no witness before that anyway.
+- The question which large events the client already holds. It now goes out while the feed is opening.
+
+In the same trace the median start fell from 3.2 s to 2.4 s. `hostile::round_trips::a_far_relay_is_read` fails without either change.
+The cost is that a relay which drops the second question is asked again after 8 s, where it was 4 s.

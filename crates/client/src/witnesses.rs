@@ -242,7 +242,8 @@ impl Probe {
         }
         if !core.net.open().contains(relay) || core.net.memory(relay) == Memory::Intact {
             *self = Self::default();
-        } else if core.informed && self.is_due(core) {
+        } else if core.informed && core.net.has_answered(relay) && self.is_due(core) {
+            // Until the relay has been read it is no witness anyway, and the question would only put that off.
             self.ask(core, relay);
         }
     }

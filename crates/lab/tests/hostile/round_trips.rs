@@ -54,6 +54,30 @@ fn a_start_takes_no_longer_after_many_removals() {
     }
 }
 
+/// One to open the feeds, and one for the newest events of each of the three ranks.
+const ROUND_TRIPS_TO_READ: usize = 4;
+
+/// A start waits for the farthest relay, so nothing may be asked of it between the lists that the start needs.
+#[test]
+fn a_far_relay_is_read_in_one_round_trip_for_each_rank_and_one_more() {
+    let [near, far] = [1, 2].map(|times| {
+        let mut moot = Moot::on(8, true);
+        for _ in 0..6 {
+            let mut targets =
+                Vec::from_iter((0..100).map(|_| SecretKey::random(&mut moot.rng).public()));
+            targets.sort();
+            let large = moot.draft(ANN, Action::Ban { targets, purge: false, reason: None });
+            moot.forge(ANN, large);
+            moot.wait(10);
+        }
+        moot.wait(60);
+        stop_everyone(&mut moot);
+        moot.relay_lag.insert(7, times * LAG);
+        ticks_until_yul_sends(&mut moot)
+    });
+    assert!(far - near <= ROUND_TRIPS_TO_READ * ROUND_TRIP, "{far} ticks against {near}");
+}
+
 #[test]
 fn removals_that_are_held_are_not_downloaded_again() {
     let [few, many] = [20, 90].map(|count| {

@@ -62,10 +62,10 @@ pub struct Newest {
 }
 
 impl Newest {
-    /// The next author to ask about before `page` is listed, and where the caller holds what they wrote.
-    pub fn next_held(&self, page: &Page, backlog: &Backlog) -> Option<(Key, Filter)> {
+    /// The next author to ask about before `listed` is listed, and where the caller holds what they wrote.
+    pub fn next_held(&self, listed: &Filter, backlog: &Backlog) -> Option<(Key, Filter)> {
         let is_due = |(author, _): &(&Key, &BTreeSet<Address>)| {
-            !self.asked.contains(author) && page.filter.authors.contains(author)
+            !self.asked.contains(author) && listed.authors.contains(author)
         };
         let (&author, addresses) = backlog.held.iter().find(is_due)?;
         let filter = Filter { authors: [author].into(), ..Filter::at(addresses.iter().copied()) };
