@@ -1,9 +1,12 @@
 # A page just after a new list of relays called itself incomplete
 
-**This bug is open.** It is what is left of [a move spoiling reads](bug-move-spoils-reads.md).
+**How it showed.** `make under-load SEEDS=7122` broke `prompt_read` once. The app was asked for a page just as it followed a new list of relays, and said that the page was partial. The next one was whole.
 
-**How it showed.** `make under-load SEEDS=7122` broke `prompt_read` once. The app was asked for a page within a second of following a new list of relays, and said at once that the page was partial. The next one was whole.
+**Cause.** A client connects afresh for each new list. A read that began a fetch in that moment saw that no relay was connected, and took the device for offline.
+The virtual clock shows this, once connecting takes time. The seed's record does not say why its page was partial, so it is not proved that this was its cause.
 
-**Likely cause.** The client was connecting afresh, so no relay was in reach at that moment. This has not been confirmed, and no fix has been tried.
+**Fix.** Once a device has been online, a read also waits for the relays that it is connecting to with good hope. That covers the new connections after a sleep too.
 
-**Test.** None in `make test`. It depends on the moment at which the page is asked for, and only that seed has shown it.
+**Test.** `hostile::new_lists`.
+
+**Cost.** If the network goes in just that moment, or a device wakes without one, a page that is asked for before those attempts have failed waits for up to 12 s before it shows what is stored.

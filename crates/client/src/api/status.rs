@@ -12,6 +12,8 @@ pub struct Status {
     pub membership: Membership,
     /// A quorum of relays has been read, and nothing they showed is still being fetched.
     pub caught_up: bool,
+    /// Some relay has been reached since the start.
+    pub has_been_online: bool,
     /// What former staff signed without a term is still being looked for. None of it counts, so no send waits for it.
     pub seeks_void: bool,
     pub witnesses: Witnessing,

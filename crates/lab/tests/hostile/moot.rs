@@ -77,6 +77,14 @@ struct Link {
     requests: BTreeMap<u32, Asked>,
 }
 
+/// An attempt that is not over before `due`.
+struct Dialling {
+    due: Duration,
+    member: usize,
+    connection: Connection,
+    relay: usize,
+}
+
 /// Gives the frames that arrive instead.
 type Tamper = Box<dyn FnMut(Passing<'_>) -> Vec<Said>>;
 
@@ -101,6 +109,9 @@ pub struct Moot {
     pub throttle: Option<Throttle>,
     /// How much longer the frames of some relays take to reach a member.
     pub relay_lag: BTreeMap<usize, Duration>,
+    /// How long it takes to connect to some relays.
+    pub connect_time: BTreeMap<usize, Duration>,
+    dialling: Vec<Dialling>,
     /// Stock relays push live events as strfry does: on a tick, to the subscriptions that are open then.
     pub pushes_on_a_tick: bool,
     /// The frames that wait for that tick, with their links.
@@ -193,6 +204,8 @@ impl Moot {
             swallowing: Vec::new(),
             throttle: None,
             relay_lag: BTreeMap::new(),
+            connect_time: BTreeMap::new(),
+            dialling: Vec::new(),
             pushes_on_a_tick: false,
             unpushed: Vec::new(),
             links: Vec::new(),
@@ -267,6 +280,7 @@ impl Moot {
         self.members[member].log.iter().for_each(|event| _ = log.restore(event.clone()));
         self.sever(member);
         self.members[member].on_the_way.clear();
+        self.dialling.retain(|each| each.member != member);
         let records = self.members[member].records.clone().into_iter().collect();
         let saved = Saved { log: Arc::new(log), records };
         let setup = Setup { steward: self.members[member].is_steward, ..setup(member) };
@@ -705,6 +719,12 @@ impl Moot {
 
     fn run(&mut self, member: usize) {
         let now = self.now_for(member);
+        let is_due = |each: &mut Dialling| each.member == member && each.due <= now.elapsed;
+        for Dialling { connection, relay, .. } in
+            Vec::from_iter(self.dialling.extract_if(.., is_due))
+        {
+            self.connect(member, connection, relay);
+        }
         let Member { client, on_the_way, .. } = &mut self.members[member];
         let arrived = on_the_way.partition_point(|(due, ..)| *due <= now.elapsed);
         for (_, connection, frame) in on_the_way.drain(..arrived) {
@@ -720,30 +740,39 @@ impl Moot {
         assert!(self.members[member].client.poll_timeout() > now.elapsed, "its driver would spin");
     }
 
-    fn carry_out(&mut self, member: usize) {
+    fn connect(&mut self, member: usize, connection: Connection, relay: usize) {
         let now = self.now_for(member);
+        self.numbers.insert((member, connection), self.links.len());
+        let server = self.relays[relay].as_ref();
+        self.links.push(Link {
+            member,
+            connection,
+            relay,
+            open: server.is_some(),
+            incarnation: server.and_then(Relay::incarnation),
+            requests: BTreeMap::new(),
+        });
+        let client = &mut self.members[member].client;
+        match &self.relays[relay] {
+            Some(server) => {
+                let mut info = server.info(clocks(self.elapsed).unix_ms / 1000);
+                (self.boast)(relay, &mut info);
+                client.handle_connected(now, connection, info)
+            }
+            None => client.handle_disconnected(now, connection),
+        }
+    }
+
+    fn carry_out(&mut self, member: usize) {
         while let Some(output) = self.members[member].client.poll_output() {
             match output {
                 Output::Connect { connection, url } => {
                     let relay: usize = url["ws://".len()..].parse().unwrap();
-                    self.numbers.insert((member, connection), self.links.len());
-                    let server = self.relays[relay].as_ref();
-                    self.links.push(Link {
-                        member,
-                        connection,
-                        relay,
-                        open: server.is_some(),
-                        incarnation: server.and_then(Relay::incarnation),
-                        requests: BTreeMap::new(),
-                    });
-                    let client = &mut self.members[member].client;
-                    match &self.relays[relay] {
-                        Some(server) => {
-                            let mut info = server.info(clocks(self.elapsed).unix_ms / 1000);
-                            (self.boast)(relay, &mut info);
-                            client.handle_connected(now, connection, info)
+                    match self.connect_time.get(&relay).map(|&time| self.elapsed + time) {
+                        Some(due) => {
+                            self.dialling.push(Dialling { due, member, connection, relay })
                         }
-                        None => client.handle_disconnected(now, connection),
+                        None => self.connect(member, connection, relay),
                     }
                 }
                 Output::Send { connection, frame } => {
@@ -762,7 +791,14 @@ impl Moot {
                 Output::Store(Write::Delete { key }) => {
                     self.members[member].records.remove(&key);
                 }
-                Output::Disconnect(connection) => self.hang_up(self.numbers[&(member, connection)]),
+                Output::Disconnect(connection) => {
+                    let is_it = |each: &mut Dialling| {
+                        (each.member, each.connection) == (member, connection)
+                    };
+                    if self.dialling.extract_if(.., is_it).next().is_none() {
+                        self.hang_up(self.numbers[&(member, connection)]);
+                    }
+                }
             }
         }
     }

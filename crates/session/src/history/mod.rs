@@ -9,7 +9,7 @@ mod tests;
 
 use std::fmt;
 
-use folkmoot_client::{SAVED_ACKS, Status};
+use folkmoot_client::{RelayStatus, SAVED_ACKS, Status};
 
 pub use self::coverage::Coverage;
 use self::coverage::Span;
@@ -39,12 +39,16 @@ pub struct Fetched {
 #[derive(Debug, Clone, Copy)]
 pub struct Connection {
     pub relays: usize,
+    /// With those that are being connected to afresh, for a new list of relays or after a sleep. A device that has only just
+    /// started may have no network, and does not wait to find out.
     pub connected: usize,
 }
 
 impl From<Status> for Connection {
     fn from(status: Status) -> Self {
-        let connected = status.relays.iter().filter(|relay| relay.connected).count();
+        let counts =
+            |relay: &&RelayStatus| relay.connected || relay.connecting && status.has_been_online;
+        let connected = status.relays.iter().filter(counts).count();
         Self { relays: status.relays.len(), connected }
     }
 }
