@@ -11,7 +11,7 @@
 
 **Still open.** A snapshot that is rolled back before the device has reached the relays again after the cancellation. The disk and the relays are then exactly as they would be had nothing been cancelled, and in that case the work must be done, so no client can be right in both. Asking the member before any queued work runs would end the promise that queued work goes out by itself. Asking only about old work would not help much, since a rollback with no connection in between tends to come soon.
 
-The lists are [not refilled or copied](bug-withdrawals-are-not-copied.md) to new relays by anyone else, so the device gives them again when it next connects. A snapshot that includes a running process's memory reads nothing back from the disk. So staff work that has waited offline asks too. Messages do not, since every member would then ask after every outage.
+Moves and refills [copy the lists](bug-withdrawals-are-not-copied.md), and the device gives them again when it next connects. A snapshot that includes a running process's memory reads nothing back from the disk. So staff work that has waited offline asks too. Messages do not, since every member would then ask after every outage.
 
 **Tests.** `disk/restored_cancelled_ban`, `disk/restored_refused_message`, `disk/restored_refused_by_void_ban`, `disk/restored_join_readmits`, `disk/rolled_back_cancelled_ban`, `disk/snapshot_signs_cancelled_ban`, and `hostile::queued_work::a_rolled_back_disk…`. `disk/offline_snapshot_signs_cancelled_ban` is expected to fail.
 

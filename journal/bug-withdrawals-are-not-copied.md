@@ -9,14 +9,13 @@ When the snapshot is rolled back, her client signs the ban.
 
 That did not help a device that was offline from before the move until it was rolled back. So staff also publish each list under their member key, at the archive's address. Moves, refills and comparisons copy it with the log, and need no change. Nobody gains a way to flood them, since staff could write there already.
 
+That left the messages of ordinary members. Their lists now have a write key and a second address, which is the same for everyone. Whoever compares the community's chat lists that address too, so moves and refills copy them.
+The write key keeps strangers out, as it does for chat. Each list names its member and is signed with that member's attestation key, so a copier takes only 128 KB of each member's, and one member's flood crowds out nobody else's.
+A member who refills under junk asks only for the members' keys, and now names their attestation keys among them.
+
 **Cost.** A member who has ever withdrawn work sends one more request on each connection to a relay, and keeps a small record of each withdrawal for good. Other members send nothing. The record is of a new kind, so an older version refuses a home that has one. Staff publish one more envelope for each batch of withdrawals, and a relay can see whose it is.
 
-**Still open.** The cancelled message of an ordinary member whose device is offline from before the move or the refills until it is rolled back. These ways out were considered, and none was built:
+The members' lists are a new payload. Older versions neither read nor copy it, and lists that they wrote are still read but not copied. Whoever has the community's link can see that a member has withdrawn something, though not what.
+A comparison names one more address, and under junk one more key for each member. A member's lists beyond the newest 300 or so may be left behind. As with chat, a relay that refuses old dates takes no copies.
 
-- Archiving everyone's lists. Copiers ask only for the staff's keys, which is what keeps strangers' junk out of a refill.
-- Having a steward republish them. The member would then have to read whatever any of the staff put at her address, so one moderator could hold up an admin's queue.
-- Giving up all queued messages after a move. That would lose honest ones far more often.
-
-For the second of those reasons, a list is also lost on a relay that refuses old dates, where the copier must sign it afresh.
-
-**Tests.** `hostile::queued_work::a_cancellation_outlasts` (three tests), `a_device_that_is_away` (two) and `an_admin_who_is_away` show the fix. `a_member_who_is_away_during_a_move` is expected to fail.
+**Tests.** In `hostile::queued_work`: `a_cancellation_outlasts`, `a_device_that_is_away`, `an_admin_who_is_away`, `a_member_who_is_away`, `junk_does_not_keep_a_members_cancellation` and `a_move_copies_little`.

@@ -179,7 +179,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [The last of 16 mentioned members is not told of a deletion](bug-last-mention-misses-a-deletion.md)
 - [Junk on one relay kept a search from checking its results](bug-one-relay-spoils-searches.md)
 - [A restored home did work that had been withdrawn](bug-restored-home-runs-withdrawn-work.md) (open)
-- [Moves and refills lose cancellations](bug-withdrawals-are-not-copied.md) (open)
+- [Moves and refills lose cancellations](bug-withdrawals-are-not-copied.md)
 - [Queued work waited for a majority that the community had not asked for](bug-queued-work-waits-for-a-majority.md)
 - [One flipped bit voided a moderator](bug-flipped-bit-voids-a-moderator.md)
 - [A fast clock froze an edit](bug-edit-is-frozen-by-a-fast-clock.md)
@@ -244,7 +244,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A post that took an earlier date was on two pages](bug-moved-post-on-two-pages.md)
 - [A follower showed nothing new until its first page had ended](bug-follow-waits-for-history.md)
 - [A second lockdown uncovered what was posted under the first](bug-second-lockdown-shows-posts.md)
-- [A page just after a new list of relays called itself incomplete](bug-page-at-a-new-list.md) (open)
+- [A page just after a new list of relays called itself incomplete](bug-page-at-a-new-list.md)
 - [A change of relays just after a wipe is slow, and holds sends (open)](bug-move-after-a-wipe.md) (open)
 - [A burst of rotations holds back a message](bug-rotations-starve-old-gaps.md)
 - [After a burst, a reader who leaves has not been shown everything](bug-burst-makes-chat-late.md) (open)

@@ -112,6 +112,7 @@ impl Archive {
             | Payload::Mark { .. }
             | Payload::Receipt { .. }
             | Payload::Withdrawals(_)
+            | Payload::MembersWithdrawals { .. }
             | Payload::Attestation(_)
             | Payload::Loan(_) => {}
         }

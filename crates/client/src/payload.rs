@@ -60,7 +60,7 @@ impl DecodedPayload {
             Payload::Copies(_) => Self::Copies,
             Payload::Mark { .. } => Self::Mark,
             Payload::Receipt { .. } => Self::Receipt,
-            Payload::Withdrawals(_) => Self::Withdrawals,
+            Payload::Withdrawals(_) | Payload::MembersWithdrawals { .. } => Self::Withdrawals,
             Payload::Attestation(_) => Self::Attestation,
             Payload::Loan(_) => Self::Loan,
         })

@@ -3,9 +3,8 @@
 //! Such a disk cannot know what came after it, but the relays can. So the member tells them of each withdrawal, and work that
 //! is read from a disk waits until they have been asked. Nothing is sent while no work is withdrawn or read back.
 //!
-//! Staff also archive each list under their member key, so that moves and refills copy it with the log. Nobody else can find
-//! the others. A member who has withdrawn anything therefore asks each relay once on every connection, and gives it the names
-//! that it lacks.
+//! Moves and refills copy the members' lists with the community's chat, and those that staff archive with the log. A member who
+//! has withdrawn anything also asks each relay once on every connection, and gives it the names that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,11 +12,12 @@ use std::time::Duration;
 use folkmoot_feeds::Priority;
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::PublicKey;
+use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{Envelope, NostrId, Payload, Place, Received};
 use tracing::debug;
 
+use crate::chat::attestation_key;
 use crate::core::Core;
 use crate::limits::{CONTROL_LIFETIME, SEARCH_AGAIN, WITHDRAWALS_IN_A_LIST};
 use crate::net::{Purpose, RelayId, Search, SearchId};
@@ -47,7 +47,7 @@ pub fn refusal() -> Refusal {
     )
 }
 
-/// Signs the member's lists. Nobody else can tell whose it is.
+/// Names the address of the member's lists, and signs them while the member has no write key. Nobody else can work it out.
 fn key(core: &Core) -> SecretKey {
     SecretKey::from_seed(&core.me.secret().derive("folkmoot/1/withdrawals", &[]))
 }
@@ -57,14 +57,30 @@ fn authors(core: &Core) -> Vec<PublicKey> {
     let (authority, me) = (&core.authority, core.key());
     let has_served =
         rules::is_staff(authority, me) || rules::former_staff(authority).any(|former| former == me);
-    Vec::from_iter([key(core).public()].into_iter().chain(has_served.then_some(me)))
+    let own = [key(core).public()].into_iter().chain(signer(core, me));
+    Vec::from_iter(own.chain(has_served.then_some(me)))
+}
+
+/// The key under which the lists of `member` are copied.
+pub fn signer(core: &Core, member: MemberKey) -> Option<PublicKey> {
+    member.tweaked(&core.address.control.attestation_tweak(member)).ok()
+}
+
+/// Whose list an envelope is, if that is a present or former member. Its signature has yet to be checked.
+pub fn member_of(core: &Core, event: &Received) -> Option<MemberKey> {
+    let is_there = event.addresses.contains(&core.at(Place::AllWithdrawals));
+    let payload = is_there.then(|| core.address.control.open(&event.content))?.ok()?;
+    let Payload::MembersWithdrawals { member, .. } = payload else { return None };
+    let has_belonged = core.authority.is_member(Scope::Community, member)
+        || !core.authority.admissions(Scope::Community, member).is_empty();
+    (has_belonged && signer(core, member) == Some(event.pubkey)).then_some(member)
 }
 
 fn search(core: &Core, purpose: Purpose) -> Search {
     Search::new(purpose, vec![core.at(Place::Withdrawals(key(core).public()))]).by(authors(core))
 }
 
-/// It goes before the plain list, so a relay that has acknowledged that has been offered this.
+/// It goes before the other list, so a relay that has acknowledged that has been offered this.
 fn archive(core: &mut Core, names: &[Name], expires: Duration) {
     let places = [Place::Withdrawals(key(core).public()), Place::Archive];
     let (publisher, rng) = core.as_staff();
@@ -72,10 +88,26 @@ fn archive(core: &mut Core, names: &[Name], expires: Duration) {
     core.net.post(Priority::Admission, list, core.net.all(), expires);
 }
 
+/// Copiers ask only for what has a write key, which keeps strangers out. That of any epoch will do.
+fn write_key(core: &Core) -> Option<SecretKey> {
+    let all = core.authority.rotations(Scope::Community).rev();
+    let mut counting = all.filter(|rotation| rotation.verdict.counts());
+    counting.find_map(|rotation| Some(core.keyring.text_key(rotation.event.id())?.write_key()))
+}
+
 fn seal(core: &mut Core, names: &[Name]) -> Envelope {
-    let (key, list) = (key(core), Payload::Withdrawals(names.to_vec()));
+    let (key, me, names) = (key(core), core.key(), names.to_vec());
+    let for_copiers = attestation_key(core).zip(write_key(core));
     let publisher = Publisher { control: &core.address.control, key: &key, date: core.io.unix_s() };
-    publisher.payload(&list, &[Place::Withdrawals(key.public())], &mut core.io.rng)
+    let (address, rng) = (key.public(), &mut core.io.rng);
+    match &for_copiers {
+        Some((key, write_key)) => {
+            Publisher { key, ..publisher }.withdrawals(me, address, names, write_key, rng)
+        }
+        None => {
+            publisher.payload(&Payload::Withdrawals(names), &[Place::Withdrawals(address)], rng)
+        }
+    }
 }
 
 /// The names in one of our lists. Anything else has none.
@@ -83,6 +115,11 @@ fn open(core: &Core, event: &Received) -> Vec<Name> {
     let is_ours = [key(core).public(), core.key()].contains(&event.pubkey);
     match core.address.control.open(&event.content) {
         Ok(Payload::Withdrawals(names)) if is_ours => names,
+        Ok(Payload::MembersWithdrawals { names, .. })
+            if signer(core, core.key()) == Some(event.pubkey) =>
+        {
+            names
+        }
         _ => {
             debug!(envelope = %event.id, "dropping a list of withdrawals that is not ours");
             Vec::new()

@@ -9,7 +9,7 @@ use crate::authority::Authority;
 use crate::codec::Codec;
 use crate::control::{Action, ControlEvent, Unverified};
 use crate::crypto::{Secret, SecretKey};
-use crate::ids::{MemberKey, Scope};
+use crate::ids::{MemberKey, PublicKey, Scope};
 use crate::keys::{Piece, PieceName, Prefix};
 use crate::limits::{MAX_MENTIONS, MAX_PAYLOAD_BYTES, MAX_RECIPIENTS};
 use crate::message::Content;
@@ -137,6 +137,21 @@ impl Publisher<'_> {
         let content = self.control.encrypt(&Payload::Request(sealed), rng);
         let address = self.control.address(Place::Requests);
         Envelope::under(write_key, self.key, KIND, self.date, &[address], &content)
+    }
+
+    /// A list that is copied with the community's chat. `member` looks for it by `withdrawal_key`.
+    pub fn withdrawals(
+        &self,
+        member: MemberKey,
+        withdrawal_key: PublicKey,
+        names: Vec<[u8; 16]>,
+        write_key: &SecretKey,
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        let content = self.control.encrypt(&Payload::MembersWithdrawals { member, names }, rng);
+        let places = [Place::Withdrawals(withdrawal_key), Place::AllWithdrawals];
+        let addresses = places.map(|place| self.control.address(place));
+        Envelope::under(Some(write_key), self.key, KIND, self.date, &addresses, &content)
     }
 
     /// `sealed` is a sealing of `content` for this publisher's key.

@@ -177,7 +177,7 @@ fn attestation(core: &Core, epoch: EventId) -> Option<Attestation> {
     Some(attestation.with_grants(deletable.map(|grant| &***grant)))
 }
 
-fn attestation_key(core: &Core) -> Option<SecretKey> {
+pub fn attestation_key(core: &Core) -> Option<SecretKey> {
     let key = core.me.tweaked(&core.address.control.attestation_tweak(core.key()));
     key.inspect_err(|error| warn!(%error, "cannot sign an attestation")).ok()
 }

@@ -4,12 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use folkmoot_protocol::ids::{MemberKey, PublicKey};
+use folkmoot_protocol::ids::{MemberKey, PublicKey, Scope};
 use folkmoot_protocol::wire::Received;
 
 use crate::chat::{Derived, MemberKeys};
 use crate::core::Core;
 use crate::limits::*;
+use crate::withdrawals;
 
 #[derive(Debug)]
 pub struct Authors {
@@ -41,8 +42,12 @@ impl Authors {
         self.left_out.len()
     }
 
-    pub fn derive(&mut self, core: &Core, batch: usize) -> Derived {
+    pub fn derive(&mut self, core: &Core, scope: Scope, batch: usize) -> Derived {
         let mut derived = self.all.derive(core, batch, &self.flooding);
+        if scope == Scope::Community {
+            let accounts = self.all.accounts_of(batch).filter(|each| !self.flooding.contains(each));
+            derived.keys.extend(accounts.filter_map(|each| withdrawals::signer(core, each)));
+        }
         derived.keys.retain(|key| !self.left_out.contains(key));
         self.are_all &= derived.are_all;
         derived

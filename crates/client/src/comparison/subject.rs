@@ -52,7 +52,7 @@ impl Subject {
         on_offer + if core.net.tells_time() { MARK_SLACK_S } else { UNCORRECTED_SLACK_S }
     }
 
-    /// For chat, every address that a channel of the scope has ever had.
+    /// For chat, every address that a channel of the scope has ever had. The members' withdrawals go with the community's.
     pub fn addresses(self, core: &Core) -> Vec<Tag> {
         let Self::Chat(scope) = self else {
             return vec![core.at(Place::Control), core.at(Place::Archive)];
@@ -66,6 +66,7 @@ impl Subject {
         for secret in all.filter(|secret| seen.insert(secret.0)) {
             tags.extend(channels.iter().map(|&channel| Tag::channel(secret, channel)));
         }
+        tags.extend((scope == Scope::Community).then(|| core.at(Place::AllWithdrawals)));
         tags
     }
 

@@ -5,14 +5,18 @@ use std::sync::Arc;
 
 use folkmoot_client::{Command, Event, Refusal, Setting, StaffCommand};
 use folkmoot_protocol::control::{Action, ControlEvent, Field, Permissions, Rank};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::publish::Publisher;
+use folkmoot_protocol::wire::{Place, Received};
 
-use crate::known_bug::known_bug;
+use crate::flooder::Flooder;
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD};
-use crate::refills::wipe;
+use crate::refills::{stop_all_but, wipe};
 use crate::traffic::{BOTH_KINDS, withhold};
+use crate::whole_copies::visit;
 
 struct Backup {
     log: Vec<Arc<ControlEvent>>,
@@ -521,5 +525,81 @@ fn an_admin_who_is_away_during_a_move_sends_no_cancelled_message() {
 fn a_member_who_is_away_during_a_move_sends_no_cancelled_message() {
     assert!(!sends_a_cancelled_message_after(XAN, |_| {}));
     let is_sent = sends_a_cancelled_message_after(XAN, |moot| Move::new(moot).in_full());
-    known_bug("withdrawals-are-not-copied", !is_sent);
+    assert!(!is_sent);
+}
+
+/// Each relay in turn is wiped, and refilled by `member`.
+fn refill_all(moot: &mut Moot, member: usize) {
+    for relay in OLD {
+        wipe(moot, relay);
+        visit(moot, member, 300);
+    }
+    [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms: None });
+    moot.wait(10);
+}
+
+#[test]
+fn a_member_who_is_away_while_every_relay_is_refilled_sends_no_cancelled_message() {
+    for copier in [OWNER, YUL] {
+        assert!(!sends_a_cancelled_message_after(XAN, |moot| refill_all(moot, copier)), "{copier}");
+    }
+}
+
+#[test]
+fn a_members_cancellation_outlasts_rotations_and_a_move() {
+    assert!(!sends_a_cancelled_message_after(XAN, |moot| {
+        moot.ban(OWNER, moot.key(MEG));
+        moot.wait(60);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        Move::new(moot).in_full();
+    }));
+}
+
+/// A member who refills then asks only for the members' keys.
+#[test]
+fn junk_does_not_keep_a_members_cancellation_from_being_refilled() {
+    assert!(!sends_a_cancelled_message_after(XAN, |moot| {
+        stop_all_but(moot, &[]);
+        let address = moot.address.control.address(Place::AllWithdrawals);
+        let write_key = moot.seal(MEG, "", 0).2.write_key;
+        let flooder = Flooder::at(moot, vec![address], Some(write_key));
+        for _ in 0..30 {
+            (0..10).for_each(|_| flooder.strike(moot));
+            moot.wait(1);
+        }
+        refill_all(moot, YUL);
+    }));
+}
+
+/// Meg, a stranger, and a stranger who names Xan each publish 1.6 MB of lists, all of them newer than Xan's.
+#[test]
+fn a_move_copies_little_of_a_members_flood_of_withdrawals_and_none_of_a_strangers() {
+    assert!(!sends_a_cancelled_message_after(XAN, |moot| {
+        let write_key = moot.seal(MEG, "", 0).2.write_key;
+        let (meg, stranger) = (moot.secret_key(MEG), SecretKey::random(&mut moot.rng));
+        let signer = |key: &SecretKey| {
+            key.tweaked(&moot.address.control.attestation_tweak(key.public())).unwrap()
+        };
+        let flooders = [
+            (signer(&meg), meg.public()),
+            (signer(&stranger), stranger.public()),
+            (stranger.clone(), moot.key(XAN)),
+        ];
+        for _ in 0..100 {
+            for (key, member) in &flooders {
+                moot.publish(MEG, |publisher, rng| {
+                    let (publisher, names) = (Publisher { key, ..publisher }, vec![[7; 16]; 1_000]);
+                    publisher.withdrawals(*member, *member, names, &write_key, rng)
+                });
+            }
+            moot.wait(1);
+        }
+        Move::new(moot).in_full();
+        let copied = flooders.map(|(key, _)| {
+            let all = moot.relays[NEW.start].as_ref().unwrap().events();
+            all.filter(|json| Received::parse(json).unwrap().pubkey == key.public()).count()
+        });
+        assert!(matches!(copied, [1..=40, 0, 0]), "{copied:?}");
+    }));
 }

@@ -48,6 +48,8 @@ pub enum Place<'a> {
     Receipts(EventId),
     /// One member's lists of the queued work that they have withdrawn, by the key that signs them.
     Withdrawals(PublicKey),
+    /// The lists of all members, for whoever copies the community's chat.
+    AllWithdrawals,
     /// The attestations of one epoch.
     Attestations(EventId),
     /// The attestations of all the epochs that one account has made.
@@ -98,6 +100,11 @@ pub enum Payload {
     },
     /// Queued work that must not be done, should an old disk bring it back. Only its author can tell what the names mean.
     Withdrawals(Vec<[u8; 16]>),
+    /// The same under `member`'s attestation key, so that a copier can tell whose it is.
+    MembersWithdrawals {
+        member: MemberKey,
+        names: Vec<[u8; 16]>,
+    },
     Attestation(Box<Attestation>),
     /// Text keys of a private channel, sealed to the owner.
     Loan(Box<[u8]>),
@@ -114,6 +121,7 @@ codec_enum!(Payload {
     7 => Mark { unknown, rotations, sources, audited, incarnation },
     8 => Receipt { scope, from },
     20 => Withdrawals(names),
+    21 => MembersWithdrawals { member, names },
     9 => Attestation(attestation),
     10 => Loan(sealed),
 });
@@ -144,6 +152,7 @@ impl ControlKey {
             Place::Refilled(store) => (16, store),
             Place::Receipts(edit) => (12, &edit.0),
             Place::Withdrawals(key) => (20, &key.0),
+            Place::AllWithdrawals => (21, &[]),
             Place::Attestations(epoch) => (13, &epoch.0),
             Place::Rotator(signer) => (14, &signer.0),
             Place::Appointer(signer) => (33, &signer.0),
@@ -160,7 +169,7 @@ impl ControlKey {
         self.0.derive("folkmoot/1/receipt", &[&edit.0, &member.0])
     }
 
-    /// The same for the key that signs the envelopes of a member's attestations.
+    /// The same for the key that signs the envelopes of a member's attestations and withdrawals.
     pub fn attestation_tweak(&self, member: MemberKey) -> Secret {
         self.0.derive("folkmoot/1/attestation-key", &[&member.0])
     }
