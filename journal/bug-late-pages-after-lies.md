@@ -23,8 +23,17 @@ Seeds 6073, 6091 and 7057 each had a read that called itself incomplete beside s
 
 **The cost.** Beside a late relay the app may take 19 s over a page, and `moot read` twice its `--timeout`. While two relays are out and a third hangs, every page takes 8 s before it says that it is incomplete.
 
+## Pages that take turns
+
+A connection had one request for history at a time, so each step of each page cost all the others the whole delay. Six pages beside a relay that is 4 s late took 33 s.
+Once that request has brought nothing for a second, a relay with feeds is now asked for up to three more pages beside it. The six then end within the app's 19 s. With two beside it they took 21 s.
+`hostile::whole_pages::pages_that_take_turns_at_a_late_relay` shows it.
+
+**The cost.** No more requests are sent, but some go sooner. They use the room that a connection has for unanswered requests. So a client with four pages under way reconnects to a relay that answers none after 16 s, where it took about a minute.
+
 **What is left.**
 
-- Pages can take turns at a late relay for up to 30 s. With 36 s for a call, seed 6073 kept `prompt_read`, but broke `no_hang`, which allows 20 s. With 19 s it held in one run. `hostile::whole_pages::pages_that_take_turns` is expected to fail.
+- Pages still take turns at a late stock relay for up to 30 s, since those send envelopes whole and several answers at once would fill a slow line. `hostile::whole_pages::pages_that_take_turns_at_a_late_stock_relay` is expected to fail.
+  More pages or a longer delay do the same on a relay with feeds. Giving a call 36 s broke `no_hang`, which allows 20 s.
 - In two of three runs of seed 6091, with two relays down and three that had just stopped lying, two pages of one app called themselves incomplete after 5 s. That is the wait for a sync or for a gap in the log, so the cause is another, and is not known.
 - In one run of seed 7041 on a busy machine, a new device's `moot read` ran out of time under junk and beside a liar. Its cause is not known either.

@@ -659,10 +659,9 @@ fn a_page_is_whole_though_the_reader_follows_a_new_list_of_relays_meanwhile() {
     }
 }
 
-/// As in seeds 6073 and 7057 of the check under load. While this is said, the app waits for up to 19 s.
-#[test]
-fn pages_that_take_turns_at_a_late_relay_say_that_they_wait_only_for_it() {
-    let mut moot = Moot::on(8, true);
+/// How many seconds six pages take beside a late relay. While they say that they wait only for it, the app waits for up to 19 s.
+fn six_pages_at_a_late_relay(feeds: bool) -> u64 {
+    let mut moot = Moot::on(8, feeds);
     moot.command(YUL, Command::Unfollow(moot.general()));
     for number in 0..120 {
         moot.post(XAN, &number.to_string(), moot.now().unix_ms);
@@ -682,7 +681,19 @@ fn pages_that_take_turns_at_a_late_relay_say_that_they_wait_only_for_it() {
         seconds += 1;
     }
     assert!(seconds < 36 && !is_doubted(&moot), "{seconds} s");
-    known_bug("late-pages-after-lies", seconds < 19);
+    seconds
+}
+
+/// As in seeds 6073 and 7057 of the check under load.
+#[test]
+fn pages_that_take_turns_at_a_late_relay_say_that_they_wait_only_for_it() {
+    let seconds = six_pages_at_a_late_relay(true);
+    assert!(seconds < 19, "{seconds} s");
+}
+
+#[test]
+fn pages_that_take_turns_at_a_late_stock_relay_end_in_time() {
+    known_bug("late-pages-after-lies", six_pages_at_a_late_relay(false) < 19);
 }
 
 /// As in seeds 7041 and 7045.
