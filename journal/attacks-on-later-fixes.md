@@ -29,7 +29,7 @@ About 780 random runs had 250 steps each, on three, five or eight relays of eith
 
 No run lost a saved message, gave a whole page that lacked one, kept one from a follower without reporting a gap, sent under a key that was 10 s stale, or panicked.
 In 11, a send or a move had not ended some minutes after the faults had. All but one of those had stock relays and slow lines, and were played before pages from stock relays followed the line. The other was a move on rate-limited relays, which ended after 12 minutes.
-Of some 80 runs after that change, one had a move unfinished after ten minutes, with stock relays that limit events, liars and slow lines. It was not traced.
+Of some 80 runs after that change, one had a move unfinished after ten minutes, with stock relays that limit events, liars and slow lines. Runs like it were [traced later](bug-slow-line-drags-out-a-move.md).
 The program that played them was not kept.
 
 **Only read, and nothing found.** The pool's changes for the peak, batches of envelope keys, the bookmarks and rests of comparisons, the wait for slow holders, lent text keys, cancellations that are given to relays again,

@@ -1,4 +1,4 @@
-# A change of relays just after a wipe is slow, and holds sends (open)
+# A change of relays just after a wipe is slow, and holds sends (partly fixed)
 
 **How it showed.** In seed 7102 of the check under load, all eight relays are wiped, two keep lying, and the owner replaces all eight at 15 messages a second. In two runs the change had not ended 90 s after the faults.
 In the second, sends took up to 20 s with only the two liars at fault. No message or staff action was lost. The check's proxy was behind for 110 and 56 s of those runs, though not when the sends were held.
@@ -6,6 +6,17 @@ In the second, sends took up to 20 s with only the two liars at fault. No messag
 **What the second record shows.** The owner asked at 41 s. Her work waited until 90 s for the wiped relays to be refilled, and she listed the new ones at 134 s. Filling them took until 205 s.
 Members said that the relays had been emptied from 154 to 180 s, just as the two liars claimed to have new stores.
 
-**The likely cause.** While 16 relays are listed, a quorum needs some new ones, and those count only once they have been filled. Why the filling took 72 s is not known. No fix has been tried.
+**Why sends were held.** A new relay looks like one that has lost its disk, so it is no witness until it has been given the whole log. With as many new relays as old, every old one is then needed, and one that is silent holds all sends.
+The log's copies shared a queue with the chat's, and the envelope that completes the log went only once that queue was empty. So the hold lasted as long as the whole copy. The virtual clock shows this without any wipe.
 
-**Test.** Only `make under-load SEEDS=7102`.
+**Fix.** In a move the log's copies go first and are counted apart. In the test the hold fell from 90 s to 15 s, at two events a second.
+
+**Cost.** The chat's copies wait for the log's.
+
+**What is left.**
+
+- Sends still wait for the log. If the command is interrupted between listing the new relays and filling them, they wait until it is run again or the silent relay answers, since only the owner's order completes a relay without enough witnesses.
+  Counting a new relay as a witness sooner was considered and not built. It can acknowledge a ban as soon as it is listed, and a member who was away cannot tell whether it has been wiped since.
+- The slowness of seed 7102 was not reproduced. In 18 runs on the virtual clock, with all relays wiped, two liars and 15 messages a second, the whole move took at most 33 s. The seed's runs were on a machine that was too busy.
+
+**Tests.** `hostile::slow_moves::beside_a_silent_relay` shows the fix. `a_move_that_is_interrupted` is expected to fail.

@@ -245,7 +245,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A follower showed nothing new until its first page had ended](bug-follow-waits-for-history.md)
 - [A second lockdown uncovered what was posted under the first](bug-second-lockdown-shows-posts.md)
 - [A page just after a new list of relays called itself incomplete](bug-page-at-a-new-list.md)
-- [A change of relays just after a wipe is slow, and holds sends (open)](bug-move-after-a-wipe.md) (open)
+- [A change of relays just after a wipe is slow, and holds sends (partly fixed)](bug-move-after-a-wipe.md) (open)
 - [A burst of rotations holds back a message](bug-rotations-starve-old-gaps.md)
 - [After a burst, a reader who leaves has not been shown everything](bug-burst-makes-chat-late.md) (open)
 - [A crowd that returns adopts a rotation late](bug-crowd-adopts-late.md) (open)

@@ -93,6 +93,13 @@ impl Publisher {
         self.publications.insert(id, publication);
     }
 
+    pub fn move_ahead(&mut self, id: &NostrId) {
+        if let Some(mut publication) = self.withdraw(id) {
+            publication.turn.serial = 0;
+            self.offer(*id, publication);
+        }
+    }
+
     pub fn withdraw(&mut self, id: &NostrId) -> Option<Publication> {
         self.last_ephemeral.take_if(|(last, ..)| last == id);
         let publication = self.publications.remove(id)?;

@@ -15,6 +15,8 @@ pub struct Pace {
     pub passes: u32,
     /// One of them, which is waiting for no slow relay, is giving a relay all that it lacks. Spot checks and audits wait for that.
     pub is_refilling: bool,
+    /// One that was asked for is downloading. All the others wait for that, since they would mostly download the same.
+    pub is_serving_request: bool,
     /// What all the audits together have downloaded beyond their bursts.
     pub audits: Budget,
 }

@@ -53,13 +53,20 @@ pub struct Rejection {
 pub enum Copier {
     Refill,
     Comparison,
+    /// A comparison of the log that the member asked for. Its copies go first, since sends may wait until a new relay has them.
+    RequestedLog,
+}
+
+impl Copier {
+    const ALL: [Self; 3] = [Self::Refill, Self::Comparison, Self::RequestedLog];
+    pub const COMPARING: [Self; 2] = [Self::Comparison, Self::RequestedLog];
 }
 
 /// The copies that one relay has yet to answer for. They stay on offer however long that takes.
 #[derive(Debug)]
 struct Copies {
     /// For each [`Copier`].
-    ids: [BTreeSet<feeds::NostrId>; 2],
+    ids: [BTreeSet<feeds::NostrId>; Copier::ALL.len()],
     /// When it last answered for one, or else when it was offered the first.
     progress: Duration,
 }
@@ -109,7 +116,7 @@ impl Publications {
     /// Returns those to whom the relay was owing an answer for this envelope as a copy.
     fn settle_copy(&mut self, id: &feeds::NostrId, relay: RelayId, now: Duration) -> Vec<Copier> {
         let Some(copies) = self.copies.get_mut(&relay) else { return Vec::new() };
-        let all = [Copier::Refill, Copier::Comparison].into_iter();
+        let all = Copier::ALL.into_iter();
         let copiers = Vec::from_iter(all.filter(|&copier| copies.ids[copier as usize].remove(id)));
         copies.progress = if copiers.is_empty() { copies.progress } else { now };
         copiers
@@ -238,6 +245,9 @@ impl Net {
         let id = self.offer(envelope, Priority::Refill, Kind::Ordinary, relay.into()).into();
         if is_new {
             self.publications.set_expiry(id, NEVER);
+        }
+        if copier == Copier::RequestedLog {
+            self.pool.move_ahead(&id, relay);
         }
         let none = Copies { ids: Default::default(), progress: io.now };
         let copies = self.publications.copies.entry(relay).or_insert(none);

@@ -4,15 +4,18 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use folkmoot_client::{Command, Event, Outcome, Owed, Refusal};
+use folkmoot_client::{Command, Event, Outcome, Owed, Refusal, StaffCommand};
 use folkmoot_feeds::Reply;
 use folkmoot_protocol::crypto;
 use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Envelope, KIND, Place};
 use moot_lab::simulate::{Relay, RelayPlot};
 
+use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, read_afresh, stop, urls};
+use crate::throttle::Throttle;
 use crate::traffic::*;
 
 const GOING: Range<usize> = 0..3;
@@ -143,4 +146,74 @@ fn new_relays_are_not_called_filled_from_each_other() {
         matches!(event, Event::Finished { result: Err(Refusal::RefillUnfinished), .. })
     };
     assert!(moot.members[OWNER].events.iter().any(is_refused));
+}
+
+/// Stock relays that take so many events a second, with so many messages. As many empty ones are ready.
+fn before_a_slow_move(relays: usize, posts: usize, events_per_second: u32) -> Moot {
+    let mut moot = Moot::on(relays, false);
+    for number in 0..posts {
+        moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+        (0..10).for_each(|_| moot.tick());
+        if number % 20 == 0 {
+            moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+        }
+    }
+    let plot = RelayPlot { feeds: false, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(2 * relays, || Some(Relay::new(&plot)));
+    moot.throttle = Some(Throttle::new(events_per_second, 10));
+    moot
+}
+
+/// How many seconds a message waits once three empty relays are listed beside three old ones, of which one is silent.
+/// The other two are too few until a new one has been given the whole log.
+fn wait_beside_a_silent_relay(is_filled: bool) -> Option<u64> {
+    let mut moot = before_a_slow_move(GOING.end, POSTS, 2);
+    stop(&mut moot, [ANN, MEG, XAN]);
+    moot.tamper = Box::new(|p| if p.relay == 0 { Vec::new() } else { vec![p.frame] });
+    Move::new(&mut moot).list(0..2 * GOING.end, 0..0);
+    if is_filled {
+        moot.command(OWNER, Command::Fill(urls(GOING.end..2 * GOING.end)));
+    }
+    moot.wait(3);
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("meanwhile") });
+    (1..120).find(|_| {
+        moot.wait(1);
+        moot.members[YUL].client.outbox().is_empty()
+    })
+}
+
+/// As in seed 7102 of the check under load.
+#[test]
+fn beside_a_silent_relay_sends_wait_for_the_log_to_be_copied_and_not_for_the_chat() {
+    let seconds = wait_beside_a_silent_relay(true);
+    assert!(matches!(seconds, Some(..=25)), "{seconds:?}");
+}
+
+#[test]
+fn a_move_that_is_interrupted_beside_a_silent_relay_does_not_hold_sends() {
+    known_bug("move-after-a-wipe", wait_beside_a_silent_relay(false).is_some());
+}
+
+/// Stock relays send every envelope whole, so each comparison takes the owner's line a minute or more.
+#[test]
+fn the_owners_own_comparisons_do_not_keep_a_move_from_her_slow_line() {
+    let mut moot = before_a_slow_move(5, 3 * POSTS, 1);
+    moot.members[OWNER].line = Some(62_500);
+    let began = moot.unix_s();
+    let mut change = Move::new(&mut moot);
+    change.meanwhile = Box::new(|moot| {
+        moot.drop_frames_of_closed_links(OWNER);
+        if moot.now().unix_ms.is_multiple_of(10_000) {
+            moot.command(
+                YUL,
+                Command::Send { channel: moot.general(), body: Body::text("meanwhile") },
+            );
+        }
+    });
+    change.list(0..10, 0..0);
+    change.finish(Command::Fill(urls(5..10)));
+    change.list(5..10, 0..5);
+    assert_eq!(change.finish(Command::CopyFromFormerRelays), Outcome::Owed(Vec::new()));
+    drop(change);
+    assert!(moot.unix_s() - began < 720, "{} s", moot.unix_s() - began);
 }
