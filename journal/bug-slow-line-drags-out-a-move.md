@@ -12,4 +12,4 @@ The worst runs then took 9 to 13 minutes and left nothing owed. Nearly seven of 
 **Test.** `hostile::slow_moves::the_owners_own_comparisons`.
 
 **Cost.** A device that is copying for a move puts off its other refills meanwhile. A silent relay can prolong that for as long as the copy waits for it, usually a minute.
-With 16 stock relays on such a line, reconnecting alone fills it for over 20 s, so the command may still say that the old relays are owed. It can be run again.
+Ten or more stock relays can still fill such a line so that the command ends early, saying that the copy is unfinished or that old relays are owed. It can be run again.

@@ -194,11 +194,11 @@ fn a_move_that_is_interrupted_beside_a_silent_relay_does_not_hold_sends() {
     known_bug("move-after-a-wipe", wait_beside_a_silent_relay(false).is_some());
 }
 
-/// Stock relays send every envelope whole, so each comparison takes the owner's line a minute or more.
+/// Stock relays send every envelope whole, so each comparison takes the owner's line half a minute or more.
 #[test]
 fn the_owners_own_comparisons_do_not_keep_a_move_from_her_slow_line() {
-    let mut moot = before_a_slow_move(5, 3 * POSTS, 1);
-    moot.members[OWNER].line = Some(62_500);
+    let mut moot = before_a_slow_move(5, 3 * POSTS, 2);
+    moot.members[OWNER].line = Some(125_000);
     let began = moot.unix_s();
     let mut change = Move::new(&mut moot);
     change.meanwhile = Box::new(|moot| {
@@ -215,5 +215,5 @@ fn the_owners_own_comparisons_do_not_keep_a_move_from_her_slow_line() {
     change.list(5..10, 0..5);
     assert_eq!(change.finish(Command::CopyFromFormerRelays), Outcome::Owed(Vec::new()));
     drop(change);
-    assert!(moot.unix_s() - began < 720, "{} s", moot.unix_s() - began);
+    assert!(moot.unix_s() - began < 420, "{} s", moot.unix_s() - began);
 }
