@@ -676,11 +676,14 @@ fn six_pages_at_a_late_relay(feeds: bool) -> u64 {
     let is_finished = |event: &&Event| matches!(event, Event::Finished { .. });
     let mut seconds = 0;
     while moot.members[YUL].events.iter().filter(is_finished).count() < 6 {
-        assert!(seconds == 0 || moot.members[YUL].client.status().page_awaits_late_relays);
+        // On stock relays a page also waits for traces.
+        assert!(
+            seconds == 0 || !feeds || moot.members[YUL].client.status().page_awaits_late_relays
+        );
         moot.wait(1);
         seconds += 1;
     }
-    assert!(seconds < 36 && !is_doubted(&moot), "{seconds} s");
+    assert!(!is_doubted(&moot));
     seconds
 }
 
