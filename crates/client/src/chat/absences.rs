@@ -23,6 +23,14 @@ enum Mentions {
     Read,
 }
 
+#[derive(Debug)]
+struct Reading {
+    search: TraceSearch,
+    began: Duration,
+    /// The Unix second from which it reads.
+    since: u64,
+}
+
 #[derive(Debug, Default)]
 pub struct Absences {
     /// The Unix second since which we have been connected.
@@ -33,8 +41,7 @@ pub struct Absences {
     unasked: BTreeMap<RelayId, u64>,
     /// The list of relays that those numbers belong to.
     relays_from: Option<EventId>,
-    /// With the time at which it began.
-    reading: Option<(TraceSearch, Duration)>,
+    reading: Option<Reading>,
     mentions: Mentions,
 }
 
@@ -51,11 +58,11 @@ impl Absences {
     pub fn drive(&mut self, core: &mut Core, following: &Following) {
         let is_new_list =
             std::mem::replace(&mut self.relays_from, core.relays_from) != core.relays_from;
-        if is_new_list && let Some(&since) = self.unasked.values().min() {
-            self.unasked = core.net.all().iter().map(|relay| (relay, since)).collect();
-        }
         if is_new_list || !core.settled {
             self.interrupt(core);
+        }
+        if is_new_list && let Some(&since) = self.unasked.values().min() {
+            self.unasked = core.net.all().iter().map(|relay| (relay, since)).collect();
         }
         if core.settled {
             let listening_since = *self.listening_since.get_or_insert(core.io.unix_s());
@@ -67,7 +74,9 @@ impl Absences {
     /// The searches begin again on the next connection.
     fn interrupt(&mut self, core: &mut Core) {
         self.listening_since = None;
-        self.reading.take().into_iter().for_each(|(search, _)| _ = search.end(core));
+        if let Some(Reading { search, since, .. }) = self.reading.take() {
+            search.end(core).iter().for_each(|relay| self.put_off(relay, since));
+        }
         if let Mentions::Reading(mut search) = std::mem::take(&mut self.mentions) {
             search.cancel(core);
         }
@@ -98,14 +107,17 @@ impl Absences {
     }
 
     fn read_traces(&mut self, core: &mut Core, following: &Following, listening_since: u64) {
-        if let Some((search, since)) = &mut self.reading {
-            if search.is_awaited(core, core.net.all() - core.net.open(), *since, *since) {
+        if let Some(Reading { ref mut search, began, since }) = self.reading {
+            let absent = core.net.all() - core.net.open();
+            if search.is_awaited(core, absent, began, began) {
                 return;
             }
             let silent = search.end(core);
-            if (core.net.all() - silent).len() < core.quorum {
+            // One that is connected is not asked again, or a liar could keep the marks waiting.
+            if !(silent - absent).is_empty() && (silent | absent).len() >= core.saved_acks() {
                 core.io.emit(Event::Gap { until: core.io.unix_s() });
             }
+            (silent & absent).iter().for_each(|relay| self.put_off(relay, since));
             self.covered.values_mut().for_each(|covered| *covered = core.io.unix_s());
             (self.reading, core.net.stirred) = (None, true);
         }
@@ -133,7 +145,7 @@ impl Absences {
         (core.net.all() - core.net.open()).iter().for_each(|relay| self.put_off(relay, since));
         let search = TraceSearch::begin(core, missed.keys().copied(), since, None, core.net.open());
         if let Some(search) = search {
-            self.reading = Some((search, core.io.now));
+            self.reading = Some(Reading { search, began: core.io.now, since });
             self.covered.extend(missed);
         }
     }
@@ -152,6 +164,6 @@ impl Absences {
         };
         let relays: RelaySet = returned.into_keys().collect();
         let search = TraceSearch::begin(core, self.covered.keys().copied(), since, None, relays);
-        self.reading = search.map(|search| (search, core.io.now));
+        self.reading = search.map(|search| Reading { search, began: core.io.now, since });
     }
 }

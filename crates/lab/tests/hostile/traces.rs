@@ -385,6 +385,30 @@ fn so_is_one_who_returns_while_the_only_relays_with_the_trace_are_down() {
     }
 }
 
+#[test]
+fn so_is_one_who_returns_while_those_relays_are_late() {
+    for (down, lag_s) in [(0, 5), (0, 12), (0, 20), (2, 12), (2, 20)] {
+        let mut moot = Moot::on(8, false);
+        moot.wait(10);
+        let since_ms = moot.members[YUL].client.followed_until_ms();
+        delete_after(&mut moot, |moot| {
+            moot.swallowing = (3..8).collect();
+            say(moot, XAN, "said");
+            moot.swallowing.clear();
+        });
+        moot.wait(100);
+        (0..down).for_each(|relay| drop(moot.stop_relay(relay)));
+        moot.members[YUL].events.clear();
+        moot.relay_lag = (0..3).map(|relay| (relay, Duration::from_secs(lag_s))).collect();
+        moot.restart_with_records(YUL);
+        moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+        moot.wait(40);
+        moot.relay_lag.clear();
+        moot.wait(1_200);
+        assert_ne!(gaps(&moot), 0, "{down} down, {lag_s} s late");
+    }
+}
+
 fn mention_yul(moot: &mut Moot) {
     let mut body = Body::text("@Yul");
     if let Body::Post { mentions, .. } = &mut body {
