@@ -11,6 +11,8 @@ It reports a gap instead if there is no room for the address, or if junk has mad
 
 The marks that [pages rely on](bug-added-relays-hide-a-message.md) are no help here. A follower may have read past a message's date before it was copied.
 
+If those relays never come back, the follower is told of a gap once they are retired. Until then only a page shows a copy that was made while it was away.
+
 **Tests.** `hostile::whole_moves::a_follower_is_shown_what_the_first_relays`, `a_follower_is_told_of_a_gap_if_junk` and `junk_gives_a_follower_no_gap`.
 
 **Cost.** No request and no format changes. While those relays are down, such a follower's filter keeps the old addresses, where accounts that were banned since can send junk. Under junk it reports a gap ten minutes into each run, though nothing may be missing.

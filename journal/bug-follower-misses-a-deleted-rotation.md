@@ -7,7 +7,8 @@ This is what was left of [staff deleting a rotation](bug-sitting-staff-delete-a-
 **The cause.** Only pages of history and changes of relays read traces.
 
 **The fix.** After any absence, a follower reads the traces of that time in its channels, and stores no mark until it has. It then knows of the rotation, and reports a gap after ten minutes without its keys.
-A relay that was out of reach is asked when it is back, also in a later run. At first only absences of over a minute counted, since they were told from the time between the relays' answers. Now a start or a lost quorum is one too.
+A relay that was out of reach is asked when it is back, also in a later run. If three have not answered, and one of those is connected, it reports a gap, as a page would. An independent review found both cases.
+At first only absences of over a minute counted, since they were told from the time between the relays' answers. Now a start or a lost quorum is one too.
 
 For mentions in other channels, it reads the newest attestations of that time for each of the sitting staff, before it stores the mentions' mark.
 
@@ -20,6 +21,7 @@ For mentions in other channels, it reads the newest attestations of that time fo
 
 **Test.** `hostile::traces::a_follower_who_returns`, `so_is_one_who` and `nor_can_a_strangers_junk`. `nor_can_accomplices` is expected to fail.
 
-**Cost.** Where a relay lacks feeds and there are staff beside the owner, a return makes one more request of each stock relay for the traces, and one of every relay for the attestations. That is repeated for a signer who has over 32. No send waits for either.
+**Cost.** Where a relay lacks feeds and there are staff beside the owner, a return makes one more request of each stock relay for the traces, and one of every relay for the attestations. That takes 32 from each relay, and is repeated if they come from fewer than 16 members. With 80 speakers under three rotations, such a start downloaded 0.5 MB in all. No send waits for either request.
+Three relays that are 10 s late at a return give a gap, though nothing may be missing.
 On an earlier commit the first request made `stock_tricks::a_moderators_large_*` fail, by shifting the timing on [a line that another bug keeps full](bug-heap-keeps-the-owners-line-full.md).
 That test is unchanged and passes now, but it does so only at some starting times, with or without this fix.

@@ -14,6 +14,9 @@ The choice is made for each epoch. A write key whose junk has cost more than its
 **What is left.** A page begins no batch after 15 s, and then says that it is incomplete. It takes a large community and much junk within that page's span, spread over so many write keys that none stands out. A banned account has all those from before its ban.
 Going on to the end would let a banned account make each page of 40,000 members and 200 epochs send 256 MB to each relay, and take ten minutes to derive it. Nothing would be shown meanwhile.
 
+Lifting each time limit was tried, with the test's 2,000 members, 77 epochs and 2 MB of junk on a line of 1 Mbit/s, and was undone. With no limit on the keys, the page with the message took 182 s and was still incomplete.
+With none on the junk it was whole, but took 245 s, where the app gives a page 19 s. And the banned account would only have to write more.
+
 A relay cannot be asked to tell the two apart more cheaply. The banned account has the write key, and knows every member's envelope key in those epochs, so it can make its own keys match any shorter description of them.
 A cure needs someone whom readers trust to list the late messages once for everyone, as a steward does for its own copies. That has not been tried.
 
