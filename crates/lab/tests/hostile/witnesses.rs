@@ -295,6 +295,26 @@ fn relays_that_a_steward_has_refilled_are_witnesses_again() {
     }
 }
 
+/// The steward has heard from all eight since they were wiped, and two go down before she has refilled any.
+#[test]
+fn a_refill_ends_though_two_relays_go_down_during_it() {
+    let mut moot = Moot::on(8, true);
+    wipe(&mut moot, 0..8);
+    say(&mut moot, OWNER);
+    assert!((0..1_000).any(|_| {
+        moot.tick();
+        !sealed_under(&moot, OWNER).is_empty()
+    }));
+    let down = stop(&mut moot, 0..2);
+    moot.wait(60);
+    say(&mut moot, YUL);
+    moot.wait(15);
+    known_bug("outage-during-a-refill", !sealed_under(&moot, YUL).is_empty());
+    start(&mut moot, down);
+    moot.wait(60);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
 /// Three liars and three honest relays saved a rotation, and two were down. Those three now answer `lag` later than the rest.
 fn waits_for_holders(lag: Duration) -> bool {
     let mut moot = Moot::on(8, true);
