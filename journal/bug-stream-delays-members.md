@@ -17,4 +17,15 @@ At first the member fell behind again within seconds, because its own comparison
 **The cost.** Nothing with fewer than two stock relays. Otherwise a member checks one more signature for each live envelope by staff, and sends one request a second while someone is that busy.
 That one's bans then come a second late, and a second more for each liar or other busy author. It has not been played on real processes.
 
-**What is left.** Real rotations [must always be heard](bug-busy-staff-go-unheard.md), so by reading a stream of those still fills a line. And each key has an allowance of its own, so an admin can do the same with many appointees. Staff must read everything before they sign, so a stream still delays those of them who are on slow lines and are not removing her (`so_has_an_admin`, expected to fail).
+**Staff, and streams of rotations.** Staff must read everything before they sign, so they now do the same only for what no honest client publishes: envelopes that do not open, and too many rotations of one scope.
+Rotations of scopes that their signer is not in share one allowance. Members count those too, and stop listening to that signer's rotations. The first two stewards go on comparing the log.
+Tests: `so_has_an_admin_on`, `so_have_both` and `so_has_a_member_her_demotion`. Such an author's events then reach staff a second or more late, and what has not when her term is ended is void.
+
+At first staff connected afresh at once, as members do. A mere heap then cost a steward three times as much, so they now wait to see a later envelope come late. A stream that is dated ahead escapes that.
+
+**What is left.** Two tests are expected to fail.
+
+- Staff still read a stream of real events, such as long bans (`so_has_an_admin_though`). An honest moderator in a raid looks the same, and a steward who missed her last ban would deal the new key to its target.
+- Each key has an allowance of its own, so an admin can spread the stream over many appointees (`so_has_a_member_though`). One allowance for all of them would let the junk of one bury the bans of an honest colleague. By reading, so can someone who is in many private channels, with rotations of each.
+
+Neither of those two changes was built. Traces also showed that a heap of sixteen large envelopes keeps a steward's slow line full, and that a stream of rotations that goes on after its author's removal fills a member's for half a minute or more.

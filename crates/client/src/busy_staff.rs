@@ -2,14 +2,15 @@
 //!
 //! Each relay without feeds sends its own copy of every event, in the order of arrival. So a member stops listening to the control
 //! events of anyone whose copies come to too much, and asks one relay at a time for them instead. Their rotations are still
-//! listened to on every relay. Staff must read everything before they sign, so they have `staff::floods` instead.
+//! listened to on every relay. Staff must read everything before they sign, so they do this only for what no honest
+//! client publishes, and otherwise have `staff::floods`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use folkmoot_pool::Budget;
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::MemberKey;
+use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::wire::{Place, Received};
 use tracing::info;
 
@@ -36,6 +37,14 @@ enum Among {
     Control,
     Rotations,
     Keys,
+    /// New rotations of one scope, or of all those that their signer is not in. Honest staff sign few of each.
+    RotationsOf(Option<Scope>),
+}
+
+impl Among {
+    fn buries_rotations(self) -> bool {
+        matches!(self, Self::Rotations | Self::RotationsOf(_))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -48,9 +57,15 @@ struct Busy {
     rereading: Budget,
     /// They have been busy with junk among the rotations, which honest staff never are.
     buries_rotations: bool,
+    /// They have been so with what even staff need not read.
+    is_hostile: bool,
 }
 
 impl Busy {
+    fn is_polled(&self, core: &Core, author: MemberKey) -> bool {
+        may_be_polled(core, author) && (self.is_hostile || !reads_as_staff(core))
+    }
+
     fn note_polled(&mut self, envelope: &Received, now: Duration) {
         if envelope.created_at < self.since {
             self.rereading.charge(envelope.size(), STAFF_COPIES, now);
@@ -106,20 +121,40 @@ impl BusyStaff {
             busy.note_polled(envelope, now);
             return false;
         }
+        let rotation = match payload {
+            Some(DecodedPayload::Event(event)) => match *event.action() {
+                Action::Rotate { scope, .. } => Some((event.id(), scope)),
+                _ => None,
+            },
+            _ => None,
+        };
         // Honest staff can sign many rotations at once, and a relay can send their old ones again.
-        let is_rotation = matches!(payload, Some(DecodedPayload::Event(event)) if matches!(event.action(), Action::Rotate { .. }));
-        let among = match incoming.topic {
-            _ if is_rotation => Among::Control,
+        let place = match incoming.topic {
+            _ if rotation.is_some() => Among::Control,
             _ if envelope.addresses.contains(&core.at(Place::Rotations)) => Among::Rotations,
             Some(Topic::Control(_)) => Among::Control,
             _ => Among::Keys,
         };
-        let budget = self.published.entry((author, among)).or_default();
-        budget.charge(copies * envelope.size(), STAFF_COPIES, now);
-        if budget.available_at(STAFF_COPIES) <= now {
-            return false;
+        let place = Some(place).filter(|_| payload.is_none() || !reads_as_staff(core));
+        let scope = rotation.filter(|&(id, _)| !core.authority.holds(id)).map(|(_, scope)| {
+            Among::RotationsOf(core.authority.is_member(scope, author).then_some(scope))
+        });
+        let has_both = [Place::Control, Place::Rotations]
+            .iter()
+            .all(|&at| envelope.addresses.contains(&core.at(at)));
+        let mut excess = None;
+        for among in place.into_iter().chain(scope) {
+            let budget = self.published.entry((author, among)).or_default();
+            // The stream of anyone's rotations brings it too.
+            let streams = if among.buries_rotations() && has_both { 2 } else { 1 };
+            budget.charge(streams * copies * envelope.size(), STAFF_COPIES, now);
+            excess = (budget.available_at(STAFF_COPIES) > now).then_some(among).or(excess);
         }
-        self.is_behind |= envelope.created_at.abs_diff(core.io.unix_s()) > BEHIND_S;
+        let Some(among) = excess else { return false };
+        // A new connection costs staff several searches, each of which would bring a mere heap again. So they must see it go on.
+        let (date, now_s) = (envelope.created_at, core.io.unix_s());
+        let goes_on = self.busy.get(&author).is_some_and(|busy| busy.since < date && date < now_s);
+        self.is_behind |= (goes_on || !reads_as_staff(core)) && date.abs_diff(now_s) > BEHIND_S;
         core.net.stirred = true;
         if among != Among::Keys {
             let busy = self.busy.entry(author).or_insert_with(|| {
@@ -127,7 +162,8 @@ impl BusyStaff {
                 let since = envelope.created_at.saturating_add(1).min(core.io.unix_s());
                 Busy { heard: now, since, ..Busy::default() }
             });
-            busy.buries_rotations |= among == Among::Rotations;
+            busy.buries_rotations |= among.buries_rotations();
+            busy.is_hostile |= reads_as_staff(core);
         }
         among == Among::Keys
     }
@@ -139,7 +175,7 @@ impl BusyStaff {
 
     fn sitting(&self, core: &Core) -> impl Iterator<Item = (MemberKey, &Busy)> {
         let all = self.busy.iter().map(|(&key, busy)| (key, busy));
-        all.filter(|&(key, _)| may_be_polled(core, key))
+        all.filter(|&(key, busy)| busy.is_polled(core, key))
     }
 
     pub fn polled(&self, core: &Core) -> Polled {
@@ -170,12 +206,16 @@ impl BusyStaff {
             self.poll = None;
         }
         let (relays, authors) = (core.net.open(), self.sitting(core).count());
-        if authors == 0 || relays.is_empty() || !core.io.due(self.next_poll) {
+        if authors == 0
+            || relays.is_empty()
+            || core.net.is_line_kept()
+            || !core.io.due(self.next_poll)
+        {
             return;
         }
         // Each author is asked about on each relay in turn.
         let (round, turn) = (self.polls / authors, self.polls % authors);
-        let next = self.busy.iter_mut().filter(|(key, _)| may_be_polled(core, **key)).nth(turn);
+        let next = self.busy.iter_mut().filter(|(key, busy)| busy.is_polled(core, **key)).nth(turn);
         let next = next.zip(relays.iter().nth(round % relays.len()));
         let Some(((&author, busy), relay)) = next else { return };
         let search = Search::new(Purpose::Control, vec![core.at(Place::Control)]).by(vec![author]);
@@ -187,7 +227,9 @@ impl BusyStaff {
 
 /// The owner cannot be removed, so she has nothing to put off.
 fn may_be_polled(core: &Core, author: MemberKey) -> bool {
-    author != core.address.owner
-        && rules::is_staff(&core.authority, author)
-        && !rules::is_staff(&core.authority, core.key())
+    author != core.address.owner && author != core.key() && rules::is_staff(&core.authority, author)
+}
+
+fn reads_as_staff(core: &Core) -> bool {
+    rules::is_staff(&core.authority, core.key())
 }

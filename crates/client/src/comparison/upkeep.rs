@@ -18,7 +18,7 @@ pub struct Upkeep {
     /// The Unix second at which our last connection to each relay ended.
     ended_s: BTreeMap<RelayId, u64>,
     pub bookmarks: Bookmarks,
-    /// No comparison of the log begins while one of the staff is [filling it](crate::busy_staff).
+    /// Only the first stewards begin a comparison of the log while one of the staff is [filling it](crate::busy_staff).
     pub spares_log: bool,
 }
 
@@ -73,7 +73,7 @@ impl Upkeep {
             let may_read = readings < MARK_READINGS
                 && core.informed
                 && core.on_listed_relays
-                && !(self.spares_log && subject == Subject::Log);
+                && !(self.spares_log && subject == Subject::Log && role == Role::Member);
             let was_reading = watch.is_reading();
             let (links, bookmarks) = (&self.links, &mut self.bookmarks);
             watch.drive(

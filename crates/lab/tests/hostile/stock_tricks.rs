@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, Field, Rank};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::publish::Publisher;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, KIND, Place, Tag};
@@ -324,20 +325,99 @@ fn so_she_has_if_it_is_of_events_that_count() {
     }));
 }
 
-#[test]
-fn so_has_an_admin_on_a_slow_line() {
+fn admin_has_megs_ban_in_time(mut act: impl FnMut(&mut Moot)) -> bool {
     let mut moot = Moot::on(8, false);
     only_run(&mut moot, &[OWNER, ANN]);
     moot.members[ANN].line = Some(125_000);
     for second in 0..50 {
-        publish_junk(&mut moot, Place::Control, 15_000);
+        act(&mut moot);
         if second == 40 {
             assert!(can_ban_meg_within(&mut moot, 1));
         }
         moot.wait(1);
         moot.drop_frames_of_closed_links(ANN);
     }
-    known_bug("stream-delays-members", moot.fold(ANN).is_banned(moot.key(MEG)));
+    moot.fold(ANN).is_banned(moot.key(MEG))
+}
+
+#[test]
+fn so_has_an_admin_on_a_slow_line() {
+    for place in [Place::Control, Place::Rotations] {
+        assert!(admin_has_megs_ban_in_time(|moot| publish_junk(moot, place, 15_000)), "{place:?}");
+    }
+}
+
+#[test]
+fn so_has_an_admin_though_it_is_of_events_that_count() {
+    let is_in_time = |bytes| {
+        admin_has_megs_ban_in_time(|moot| {
+            let ban = long_ban(moot, bytes);
+            moot.forge(MEG, moot.draft(MEG, ban));
+        })
+    };
+    assert!(is_in_time(500));
+    known_bug("stream-delays-members", is_in_time(15_000));
+}
+
+fn publish_a_large_rotation(moot: &mut Moot, scope: Scope) {
+    let keys = vec![moot.unix_s() as u8; 15_000].into();
+    moot.forge(MEG, moot.draft(MEG, Action::Rotate { scope, keys }));
+}
+
+#[test]
+fn so_have_both_if_it_is_of_rotations() {
+    let act = |moot: &mut Moot| {
+        let scope = ChannelId::random(true, &mut moot.rng).scope();
+        publish_a_large_rotation(moot, scope);
+    };
+    assert!(has_megs_ban_in_time(act));
+    assert!(admin_has_megs_ban_in_time(act));
+}
+
+/// Nobody can open these, so the owner's steward soon demotes her.
+#[test]
+fn so_has_a_member_her_demotion_if_those_rotations_count() {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[OWNER, YUL]);
+    moot.members[YUL].line = Some(125_000);
+    let mut is_demoted_within = |seconds, member| {
+        (0..seconds).any(|_| {
+            publish_a_large_rotation(&mut moot, Scope::Community);
+            wait_on_yuls_line(&mut moot, 1);
+            moot.fold(member).rank(moot.key(MEG)) == Rank::MEMBER
+        })
+    };
+    assert!(is_demoted_within(30, OWNER));
+    assert!(is_demoted_within(9, YUL));
+}
+
+/// Ann has appointed so many moderators, who take turns to publish 15 KB a second.
+fn has_anns_ban_in_time(appointees: usize) -> bool {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[OWNER, ANN, YUL]);
+    let keys = Vec::from_iter((0..appointees).map(|_| SecretKey::random(&mut moot.rng)));
+    for key in &keys {
+        let (to, rank, permissions) = (key.public(), Rank::MODERATOR, Permissions::MODERATOR);
+        moot.order(ANN, StaffCommand::Grant { to, rank, permissions, role: None });
+    }
+    only_run(&mut moot, &[OWNER, YUL]);
+    moot.members[YUL].line = Some(125_000);
+    let address = moot.address.control.address(Place::Control);
+    for (second, key) in (0..50).zip(keys.iter().cycle()) {
+        let junk = Envelope::new(key, KIND, moot.unix_s(), &[address], &[second; 15_000]);
+        everywhere(&mut moot, &junk.frame);
+        if second == 40 {
+            moot.ban(OWNER, moot.key(ANN));
+        }
+        wait_on_yuls_line(&mut moot, 1);
+    }
+    moot.fold(YUL).is_banned(moot.key(ANN))
+}
+
+#[test]
+fn so_has_a_member_though_an_admin_spreads_it_over_many_appointees() {
+    assert!(has_anns_ban_in_time(1));
+    known_bug("stream-delays-members", has_anns_ban_in_time(10));
 }
 
 /// Honest staff can be that busy, and a stranger's junk can then stop the stream of anyone's rotations.
