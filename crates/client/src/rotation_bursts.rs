@@ -16,7 +16,7 @@ use crate::crowding::Stragglers;
 use crate::limits::*;
 use crate::net::{Incoming, Purpose, Search, SearchId};
 use crate::payload::DecodedPayload;
-use crate::rules;
+use crate::{log, rules};
 
 #[derive(Debug, Default)]
 pub struct RotationBursts {
@@ -25,12 +25,14 @@ pub struct RotationBursts {
 
 #[derive(Debug, Default)]
 struct Signer {
-    /// Of the last rotations that the streams and syncs have brought.
+    /// Of the last new rotations that the streams and syncs have brought.
     dates: VecDeque<u64>,
     unlisted: Option<Burst>,
     list: Option<List>,
-    /// What lists have brought of theirs besides rotations. With too much they are listed no more, which hides only their own.
-    junk_bytes: usize,
+    /// The bytes that lists may still bring. Each rotation of theirs that we lacked adds to it.
+    credit: usize,
+    /// After a list has brought more than that, they are not listed until then. That hides only their own rotations.
+    left_out_until: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -61,25 +63,30 @@ impl RotationBursts {
 
     pub fn note(&mut self, core: &mut Core, incoming: &Incoming, payload: Option<&DecodedPayload>) {
         let (envelope, publisher) = (&incoming.event, incoming.event.pubkey);
-        let is_rotation = matches!(payload, Some(DecodedPayload::Event(event))
-            if matches!(event.action(), Action::Rotate { .. }));
-        if let Some(Signer { list: Some(list), junk_bytes, .. }) = self.signers.get_mut(&publisher)
-            && core.net.is_from(list.search, incoming)
-        {
-            // Its signature must hold, or a relay could end the list.
-            if envelope.authenticate().is_ok() {
-                list.bytes += envelope.size();
-                *junk_bytes += if is_rotation { 0 } else { envelope.size() };
-                core.net.stirred = true;
-            }
-        } else if is_rotation
-            && incoming.topic.is_some()
-            && core.settled
+        let list = self.signers.get(&publisher).and_then(|signer| signer.list.as_ref());
+        let is_listed = list.is_some_and(|list| core.net.is_from(list.search, incoming));
+        let is_watched = core.settled
             && !(core.net.open() - core.net.with_feeds()).is_empty()
-            && rules::is_staff(&core.authority, publisher)
-            && envelope.authenticate().is_ok()
-        {
-            self.signers.entry(publisher).or_default().count(core, incoming);
+            && rules::is_staff(&core.authority, publisher);
+        let is_new = (is_listed || is_watched) && is_new_rotation(core, publisher, payload);
+        // Its signature must hold, or a relay could end a list.
+        if !(is_listed || is_new) || envelope.authenticate().is_err() {
+            return;
+        }
+        let signer = self.signers.entry(publisher).or_default();
+        if is_new {
+            let earned = BURST_LISTINGS * envelope.size().min(BURST_ENVELOPE_BYTES);
+            signer.credit = signer.credit.saturating_add(earned);
+        }
+        if let Some(list) = signer.list.as_mut().filter(|_| is_listed) {
+            list.bytes += envelope.size();
+            if envelope.size() > signer.credit || list.bytes > BURST_BYTES {
+                signer.left_out_until = core.io.now + BURST_LEFT_OUT;
+            }
+            signer.credit = signer.credit.saturating_sub(envelope.size());
+            core.net.stirred = true;
+        } else if incoming.topic.is_some() {
+            signer.count(core, incoming);
         }
     }
 
@@ -89,7 +96,7 @@ impl RotationBursts {
             // Whoever is about to be removed may have filled that address.
             let may_list = has_answers && !core.net.is_line_kept();
             let is_wanted =
-                signer.junk_bytes <= REMOVALS_JUNK_BYTES && rules::is_staff(&core.authority, key);
+                signer.left_out_until <= core.io.now && rules::is_staff(&core.authority, key);
             if let Some(list) = signer.list.take_if(|_| !may_list || !is_wanted) {
                 core.net.cancel(list.search);
                 signer.add(list.burst);
@@ -101,6 +108,14 @@ impl RotationBursts {
             }
         }
     }
+}
+
+fn is_new_rotation(core: &Core, signer: MemberKey, payload: Option<&DecodedPayload>) -> bool {
+    let Some(DecodedPayload::Event(event)) = payload else { return false };
+    matches!(event.action(), Action::Rotate { .. })
+        && event.signer() == signer
+        && !core.authority.holds(event.id())
+        && log::verified(&core.authority, event, &core.shared).is_some()
 }
 
 impl Signer {
@@ -134,9 +149,7 @@ impl Signer {
 
     fn drive(&mut self, core: &mut Core, key: MemberKey) {
         let has_ended = |list: &mut List| {
-            list.bytes > BURST_BYTES
-                || list.stragglers.are_late(core, &[list.search])
-                || !core.net.is_running(list.search)
+            list.stragglers.are_late(core, &[list.search]) || !core.net.is_running(list.search)
         };
         if let Some(list) = self.list.take_if(has_ended) {
             core.net.cancel(list.search);

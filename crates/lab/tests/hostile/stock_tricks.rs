@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use folkmoot_client::{Command, Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, KIND, Place, Tag};
+use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope, KIND, Payload, Place, Tag};
 
 use crate::flooder::{Flooder, calm};
 use crate::hidden_pasts::*;
@@ -500,6 +500,42 @@ fn so_are_all_of_more_than_a_sync_takes() {
         }));
         assert_eq!(rotations(&moot, YUL), rotations(&moot, OWNER), "{pushes_some}");
         assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+    }
+}
+
+/// Meg slowly builds up a burst that is dated ahead, and then adds to it every 2 s. Its rotations are signed, or only look so.
+#[test]
+fn a_burst_that_never_ends_is_not_listed_again_and_again() {
+    for (is_signed, large) in [(false, 0), (false, 10), (true, 0), (true, 10)] {
+        let mut moot = Moot::on(8, false);
+        only_run(&mut moot, &[YUL]);
+        moot.members[YUL].line = Some(125_000);
+        let (key, date) = (moot.secret_key(MEG), moot.unix_s() + 200);
+        let rotate = |moot: &mut Moot, bytes, then_wait_s| {
+            let scope = ChannelId::random(true, &mut moot.rng).scope();
+            let draft = moot.draft(MEG, Action::Rotate { scope, keys: vec![0; bytes].into() });
+            let signed = if is_signed { draft.clone() } else { moot.draft(MEG, Action::Resign) };
+            let signature = *signed.sign(&key).unwrap().signature();
+            let event = Unverified::new(key.public(), draft, signature).unwrap();
+            let payload = Payload::Control(Box::new(event));
+            moot.publish(MEG, |by, rng| {
+                Publisher { date, ..by }.payload(&payload, &[Place::Rotations], rng)
+            });
+            wait_on_yuls_line(moot, then_wait_s);
+        };
+        (0..large).for_each(|_| rotate(&mut moot, 40_000, 5));
+        (0..100).for_each(|_| rotate(&mut moot, 100, 1));
+        let before = moot.members[YUL].received_bytes;
+        for round in 1..=10 {
+            say(&mut moot, YUL);
+            (0..5).for_each(|_| rotate(&mut moot, 100, 2));
+            assert!(
+                round < 3 || sealed_under(&moot, YUL).len() >= round,
+                "{is_signed} {large} {round}"
+            );
+        }
+        let bytes = moot.members[YUL].received_bytes - before;
+        assert!(bytes < 6 << 20, "{is_signed} {large}: {bytes}");
     }
 }
 
