@@ -14,7 +14,7 @@ use folkmoot_protocol::wire::{Place, Received};
 use crate::flooder::Flooder;
 use crate::moot::*;
 use crate::moves::{Move, NEW, OLD};
-use crate::refills::{stop_all_but, wipe};
+use crate::refills::{self, stop_all_but, wipe};
 use crate::traffic::{BOTH_KINDS, withhold};
 use crate::whole_copies::visit;
 
@@ -528,10 +528,10 @@ fn a_member_who_is_away_during_a_move_sends_no_cancelled_message() {
     assert!(!is_sent);
 }
 
-/// Each relay in turn is wiped, and refilled by `member`.
-fn refill_all(moot: &mut Moot, member: usize) {
+/// Each relay in turn loses data, and is refilled by `member`.
+fn refill_all(moot: &mut Moot, member: usize, lose: impl Fn(&mut Moot, usize)) {
     for relay in OLD {
-        wipe(moot, relay);
+        lose(moot, relay);
         visit(moot, member, 300);
     }
     [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
@@ -542,7 +542,10 @@ fn refill_all(moot: &mut Moot, member: usize) {
 #[test]
 fn a_member_who_is_away_while_every_relay_is_refilled_sends_no_cancelled_message() {
     for copier in [OWNER, YUL] {
-        assert!(!sends_a_cancelled_message_after(XAN, |moot| refill_all(moot, copier)), "{copier}");
+        assert!(
+            !sends_a_cancelled_message_after(XAN, |moot| refill_all(moot, copier, wipe)),
+            "{copier}"
+        );
     }
 }
 
@@ -556,11 +559,14 @@ fn a_members_cancellation_outlasts_rotations_and_a_move() {
     }));
 }
 
-/// A member who refills then asks only for the members' keys.
+/// A member who refills a relay that was restored from a backup then asks only for the members' keys.
 #[test]
 fn junk_does_not_keep_a_members_cancellation_from_being_refilled() {
     assert!(!sends_a_cancelled_message_after(XAN, |moot| {
         stop_all_but(moot, &[]);
+        let tweak = moot.address.control.attestation_tweak(moot.key(XAN));
+        let mut backups = refills::back_up(moot);
+        backups.iter_mut().for_each(|each| each.delete_by(moot.key(XAN).tweaked(&tweak).unwrap()));
         let address = moot.address.control.address(Place::AllWithdrawals);
         let write_key = moot.seal(MEG, "", 0).2.write_key;
         let flooder = Flooder::at(moot, vec![address], Some(write_key));
@@ -568,7 +574,7 @@ fn junk_does_not_keep_a_members_cancellation_from_being_refilled() {
             (0..10).for_each(|_| flooder.strike(moot));
             moot.wait(1);
         }
-        refill_all(moot, YUL);
+        refill_all(moot, YUL, |moot, relay| refills::restore(moot, relay, &backups[relay]));
     }));
 }
 
