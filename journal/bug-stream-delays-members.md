@@ -17,15 +17,18 @@ At first the member fell behind again within seconds, because its own comparison
 **The cost.** Nothing with fewer than two stock relays. Otherwise a member checks one more signature for each live envelope by staff, and sends one request a second while someone is that busy.
 That one's bans then come a second late, and a second more for each liar or other busy author. It has not been played on real processes.
 
-**Staff, and streams of rotations.** Staff must read everything before they sign, so they now do the same only for what no honest client publishes: envelopes that do not open, and too many rotations of one scope.
-Rotations of scopes that their signer is not in share one allowance. Members count those too, and stop listening to that signer's rotations. The first two stewards go on comparing the log.
-Tests: `so_has_an_admin_on`, `so_have_both` and `so_has_a_member_her_demotion`. Such an author's events then reach staff a second or more late, and what has not when her term is ended is void.
+**Staff.** Staff must read everything before they sign, so they now do the same only for what no honest client publishes: envelopes that do not open. The first two stewards go on comparing the log.
+Test: `so_has_an_admin_on`. Such an author's events then reach staff a second or more late, and what has not when her term is ended is void.
 
 At first staff connected afresh at once, as members do. A mere heap then cost a steward three times as much, so they now wait to see a later envelope come late. A stream that is dated ahead escapes that.
 
-**What is left.** Two tests are expected to fail.
+**A fix for streams of rotations was undone.** Readers stopped listening to the rotations of anyone who signed too many in one scope. That ended the delay. But an independent review had an honest admin rotate 80 times in 8 s.
+For five minutes afterwards, with three relays lying, a member sent under the old key after three of her next eight rotations. That is worse than a late ban, so rotations are always listened to.
 
+**What is left.** These tests are expected to fail.
+
+- A stream of rotations still fills everyone's slow line (`so_have_both` and `so_has_a_member_her_demotion`).
 - Staff still read a stream of real events, such as long bans (`so_has_an_admin_though`). An honest moderator in a raid looks the same, and a steward who missed her last ban would deal the new key to its target.
-- Each key has an allowance of its own, so an admin can spread the stream over many appointees (`so_has_a_member_though`). One allowance for all of them would let the junk of one bury the bans of an honest colleague. By reading, so can someone who is in many private channels, with rotations of each.
+- Each key has an allowance of its own, so an admin can spread the stream over many appointees (`so_has_a_member_though`). One allowance for all of them would let the junk of one bury the bans of an honest colleague.
 
-Neither of those two changes was built. Traces also showed that a heap of sixteen large envelopes keeps a steward's slow line full, and that a stream of rotations that goes on after its author's removal fills a member's for half a minute or more.
+Neither of the last two changes was built. Traces also showed that a heap of sixteen large envelopes keeps a steward's slow line full, and that a stream of rotations that goes on after its author's removal fills a member's for half a minute or more.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use folkmoot_pool::Budget;
 use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::{Place, Received};
 use tracing::info;
 
@@ -37,14 +37,6 @@ enum Among {
     Control,
     Rotations,
     Keys,
-    /// New rotations of one scope, or of all those that their signer is not in. Honest staff sign few of each.
-    RotationsOf(Option<Scope>),
-}
-
-impl Among {
-    fn buries_rotations(self) -> bool {
-        matches!(self, Self::Rotations | Self::RotationsOf(_))
-    }
 }
 
 #[derive(Debug, Default)]
@@ -121,36 +113,26 @@ impl BusyStaff {
             busy.note_polled(envelope, now);
             return false;
         }
-        let rotation = match payload {
-            Some(DecodedPayload::Event(event)) => match *event.action() {
-                Action::Rotate { scope, .. } => Some((event.id(), scope)),
-                _ => None,
-            },
-            _ => None,
-        };
         // Honest staff can sign many rotations at once, and a relay can send their old ones again.
-        let place = match incoming.topic {
-            _ if rotation.is_some() => Among::Control,
+        let is_rotation = matches!(payload, Some(DecodedPayload::Event(event)) if matches!(event.action(), Action::Rotate { .. }));
+        let among = match incoming.topic {
+            _ if is_rotation => Among::Control,
             _ if envelope.addresses.contains(&core.at(Place::Rotations)) => Among::Rotations,
             Some(Topic::Control(_)) => Among::Control,
             _ => Among::Keys,
         };
-        let place = Some(place).filter(|_| payload.is_none() || !reads_as_staff(core));
-        let scope = rotation.filter(|&(id, _)| !core.authority.holds(id)).map(|(_, scope)| {
-            Among::RotationsOf(core.authority.is_member(scope, author).then_some(scope))
-        });
-        let has_both = [Place::Control, Place::Rotations]
-            .iter()
-            .all(|&at| envelope.addresses.contains(&core.at(at)));
-        let mut excess = None;
-        for among in place.into_iter().chain(scope) {
-            let budget = self.published.entry((author, among)).or_default();
-            // The stream of anyone's rotations brings it too.
-            let streams = if among.buries_rotations() && has_both { 2 } else { 1 };
-            budget.charge(streams * copies * envelope.size(), STAFF_COPIES, now);
-            excess = (budget.available_at(STAFF_COPIES) > now).then_some(among).or(excess);
+        if payload.is_some() && reads_as_staff(core) {
+            return false;
         }
-        let Some(among) = excess else { return false };
+        // The stream of anyone's rotations brings it too.
+        let has_both =
+            among == Among::Rotations && envelope.addresses.contains(&core.at(Place::Control));
+        let streams = if has_both { 2 } else { 1 };
+        let budget = self.published.entry((author, among)).or_default();
+        budget.charge(streams * copies * envelope.size(), STAFF_COPIES, now);
+        if budget.available_at(STAFF_COPIES) <= now {
+            return false;
+        }
         // A new connection costs staff several searches, each of which would bring a mere heap again. So they must see it go on.
         let (date, now_s) = (envelope.created_at, core.io.unix_s());
         let goes_on = self.busy.get(&author).is_some_and(|busy| busy.since < date && date < now_s);
@@ -162,7 +144,7 @@ impl BusyStaff {
                 let since = envelope.created_at.saturating_add(1).min(core.io.unix_s());
                 Busy { heard: now, since, ..Busy::default() }
             });
-            busy.buries_rotations |= among.buries_rotations();
+            busy.buries_rotations |= among == Among::Rotations;
             busy.is_hostile |= reads_as_staff(core);
         }
         among == Among::Keys
