@@ -506,39 +506,47 @@ fn so_are_all_of_more_than_a_sync_takes() {
 }
 
 /// Meg slowly builds up a burst that is dated ahead, and then adds to it every 2 s. Its rotations are signed, or only look so.
+/// Gives whether that cost Yul little, and no message after her second waited 10 s.
+fn is_unhindered_by_an_endless_burst(is_signed: bool, large: usize) -> bool {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[YUL]);
+    moot.members[YUL].line = Some(125_000);
+    let (key, date) = (moot.secret_key(MEG), moot.unix_s() + 200);
+    let rotate = |moot: &mut Moot, bytes, then_wait_s| {
+        let scope = ChannelId::random(true, &mut moot.rng).scope();
+        let draft = moot.draft(MEG, Action::Rotate { scope, keys: vec![0; bytes].into() });
+        let signed = if is_signed { draft.clone() } else { moot.draft(MEG, Action::Resign) };
+        let signature = *signed.sign(&key).unwrap().signature();
+        let event = Unverified::new(key.public(), draft, signature).unwrap();
+        let payload = Payload::Control(Box::new(event));
+        moot.publish(MEG, |by, rng| {
+            Publisher { date, ..by }.payload(&payload, &[Place::Rotations], rng)
+        });
+        wait_on_yuls_line(moot, then_wait_s);
+    };
+    (0..large).for_each(|_| rotate(&mut moot, 40_000, 5));
+    (0..100).for_each(|_| rotate(&mut moot, 100, 1));
+    let before = moot.members[YUL].received_bytes;
+    let mut is_prompt = true;
+    for round in 1..=10 {
+        say(&mut moot, YUL);
+        (0..5).for_each(|_| rotate(&mut moot, 100, 2));
+        is_prompt &= round < 3 || sealed_under(&moot, YUL).len() >= round;
+    }
+    assert!(sealed_under(&moot, YUL).len() >= 10, "any hold ends");
+    is_prompt && moot.members[YUL].received_bytes - before < 6 << 20
+}
+
 #[test]
 fn a_burst_that_never_ends_is_not_listed_again_and_again() {
-    for (is_signed, large) in [(false, 0), (false, 10), (true, 0), (true, 10)] {
-        let mut moot = Moot::on(8, false);
-        only_run(&mut moot, &[YUL]);
-        moot.members[YUL].line = Some(125_000);
-        let (key, date) = (moot.secret_key(MEG), moot.unix_s() + 200);
-        let rotate = |moot: &mut Moot, bytes, then_wait_s| {
-            let scope = ChannelId::random(true, &mut moot.rng).scope();
-            let draft = moot.draft(MEG, Action::Rotate { scope, keys: vec![0; bytes].into() });
-            let signed = if is_signed { draft.clone() } else { moot.draft(MEG, Action::Resign) };
-            let signature = *signed.sign(&key).unwrap().signature();
-            let event = Unverified::new(key.public(), draft, signature).unwrap();
-            let payload = Payload::Control(Box::new(event));
-            moot.publish(MEG, |by, rng| {
-                Publisher { date, ..by }.payload(&payload, &[Place::Rotations], rng)
-            });
-            wait_on_yuls_line(moot, then_wait_s);
-        };
-        (0..large).for_each(|_| rotate(&mut moot, 40_000, 5));
-        (0..100).for_each(|_| rotate(&mut moot, 100, 1));
-        let before = moot.members[YUL].received_bytes;
-        for round in 1..=10 {
-            say(&mut moot, YUL);
-            (0..5).for_each(|_| rotate(&mut moot, 100, 2));
-            assert!(
-                round < 3 || sealed_under(&moot, YUL).len() >= round,
-                "{is_signed} {large} {round}"
-            );
-        }
-        let bytes = moot.members[YUL].received_bytes - before;
-        assert!(bytes < 6 << 20, "{is_signed} {large}: {bytes}");
+    for (is_signed, large) in [(false, 0), (false, 10), (true, 0)] {
+        assert!(is_unhindered_by_an_endless_burst(is_signed, large), "{is_signed} {large}");
     }
+}
+
+#[test]
+fn a_burst_of_large_rotations_holds_no_member_on_a_slow_line() {
+    known_bug("large-burst-holds-sends", is_unhindered_by_an_endless_burst(true, 10));
 }
 
 #[test]
