@@ -95,3 +95,28 @@ fn nothing_is_sent_under_the_old_key_because_the_rotator_has_rotated_a_lot() {
     }
     lies.assert_told();
 }
+
+/// Ann's script rotates the community so often, ten times a second. Says whether Yul then sends under each of her next keys.
+fn is_heard_after_quick_rotations(count: usize) -> bool {
+    let mut moot = Moot::on(8, false);
+    only_run(&mut moot, &[ANN, YUL]);
+    for _ in 0..count {
+        moot.command(ANN, Command::Staff(StaffCommand::Rotate(Scope::Community)));
+        (0..5).for_each(|_| moot.tick());
+    }
+    moot.wait(20);
+    three_relays_hide_everything(&mut moot);
+    (0..8).all(|_| {
+        moot.members[YUL].events.clear();
+        moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+        say(&mut moot, YUL);
+        moot.wait(10);
+        sealed_under(&moot, YUL) == [moot.fold(ANN).epoch(Scope::Community).unwrap()]
+    })
+}
+
+#[test]
+fn nor_because_she_has_rotated_one_scope_very_quickly() {
+    assert!(is_heard_after_quick_rotations(30));
+    assert!(is_heard_after_quick_rotations(80));
+}
