@@ -15,7 +15,7 @@
 That is one run of each. **It did not make the peak keep its promises**, and [the runs](../docs/performance.md#the-present-transport) vary too much to show any gain in them.
 
 **What is left.** Most gaps that remain are of members whose primary is honest. A ban reaches them from another relay, some 4 s after it was signed and after bans that cite it.
-The likely cause is that a relay's thread falls seconds behind in reading when the machine is full, which would also explain the p99 of chat. That was not traced.
+We suspected that a relay's thread falls seconds behind in reading when the machine is full, which would also explain the p99 of chat. [A later trace](why-the-peak-is-late.md) found that it does not.
 
 **Test.** `hostile::peak::an_idle_member_searches_for_none`. The saving of signatures changes no behaviour, so it has no test. The tests of forged envelopes pass as they are.
 
