@@ -27,7 +27,7 @@ Another independent review attacked the fixes that nobody had, and then the newe
 | --- | --- | --- |
 | [Added relays](bug-added-relays-hide-a-message.md) | The owner is killed as she signs the longer list, so it arrives long after its date | **Broke:** a read lacked a message and called itself whole. Fixed |
 | [Traces](bug-sitting-staff-delete-a-rotation.md) in a move | The deleted rotation is of a private channel that the owner is not in | **Broke:** the relays were retired with the message. [Fixed](bug-move-skips-private-traces.md) |
-| [Deleted and empty channels in a move](bug-move-drops-deleted-channels.md) | The channel is void instead, and is issued again after the move | **Broke:** its messages were lost. [Fixed](bug-move-drops-void-channels.md) |
+| [Deleted and empty channels in a move](bug-move-drops-deleted-channels.md) | The channel is void instead, and is issued again after the move | **Broke:** its messages were lost. [Fixed for 32 of them](bug-move-drops-void-channels.md) |
 | [An emptied database](bug-emptied-database-sends-elsewhere.md) | The whole folder is missing, on real processes | **Broke:** a message went to the other community. Fixed |
 | [A key from another community](bug-foreign-key-is-reported-removed.md) | By reading, the local API had no such check | Fixed |
 | [A follower's traces](bug-follower-misses-a-deleted-rotation.md) | The three relays with the trace are 12 s late | **Broke:** no gap was reported. Fixed |
@@ -36,13 +36,15 @@ Another independent review attacked the fixes that nobody had, and then the newe
 | [Streams of rotations](bug-stream-delays-members.md) | An honest admin rotates one key 80 times in 8 s | **Broke:** a send under the old key. That half of the fix was undone: `hostile::busy_staff::nor_because_she_has_rotated` |
 | | A ban rotates 60 private channels. Or a liar pushes 100 missed rotations at a member who returns | Held |
 | Skipping an envelope's signature for a new event | A relay forges envelopes around a forged event, a replayed one, or a plain member's | Held: `hostile::forged_envelopes`. Two of its three tests fail if the event is not checked |
+| [The dates of posts](bug-moved-post-on-two-pages.md) | The earlier copy reaches a second process on the same home | **Broke:** the post moved after it was paged. [Open](bug-another-process-moves-a-post.md) |
+| Other comparisons wait for a move | A former relay never ends its lists, or makes them up, while a listed one is wiped | Held: it was refilled within 45 s |
+| The search for the sake of mentions | One or three relays never answer it | Held: the mark moved on, with no gap |
 | [Lent keys](bug-false-receipt.md) | The private rotation is void, and buried under junk | Held |
 
 **Only read, and no flaw found.** The dates of posts within one process, the other fixes from [a bad day](attacks-bad-day.md), the wait at a former address, the new form of links, the waits behind large events, the turns of old and new gaps,
-the remembered signature checks, members' withdrawals in a copy, several pages at a late relay, the order of copies in a move, and the questions of a start.
+the remembered signature checks, members' withdrawals in a copy, several pages at a late relay, and the questions of a start.
 
 **Seen by reading, and not played.**
 
-- Only the process that reads a page fixes its dates. A second one on the same home could still move a post, so that it is on two pages.
 - A bot in Rust that gives `StaffCommand::Kick` a key from another community is not refused. `staff::refuse_strangers` does that check.
 - After a longer list has arrived late, a copy to the added relays counts at once, and not only after 30 s.

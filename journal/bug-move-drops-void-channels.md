@@ -11,4 +11,5 @@ When she issues the channel again from the audit log, it is empty, and the read 
 
 **Cost.** A former admin can make such channels up by backdating. A made-up private one makes a move need `--anyway`, as an empty one that she made while in office already did.
 
-**Not covered, by reading.** Only the first 32 such channels are copied, so that she cannot slow every comparison. The copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.
+**Still open.** Only the first 32 such channels are copied, so that she cannot slow every comparison. `so_is_the_last_of_many_void` is expected to fail. Lifting that limit for a move alone has not been tried.
+By reading, the copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.

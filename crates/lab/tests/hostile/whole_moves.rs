@@ -665,29 +665,40 @@ fn are_deletions_known(moot: &mut Moot) -> bool {
     })
 }
 
-/// Ann makes a channel and Xan speaks there. Her demotion then arrives, which was signed before that.
+/// Ann makes so many `others`, and then a channel in which Xan speaks. Her demotion then arrives, which was signed before that.
+fn is_void_channel_whole_again(others: u8, is_moved: bool) -> bool {
+    let (mut moot, channel) = (Moot::on(OLD.end, true), ChannelId([0x7f; 16]));
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    let name = |moot: &mut Moot, by, channel| {
+        moot.set(by, Field::ChannelName(channel), Setting::Text("raced".into()))
+    };
+    (1..=others).for_each(|other| name(&mut moot, ANN, ChannelId([other; 16])));
+    name(&mut moot, ANN, channel);
+    moot.command(XAN, Command::Send { channel, body: Body::text("meanwhile") });
+    moot.wait(2);
+    moot.forge(OWNER, demotion);
+    moot.wait(60);
+    assert!(moot.members[OWNER].client.view().channel(channel).is_none());
+    if is_moved {
+        moot.restart_with_records(OWNER);
+        moot.wait(5);
+        Move::new(&mut moot).in_full();
+    }
+    name(&mut moot, OWNER, channel);
+    read_afresh(&mut moot, channel).0.contains("meanwhile")
+}
+
 #[test]
 fn a_channel_that_is_void_during_a_move_is_whole_once_it_is_issued_again() {
-    for is_moved in [false, true] {
-        let (mut moot, channel) = (Moot::on(OLD.end, true), ChannelId([0x01; 16]));
-        let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
-        let name = |moot: &mut Moot, by| {
-            moot.set(by, Field::ChannelName(channel), Setting::Text("raced".into()))
-        };
-        name(&mut moot, ANN);
-        moot.command(XAN, Command::Send { channel, body: Body::text("meanwhile") });
-        moot.wait(2);
-        moot.forge(OWNER, demotion);
-        moot.wait(60);
-        assert!(moot.members[OWNER].client.view().channel(channel).is_none());
-        if is_moved {
-            moot.restart_with_records(OWNER);
-            moot.wait(5);
-            Move::new(&mut moot).in_full();
-        }
-        name(&mut moot, OWNER);
-        assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"), "{is_moved}");
-    }
+    assert!(is_void_channel_whole_again(0, false));
+    assert!(is_void_channel_whole_again(0, true));
+}
+
+#[test]
+fn so_is_the_last_of_many_void_channels() {
+    assert!(is_void_channel_whole_again(32, false));
+    assert!(is_void_channel_whole_again(31, true));
+    known_bug("move-drops-void-channels", is_void_channel_whole_again(32, true));
 }
 
 /// The same for a private channel, whose admissions and rotations are void too.
