@@ -10,3 +10,5 @@ Reads then exit with 4, though nothing is missing, until those relays are back o
 **Why it is left.** Believing them would let a banned account make an incomplete page pass for whole, which is the worse bug. They could be believed if nobody has been removed since, but most rotations follow a removal. Neither was coded.
 
 **Test.** `hostile::whole_moves::a_page_is_whole_without_the_first_relays_after_a_rotation_that_no_member` is expected to fail.
+
+**Cost.** None, since there is no fix.

@@ -8,3 +8,5 @@ An independent review showed the move in the store, and did not play it on real 
 **Cause.** Each process keeps in its own memory which posts it has paged. No fix has been tried. Keeping that in the database would cost a write for each page, which a full disk refuses.
 
 **Test.** `cargo test -p folkmoot-runtime nor_does_another_process` is expected to fail.
+
+**Cost.** None, since there is no fix.

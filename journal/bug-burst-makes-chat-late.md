@@ -27,3 +27,5 @@ And each of the last three fails `a_burst_beyond_the_lines_drains`: ten seconds 
 A whole fix needs readers to spread evenly over the relays and to stop taking ids under load, and the ids are what shows up a lying primary.
 
 **Test.** `cargo test -p folkmoot-pool a_burst_a_little_beyond` is expected to fail. It first checks that every message does arrive.
+
+**Cost.** None, since no fix was kept.

@@ -9,3 +9,5 @@ It names those who have attested, and `moot ban --purge` ends it.
 The message is at an address that only the keys give, so a reader is sent the same bytes in both. The first read must be marked, so the second is too.
 
 **Test.** `hostile::attestations::a_banned_rotators_false_attestation` is expected to fail. `hostile::unattested::a_message_by_a_removed_rotator` is the first history.
+
+**Cost.** None, since there is no fix.

@@ -14,3 +14,5 @@ The only way out is to ask another question, to which a stranger's junk is no an
 A new connection and one key for each member and epoch [do not fit the time](bug-many-epochs.md) in a large community, nor at all on a relay that takes 5 s to answer.
 
 **Test.** `hostile::whole_pages::one_liar_that_drips_junk` is expected to fail. The owner can end it by dropping that relay.
+
+**Cost.** None, since no fix was kept.

@@ -19,3 +19,5 @@ If admissions without it went on counting, the moderator would simply sign one o
 Nobody gets in who should not, and a moderator can do the same openly, since she may edit any invite. A pardon of the made-up account ends it, and so does a new invite.
 
 **Test.** `hostile::invites::a_made_up_ban` is expected to fail.
+
+**Cost.** None, since no fix was kept.

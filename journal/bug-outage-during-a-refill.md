@@ -11,3 +11,5 @@ With no witness left and one relay down she has neither, although she had heard 
 **Why it is left.** A fix would let her go on from the answers that she had before the outage. That changes the rule which keeps messages from going out under a stale key, so it needs a careful review, and waiting is the safe way to fail.
 
 **Test.** `hostile::witnesses::a_refill_ends_though` is expected to fail.
+
+**Cost.** None, since there is no fix.

@@ -16,3 +16,5 @@ But the test below took 27 and 61 s both with the change and without it, so ther
 **Test.** `hostile::peak::an_idle_member_who_reconnected` is expected to fail. Its member's answers each take 1.5 s, in a wave of 25 bans a second.
 
 **Harm.** The member reads and sends late. A client that has not settled sends nothing, so it uses no stale key.
+
+**Cost.** None, since no fix was kept.

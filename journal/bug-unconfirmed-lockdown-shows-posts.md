@@ -12,3 +12,5 @@ They now hide by date only from the first merge that follows it. A reader withou
 A reader without the merge holds the same events in both. To hide the first post is to lose the second, which is worse.
 
 **Test.** `hostile::restrictions::a_post_under_a_lockdown_is_hidden_though` is expected to fail. The second run is `a_late_restriction_that_is_never`, which passes.
+
+**Cost.** None, since there is no fix.
