@@ -41,6 +41,8 @@ Another independent review attacked the fixes that nobody had, and then the newe
 | The search for the sake of mentions | One or three relays never answer it | Held: the mark moved on, with no gap |
 | [Lent keys](bug-false-receipt.md) | The private rotation is void, and buried under junk | Held |
 
+On real processes, a home, an invite and a relay from 120caf3 worked with the new program: a join, a send, a cancellation by the start of its id, and a move.
+
 **Only read, and no flaw found.** The dates of posts within one process, the other fixes from [a bad day](attacks-bad-day.md), the wait at a former address, the new form of links, the waits behind large events, the turns of old and new gaps,
 the remembered signature checks, members' withdrawals in a copy, several pages at a late relay, and the questions of a start.
 
