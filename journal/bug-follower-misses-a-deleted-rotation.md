@@ -24,4 +24,4 @@ For mentions in other channels, it reads the newest attestations of that time fo
 **Cost.** Where a relay lacks feeds and there are staff beside the owner, a return makes one more request of each stock relay for the traces, and one of every relay for the attestations. That takes 32 from each relay, and is repeated if they come from fewer than 16 members. With 80 speakers under three rotations, such a start downloaded 0.5 MB in all. No send waits for either request.
 Three relays that are 10 s late at a return give a gap, though nothing may be missing.
 On an earlier commit the first request made `stock_tricks::a_moderators_large_*` fail, by shifting the timing on [a line that another bug kept full](bug-heap-keeps-the-owners-line-full.md).
-That test is unchanged and passes now, but it does so only at some starting times, with or without this fix.
+That test is unchanged, and the other bug has since been fixed.

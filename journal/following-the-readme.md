@@ -14,6 +14,8 @@ The `.example` relays were replaced by `moot relay` on this computer, so `wss://
 | A relay's `export`, `import`, `--mirror` and metrics | As described |
 | Homes and relay data from 8d005a7 | The new program read them all. The old one then refused a home, with a clear error |
 
+At 435b7ab, with the faults below fixed, the demo and its ban, the community, the invite, the ban and the change of relays were played again from the command line, and worked. So did a home and an invite from 8d005a7. That program calls a new invite damaged.
+
 ## What was wrong
 
 - [The demo suggested a ban that was refused](bug-demo-suggests-a-refused-ban.md) once three relays had been killed.
