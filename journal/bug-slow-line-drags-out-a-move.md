@@ -9,7 +9,7 @@ The copy that she had asked for waited behind those, until its sources seemed st
 **Fix.** Comparisons that nobody asked for begin no page while one that was asked for is downloading, or while a move waits for the former relays' first answers.
 The worst runs then took 9 to 13 minutes and left nothing owed. Nearly seven of those minutes are the relays' limit on events.
 
-**Test.** `hostile::slow_moves::the_owners_own_comparisons`, at 1 Mbit/s and two events a second. At half of each it passed on one commit, and on another ended with the copy unfinished, for a reason that was not traced.
+**Test.** `hostile::slow_moves::the_owners_own_comparisons`, at 1 Mbit/s and two events a second. At half of each it passed on one commit, and on another ended with the copy unfinished, for a reason that was not traced. That case is `nor_from_a_line`, and passes now.
 
 **Cost.** A device that is copying for a move puts off its other refills meanwhile. A silent relay can prolong that for as long as the copy waits for it, usually a minute.
 Ten or more stock relays can still fill such a line so that the command ends early, saying that the copy is unfinished or that old relays are owed. It can be run again.

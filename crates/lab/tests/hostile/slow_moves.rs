@@ -194,11 +194,10 @@ fn a_move_that_is_interrupted_beside_a_silent_relay_does_not_hold_sends() {
     known_bug("move-after-a-wipe", wait_beside_a_silent_relay(false).is_some());
 }
 
-/// Stock relays send every envelope whole, so each comparison takes the owner's line half a minute or more.
-#[test]
-fn the_owners_own_comparisons_do_not_keep_a_move_from_her_slow_line() {
-    let mut moot = before_a_slow_move(5, 3 * POSTS, 2);
-    moot.members[OWNER].line = Some(125_000);
+/// How many seconds it takes to replace five stock relays, with a line of so many bytes a second.
+fn seconds_to_move(line: u32, events_per_second: u32) -> u64 {
+    let mut moot = before_a_slow_move(5, 3 * POSTS, events_per_second);
+    moot.members[OWNER].line = Some(line);
     let began = moot.unix_s();
     let mut change = Move::new(&mut moot);
     change.meanwhile = Box::new(|moot| {
@@ -215,5 +214,19 @@ fn the_owners_own_comparisons_do_not_keep_a_move_from_her_slow_line() {
     change.list(5..10, 0..5);
     assert_eq!(change.finish(Command::CopyFromFormerRelays), Outcome::Owed(Vec::new()));
     drop(change);
-    assert!(moot.unix_s() - began < 420, "{} s", moot.unix_s() - began);
+    moot.unix_s() - began
+}
+
+/// Stock relays send every envelope whole, so each comparison takes the owner's line half a minute or more.
+#[test]
+fn the_owners_own_comparisons_do_not_keep_a_move_from_her_slow_line() {
+    let seconds = seconds_to_move(125_000, 2);
+    assert!(seconds < 420, "{seconds} s");
+}
+
+/// What is left of `slow-line-drags-out-a-move` has made this fail after changes that had nothing to do with it.
+#[test]
+fn nor_from_a_line_that_is_half_as_fast() {
+    let seconds = seconds_to_move(62_500, 1);
+    assert!(seconds < 840, "{seconds} s");
 }
