@@ -200,3 +200,20 @@ An independent review read these two changes, and ran the self-test, whose 80 ve
 | The self-test has a third record, and a list of cases for each | As strict | No case is gone, and a check without one is still an error |
 
 The later commit a575e37 was judged from its diff, by a reviewer who did not write it. It is stricter: a whole read must now also have what was said just after a restriction ended.
+A second reviewer agrees. Every message that the old rule asked for, the new one asks for too, and the self-test's case for it is noticed. The record that it replaced had two reads taken out, and the new one is whole.
+
+## Changes that came with the fourth set of fixes
+
+An independent review went through every change to an existing test, checker or scenario from 120caf3 on, and judged from the diffs. No scenario, seed, story, browser test or limit of the lab changed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| Tests in `witnesses.rs`, `late_reading.rs`, `traces.rs`, `whole_moves.rs`, `stock_tricks.rs` and `one_address.rs` share their set-up | As strict | The steps, waits and assertions of the old cases are the same |
+| The tests of five open bugs became plain assertions: `so_is_one_who_was_away`, `nor_do_they_put_off`, `so_has_an_admin_on_a_slow_line`, `a_member_who_is_away_during_a_move` and `an_old_gap_is_listed` | Stricter | The scenes and limits are the same, and two have more cases |
+| `pages_that_take_turns` must end within 19 s on our relays, where it had 36 s | Stricter | Its other assertions stay. A new case on stock relays is expected to fail |
+| The harness of `hostile` can make a connection take time | As strict | Only new tests ask for it |
+| The checker's archive skips members' withdrawals | As strict | It is a new kind of payload that holds only names, like the withdrawals that it skipped before |
+| The new test of withdrawals under junk restores relays, where it wiped them | Accepted | With a wipe it did not reach the search that it is about. The assertion is the same, and a wipe without junk has its own test |
+| New tests of streams of rotations, and one of four cases of the new `a_burst_that_never_ends`, are marked as open bugs | Accepted, at a cost | They had passed only through a fix that was undone, because it allowed a stale key. Their scenes and limits are the same. `so_have_both` now fails if either of its two cases does, so it guards neither |
+| The new test of a move on a slow line has 1 Mbit/s and two events a second | **Weaker, so restored** | By its author's account it first had half of each, and was made easier after it failed, before it was merged. The harder case is back beside it, with twice the time for half the rate. It was run and passes, but the cause of that failure is unknown |
+| The check under load counts former relays at fault when it asks for a whole page, and asks for what only a former relay holds | Accepted | Its author wrote none of the product, and another reviewer read it. It newly excuses only a page beside three or more faulty relays, which must call itself incomplete. No deadline changed, and three cases were added to the self-test |
