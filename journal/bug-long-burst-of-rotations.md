@@ -15,7 +15,6 @@ and lists may bring four times their bytes. A signer whose list brings more is n
 
 **The cost.** Nothing on relays with feeds alone, or for a smaller burst. Otherwise each member downloads the burst once more from each stock relay, and sends wait for that.
 
-**What it left open** (`large-burst-holds-sends`). If a hostile burst has ten signed rotations of 40 KB in it, a member on a line of 1 Mbit/s downloads 12 MB more, and her sends wait some 50 s. Its signer is then left out for an hour.
-We kept the fix, since a stale key is worse. Leaving the signer out at the first large envelope might help, and has not been tried. `hostile::stock_tricks::a_burst_of_large` is expected to fail.
+**What it left open.** [A hostile burst of large rotations holds sends on a slow line](bug-large-burst-holds-sends.md).
 
 **Not covered, by reading.** A list ends after 4,096 envelopes or 4 MB. An honest signer is left out too if a member had over three quarters of a burst from packs. A relay that limits its answers to fewer than 64 events shows no burst by itself.

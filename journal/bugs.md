@@ -19,6 +19,10 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A copy left out the chat of all but 32 void epochs](bug-copy-skips-many-void-epochs.md)
 - [One member's false receipt lost a private channel](bug-false-receipt.md)
 - [After relays are added to a short list, a read can lack a message and call itself whole](bug-added-relays-hide-a-message.md)
+- [A follower stopped waiting for the relays that had saved a message under an earlier list](bug-follower-leaves-the-first-relays.md)
+- [After relays are added to a short list, a whole page can say that it is incomplete (open)](bug-added-relays-mark-whole-pages.md) (open)
+- [A move left behind what was said in a private channel under a deleted rotation](bug-move-skips-private-traces.md)
+- [A move left behind a channel whose making was void](bug-move-drops-void-channels.md) (open)
 - [A move dropped a private channel that had no members](bug-move-drops-empty-channels.md)
 - [A move leaves a deleted private channel behind](bug-move-drops-deleted-channels.md)
 - [During a move to more relays, a read does not miss the few former ones](bug-few-former-relays-hide-a-message.md)
@@ -86,6 +90,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Demoting a steward withdrew her word for refilled relays](bug-voucher-of-former-staff.md)
 - [A wiped relay counted as a witness once its old events were replayed](bug-replayed-relay-vouches.md) (open)
 - [Wiped relays vouched for an old key](bug-empty-relays-vote.md)
+- [An outage in the middle of a refill holds every send](bug-outage-during-a-refill.md) (open)
 - [A rotation that stock relays did not push was not noticed](bug-stock-sync.md)
 - [A saved ban that nothing cited was never learned](bug-uncited-ban.md)
 - [A member who started missed a ban that lay under later events](bug-uncited-at-start.md)
@@ -113,6 +118,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A liar's forged events were downloaded without limit](bug-forgeries.md)
 - [A rotation with no parent held everyone's messages](bug-withheld-parent.md) (open)
 - [Staff read and sent late while pardoned members waited](bug-stalled-stewards.md)
+- [A thousand pardoned members could not come back by their invite](bug-thousand-pardons.md)
 - [Pardoned members waited as long as puppets do](bug-slow-pardon.md)
 - [A moderator hid an equal's ban from returners](bug-crowded-out.md)
 - [Someone who was banned came back by the same invite](bug-invite-outlives-ban.md)
@@ -121,7 +127,10 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A rotation on top of a long chain held every send](bug-long-chain.md)
 - [A flood of the log kept its author's ban from some members](bug-flood-outruns-ban.md)
 - [Four large envelopes came again with every sync](bug-heavy-syncs.md)
-- [Four large envelopes keep the owner's line full](bug-heap-keeps-the-owners-line-full.md) (open)
+- [Four large envelopes kept the owner's line full](bug-heap-keeps-the-owners-line-full.md)
+- [Forty equals hid a buried ban from a member who started](bug-many-equals-hide-a-ban.md)
+- [A sync missed a rotation among two hundred](bug-long-burst-of-rotations.md)
+- [A burst of large rotations holds sends on a slow line (open)](bug-large-burst-holds-sends.md) (open)
 - [An equal's junk hid a rotation from a sync](bug-buried-at-sync.md)
 - [A steady stream from a moderator put off her ban on a slow line](bug-steady-stream.md)
 - [Slow stock relays held a staff command](bug-slow-stock-relays-hold-staff.md)
@@ -149,6 +158,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 - [One address could stall a relay](bug-relay-stalls.md)
 - [One address stalled a relay with feeds that its envelopes were checked against](bug-feed-matching-stall.md)
+- [Many addresses together can exhaust a relay (open)](bug-many-addresses-exhaust-a-relay.md) (open)
 - [A client downloaded a message that never ended](bug-endless-fragments.md)
 - [One liar kept a mirror from ending](bug-mirror-never-ends.md)
 
@@ -209,10 +219,15 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [An undo was called done while offline](bug-offline-undo-is-called-done.md)
 - [Forgetting a community dropped a queued leave](bug-forget-drops-a-queued-leave.md)
 - [A key from another community was reported as removed](bug-foreign-key-is-reported-removed.md)
+- [A message that waited for slow mode blamed the relays](bug-slow-mode-blames-the-relays.md)
+- [Cancelling by the start of an id said that the work had been carried out](bug-short-id-is-called-carried-out.md)
+- [A member who was not in a channel was reported as taken out of it](bug-outsider-is-reported-taken-out.md)
+- [The demo suggested a ban that was refused](bug-demo-suggests-a-refused-ban.md)
 
 ## The peak
 
 - [In a ban wave, sends waited for a moment without any gap](bug-overlapping-gaps-hold-sends.md)
+- [A member who reconnects in a ban wave adopts late](bug-reconnection-in-a-wave-adopts-late.md) (open)
 - [In a ban wave, members searched for bans that were on their way](bug-announced-past-is-searched-for.md)
 - [Every steward compared the relays, which broke the peak](bug-every-steward-compares.md)
 - [One late NIP-11 answer multiplied a client's traffic](bug-late-document-disables-feeds.md)
@@ -241,9 +256,11 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A read during a change of relays called itself incomplete](bug-move-spoils-reads.md)
 - [A little junk by former staff made every read slow](bug-former-staff-junk-slows-reads.md)
 - [A page dropped a relay that was still sending](bug-page-drops-a-sending-relay.md)
+- [A second process can put a post on two pages](bug-another-process-moves-a-post.md) (open)
 - [A post that took an earlier date was on two pages](bug-moved-post-on-two-pages.md)
 - [A follower showed nothing new until its first page had ended](bug-follow-waits-for-history.md)
 - [A second lockdown uncovered what was posted under the first](bug-second-lockdown-shows-posts.md)
+- [A post under a lockdown is shown until a merge confirms the lockdown](bug-unconfirmed-lockdown-shows-posts.md) (open)
 - [A page just after a new list of relays called itself incomplete](bug-page-at-a-new-list.md)
 - [A change of relays just after a wipe is slow, and holds sends (partly fixed)](bug-move-after-a-wipe.md) (open)
 - [A burst of rotations holds back a message](bug-rotations-starve-old-gaps.md)
@@ -258,6 +275,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A stall passed for a round trip, and made rotations late](bug-stall-passes-for-a-round-trip.md)
 - [A relay that ended its pages early was asked for them for ever](bug-short-pages-asked-for-ever.md)
 - [Starts had become slower](bug-slower-starts.md)
+- [A slow line dragged out a move between stock relays (partly fixed)](bug-slow-line-drags-out-a-move.md) (open)
 
 ## Tests and checks
 
@@ -267,4 +285,3 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 - [Four seeds of the simulator](bug-four-simulator-seeds.md)
 - [Five limits that the threat model only described](bug-limits-on-staff-keys-and-invites.md)
-- [A thousand pardoned members could not come back by their invite](bug-thousand-pardons.md)
