@@ -15,7 +15,7 @@
 - While a gap was open, every frame had the client go through all 500 rotations to judge those that wait. It now does so only when it holds other events.
 - The status worked out a verdict for every rotation, and used none.
 
-In the scenario cut to 60 s, the worst adoption went from 33 s to 17 s and 6 s, in one run before and two after. The whole scenario still breaks the promise.
+In the scenario cut to 60 s, the worst adoption went from 33 s to 17 s and 6 s, in one run before and two after. The whole scenario then broke the promise on its own seed, and kept it on a new one.
 
 **What was not done.** The lab was left as it is, since the older code passes under it. The searches were kept, since they prevent sends under a stale key.
 

@@ -266,6 +266,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A burst of rotations holds back a message](bug-rotations-starve-old-gaps.md)
 - [After a burst, a reader who leaves has not been shown everything](bug-burst-makes-chat-late.md) (open)
 - [A crowd that returns adopts a rotation late](bug-crowd-adopts-late.md) (open)
+- [Two members adopted a rotation late during a partition](bug-late-adoption-in-a-rift.md) (open)
 - [Late relays make a page run out of time (partly fixed)](bug-late-pages-after-lies.md) (open)
 - [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md)
 - [Messages that were on their way during a rotation were shown out of order](bug-resent-posts-are-shuffled.md)
