@@ -11,5 +11,7 @@ When she issues the channel again from the audit log, it is empty, and the read 
 
 **Cost.** A former admin can make such channels up by backdating. A made-up private one makes a move need `--anyway`, as an empty one that she made while in office already did.
 
-**Still open.** Only the first 32 such channels are copied, so that she cannot slow every comparison. `so_is_the_last_of_many_void` is expected to fail. Lifting that limit for a move alone has not been tried.
+**Still open.** Only the first 32 such channels are copied, so that she cannot slow every comparison. `so_is_the_last_of_many_void` is expected to fail.
+Lifting that limit while there are former relays was tried and undone. It kept the message in the 101st such channel. But an independent review then had a banned admin make up 8,000 of them, and with 300 ms of lag the move stayed unfinished
+on all four tries, where it had taken 22 s. Any finite limit is one that she can fill.
 By reading, the copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.
