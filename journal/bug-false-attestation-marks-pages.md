@@ -3,6 +3,8 @@
 **How it shows.** Present or former staff make up a rotation, and they or any member attest to it. Reads from that time lack nothing, but say that they are incomplete, and a change of relays is held.
 It names those who have attested, and `moot ban --purge` ends it.
 
+**Cause.** A reader who cannot open an epoch has only [its users' word](bug-made-up-rotation-marks-pages.md) that anything was said under it.
+
 **What was tried.** A removed rotator's own word used to be ignored. That [lost her real messages with no mark](bug-unattested-message-unmarked.md), which is worse, and one spare account got round it.
 
 **Why no rule avoids both.** In one history a moderator rotates, attests, speaks and is banned, and the relays then lose the keys. In another she publishes the same rotation and attestation, but no keys and no message.

@@ -7,3 +7,5 @@
 **Fix.** None has been tried.
 
 **Test.** None. It has shown in [one run](../results/overload.md).
+
+**Cost.** None, since there is no fix.

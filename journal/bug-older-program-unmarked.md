@@ -3,6 +3,8 @@
 **How it shows.** A reader cannot get the keys of an epoch, and only programs from before attestations wrote under it. No staff but its rotator have opened it with a newer program.
 The rotator has also been purged, or ran an older program in a community that a newer one founded. The read lacks those messages and exits with 0.
 
+**Cause.** Only an [attestation](bug-made-up-rotation-marks-pages.md) tells a reader that an epoch which it cannot open was really used, and those programs write none.
+
 **What was done.** [The rotator's word now counts](bug-unattested-message-unmarked.md), and in an older community her rotation does.
 Links now have another checksum, which older programs do not take, and those already refuse a home that this one has opened. So none can get into a community that is founded from now on. Links of the earlier form are still read.
 

@@ -268,6 +268,9 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A crowd that returns adopts a rotation late](bug-crowd-adopts-late.md) (open)
 - [Two members adopted a rotation late during a partition](bug-late-adoption-in-a-rift.md) (open)
 - [Late relays make a page run out of time (partly fixed)](bug-late-pages-after-lies.md) (open)
+- [In a partition, one side keeps the old key though the new relays are in its reach (open)](bug-move-in-a-partition.md) (open)
+- [A follower prints a message from its first seconds late (open)](bug-post-during-a-slow-start.md) (open)
+- [Beside two liars, made-up rotations make a whole read call itself incomplete (open)](bug-made-up-rotation-beside-liars.md) (open)
 - [After every relay was wiped, one member's sends were held for a second time (cause not proved)](bug-emptied-hold-returns.md)
 - [Messages that were on their way during a rotation were shown out of order](bug-resent-posts-are-shuffled.md)
 - [A slow disk made the app's calls queue up](bug-slow-disk-delays-calls.md)
