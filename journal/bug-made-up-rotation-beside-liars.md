@@ -6,6 +6,6 @@ It had as many messages as a whole read at the same moment, and the other comman
 
 **Fix.** None has been tried.
 
-**Test.** Only `make under-load SEEDS=8273` has shown it. A seed fixes the plan and not the timing, so it may hold when it is played again.
+**Test.** Only `make under-load SEEDS=8273` has shown it. A seed fixes the plan and not the timing, so it may hold when it is played again. It broke in five of eight runs, two of them on 120caf3.
 
 **Cost.** None, since there is no fix.

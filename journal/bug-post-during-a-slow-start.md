@@ -6,6 +6,6 @@ One message, sent 6 s after the start, came only with the first page of history,
 
 **Fix.** None has been tried.
 
-**Test.** Only `make under-load SEEDS=8263` has shown it. A seed fixes the plan and not the timing, so it may hold when it is played again.
+**Test.** Only `make under-load SEEDS=8263` has shown it. A seed fixes the plan and not the timing, so it may hold when it is played again. It broke in four of eight runs, two of them on 120caf3, where a message was up to 23 s late.
 
 **Cost.** None, since there is no fix.

@@ -204,7 +204,7 @@ A second reviewer agrees. Every message that the old rule asked for, the new one
 
 ## Changes that came with the fourth set of fixes
 
-An independent review went through every change to an existing test, checker or scenario from 120caf3 on, and judged from the diffs. No scenario, seed, story, browser test or limit of the lab changed.
+An independent review went through every change to an existing test, checker or scenario from 120caf3 on, and judged from the diffs. No scenario, seed, story, browser test or limit of the lab changed, and `scripts/bench` only gained a smaller audience.
 
 | Change | Verdict | Reason |
 | --- | --- | --- |
@@ -217,3 +217,5 @@ An independent review went through every change to an existing test, checker or 
 | New tests of streams of rotations, and one of four cases of the new `a_burst_that_never_ends`, are marked as open bugs | Accepted, at a cost | They had passed only through a fix that was undone, because it allowed a stale key. Their scenes and limits are the same. `so_have_both` now fails if either of its two cases does, so it guards neither |
 | The new test of a move on a slow line has 1 Mbit/s and two events a second | **Weaker, so restored** | By its author's account it first had half of each, and was made easier after it failed, before it was merged. The harder case is back beside it, with twice the time for half the rate. It was run and passes, but the cause of that failure is unknown |
 | The check under load counts former relays at fault when it asks for a whole page, and asks for what only a former relay holds | Accepted | Its author wrote none of the product, and another reviewer read it. It newly excuses only a page beside three or more faulty relays, which must call itself incomplete. No deadline changed, and three cases were added to the self-test |
+| The ban wave in `peak.rs` can cut the member off, and withholds a ban only while she has a primary | Accepted | The old cases have the same wave and limit. Having no primary used to panic and is now passed over, which the new case needs |
+| The new test of a void channel in a move also has many such channels | Stricter | Its two old cases and their assertion stay |
