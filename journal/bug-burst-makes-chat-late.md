@@ -2,7 +2,7 @@
 
 **How it shows.** `make overload ONLY=surge` breaks `delivery`: 36 to 139 of 2.7 million deliveries in [each of three runs](../results/overload.md). A report names its first 50 misses, and each of those is of a reader who left, or left the channel,
 2 to 13 s after the burst. Such a reader is owed all that was sent 10 s earlier. In the run with 36, those who stayed were shown everything. Messages come up to about 26 s late. Nothing is lost: every message is on the relays, and `retrievable` holds.
-`surge-x2` can break it too, for the account that is banned in the middle of the burst. There messages are up to a minute late.
+`surge-x2` and `surge-x5` can break it too, for the account that is banned in the middle of the burst. There messages are up to one and four minutes late.
 
 **Cause.** For 20 s the burst asks for 1.22 times what the lines carry, counting one copy of each message.
 
