@@ -280,6 +280,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A relay that ended its pages early was asked for them for ever](bug-short-pages-asked-for-ever.md)
 - [Starts had become slower](bug-slower-starts.md)
 - [A slow line dragged out a move between stock relays (partly fixed)](bug-slow-line-drags-out-a-move.md) (open)
+- [Slow lines and small pages on stock relays make a client miss deadlines (open)](bug-slow-stock-relays-miss-deadlines.md) (open)
 
 ## Tests and checks
 
