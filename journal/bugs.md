@@ -266,7 +266,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A burst of rotations holds back a message](bug-rotations-starve-old-gaps.md)
 - [After a burst, a reader who leaves has not been shown everything](bug-burst-makes-chat-late.md) (open)
 - [A crowd that returns adopts a rotation late](bug-crowd-adopts-late.md) (open)
-- [Two members adopted a rotation late during a partition](bug-late-adoption-in-a-rift.md) (open)
+- [Members adopt a rotation late during a partition](bug-late-adoption-in-a-rift.md) (open)
 - [Late relays make a page run out of time (partly fixed)](bug-late-pages-after-lies.md) (open)
 - [In a partition, one side keeps the old key though the new relays are in its reach (open)](bug-move-in-a-partition.md) (open)
 - [A follower prints a message from its first seconds late (open)](bug-post-during-a-slow-start.md) (open)
