@@ -6,7 +6,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 ## Bugs
 
-- [Every bug, one to a file](bugs.md)
+- [Every bug, one to a file](bugs/README.md)
 - [A moderator's bad day](attacks-bad-day.md)
 - [Attacks on attestations, loans and audits](attacks-on-attestations-and-audits.md)
 - [A second attack on restores, disks, searches and names](attacks-on-devices-again.md)

@@ -8,15 +8,15 @@ The reviewer then wrote the fixes below, so those have not had a review of their
 
 | What the moderator was told, or what happened | Bug |
 | --- | --- |
-| With one `state.db` emptied or missing, a message went to the other community | [Fixed](bug-emptied-database-sends-elsewhere.md) |
-| The page left out a damaged community, and a bot was told that there was none | [Fixed](bug-app-hides-a-damaged-community.md) |
-| A dialog for a ban stayed open over another community | [Fixed](bug-dialog-changes-community.md) |
-| A kick of a key from another community was reported as a lockout | [Fixed](bug-foreign-key-is-reported-removed.md) |
-| Offline, an undo that did nothing was reported as saved, and nobody was said to be waiting for approval | [Fixed](bug-offline-undo-is-called-done.md) |
-| Offline, the raid page chose by an unchecked clock | [Fixed](bug-raid-page-trusts-the-clock.md) |
-| Search results on the screen kept deleted text | [Fixed](bug-open-search-keeps-deleted-text.md) |
-| `forget` dropped a queued leave | [Fixed](bug-forget-drops-a-queued-leave.md) |
-| On a full disk, a message that was reported as refused was sent after a kill | [Fixed](bug-full-disk-hides-uncancelled-message.md) |
+| With one `state.db` emptied or missing, a message went to the other community | [Fixed](bugs/emptied-database-sends-elsewhere.md) |
+| The page left out a damaged community, and a bot was told that there was none | [Fixed](bugs/app-hides-a-damaged-community.md) |
+| A dialog for a ban stayed open over another community | [Fixed](bugs/dialog-changes-community.md) |
+| A kick of a key from another community was reported as a lockout | [Fixed](bugs/foreign-key-is-reported-removed.md) |
+| Offline, an undo that did nothing was reported as saved, and nobody was said to be waiting for approval | [Fixed](bugs/offline-undo-is-called-done.md) |
+| Offline, the raid page chose by an unchecked clock | [Fixed](bugs/raid-page-trusts-the-clock.md) |
+| Search results on the screen kept deleted text | [Fixed](bugs/open-search-keeps-deleted-text.md) |
+| `forget` dropped a queued leave | [Fixed](bugs/forget-drops-a-queued-leave.md) |
+| On a full disk, a message that was reported as refused was sent after a kill | [Fixed](bugs/full-disk-hides-uncancelled-message.md) |
 
 ## What held
 

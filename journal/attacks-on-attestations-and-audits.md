@@ -4,10 +4,10 @@ An independent review read these fixes and attacked them on the virtual clock.
 
 **What broke**
 
-- [Kicking an author](bug-removed-authors-attestation.md), [a move of a large community](bug-large-move-drops-unattested.md) and [a refill of every relay](bug-refill-drops-attestations.md) each made a used epoch look made up. These are fixed.
-- One member buried the attestation of a [deleted rotation](bug-void-rotation-forgotten.md) under 1,200 of their own. That is fixed.
-- A steward on a new device refilled two wiped relays and never [vouched](bug-replayed-relay-vouches.md) for them. With three others down, a returning member's sends were held. They were also held once [the steward who had vouched was demoted](bug-voucher-of-former-staff.md). Both are fixed.
-- A moderator whose ban was lost can vouch for wiped relays. That has [since been fixed](bug-replayed-relay-vouches.md), and so, for the most part, have [messages that nobody attests to](bug-unattested-message-unmarked.md).
+- [Kicking an author](bugs/removed-authors-attestation.md), [a move of a large community](bugs/large-move-drops-unattested.md) and [a refill of every relay](bugs/refill-drops-attestations.md) each made a used epoch look made up. These are fixed.
+- One member buried the attestation of a [deleted rotation](bugs/void-rotation-forgotten.md) under 1,200 of their own. That is fixed.
+- A steward on a new device refilled two wiped relays and never [vouched](bugs/replayed-relay-vouches.md) for them. With three others down, a returning member's sends were held. They were also held once [the steward who had vouched was demoted](bugs/voucher-of-former-staff.md). Both are fixed.
+- A moderator whose ban was lost can vouch for wiped relays. That has [since been fixed](bugs/replayed-relay-vouches.md), and so, for the most part, have [messages that nobody attests to](bugs/unattested-message-unmarked.md).
 
 **What held**
 

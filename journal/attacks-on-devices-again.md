@@ -6,20 +6,20 @@ An independent review read the fixes for restored homes, slow disks, deletions, 
 
 | What happened | Where it stands |
 | --- | --- |
-| A search told the relays which posts it had found | [Fixed](bug-deleted-text-still-shown.md) |
-| Junk on one relay kept a search from checking its results | [Fixed](bug-one-relay-spoils-searches.md) |
-| A lockdown that arrived late hid saved posts from everyone | [Fixed](bug-late-restriction-hides-saved-posts.md) |
-| A ban by name hit the innocent once the impostor's post was hidden | [Fixed](bug-namesake-on-a-hidden-post.md) |
-| On a stalled disk a ban left raiders out, and on a full one an undo was refused | [Fixed](bug-stalled-disk-misleads-staff.md) |
-| Under a small quorum, one queued message held every send for 15 s | [Fixed](bug-queued-work-waits-for-a-majority.md) |
-| A tab said that a running app had stopped | [Fixed](bug-tab-says-the-app-has-stopped.md) |
+| A search told the relays which posts it had found | [Fixed](bugs/deleted-text-still-shown.md) |
+| Junk on one relay kept a search from checking its results | [Fixed](bugs/one-relay-spoils-searches.md) |
+| A lockdown that arrived late hid saved posts from everyone | [Fixed](bugs/late-restriction-hides-saved-posts.md) |
+| A ban by name hit the innocent once the impostor's post was hidden | [Fixed](bugs/namesake-on-a-hidden-post.md) |
+| On a stalled disk a ban left raiders out, and on a full one an undo was refused | [Fixed](bugs/stalled-disk-misleads-staff.md) |
+| Under a small quorum, one queued message held every send for 15 s | [Fixed](bugs/queued-work-waits-for-a-majority.md) |
+| A tab said that a running app had stopped | [Fixed](bugs/tab-says-the-app-has-stopped.md) |
 | With 29 empty channels and one late relay, a name was refused because there was "too much to read" | It is still refused, but the reason is now true |
-| One liar that drips junk holds a page for 31 s | [Open](bug-liar-drips-a-page.md) |
+| One liar that drips junk holds a page for 31 s | [Open](bugs/liar-drips-a-page.md) |
 
-A rogue admin who gave one channel another's name had that name [refused for good](bug-undone-rename-spoils-a-name.md) on every member's command line, even after `undo`.
+A rogue admin who gave one channel another's name had that name [refused for good](bugs/undone-rename-spoils-a-name.md) on every member's command line, even after `undo`.
 That is fixed, except where a private channel had the name.
 
-On a full disk, an app reported a cancellation that it could not store as an error. But its list then lacked that work, which was done after a kill. That is [fixed](bug-full-disk-hides-uncancelled-work.md) too.
+On a full disk, an app reported a cancellation that it could not store as an error. But its list then lacked that work, which was done after a kill. That is [fixed](bugs/full-disk-hides-uncancelled-work.md) too.
 
 ## What held
 

@@ -4,9 +4,9 @@ An independent review attacked the later fixes: approval after a ban, pardons by
 
 **What broke.**
 
-- [A false mark of a pack](bug-false-marks.md) hid a buried ban, or slowed every start, even after its signer was banned. That is fixed for former staff, and for dates far ahead.
-- [Sitting staff can still slow every start](bug-false-dates-slow-every-start.md).
-- [A spare account that had joined and left](bug-spare-account-outlives-ban.md) came back without approval. That is fixed.
+- [A false mark of a pack](bugs/false-marks.md) hid a buried ban, or slowed every start, even after its signer was banned. That is fixed for former staff, and for dates far ahead.
+- [Sitting staff can still slow every start](bugs/false-dates-slow-every-start.md).
+- [A spare account that had joined and left](bugs/spare-account-outlives-ban.md) came back without approval. That is fixed.
 
 **What held.**
 

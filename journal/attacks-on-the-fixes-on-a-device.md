@@ -16,7 +16,7 @@ Each has a box in TODO.md and a story in `blackbox/stories/disk`, whose control 
 | `queued-grant-of-a-deleted-role` | Only decisions about the account can overtake a grant |
 | `partial-restore-is-not-noticed` | A restore replaces every file |
 | `refused-ban-revokes-the-invite` | The two commands that make up such a ban fail together |
-| `ban-hides-an-earlier-edit` | This one was [known](bug-lockdown-hides-an-earlier-edit.md), and had no test |
+| `ban-hides-an-earlier-edit` | This one was [known](bugs/lockdown-hides-an-earlier-edit.md), and had no test |
 
 ## What held
 

@@ -4,11 +4,11 @@ An independent review attacked six fixes, mostly on the virtual clock. It used n
 
 | Fix | Attack | Result |
 | --- | --- | --- |
-| [Asking one relay for busy staff](bug-stream-delays-members.md) | An honest admin signs 200 rotations, and three relays hide the next | **Broke:** a send under the old key. [Fixed](bug-busy-staff-go-unheard.md) |
+| [Asking one relay for busy staff](bugs/stream-delays-members.md) | An honest admin signs 200 rotations, and three relays hide the next | **Broke:** a send under the old key. [Fixed](bugs/busy-staff-go-unheard.md) |
 | | An honest, busy moderator signs several bans in one second | **Broke:** the last was missed. Fixed with it |
-| [Traces](bug-sitting-staff-delete-a-rotation.md) | The reader follows, and asks for no page | **Broke:** no gap was reported. [Mostly fixed](bug-follower-misses-a-deleted-rotation.md) |
-| [Heavy syncs](bug-heavy-syncs.md) | The same junk, at other times | **Broke:** a ban took 50 s. [Open](bug-heap-keeps-the-owners-line-full.md) |
-| [The look under a pack's mark](bug-uncited-under-a-false-pack.md) | The packer's equal puts 40 or 200 pieces of junk, small or large, or events that are not envelopes, on top of the ban | Held: `hostile::false_marks::nor_does_it_if_an_accomplice` |
+| [Traces](bugs/sitting-staff-delete-a-rotation.md) | The reader follows, and asks for no page | **Broke:** no gap was reported. [Mostly fixed](bugs/follower-misses-a-deleted-rotation.md) |
+| [Heavy syncs](bugs/heavy-syncs.md) | The same junk, at other times | **Broke:** a ban took 50 s. [Open](bugs/heap-keeps-the-owners-line-full.md) |
+| [The look under a pack's mark](bugs/uncited-under-a-false-pack.md) | The packer's equal puts 40 or 200 pieces of junk, small or large, or events that are not envelopes, on top of the ban | Held: `hostile::false_marks::nor_does_it_if_an_accomplice` |
 
 These were only read, and no flaw was found.
 
@@ -25,21 +25,21 @@ Another independent review attacked the fixes that nobody had, and then the newe
 
 | Fix | Attack | Result |
 | --- | --- | --- |
-| [Added relays](bug-added-relays-hide-a-message.md) | The owner is killed as she signs the longer list, so it arrives long after its date | **Broke:** a read lacked a message and called itself whole. Fixed |
-| [Traces](bug-sitting-staff-delete-a-rotation.md) in a move | The deleted rotation is of a private channel that the owner is not in | **Broke:** the relays were retired with the message. [Fixed](bug-move-skips-private-traces.md) |
-| [Deleted and empty channels in a move](bug-move-drops-deleted-channels.md) | The channel is void instead, and is issued again after the move | **Broke:** its messages were lost. [Fixed for 32 of them](bug-move-drops-void-channels.md) |
-| [An emptied database](bug-emptied-database-sends-elsewhere.md) | The whole folder is missing, on real processes | **Broke:** a message went to the other community. Fixed |
-| [A key from another community](bug-foreign-key-is-reported-removed.md) | By reading, the local API had no such check | Fixed |
-| [A follower's traces](bug-follower-misses-a-deleted-rotation.md) | The three relays with the trace are 12 s late | **Broke:** no gap was reported. Fixed |
+| [Added relays](bugs/added-relays-hide-a-message.md) | The owner is killed as she signs the longer list, so it arrives long after its date | **Broke:** a read lacked a message and called itself whole. Fixed |
+| [Traces](bugs/sitting-staff-delete-a-rotation.md) in a move | The deleted rotation is of a private channel that the owner is not in | **Broke:** the relays were retired with the message. [Fixed](bugs/move-skips-private-traces.md) |
+| [Deleted and empty channels in a move](bugs/move-drops-deleted-channels.md) | The channel is void instead, and is issued again after the move | **Broke:** its messages were lost. [Fixed for 32 of them](bugs/move-drops-void-channels.md) |
+| [An emptied database](bugs/emptied-database-sends-elsewhere.md) | The whole folder is missing, on real processes | **Broke:** a message went to the other community. Fixed |
+| [A key from another community](bugs/foreign-key-is-reported-removed.md) | By reading, the local API had no such check | Fixed |
+| [A follower's traces](bugs/follower-misses-a-deleted-rotation.md) | The three relays with the trace are 12 s late | **Broke:** no gap was reported. Fixed |
 | | They are down when a mentioned member returns. Or 150 honest members attest, which must give no gap | Held |
-| [Long bursts of rotations](bug-long-burst-of-rotations.md) | A moderator makes up a burst, and adds one envelope to it every 2 s | **Broke:** a member on 1 Mbit/s could not send for 200 s, and one on a fast line took 480 MB. Fixed, and the attack then failed |
-| [Streams of rotations](bug-stream-delays-members.md) | An honest admin rotates one key 80 times in 8 s | **Broke:** a send under the old key. That half of the fix was undone: `hostile::busy_staff::nor_because_she_has_rotated` |
+| [Long bursts of rotations](bugs/long-burst-of-rotations.md) | A moderator makes up a burst, and adds one envelope to it every 2 s | **Broke:** a member on 1 Mbit/s could not send for 200 s, and one on a fast line took 480 MB. Fixed, and the attack then failed |
+| [Streams of rotations](bugs/stream-delays-members.md) | An honest admin rotates one key 80 times in 8 s | **Broke:** a send under the old key. That half of the fix was undone: `hostile::busy_staff::nor_because_she_has_rotated` |
 | | A ban rotates 60 private channels. Or a liar pushes 100 missed rotations at a member who returns | Held |
 | Skipping an envelope's signature for a new event | A relay forges envelopes around a forged event, a replayed one, or a plain member's | Held: `hostile::forged_envelopes`. Two of its three tests fail if the event is not checked |
-| [The dates of posts](bug-moved-post-on-two-pages.md) | The earlier copy reaches a second process on the same home | **Broke:** the post moved after it was paged. [Open](bug-another-process-moves-a-post.md) |
+| [The dates of posts](bugs/moved-post-on-two-pages.md) | The earlier copy reaches a second process on the same home | **Broke:** the post moved after it was paged. [Open](bugs/another-process-moves-a-post.md) |
 | Other comparisons wait for a move | A former relay never ends its lists, or makes them up, while a listed one is wiped | Held: it was refilled within 45 s |
 | The search for the sake of mentions | One or three relays never answer it | Held: the mark moved on, with no gap |
-| [Lent keys](bug-false-receipt.md) | The private rotation is void, and buried under junk | Held |
+| [Lent keys](bugs/false-receipt.md) | The private rotation is void, and buried under junk | Held |
 
 On real processes, a home, an invite and a relay from 120caf3 worked with the new program: a join, a send, a cancellation by the start of its id, and a move.
 

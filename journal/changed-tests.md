@@ -172,7 +172,7 @@ Tests of open bugs that only lost their mark, with the same scene and limit, are
 | `attestations.rs` lets a banned rotator's own attestation mark pages until she is purged | Accepted, at a cost | It is looser. But a reader gets the same bytes when she has really spoken, and then the old rule dropped her message in silence. The old demand stays, as the open bug `false-attestation-marks-pages` |
 | `unattested.rs` purges the rotator, and has the sender's trace deleted | As strict | Both keep the epoch one that nobody vouches for, which is the case that the assertions are about |
 | Other tests of open bugs in `attestations.rs` and `unattested.rs` became plain assertions | Stricter | They require one exact answer, and some now play both kinds of relay and a move |
-| Tests that give a staff command under a fault name its target by key | Accepted, at a cost | The account, the faults and the assertions are the same. But they had to change because a bare name is now refused there, and [that cost](bug-namesake-on-an-unread-post.md) is real |
+| Tests that give a staff command under a fault name its target by key | Accepted, at a cost | The account, the faults and the assertions are the same. But they had to change because a bare name is now refused there, and [that cost](bugs/namesake-on-an-unread-post.md) is real |
 | "A restored tab…" accepts the browser's own error page | As strict | The other user's page must still not be shown, and any other error fails |
 | `former_staff.rs` asserts its four cases again | Stricter | It is the test as it was before 178b0d5 |
 | The control of `false_marks::nor_while_she_sits` has the moderator sign a truly dated mark | Accepted | Any event of hers costs a round trip, so the old control measured that too. The two scenes now differ only in the date, and the false one must still cost nothing more |

@@ -18,14 +18,14 @@ At 435b7ab, with the faults below fixed, the demo and its ban, the community, th
 
 ## What was wrong
 
-- [The demo suggested a ban that was refused](bug-demo-suggests-a-refused-ban.md) once three relays had been killed.
-- [A message that waited for slow mode blamed the relays](bug-slow-mode-blames-the-relays.md).
-- [`outbox --cancel` with the start of an id](bug-short-id-is-called-carried-out.md) said that the work had been carried out.
-- [`channel remove` said that it had taken out](bug-outsider-is-reported-taken-out.md) someone who was not in the channel.
+- [The demo suggested a ban that was refused](bugs/demo-suggests-a-refused-ban.md) once three relays had been killed.
+- [A message that waited for slow mode blamed the relays](bugs/slow-mode-blames-the-relays.md).
+- [`outbox --cancel` with the start of an id](bugs/short-id-is-called-carried-out.md) said that the work had been carried out.
+- [`channel remove` said that it had taken out](bugs/outsider-is-reported-taken-out.md) someone who was not in the channel.
 - The README put a relay's data in `/var/lib`, where an ordinary user cannot write.
 - Nothing said that invites stop working once the relays that they name are switched off, or what the lines that begin with `changed:` are.
 - After a rescue, reads exit with 0 while most former relays are gone. That is meant, but only the protocol said so.
 - The protocol still said that a queued ban never gives way to anyone else's decision, and the threat model that history under junk is not found above 14,400 keys.
-- The relay's document said that one address cannot take it from the others. [It can fill the disk](bug-many-addresses-exhaust-a-relay.md).
+- The relay's document said that one address cannot take it from the others. [It can fill the disk](bugs/many-addresses-exhaust-a-relay.md).
 
 A script also checked that the documents' links and anchors resolve, and that the tests, stories, scenarios and `make` targets that they name exist.

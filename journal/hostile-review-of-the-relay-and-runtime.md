@@ -110,7 +110,7 @@ Three causes. The first two are the client's, and each has a plot in `races.rs` 
 This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
 
 The first and third were seen, and the rest are from reading. Those on filters, on merging and on `--mirror` have since been
-fixed: see [the stalls](bug-relay-stalls.md) and [the mirror](bug-mirror-never-ends.md).
+fixed: see [the stalls](bugs/relay-stalls.md) and [the mirror](bugs/mirror-never-ends.md).
 
 - With the machine's load over 100 and the lab at the lowest priority, `relays-restored-from-backup` kept every promise but
   missed its p99 (2,163 ms against 1,000), and `relays-lose-power` had a p99 of 11.7 s and 4 infinite pairs. Starvation is the
@@ -125,7 +125,7 @@ fixed: see [the stalls](bug-relay-stalls.md) and [the mirror](bug-mirror-never-e
 - A flood of events dated ahead, or millions of deletions, makes all events doubtful, and so delays delivery by a commit. The
   relay reads every deleted id when it starts.
 - A hostile relay can keep `--mirror` busy for ever, and the relay does not listen until that ends.
-- `messages.db` is not synced, so after a power cut serials can be given out again, and a bot that kept one may skip posts. That is [now fixed](bug-bot-skips-after-a-power-cut.md).
+- `messages.db` is not synced, so after a power cut serials can be given out again, and a bot that kept one may skip posts. That is [now fixed](bugs/bot-skips-after-a-power-cut.md).
 - Past 64 MB waiting for the disk the archive drops messages without saying so, and a fetch of history still reports success.
 - A message of over 64 KB that comes in exactly two fragments can make the client discard up to four bytes of the next, and so
   lose that connection.

@@ -35,7 +35,7 @@ waits 10 s once, and then reads the addresses that it knows.
 
 Such an epoch counts for ever, and nobody will ever have its key. Marking every page while any is unopened would have made every later read
 incomplete. The mark covers only the time from the rotation to the first later one that the reader can open, and ten minutes on each side.
-A read that goes back through that time is whole again once the reader finds that [nobody has attested to the epoch](bug-made-up-rotation-marks-pages.md).
+A read that goes back through that time is whole again once the reader finds that [nobody has attested to the epoch](bugs/made-up-rotation-marks-pages.md).
 
 ## Pages that resealing shortened
 

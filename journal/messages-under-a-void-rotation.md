@@ -24,7 +24,7 @@ signer's term, since whoever adopts that one knows what is void. It begins at th
 grant and no later than the ending. Ten minutes are added on each side for clocks and late publishing. That figure is a judgement and was not measured.
 
 The mark goes when the keys arrive, or when a later rotation links to the void one. It is not set at all for a rotation
-that [no member has attested to](bug-made-up-rotation-marks-pages.md). What remains: a sender who is kept from seeing the next rotation for
+that [no member has attested to](bugs/made-up-rotation-marks-pages.md). What remains: a sender who is kept from seeing the next rotation for
 more than ten minutes can still send where a page does not warn of it.
 
 ## The member whom a void ban left out

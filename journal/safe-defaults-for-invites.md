@@ -14,7 +14,7 @@ community's main link does not stop working because a moderator stepped down.
 The maker is whoever first set the invite's expiry, and not whoever set it last. Otherwise undoing a moderator's later edit would
 make the invite the undoer's, and revive it.
 
-The invite that an account came by is usually shared with innocent people, so a single ban only offers to revoke it, and [has its newcomers wait for approval](bug-invite-outlives-ban.md). The raid tools
+The invite that an account came by is usually shared with innocent people, so a single ban only offers to revoke it, and [has its newcomers wait for approval](bugs/invite-outlives-ban.md). The raid tools
 revoke it unless told not to, and do so before the ban.
 
 ## Lockdowns and expiry

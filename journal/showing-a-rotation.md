@@ -68,4 +68,4 @@ looks for the newest event that is not a rotation.
 
 ## What is still wrong
 
-With no staff online, a member also accepted a stranger's complete copy of a rotation in a new envelope. [That has since been fixed](bug-strangers-copy.md).
+With no staff online, a member also accepted a stranger's complete copy of a rotation in a new envelope. [That has since been fixed](bugs/strangers-copy.md).

@@ -27,7 +27,7 @@ other staff to find them. The old relay remembered such answers, and the new cod
 whoever uses it adds what the log has gained since. We considered an index by address and author instead, but every message would have paid for it on the disk.
 
 **Half of a returner's download was events that it already had.** The owner's newest 16 were batches of admissions, of 25 KB each. The lines were full, so each was then
-asked of a second relay as well. A client that starts with a log now leaves out a tier's older events once it holds 12 KB of newer ones. Tiers with small events are read as before. That could hide a ban, and [it now leaves them out by id](bug-uncited-ban.md).
+asked of a second relay as well. A client that starts with a log now leaves out a tier's older events once it holds 12 KB of newer ones. Tiers with small events are read as before. That could hide a ban, and [it now leaves them out by id](bugs/uncited-ban.md).
 The cost is that an event which nobody cites, and which is older than a large one of its own tier, is found only when something cites it.
 
 **A steward spent most of a core on each newcomer.** For each of 400 earlier epochs it worked out the staff as of that epoch, to ask whether the newcomer had been removed then. An account that no

@@ -11,7 +11,7 @@ They had 61 and 121 late adoptions, and no missed delivery. The figures below ar
 A rotation whose past must be fetched takes two turns of such a thread, which makes the 10 to 12 s that most of the late ones took. Much of their time goes to folding: for 58% of events, more than two others were waiting for parents, and then the lab's members cannot share the work.
 A real member has a processor of its own. But the lab was left as it is, since it must not be made easier to pass.
 
-**The slowest were the product's fault**: [a member who reconnects in a wave](bug-reconnection-in-a-wave-adopts-late.md).
+**The slowest were the product's fault**: [a member who reconnects in a wave](bugs/reconnection-in-a-wave-adopts-late.md).
 
 **What did not help.** An idle member leaves a primary that drops bans only after 32 late events. Leaving after two was tried in one run, on a host that withheld much time, and had 3,450 late adoptions. Members with an honest primary had events waiting much of the time too, so it was left out.
 

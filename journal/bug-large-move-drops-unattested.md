@@ -1,15 +1,0 @@
-# A move of a large community lost messages that nobody had attested to
-
-**How it showed.** Among 1,200 members, a moderator's ban brought a rotation, and a member spoke under it. The moderator's own ban then made it void, and the relays withheld its keys from the owner.
-Her change of relays ended with nothing owed, and the message was gone for good. Separately, the mark on its page went once 300 members had been kicked.
-
-**The cause.** Above 1,000 members, senders do not attest to an epoch that moves no channel, because their envelopes speak for it. Readers heeded those envelopes, but a move took them for junk.
-And readers went by the number of members now, not when the message was sent.
-
-**The fix.** There a move copies every envelope that names a void epoch which the copier cannot open, as it already did for counting ones. Readers and copiers count the former members too.
-
-**Tests.** `hostile::unattested::a_move_of_a_large` and `what_nobody_has_attested_to_still`.
-
-**The cost.** Former staff who make up a rotation can have such a move download strangers' junk, and copy their own. A small community that has had over 1,000 members in all can be [marked with junk](bug-former-staff-junk-marks-pages.md) as a large one can.
-
-**Not covered, by reading.** A rotation that the copier can neither open nor place, and a private channel of over 1,000 that the owner copies by lent keys.

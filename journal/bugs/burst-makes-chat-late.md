@@ -1,0 +1,32 @@
+# After a burst, a reader who leaves has not been shown everything
+
+**How it shows.** `make overload ONLY=surge` breaks `delivery`: 36 to 139 of 2.7 million deliveries in [each of three runs](../../results/overload.md). A report names its first 50 misses, and each of those is of a reader who left, or left the channel,
+2 to 13 s after the burst. Such a reader is owed all that was sent 10 s earlier. In the run with 36, those who stayed were shown everything. Messages come up to about 26 s late. Nothing is lost: every message is on the relays, and `retrievable` holds.
+`surge-x2` and `surge-x5` can break it too, for the account that is banned in the middle of the burst. There messages are up to one and four minutes late.
+
+**Cause.** For 20 s the burst asks for 1.22 times what the lines carry, counting one copy of each message.
+
+- The ids that seven other relays announce take about an eighth of the lines. Readers choose their primaries at random, so the busiest relay has 10 to 20% more than its share. Even in perfect order, its readers would be 11 to 14 s behind at the end.
+- A feed that is 8 s behind skips to the present. What it skips is fetched last, so that new chat recovers first.
+- After 5 s a gap is fetched at the priority of chat, [in case strangers are filling the lines](siege-gap-starved.md). Here that fetches much of what the primary is about to send.
+
+**What failed.** These were coded, and played on the pool's model with 200 readers and the same burst. The figures are single runs.
+
+| Attempt | Deliveries over 10 s, of about 550,000 | The latest |
+| --- | --- | --- |
+| None | 68,000 | 24.5 s |
+| Skip after 16 s | 68,000 | 22.7 s |
+| Treat a primary that is 2 s behind like one that has skipped | 108,000 | 29.4 s |
+| Gaps take no turns at the priority of chat | 76,000 | 23.8 s |
+| Gaps get no such priority while the primary is sending a backlog | 62,000 | 21.8 s |
+| That, and skip after 16 s | 46,000 | 17.4 s |
+| Both, and meanwhile no lists and no change of primary | 30,000 | 13.5 s |
+
+The last was also played on real processes, with `surge` cut to 85 s. It missed no delivery where the unchanged code missed 466, and neither did a variant that gave ids a sixteenth of their share. But in both, more than one delivery in a hundred
+from the middle of the burst was still over 20 s late, so that depended on who left. It would also let a lying primary keep its place by being slow.
+And each of the last three fails `a_burst_beyond_the_lines_drains`: ten seconds after a larger burst, new chat was still 1.4 to 4.2 s late, against a limit of 0.5. So none was kept.
+A whole fix needs readers to spread evenly over the relays and to stop taking ids under load, and the ids are what shows up a lying primary.
+
+**Test.** `cargo test -p folkmoot-pool a_burst_a_little_beyond` is expected to fail. It first checks that every message does arrive.
+
+**Cost.** None, since no fix was kept.

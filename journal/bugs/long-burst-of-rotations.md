@@ -1,0 +1,20 @@
+# A sync missed a rotation among two hundred
+
+**How it showed.** A banned account was in 201 private channels, so the steward rotated all of them and the community in one second, and then went offline. The stock relays pushed none of it.
+Eleven seconds later a member sent under the old key. Nobody was hostile.
+
+**The cause.** None of those rotations cites another, and a sync with a stock relay takes at most 96 of one moment, so that junk cannot drag it out. The community's was not among them.
+
+**The fix.** A client with a stock relay that sees 64 rotations by one signer within 5 s lists that signer's rotations of that time, 3 s after their date. Sends wait for the list, and also until it begins if some were not pushed.
+The code is `crates/client/src/rotation_bursts.rs`.
+
+An independent review broke the first form of this. A moderator added one envelope to a made-up burst every 2 s, each had it all listed again, and a member on a slow line could not send. Now only signed rotations that are new count,
+and lists may bring four times their bytes. A signer whose list brings more is not listed for an hour, which hides only their own rotations.
+
+**Tests.** `hostile::stock_tricks::so_are_all_of_more` and `a_burst_that_never_ends`.
+
+**The cost.** Nothing on relays with feeds alone, or for a smaller burst. Otherwise each member downloads the burst once more from each stock relay, and sends wait for that.
+
+**What it left open.** [A hostile burst of large rotations holds sends on a slow line](large-burst-holds-sends.md).
+
+**Not covered, by reading.** A list ends after 4,096 envelopes or 4 MB. An honest signer is left out too if a member had over three quarters of a burst from packs. A relay that limits its answers to fewer than 64 events shows no burst by itself.

@@ -1,0 +1,17 @@
+# A move left behind a channel whose making was void
+
+**How it showed.** An independent review played it. An admin makes a channel and a member speaks there. A demotion that raced this then voids the channel, and the owner changes the relays and retires the old ones.
+When she issues the channel again from the audit log, it is empty, and the read calls itself whole. Without the move, the message is there.
+
+**Cause.** Copies went by the channels that count. But like [a deleted one](move-drops-deleted-channels.md), a void one can come back.
+
+**Fix.** Moves, refills and comparisons also cover channels whose making is void only because a term had ended. Nobody is a member of such a private channel, so a move owes it until it is issued again.
+
+**Tests.** `hostile::whole_moves::a_channel_that_is_void` and `so_is_a_private_one_that_is_void`.
+
+**Cost.** A former admin can make such channels up by backdating. A made-up private one makes a move need `--anyway`, as an empty one that she made while in office already did.
+
+**Still open.** Only the first 32 such channels are copied, so that she cannot slow every comparison. `so_is_the_last_of_many_void` is expected to fail.
+Lifting that limit while there are former relays was tried and undone. It kept the message in the 101st such channel. But an independent review then had a banned admin make up 8,000 of them, and with 300 ms of lag the move stayed unfinished
+on all four tries, where it had taken 22 s. Any finite limit is one that she can fill.
+By reading, the copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.

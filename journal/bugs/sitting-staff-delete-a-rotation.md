@@ -1,0 +1,27 @@
+# Sitting staff could hide a rotation by deleting it
+
+**How it showed.** A moderator rotated, a member sent under the new epoch, and the moderator had the stock relays delete her envelopes. Nothing cited the rotation, and nobody who had it was online.
+A new device read without the message, and exited with 0.
+
+**The cause.** The sender's [attestation](made-up-rotation-marks-pages.md) held the rotation, but readers looked for those only at the addresses of former staff.
+
+**The fix.** A sender also leaves the stock relays a [trace](../../docs/protocol.md#traces): an attestation at an address that the channel has in every epoch, under a key that only the sender has. A page reads all the traces of its own span of time,
+and a change of relays all that there are. If the keys are deleted too, the message cannot be read, but the page says so. A follower who was away [is still not told](follower-misses-a-deleted-rotation.md).
+
+| Considered | Why not |
+| --- | --- |
+| Read the newest attestations of the sitting staff too | [Accomplices can bury those](accomplices-bury-a-rotation.md), and all of them are one for each sender and epoch |
+| One copy of the rotation, the same from every sender | The signer is a member, so she has any key that all members have |
+| One trace for each epoch and channel | Posts under the old key could fill a page that begins after it |
+
+**Tests.** `hostile::attestations::sitting_staff_cannot_hide` and `hostile::traces`.
+
+**The cost**, all of it only where a relay lacks feeds:
+
+- Under a key that is not the owner's, each sender gives those relays one more envelope for each channel and epoch, and again every 10 minutes. In slow talk that is nearly one for each message. No send waits for it.
+- In a community that has had staff, each page takes one more round trip, and downloads the traces of its span and of the 10 minutes before. A change of relays reads them all before it copies.
+- Whoever has had an invite can see who sent in which channel at those times, private channels included. A stock relay can link a channel's addresses across rotations.
+- A member who floods a channel's traces with more than can be read in 10 s has those pages marked, until a purge. Among over 14,400 members, anyone who has had an invite can.
+- A new record on the disk, which older programs refuse.
+
+**Not covered, by reading.** A refill does not copy traces, so they are gone if every stock relay loses its disk while nothing cites the rotation. An attestation has room for 45,000 bytes of events, so two padded grants do not fit.
