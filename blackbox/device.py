@@ -11,7 +11,7 @@ from asyncio import sleep
 import ws
 
 CHANNELS = ["general", "second"]
-FAILED, QUEUED, INCOMPLETE = 1, 3, 4  # The exit codes in docs/cli.md.
+FAILED, QUEUED, INCOMPLETE = 1, 3, 4  # The exit codes in docs/reference/cli.md.
 
 
 class Device:

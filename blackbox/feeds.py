@@ -1,4 +1,4 @@
-"""Encodes and decodes the binary records of the feeds extension. It is written from docs/feeds.md alone.
+"""Encodes and decodes the binary records of the feeds extension. It is written from docs/reference/feeds.md alone.
 
 A record is a namespace with a `kind`, a `number`, and the fields in the tables below. An envelope becomes the Nostr
 event that it stands for, and a short id is 24 hex digits.
@@ -21,7 +21,7 @@ Type = namedtuple("Type", "read write")
 
 
 class Malformed(Exception):
-    """A binary message does not follow docs/feeds.md."""
+    """A binary message does not follow docs/reference/feeds.md."""
 
 
 def before_content(e):

@@ -1,4 +1,4 @@
-"""Seals parcels as an attacker would. It is written from docs/protocol.md alone."""
+"""Seals parcels as an attacker would. It is written from docs/reference/protocol.md alone."""
 
 import base64
 import os

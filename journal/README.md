@@ -1,22 +1,9 @@
 # The journal
 
 Each file records one design decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses.
-What the fixes cost is gathered in [one page](../docs/costs.md).
+The project began from [a starting design](starting-design.md), with which many entries argue. What the fixes before 0.1.0 cost is gathered in [one page](what-the-fixes-cost.md).
+Every review, reviewer and tester named here was a language model. "Independent" means that it had not written the code that it examined.
 An entry describes the code as it was then, and may use [older names](../docs/glossary.md). Those under "Replaced" describe mechanisms that are gone.
-
-## Bugs
-
-- [Every bug, one to a file](bugs/README.md)
-- [A moderator's bad day](attacks-bad-day.md)
-- [Attacks on attestations, loans and audits](attacks-on-attestations-and-audits.md)
-- [A second attack on restores, disks, searches and names](attacks-on-devices-again.md)
-- [Attacks on the later fixes](attacks-on-later-fixes.md)
-- [Attacks on the fixes for removal, again](attacks-on-removal-again.md)
-- [Attacks on the fixes for lost messages](attacks-on-the-fixes-for-lost-messages.md)
-- [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
-- [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
-- [Attacks on the last fixes](attacks-on-the-last-fixes.md)
-- [Changed tests, and who checked them](changed-tests.md)
 
 ## Authority and keys
 
@@ -34,7 +21,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Positions and feeds](positions-and-feeds.md), which is the place to start
 - [When every relay is slow](when-everyone-is-slow.md), and [idle members](idle-members.md)
-- [Write keys](write-keys.md), which keep outsiders' junk away from readers
+- [Write keys](write-keys.md), which keep outsiders' junk away from readers, and [junk that is fetched twice](junk-fetched-twice.md)
 - [Polling stock relays](polling-stock-relays.md) with NIP-77
 - [A member who changes sides](changing-sides.md) in a partition
 - [Publishing under a rate limit](publishing-under-a-rate-limit.md), and [late and long reads](late-and-long-reads.md)
@@ -59,7 +46,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Testing and measuring
 
 - [Checking the promises](checking-the-promises.md), and [a lab without a coordinator](a-lab-without-a-coordinator.md)
-- [Scenarios for overload](overload-scenarios.md)
+- [Scenarios for overload](overload-scenarios.md), [why the peak is late](why-the-peak-is-late.md), and [a move under load](a-move-under-load.md)
 - [Following the README as a new user](following-the-readme.md)
 - [What the simulator missed](what-the-simulator-missed.md), and [testing from outside](testing-from-outside.md)
 - Bugs found [by simulation](bugs-found-by-simulation.md), [by fault scenarios](bugs-found-by-faults.md) and [by fuzzing](fuzzing.md)
@@ -67,6 +54,27 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Lying in feeds](lying-in-feeds.md), and [what the hostile tests found in the pool](hostile-tests-on-the-pool.md)
 - [The baseline](baseline.md), [carrying Tidewater](carrying-tidewater.md), and [room to spare](room-to-spare.md), all measured on the first transport
 - [First runs on several machines](first-runs-on-several-machines.md), and [real faults on many](real-faults-on-many-machines.md)
+
+## Bugs and attacks
+
+- [Every bug, one to a file](bugs/README.md)
+- [A moderator's bad day](attacks-bad-day.md)
+- [Attacks on attestations, loans and audits](attacks-on-attestations-and-audits.md)
+- [A second attack on restores, disks, searches and names](attacks-on-devices-again.md)
+- [Attacks on the later fixes](attacks-on-later-fixes.md)
+- [Attacks on the fixes for removal, again](attacks-on-removal-again.md)
+- [Attacks on the fixes for lost messages](attacks-on-the-fixes-for-lost-messages.md)
+- [Attacks on the fixes for removal](attacks-on-the-fixes-for-removal.md)
+- [Attacks on the fixes on a device](attacks-on-the-fixes-on-a-device.md)
+- [Attacks on the last fixes](attacks-on-the-last-fixes.md)
+- [Changed tests, and who checked them](changed-tests.md)
+
+## Past runs
+
+- [Speed](runs/speed.md) on both transports, and [our relay beside stock ones](runs/relay.md)
+- Fault scenarios [on the first transport](runs/first-transport.md), and [at 0.1.0](runs/final-runs.md) with the black box and the simulator
+- [Overload scenarios](runs/overload.md)
+- [The check of the promises under load](runs/under-load.md)
 
 ## Replaced
 

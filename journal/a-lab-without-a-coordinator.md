@@ -24,7 +24,7 @@ A process for each measured member would give a true resident size, but each wou
 crashed one would lose its record. Per-thread counters in the allocator go wrong as soon as the store's thread frees
 what the client's made. So each block carries its owner in a 16-byte header. That is exact for the client, the driver
 and the sockets' buffers (20 MB at 40,000 members and 10 epochs, 29 to 43 MB with 200 epochs and 10,000 bans), and
-leaves out SQLite's own heap, which `docs/lab.md` says.
+leaves out SQLite's own heap, which `docs/development/lab.md` says.
 
 ## What the first large runs found
 

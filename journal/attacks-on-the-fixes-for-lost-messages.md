@@ -10,7 +10,7 @@ those marked *own* below, and nobody has attacked them since.
 | --- | --- | --- |
 | Comparing relays | One liar ends each page after a second, so nothing is copied (`liar-slows-a-refill`) | Fixed |
 | Comparing relays | No fault but a restored relay: a member took 3,000 newer messages for junk (`member-refill-crawls`) | Fixed |
-| Comparing relays | 600 KB of junk stops a member's refill of a restored relay (`junk-stops-a-members-refill`) | See [TODO.md](../TODO.md) |
+| Comparing relays | 600 KB of junk stops a member's refill of a restored relay (`junk-stops-a-members-refill`) | See [the bug](bugs/junk-stops-a-members-refill.md) |
 | Marks | A stranger publishes a wiped relay's marks and newest messages again (`replayed-marks`) | Partly fixed |
 | Receipts for a move | The chat is copied before the copier has heard of a rotation that only the former relays hold (`move-outruns-the-log`) | Fixed |
 | Receipts for a move | A member of a private channel signs one without copying (`false-receipt`) | Open |

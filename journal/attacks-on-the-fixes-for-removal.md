@@ -4,7 +4,7 @@ An independent review read the fixes for sends under a stale key, for hostile st
 It used the keys of a moderator, an admin, former staff and plain members, and lying or stopped relays of both kinds.
 
 Every attack was played on the virtual clock of `crates/lab/tests/hostile`, with the real client and simulated relays. **None was played on real processes.**
-Those that broke something are in `hostile::crafty_staff` and `hostile::stock_tricks`. [TODO.md](../TODO.md) says which are fixed. Most of those that held were not kept as tests.
+Those that broke something are in `hostile::crafty_staff` and `hostile::stock_tricks`. [The index of bugs](bugs/README.md) says which are fixed. Most of those that held were not kept as tests.
 
 ## Sends under a stale key
 

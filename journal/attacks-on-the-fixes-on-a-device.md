@@ -1,11 +1,11 @@
 # Attacks on the fixes on a device
 
-An independent review read the fixes under "Wrong answers, and faults on a user's device" in [TODO.md](../TODO.md), and played variants of their stories on real processes.
+An independent review read the fixes under "Losses and leaks" and "Wrong answers" in [the index of bugs](bugs/README.md), and played variants of their stories on real processes.
 It used the command line and the app's local API, with a debug build of 95f0287. It did not use a browser, and did not try damaged files or followers.
 
 ## What broke
 
-Each has a box in TODO.md and a story in `blackbox/stories/disk`, whose control holds.
+Each has a file in `journal/bugs` and a story in `blackbox/stories/disk`, whose control holds.
 
 | Bug | What the fix assumed |
 | --- | --- |

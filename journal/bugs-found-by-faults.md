@@ -1,7 +1,7 @@
 # Bugs found by the fault scenarios
 
 `make faults` plays `scenarios/faults/` with real relay processes, lying fronts and altered clients, each at 200 messages
-a second, and checks [every promise](../docs/promises.md). The first round, on 3723e2d, passed 10 of 37. The machine was
+a second, and checks [every promise](../docs/security/promises.md). The first round, on 3723e2d, passed 10 of 37. The machine was
 shared and its load average was 250 to 470 on 32 cores, which explains many missed limits on latency. It also widened
 every race, and so found bug 3 in 15 of those runs.
 
@@ -89,7 +89,7 @@ Each correction was checked by the author of the checker, who did not make it.
 
 ## Still open
 
-This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 - **A liar can frame honest primaries**, by announcing envelopes that it minted itself and gave the others late or never.
   That costs latency, at most the grace (4 s then, 1 s now), and no message. This is reasoned: no scenario does it.

@@ -1,6 +1,6 @@
 # Bugs found by simulation
 
-`moot-lab simulate` ([how it works](../docs/lab.md#the-simulator)) first ran minutes after the client first compiled. Of 3,000
+`moot-lab simulate` ([how it works](../docs/development/lab.md#the-simulator)) first ran minutes after the client first compiled. Of 3,000
 seeds, 517 failed. None broke secrecy, authority or convergence: the fold and the keys had been tested hard by themselves. The
 bugs were all where the client's parts meet. Some failures were the checker's own, and are in
 [checking-the-promises.md](checking-the-promises.md).
@@ -24,7 +24,7 @@ A seed replays only on its own commit. Bugs 1 to 5 were found at 6827483, 6 and 
 | 12 | 11919, 12683 | A readmitted member's first messages were never shown | They overtook the admission, and what is silenced was looked at again only if the removal turned void | It is judged again when its author is readmitted |
 | 13 | 13197 | A member's earlier messages were never shown | Two stewards each answered its leave and its return, which left it no member and yet with no standing removal | Then every removal is taken to stand |
 | 14 | 10737 | With a quorum of three, a follower missed a message live | The far side of a partition still used an address from before the follower started | Not mended. History finds it, and the threat model says so |
-| 15 | 22839, 22934, 26893, 34921, 37277, 48100, 48406, 58864, 97035, at ff9bc78 | A readmitted member never read some messages sent after its return | They were under the key that had locked it out. The rotation that follows a readmission was held up by a partition, or by its signer's crash while the member was away | Every steward now rotates for a readmission. What is sent before one can is not mended: that key also opens what was said in its absence. [The promises](../docs/promises.md#where-a-promise-cannot-hold) say so, and the checker excuses this case alone |
+| 15 | 22839, 22934, 26893, 34921, 37277, 48100, 48406, 58864, 97035, at ff9bc78 | A readmitted member never read some messages sent after its return | They were under the key that had locked it out. The rotation that follows a readmission was held up by a partition, or by its signer's crash while the member was away | Every steward now rotates for a readmission. What is sent before one can is not mended: that key also opens what was said in its absence. [The promises](../docs/security/promises.md#where-a-promise-cannot-hold) say so, and the checker excuses this case alone |
 | 16 | 36787, 38969, 65836, 69575, 78555, 83058, 88288, 95529 at ff9bc78 | **A reader that restarted after a partition never got what the other side had saved** | It noted how far it had read once a quorum had answered, and five relays of eight need not include any of the three that saved a message | It notes how far six have answered, and at most an hour less than the quorum, in case the rest are gone for good |
 | 17 | 13847, 20055, 28286, 69961, 73427, 88648 at ff9bc78 | A reader that had been paused hid what a member said before leaving | A live message is judged by the reader's clock, and these had waited in its buffers | For 15 s after learning of a leave, a reader believes the leaver's dates |
 | 18 | 11132, 72935 at ff9bc78 | Messages at an address that came during a sleep were missed | The fix of bug 11 counted back on a clock that stops in a sleep | The start is also noted as a date, once the relays have set the clock |

@@ -72,7 +72,7 @@ share nothing 3.3 and their databases 1.0, relays 7.3, liars 1.2. The kernel is 
 ## Wrong guesses
 
 - **That one machine's pass was every machine's.** On 32 EPYC cores the same scenario takes four cores more, and failed three times of three
-  ([performance](../docs/performance.md#every-whole-run)). Much of that was its host: the same commit has since had a p99 of 0.18 s and of 16 s there within minutes,
+  ([performance](runs/speed.md#every-whole-run)). Much of that was its host: the same commit has since had a p99 of 0.18 s and of 16 s there within minutes,
   as the host withheld 8 and 164 CPU-seconds.
 - **That it was CPU.** The members use 18% less than when the run failed, and the relays 23%, some of which was the cost of failing.
 - **That idle priority is free.** Linux moves a waiting thread to an idle core at once, but not to one that runs idle-priority work, so

@@ -20,7 +20,7 @@ change checks it. This page lists those changes, with the verdict of that indepe
 | `keys/opening.rs` expects the next rotation to retire all of a demoted rotator's cohorts | Stricter | The old test asserted the leak. It also bounded that rotation's cost, and that bound is gone with the behaviour |
 | The simulator's `retrievable` judges the history of removed authors | Stricter | It only adds cases, and a spoiled tape shows that it can fail |
 | The pool's harness allows a request again after 4 or 8 s without an answer (`unanswered-once`) | Accepted | It is looser than "never", but that rule was the bug. It now bounds both the wait and the number of repeats |
-| The relay's model of feeds leaves ephemeral envelopes out of priority 1 (`shut-out`) | As strict | It follows a new rule in docs/feeds.md, and requires exactly that they are absent |
+| The relay's model of feeds leaves ephemeral envelopes out of priority 1 (`shut-out`) | As strict | It follows a new rule in docs/reference/feeds.md, and requires exactly that they are absent |
 | `shut_out.rs` plays its ephemeral envelopes on both kinds of relay | Stricter | It only adds cases |
 | `positions.rs` expects a backup of a running relay to offer its last commit again | As strict | It still demands the exact offset and records, and now also checks the gap and the whole list |
 | `one_address.rs` opens 30 fruitless searches, and not 199 | Accepted | The test was new. Searches are now paced, so 30 take nine seconds. It keeps its assertion, and adds one on the pace |
@@ -60,7 +60,7 @@ Two checks of the black box were wrong.
 - **`saved_then_refused` ignored the order.** In seed 7006 a message was refused, and then saved by a restored home. That breaks another promise, that `refused` is final, so it now fails as `refused_then_saved`.
 
 One thing is newly allowed. A restored home may give up, as unconfirmed, a member's message that its copy holds as unsaved. It cannot know whether that message was refused
-after the copy was made, so it cannot both send it and keep `refused` final. [The promises](../docs/promises.md#where-a-promise-cannot-hold) always said that a restored disk loses its unsent messages.
+after the copy was made, so it cannot both send it and keep `refused` final. [The promises](../docs/security/promises.md#where-a-promise-cannot-hold) always said that a restored disk loses its unsent messages.
 
 The review also named blind spots.
 
@@ -103,7 +103,7 @@ An independent review read the remaining changes since 8d005a7. It judged from t
 | The check under load excuses incomplete reads once a moderator rotates without keys | **Weaker** | It was added after a calm run failed. The threat model excuses only pages from the time when that epoch was current, but the check excuses every read of the run, even those made before the rotation. In the saved record `calm-with-extras`, `prompt_read` falls from 22 cases to none and `recovery` from 46 to 15. With all 147 reads marked as incomplete, that record still passes every check |
 
 The review also attacked the fix for `namesake-outside-the-list` with real commands. On a device that had read the impostor's post, `ban`, `kick`, `timeout` and `unban` all refused the name,
-and `name#key` worked. Two cases get past it, and are in [TODO.md](../TODO.md) as `approve-admits-a-namesake` and `namesake-on-an-unread-post`.
+and `name#key` worked. Two cases get past it, and are in [the index of bugs](bugs/README.md) as `approve-admits-a-namesake` and `namesake-on-an-unread-post`.
 
 ## Changes that came with the second set of fixes
 

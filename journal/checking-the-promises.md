@@ -1,7 +1,7 @@
 # Checking the promises
 
 Tidewater makes 240 million deliveries, and each is a case of three promises. The check had to see every one, cost the run
-next to nothing, work across 1,000 machines, and owe nothing to the code that it judges. [promises.md](../docs/promises.md)
+next to nothing, work across 1,000 machines, and owe nothing to the code that it judges. [promises.md](../docs/security/promises.md)
 says what it checks. This says why it is built as it is, and how we know that it can fail.
 
 ## What to record
@@ -39,7 +39,7 @@ has been connected for 5 s, or says sooner that it is ready, and stays for 10 s 
 
 `crates/check/src/rules` is the design's section 2 as memoised recursion over explicit sets of ancestors. On random
 histories it differed from the fold twice. Both were choices that the design had left open, and are now in
-[protocol.md](../docs/protocol.md): the owner's events ignore the grant that they name, and staff may put themselves out of a
+[protocol.md](../docs/reference/protocol.md): the owner's events ignore the grant that they name, and staff may put themselves out of a
 private channel.
 
 ## Can it fail?

@@ -1,6 +1,6 @@
 # Following the README as a new user
 
-An independent review made a fresh clone of 120caf3, and gave the commands of the README, [cli.md](../docs/cli.md), [bots.md](../docs/bots.md), [local-api.md](../docs/local-api.md) and [relay.md](../docs/relay.md) on real processes.
+An independent review made a fresh clone of 120caf3, and gave the commands of the README, [cli.md](../docs/reference/cli.md), [bots.md](../docs/guides/bots.md), [local-api.md](../docs/reference/local-api.md) and [relay.md](../docs/reference/relay.md) on real processes.
 The `.example` relays were replaced by `moot relay` on this computer, so `wss://` and the reverse proxy were not tried. Nor were the benchmarks or `make fuzz`.
 
 | Step | What happened |

@@ -85,9 +85,9 @@ A plain cap on restarts would not have done for the first: the admin could use t
 
 ## Open
 
-This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
-All were found by reading, and are in the [threat model](../docs/threat-model.md#relays).
+All were found by reading, and are in the [threat model](../docs/security/threat-model.md#relays).
 
 | Severity | Finding | Why it stays |
 | --- | --- | --- |

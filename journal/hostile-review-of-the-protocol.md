@@ -80,7 +80,7 @@ the cohorts leave someone else out. Backdating works in history.
 
 ## Open
 
-This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 Four more were closed by [the next review](hostile-review-of-the-client.md#left-open-by-the-first-review).
 
@@ -101,7 +101,7 @@ audience. It replays as `"epoch":"r","sendable":true`, with Xan in the audience 
 
 ## What held
 
-- **The fold.** A throwaway model, written from the rules in `docs/protocol.md`, agreed with `moot-lab replay` on all of 6,000
+- **The fold.** A throwaway model, written from the rules in `docs/reference/protocol.md`, agreed with `moot-lab replay` on all of 6,000
   random histories of up to 70 steps. They had six ranks, ranks out of reach, events under others' grants, the owner as a
   target, more than 32 parents, and shuffled, repeated and missing deliveries. A grant of rank 0 is malformed, so `replay`
   answers such a history with an error.

@@ -1,7 +1,7 @@
 # A hostile review of the relay and the runtime
 
 An independent review read the source of the relay and of the runtime (but for the audit log's wording), and the parts of fjall
-that the relay leans on. It held them to [what a client can rely on](../docs/relay.md#what-a-client-can-rely-on), and looked for lost data,
+that the relay leans on. It held them to [what a client can rely on](../docs/reference/relay.md#what-a-client-can-rely-on), and looked for lost data,
 wrong answers, panics and ways for one connection to stall the rest. It found no panic, and no way to lose an acknowledged
 event. Each fixed finding but one was shown by a failing test:
 
@@ -107,7 +107,7 @@ Three causes. The first two are the client's, and each has a plot in `races.rs` 
 
 ## Open
 
-This is how things stood then. [TODO.md](../TODO.md) has the bugs that are open now, and the [threat model](../docs/threat-model.md) the limits that remain.
+This is how things stood then. The [known issues](../docs/known-issues.md) are the bugs that are open now, and the [threat model](../docs/security/threat-model.md) has the limits that remain.
 
 The first and third were seen, and the rest are from reading. Those on filters, on merging and on `--mirror` have since been
 fixed: see [the stalls](bugs/relay-stalls.md) and [the mirror](bugs/mirror-never-ends.md).

@@ -11,7 +11,7 @@ members as well, which turned out to be the larger cost.
    and a reader cannot notice a message that it never heard of: with 1,000 senders in a channel, a hash link finds a gap
    only when the same sender speaks again, which in a quiet channel is never.
 3. **Whole events from one or two, ids from the rest**, as in Plumtree. The reader fetches what is announced and does not
-   come, and replaces a primary that does that often. It needed the `have` extension, which [feeds](../docs/feeds.md) have since replaced.
+   come, and replaces a primary that does that often. It needed the `have` extension, which [feeds](../docs/reference/feeds.md) have since replaced.
    On relays without it the client falls back to 1.
 
 We built 1 (commit 3bb9816), 3 with two primaries (cab40b8) and 3 with one (30955e2), and played each on three 8-core VMs.

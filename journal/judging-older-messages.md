@@ -23,7 +23,7 @@ What a moderator had removed did stay removed after their demotion.
 
 Only the last was built. A live message is judged by the restrictions that the reader holds now. An older one is hidden if its date,
 head or epoch shows that it came after the restriction, and otherwise is shown as "date unverified". Edits about a member count only if
-their signer outranked that member both then and now. `docs/protocol.md` has the rules.
+their signer outranked that member both then and now. `docs/reference/protocol.md` has the rules.
 
 ## What it costs
 

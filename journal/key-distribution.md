@@ -15,7 +15,7 @@ trip between a rotation's arrival and its opening is added to the p99.
 ## What was built
 
 Members sit in a trie by the hash of their key. Each node is an immutable *cohort*, and a rotation makes new ones on the
-paths that changed. [docs/protocol.md](../docs/protocol.md#keys) has the details.
+paths that changed. [docs/reference/protocol.md](../docs/reference/protocol.md#keys) has the details.
 
 `RAYON_NUM_THREADS=1 cargo bench -p folkmoot-protocol --bench keys` gives these figures. They are for one core of a 32-core Xeon that was
 busy with other builds. Counts and bytes repeat to within the seed; times are medians, and a million members was run once. Bytes are before envelopes, which

@@ -1,6 +1,6 @@
 # Lying in the feeds extension
 
-The lab's liars read only NIP-01's text frames. Once the client read through [feeds](../docs/feeds.md), every binary message
+The lab's liars read only NIP-01's text frames. Once the client read through [feeds](../docs/reference/feeds.md), every binary message
 would have passed them untouched, and the fault scenarios would have passed without testing anything.
 
 ## One liar for both encodings

@@ -34,5 +34,5 @@ A rotation now brings its top piece. In a community of over 1,000 members the ot
 
 ## What it costs
 
-[The threat model](../docs/threat-model.md#moving-without-a-quorum) has the cost in safety. The new relays always get the log from the owner's disk too, so a newcomer downloads it
+[The threat model](../docs/security/threat-model.md#moving-without-a-quorum) has the cost in safety. The new relays always get the log from the owner's disk too, so a newcomer downloads it
 more than once. We have not measured a move of a large community.

@@ -2,7 +2,7 @@
 
 Eight relays deliver control events in eight orders, and some of the signers are hostile. Every client must still arrive
 at the same roster, ranks, banlist and epoch, and quickly enough to do so in a ban wave. The rules are in
-[docs/protocol.md](../docs/protocol.md#authority). This is why they are what they are, and how they are computed.
+[docs/reference/protocol.md](../docs/reference/protocol.md#authority). This is why they are what they are, and how they are computed.
 
 ## The rules: do not order at all
 

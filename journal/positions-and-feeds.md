@@ -19,7 +19,7 @@ relays' behaviour whether they were overloaded, which liars could imitate.
 - **Each relay has at most one unanswered request at each priority.** A slow relay is therefore asked for less, with no test for overload.
 - **Control events and keys have higher priorities than chat**, on the relay's line and in the client's requests.
 
-[docs/feeds.md](../docs/feeds.md) specifies the relay's side. `crates/pool` is the client's side. It does no I/O, and relays without the
+[docs/reference/feeds.md](../docs/reference/feeds.md) specifies the relay's side. `crates/pool` is the client's side. It does no I/O, and relays without the
 extension sit behind the same interface (`crates/pool/src/stock`).
 
 ## Old and new on the same runs
@@ -94,7 +94,7 @@ Later entries deal with [`surge`](when-everyone-is-slow.md#skipping-later), [`ri
 ### What passes
 
 At 3803715, all 47 scenarios in `scenarios/faults` passed, once each on 8-core VMs. So did `gatecrash` on seeds 908 and 909, `trickle` on seed 913,
-and 600 new seeds of the simulator in each of its three modes. The black box passed 33 of 36 new seeds, and [TODO.md](../TODO.md) has the other three.
+and 600 new seeds of the simulator in each of its three modes. The black box passed 33 of 36 new seeds. Seeds 6027 and 8023 broke `rollback`, and in seed 8026 a returning member took 20 s to adopt a rotation.
 
 ## Choices along the way
 

@@ -12,7 +12,7 @@ unless the plan has taken it away. This is an independent review: its author wro
 | Say afterwards what happened | No. Workers reduce their records on the spot, and an excuse could be fitted to the result |
 | **Say beforehand, in a file that becomes part of the plan** | Chosen. It needed no change to any rule of the checker |
 
-[The file](../docs/lab.md#real-faults) makes members away, or puts them on a side, through the same code as the lab's own
+[The file](../docs/development/lab.md#real-faults) makes members away, or puts them on a side, through the same code as the lab's own
 faults. What befalls relays alone excuses nobody, and nor does a slow disk, a wrong clock or a bad network. Where we looked (runs
 1 and 7), the pauses, partitions and power cuts began 0.1 to 2 s after the declared time.
 
@@ -177,7 +177,7 @@ downloaded 2.8 copies, one sender's median was 8 s, and 14 pairs were infinite w
 
 ## On 101 machines
 
-Run 12 is [results/many-machines.json](../results/many-machines.json), and is [plotted](../docs/performance.md#on-many-machines). With half the machines of run 9 it did not tip, at the wave or at the cut. The median
+Run 12 is [results/many-machines.json](../results/many-machines.json), and is [plotted](runs/speed.md#on-many-machines). With half the machines of run 9 it did not tip, at the wave or at the cut. The median
 second's p99 was 119 ms before the wave, 164 ms in it, 295 ms during the cut and 242 ms from then to the wave's end.
 
 It was slower than run 11, though the client had since been made to ask for fewer writes. The workers were smaller, so a burst had 3 cores and not 8, and the tunnels had more peers: during the cut those of

@@ -46,4 +46,4 @@ The fourth reviewer ran the real command, and lost history twice more. Putting t
 2,559 of 4,500 messages arrived. A requested refill now waits for every source that is still serving. And an old relay that is out of reach was dropped without a word, which we had always done so that a
 dead relay can be removed. It still is, with a warning on the command line. A last reading found that a source which broke off half way was excused by any other that finished; that is now an error too.
 
-What is still not checked is in the [threat model](../docs/threat-model.md#relays).
+What is still not checked is in the [threat model](../docs/security/threat-model.md#relays).

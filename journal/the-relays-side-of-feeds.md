@@ -1,6 +1,6 @@
 # The relay's side of feeds
 
-[docs/feeds.md](../docs/feeds.md) is the protocol. This entry is about how our relay serves it, and how it bounds its link and its
+[docs/reference/feeds.md](../docs/reference/feeds.md) is the protocol. This entry is about how our relay serves it, and how it bounds its link and its
 memory. Every figure is a single run on 32 cores that other work kept at a load of 60 to 220. Memory figures hold under that. Times
 and processor figures are poor upper bounds, and need a quiet machine.
 

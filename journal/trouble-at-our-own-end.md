@@ -2,7 +2,7 @@
 
 **The problem.** The client was built to distrust each relay by itself: each has its own wait before reconnecting, and its own deadline in a search. But when
 a member's network drops or its process is paused, all eight seem to fail at once, and it blamed them one by one. Two failures of the
-[independent check](../results/first-transport.md) came from that, and we had misread both.
+[independent check](runs/first-transport.md) came from that, and we had misread both.
 
 ## A join that took 5.4 s
 

@@ -4,7 +4,7 @@
 
 Anyone who knows an address can publish there, and a relay knows them all. An independent review flooded every address that a member reads, and the member
 downloaded 36 KB a second more. Junk left at every address ever used took a new device from 72 KB to 3.0 MB. A refill copied 100 junk events of 100. And a member could
-flood a channel with junk that named nobody. The relay could already filter on [write keys](../docs/feeds.md#write-keys), but the client did not use them.
+flood a channel with junk that named nobody. The relay could already filter on [write keys](../docs/reference/feeds.md#write-keys), but the client did not use them.
 
 ## When to name the keys
 

@@ -1,4 +1,4 @@
-"""What a member or a moderator can sign and publish with a client of their own making. It follows docs/protocol.md."""
+"""What a member or a moderator can sign and publish with a client of their own making. It follows docs/reference/protocol.md."""
 
 import asyncio
 import base64

@@ -1,7 +1,7 @@
 # Bugs
 
 Each file tells how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-[TODO.md](../../TODO.md) says what is left of those that are marked as open.
+The [known issues](../../docs/known-issues.md) say which are open, and [the guide to the tests](../../docs/development/testing.md#one-test) how to run a test by its name.
 
 ## Changing relays
 
@@ -20,9 +20,9 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [One member's false receipt lost a private channel](false-receipt.md)
 - [After relays are added to a short list, a read can lack a message and call itself whole](added-relays-hide-a-message.md)
 - [A follower stopped waiting for the relays that had saved a message under an earlier list](follower-leaves-the-first-relays.md)
-- [After relays are added to a short list, a whole page can say that it is incomplete (open)](added-relays-mark-whole-pages.md) (open)
+- [After relays are added to a short list, a whole page can say that it is incomplete](added-relays-mark-whole-pages.md)
 - [A move left behind what was said in a private channel under a deleted rotation](move-skips-private-traces.md)
-- [A move left behind a channel whose making was void](move-drops-void-channels.md) (open)
+- [A move left behind a channel whose making was void](move-drops-void-channels.md)
 - [A move dropped a private channel that had no members](move-drops-empty-channels.md)
 - [A move leaves a deleted private channel behind](move-drops-deleted-channels.md)
 - [During a move to more relays, a read does not miss the few former ones](few-former-relays-hide-a-message.md)
@@ -48,25 +48,25 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A follower who restarted never saw what was waiting for its key](restart-while-locked.md)
 - [Slow mode hid honest posts that arrived together](slow-mode-hides-late-posts.md)
 - [A page gave up on relays that it had not yet asked](page-gives-up-before-asking.md)
-- [A page left out one or two slow relays](page-leaves-two-slow-relays.md) (open)
+- [A page left out one or two slow relays](page-leaves-two-slow-relays.md)
 - [A stranger's false write proofs were held against honest stock relays](false-write-proofs-shut-out.md)
-- [One liar can make a page run out of time (open)](liar-drips-a-page.md) (open)
+- [One liar can make a page run out of time](liar-drips-a-page.md)
 - [Relays that damaged their answers made history very slow](made-up-junk-slows-history.md)
 - [Junk in one second hid all older history on stock relays](heap-in-one-second.md)
 - [Junk hid a message that few honest relays held](minority-history.md)
 - [Former staff could hide messages behind more void rotations](ninth-void.md)
 - [Sitting staff could hide a rotation by deleting it](sitting-staff-delete-a-rotation.md)
-- [A follower is told of no gap under a deleted rotation](follower-misses-a-deleted-rotation.md) (open)
+- [A follower is told of no gap under a deleted rotation](follower-misses-a-deleted-rotation.md)
 - [A made-up rotation marked pages as incomplete for good](made-up-rotation-marks-pages.md)
 - [Kicking an author made their messages look made up](removed-authors-attestation.md)
 - [A move of a large community lost messages that nobody had attested to](large-move-drops-unattested.md)
 - [Refills left the attestations behind](refill-drops-attestations.md)
 - [A message with no attestation that counts was left out with no mark](unattested-message-unmarked.md)
-- [An older program's message can be left out with no mark (open)](older-program-unmarked.md) (open)
-- [A false attestation marks pages until its member is purged (open)](false-attestation-marks-pages.md) (open)
-- [Former staff can mark pages with junk (partly fixed)](former-staff-junk-marks-pages.md) (open)
+- [An older program's message can be left out with no mark](older-program-unmarked.md)
+- [A false attestation marks pages until its member is purged](false-attestation-marks-pages.md)
+- [Former staff can mark pages with junk](former-staff-junk-marks-pages.md)
 - [A rotation whose past was lost left a hole in history](rotation-without-its-past.md)
-- [Under junk, late messages were not found above 900 keys (mostly fixed)](many-epochs.md) (open)
+- [Under junk, late messages were not found above 900 keys](many-epochs.md)
 - [A follower with a fast clock missed what was sent while it was away](fast-clock-skips-on-resume.md)
 - [Under junk, page after page waited for a key that did not come](pages-wait-again-for-a-key.md)
 - [After a power cut, a bot could skip posts](bot-skips-after-a-power-cut.md)
@@ -88,9 +88,9 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 ## Sends under a stale key
 
 - [Demoting a steward withdrew her word for refilled relays](voucher-of-former-staff.md)
-- [A wiped relay counted as a witness once its old events were replayed](replayed-relay-vouches.md) (open)
+- [A wiped relay counted as a witness once its old events were replayed](replayed-relay-vouches.md)
 - [Wiped relays vouched for an old key](empty-relays-vote.md)
-- [An outage in the middle of a refill holds every send](outage-during-a-refill.md) (open)
+- [An outage in the middle of a refill holds every send](outage-during-a-refill.md)
 - [A rotation that stock relays did not push was not noticed](stock-sync.md)
 - [A saved ban that nothing cited was never learned](uncited-ban.md)
 - [A member who started missed a ban that lay under later events](uncited-at-start.md)
@@ -99,7 +99,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Sitting staff could slow every start with false dates](false-dates-slow-every-start.md)
 - [A stranger's copy of a rotation kept it from being passed on](strangers-copy.md)
 - [A moderator hid her own rotation, so that nobody could send or ban her](irremovable.md)
-- [The relays that hold a rotation are slower than those that hide it](slow-holders.md) (open)
+- [The relays that hold a rotation are slower than those that hide it](slow-holders.md)
 - [One member had a ban that nobody else got](shown-to-one.md)
 
 ## Hostile and former staff
@@ -116,7 +116,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A banned moderator's void rotations kept clients busy](void-rotations.md)
 - [Stewards signed junk that every newcomer had to download](laundering.md)
 - [A liar's forged events were downloaded without limit](forgeries.md)
-- [A rotation with no parent held everyone's messages](withheld-parent.md) (open)
+- [A rotation with no parent held everyone's messages](withheld-parent.md)
 - [Staff read and sent late while pardoned members waited](stalled-stewards.md)
 - [A thousand pardoned members could not come back by their invite](thousand-pardons.md)
 - [Pardoned members waited as long as puppets do](slow-pardon.md)
@@ -130,12 +130,12 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Four large envelopes kept the owner's line full](heap-keeps-the-owners-line-full.md)
 - [Forty equals hid a buried ban from a member who started](many-equals-hide-a-ban.md)
 - [A sync missed a rotation among two hundred](long-burst-of-rotations.md)
-- [A burst of large rotations holds sends on a slow line (open)](large-burst-holds-sends.md) (open)
+- [A burst of large rotations holds sends on a slow line](large-burst-holds-sends.md)
 - [An equal's junk hid a rotation from a sync](buried-at-sync.md)
 - [A steady stream from a moderator put off her ban on a slow line](steady-stream.md)
 - [Slow stock relays held a staff command](slow-stock-relays-hold-staff.md)
-- [A made-up ban makes an invite need approval](made-up-ban-closes-an-invite.md) (open)
-- [A moderator's steady stream delayed members on slow lines](stream-delays-members.md) (open)
+- [A made-up ban makes an invite need approval](made-up-ban-closes-an-invite.md)
+- [A moderator's steady stream delayed members on slow lines](stream-delays-members.md)
 - [Members stopped hearing staff who had been busy](busy-staff-go-unheard.md)
 - [A steward could demote an honest junior for one accident](honest-moderator-demoted.md)
 - [Every start downloaded all of a moderator's odd events](odd-heap.md)
@@ -158,7 +158,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 
 - [One address could stall a relay](relay-stalls.md)
 - [One address stalled a relay with feeds that its envelopes were checked against](feed-matching-stall.md)
-- [Many addresses together can exhaust a relay (open)](many-addresses-exhaust-a-relay.md) (open)
+- [Many addresses together can exhaust a relay](many-addresses-exhaust-a-relay.md)
 - [A client downloaded a message that never ended](endless-fragments.md)
 - [One liar kept a mirror from ending](mirror-never-ends.md)
 
@@ -168,9 +168,9 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A power cut could lose mentions](power-cut-loses-mentions.md)
 - [Words for a private channel went to everyone](private-words-go-to-general.md)
 - [Undo let the thief in](undo-lets-the-thief-in.md)
-- [A backdated action escaped undo](backdating-escapes-undo.md) (open)
+- [A backdated action escaped undo](backdating-escapes-undo.md)
 - [A queued removal was left unfinished](queued-removal-is-left-unfinished.md)
-- [An open tab gave the passphrase to whoever took the port](open-tab-gives-the-passphrase.md) (open)
+- [An open tab gave the passphrase to whoever took the port](open-tab-gives-the-passphrase.md)
 - [A tab said that the app had stopped, while it was running](tab-says-the-app-has-stopped.md)
 - [The key was left in the clear](key-left-in-the-clear.md)
 
@@ -188,7 +188,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [Deleted text was still shown](deleted-text-still-shown.md)
 - [The last of 16 mentioned members is not told of a deletion](last-mention-misses-a-deletion.md)
 - [Junk on one relay kept a search from checking its results](one-relay-spoils-searches.md)
-- [A restored home did work that had been withdrawn](restored-home-runs-withdrawn-work.md) (open)
+- [A restored home did work that had been withdrawn](restored-home-runs-withdrawn-work.md)
 - [Moves and refills lose cancellations](withdrawals-are-not-copied.md)
 - [Queued work waited for a majority that the community had not asked for](queued-work-waits-for-a-majority.md)
 - [One flipped bit voided a moderator](flipped-bit-voids-a-moderator.md)
@@ -227,7 +227,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 ## The peak
 
 - [In a ban wave, sends waited for a moment without any gap](overlapping-gaps-hold-sends.md)
-- [A member who reconnects in a ban wave adopts late](reconnection-in-a-wave-adopts-late.md) (open)
+- [A member who reconnects in a ban wave adopts late](reconnection-in-a-wave-adopts-late.md)
 - [In a ban wave, members searched for bans that were on their way](announced-past-is-searched-for.md)
 - [Every steward compared the relays, which broke the peak](every-steward-compares.md)
 - [One late NIP-11 answer multiplied a client's traffic](late-document-disables-feeds.md)
@@ -237,7 +237,7 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A busy reader who was away filled the gap too slowly](chat-gap-closes-slowly.md)
 - [A reader with a gap missed messages during a siege](siege-gap-starved.md)
 - [A fetch that was dropped in a siege was never made again](dropped-turn-strands-a-gap.md)
-- [Pages from stock relays can fill a slow line](stock-pages-fill-a-slow-line.md) (open)
+- [Pages from stock relays can fill a slow line](stock-pages-fill-a-slow-line.md)
 - [A new device on a slow line downloaded much of the log twice](slow-line-adopts-late.md)
 
 ## Promises that broke in random or large runs
@@ -256,21 +256,21 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A read during a change of relays called itself incomplete](move-spoils-reads.md)
 - [A little junk by former staff made every read slow](former-staff-junk-slows-reads.md)
 - [A page dropped a relay that was still sending](page-drops-a-sending-relay.md)
-- [A second process can put a post on two pages](another-process-moves-a-post.md) (open)
+- [A second process can put a post on two pages](another-process-moves-a-post.md)
 - [A post that took an earlier date was on two pages](moved-post-on-two-pages.md)
 - [A follower showed nothing new until its first page had ended](follow-waits-for-history.md)
 - [A second lockdown uncovered what was posted under the first](second-lockdown-shows-posts.md)
-- [A post under a lockdown is shown until a merge confirms the lockdown](unconfirmed-lockdown-shows-posts.md) (open)
+- [A post under a lockdown is shown until a merge confirms the lockdown](unconfirmed-lockdown-shows-posts.md)
 - [A page just after a new list of relays called itself incomplete](page-at-a-new-list.md)
-- [A change of relays just after a wipe is slow, and holds sends (partly fixed)](move-after-a-wipe.md) (open)
+- [A change of relays just after a wipe is slow, and holds sends](move-after-a-wipe.md)
 - [A burst of rotations holds back a message](rotations-starve-old-gaps.md)
-- [After a burst, a reader who leaves has not been shown everything](burst-makes-chat-late.md) (open)
-- [A crowd that returns adopts a rotation late](crowd-adopts-late.md) (open)
-- [Members adopt a rotation late during a partition](late-adoption-in-a-rift.md) (open)
-- [Late relays make a page run out of time (partly fixed)](late-pages-after-lies.md) (open)
-- [In a partition, one side keeps the old key though the new relays are in its reach (open)](move-in-a-partition.md) (open)
-- [A follower prints a message from its first seconds late (open)](post-during-a-slow-start.md) (open)
-- [Beside two liars, made-up rotations make a whole read call itself incomplete (open)](made-up-rotation-beside-liars.md) (open)
+- [After a burst, a reader who leaves has not been shown everything](burst-makes-chat-late.md)
+- [A crowd that returns adopts a rotation late](crowd-adopts-late.md)
+- [Members adopt a rotation late during a partition](late-adoption-in-a-rift.md)
+- [Late relays make a page run out of time](late-pages-after-lies.md)
+- [In a partition, one side keeps the old key though the new relays are in its reach](move-in-a-partition.md)
+- [A follower prints a message from its first seconds late](post-during-a-slow-start.md)
+- [Beside two liars, made-up rotations make a whole read call itself incomplete](made-up-rotation-beside-liars.md)
 - [After every relay was wiped, one member's sends were held for a second time (cause not proved)](emptied-hold-returns.md)
 - [Messages that were on their way during a rotation were shown out of order](resent-posts-are-shuffled.md)
 - [A slow disk made the app's calls queue up](slow-disk-delays-calls.md)
@@ -279,8 +279,8 @@ Each file tells how one bug showed, what caused it, how it was fixed, which test
 - [A stall passed for a round trip, and made rotations late](stall-passes-for-a-round-trip.md)
 - [A relay that ended its pages early was asked for them for ever](short-pages-asked-for-ever.md)
 - [Starts had become slower](slower-starts.md)
-- [A slow line dragged out a move between stock relays (partly fixed)](slow-line-drags-out-a-move.md) (open)
-- [Slow lines and small pages on stock relays make a client miss deadlines (open)](slow-stock-relays-miss-deadlines.md) (open)
+- [A slow line dragged out a move between stock relays](slow-line-drags-out-a-move.md)
+- [Slow lines and small pages on stock relays make a client miss deadlines](slow-stock-relays-miss-deadlines.md)
 
 ## Tests and checks
 

@@ -12,7 +12,7 @@
   The envelope is now checked only if its event is not both new and rightly signed. The verdicts are the same as before.
 
 **What it did.** The 4,500 idle members of that run began 10,000 searches by id where they had begun 31,000, and asked for 79,000 lists where they had asked for 242,000.
-That is one run of each. **It did not make the peak keep its promises**, and [the runs](../../docs/performance.md#the-present-transport) vary too much to show any gain in them.
+That is one run of each. **It did not make the peak keep its promises**, and [the runs](../runs/speed.md#the-present-transport) vary too much to show any gain in them.
 
 **What is left.** Most gaps that remain are of members whose primary is honest. A ban reaches them from another relay, some 4 s after it was signed and after bans that cite it.
 We suspected that a relay's thread falls seconds behind in reading when the machine is full, which would also explain the p99 of chat. [A later trace](../why-the-peak-is-late.md) found that it does not.

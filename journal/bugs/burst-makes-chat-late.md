@@ -1,6 +1,6 @@
 # After a burst, a reader who leaves has not been shown everything
 
-**How it shows.** `make overload ONLY=surge` breaks `delivery`: 36 to 139 of 2.7 million deliveries in [each of three runs](../../results/overload.md). A report names its first 50 misses, and each of those is of a reader who left, or left the channel,
+**How it shows.** `make overload ONLY=surge` breaks `delivery`: 36 to 139 of 2.7 million deliveries in [each of three runs](../runs/overload.md). A report names its first 50 misses, and each of those is of a reader who left, or left the channel,
 2 to 13 s after the burst. Such a reader is owed all that was sent 10 s earlier. In the run with 36, those who stayed were shown everything. Messages come up to about 26 s late. Nothing is lost: every message is on the relays, and `retrievable` holds.
 `surge-x2` and `surge-x5` can break it too, for the account that is banned in the middle of the burst. There messages are up to one and four minutes late.
 

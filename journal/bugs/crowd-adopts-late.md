@@ -1,6 +1,6 @@
 # A crowd that returns adopts a rotation late
 
-**How it shows.** `make overload ONLY=stampede` breaks `adoption` on eight cores of a busy machine: about 100 of 750 members take 10 to 30 s. [The runs](../../results/overload.md) include 8d005a7, which kept the promise in two of two, so later fixes brought it about.
+**How it shows.** `make overload ONLY=stampede` breaks `adoption` on eight cores of a busy machine: about 100 of 750 members take 10 to 30 s. [The runs](../runs/overload.md) include 8d005a7, which kept the promise in two of two, so later fixes brought it about.
 
 **Cause.** The machine runs out of processor time while 900 members catch up, and a return now costs more of it.
 

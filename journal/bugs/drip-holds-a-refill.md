@@ -5,7 +5,7 @@
 **Cause.** The refill waited for every source that was not silent, and junk counted as a sign of life.
 
 **Fix.** Once only a minority has yet to answer, the refill ends after 20 s in which nothing of the log has come, or 60 s if the owner asked for it. If too few sources had answered, the steward copies the log from its own disk.
-The [comparison](../../docs/protocol.md#comparing-relays) that follows waits for each slow relay apart.
+The [comparison](../../docs/reference/protocol.md#comparing-relays) that follows waits for each slow relay apart.
 
 **Test.** `hostile::refills::liars_that_drip_…`.
 

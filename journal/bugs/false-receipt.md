@@ -4,7 +4,7 @@
 
 **The cause.** The owner does not know the addresses of a channel that she is not in, so she took the word of any one of its members.
 
-**The fix.** She takes nobody's word. Members [lend her the channel's text keys](../../docs/protocol.md#changing-relays), which give its addresses and write keys but open no message. Each rotation commits to its text key,
+**The fix.** She takes nobody's word. Members [lend her the channel's text keys](../../docs/reference/protocol.md#changing-relays), which give its addresses and write keys but open no message. Each rotation commits to its text key,
 so she can check them. She then copies the channel herself. A liar can only withhold keys, and one honest member who comes online is enough.
 
 | Considered | Why not |

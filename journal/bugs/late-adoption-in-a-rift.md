@@ -8,6 +8,6 @@ It broke in two of four runs at 435b7ab and in neither of two at 120caf3. That i
 
 **Fix.** None has been tried.
 
-**Test.** Only that command shows it, [in some runs](../../results/overload.md).
+**Test.** Only that command shows it, [in some runs](../runs/overload.md).
 
 **Cost.** None, since there is no fix.

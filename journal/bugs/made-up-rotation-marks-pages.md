@@ -5,7 +5,7 @@ Every read that reached back to their term then had all its messages, but exited
 
 **The cause.** Such a rotation looked just like a real one whose keys had not come, and under which members may have sent.
 
-**The fix.** Whoever sends under an epoch first publishes a signed [attestation](../../docs/protocol.md#attestations), and so do staff who open it. A reader who cannot open a rotation asks for those, and
+**The fix.** Whoever sends under an epoch first publishes a signed [attestation](../../docs/reference/protocol.md#attestations), and so do staff who open it. A reader who cannot open a rotation asks for those, and
 doubts the page only if it finds one, or if too few relays answer. A false attestation counts until its member is [purged](removed-authors-attestation.md). An earlier fix had only stopped a backdated rotation from marking the time before its signer's grant.
 
 | Considered | Why not |

@@ -8,7 +8,7 @@ The same cause is behind [refill-dies-with-its-steward](refill-dies-with-its-ste
 
 **A first fix** refilled a relay whose positions showed a loss. That took a steward who was running before and after, and a relay with feeds.
 
-**Fix.** Relays are now [compared](../../docs/protocol.md#comparing-relays) by the ids that they list, and each is sent what it lacks. A mark on the relay itself,
+**Fix.** Relays are now [compared](../../docs/reference/protocol.md#comparing-relays) by the ids that they list, and each is sent what it lacks. A mark on the relay itself,
 written last, says how far that has been done for each source. A backup brings back the marks that were true of it, so nobody need have seen the loss.
 
 | Also considered | Why not |
@@ -25,4 +25,4 @@ The time allowed now grows with their number (`a_refill_from_far_away_stock_rela
 
 **Cost.** A new payload, the mark, which older clients never ask for. Relays that have no marks yet are compared in full once. After each connection, and every ten minutes, a
 client reads up to four marks from each relay for each of its scopes, and may list what was said since. That is 12 bytes a message from a relay with feeds, and the whole envelope from a stock one.
-A steward writes one mark on each relay for each scope that was in use in those ten minutes. The [threat model](../../docs/threat-model.md#relays) has the limits.
+A steward writes one mark on each relay for each scope that was in use in those ten minutes. The [threat model](../../docs/security/threat-model.md#relays) has the limits.

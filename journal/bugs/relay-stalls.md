@@ -9,7 +9,7 @@ feed that matches nothing, and [checking an event against filters](feed-matching
 
 **Fix.** A deletion checks the author in the index, may remove only so much, and ends a commit that has removed much. Scans count
 parsing and merging. An address has one allowance for publishing and one for filters, takes turns with other addresses, and has
-its long searches of the log paced. [The relay's document](../../docs/relay.md#one-address) has the numbers.
+its long searches of the log paced. [The relay's document](../../docs/reference/relay.md#one-address) has the numbers.
 
 A first fix bounded each connection's turn by time. Many connections still added up, and searches held the log's lock against
 every publisher.

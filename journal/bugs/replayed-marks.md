@@ -7,7 +7,7 @@
 **A first fix** compared the newest 4 MB under the marks and some pages at random. An older gap was found only by chance.
 
 **Fix.** A mark now proves something only if the relay cannot have restarted since it was written. Our relay says which run it is in, and the mark names that run. For a stock relay the mark must be newer than the reader's connection.
-Any other mark only says where to begin, so recent gaps are still filled first. An [audit](../../docs/protocol.md#comparing-relays) then compares all history at a limited rate. It notes its progress on disk, so short runs add up.
+Any other mark only says where to begin, so recent gaps are still filled first. An [audit](../../docs/reference/protocol.md#comparing-relays) then compares all history at a limited rate. It notes its progress on disk, so short runs add up.
 
 | Also considered | Why not |
 | --- | --- |

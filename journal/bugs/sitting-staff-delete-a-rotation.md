@@ -5,7 +5,7 @@ A new device read without the message, and exited with 0.
 
 **The cause.** The sender's [attestation](made-up-rotation-marks-pages.md) held the rotation, but readers looked for those only at the addresses of former staff.
 
-**The fix.** A sender also leaves the stock relays a [trace](../../docs/protocol.md#traces): an attestation at an address that the channel has in every epoch, under a key that only the sender has. A page reads all the traces of its own span of time,
+**The fix.** A sender also leaves the stock relays a [trace](../../docs/reference/protocol.md#traces): an attestation at an address that the channel has in every epoch, under a key that only the sender has. A page reads all the traces of its own span of time,
 and a change of relays all that there are. If the keys are deleted too, the message cannot be read, but the page says so. A follower who was away [is still not told](follower-misses-a-deleted-rotation.md).
 
 | Considered | Why not |

@@ -1,4 +1,4 @@
-// Splits a relay's binary message into its records, as docs/feeds.md describes them.
+// Splits a relay's binary message into its records, as docs/reference/feeds.md describes them.
 
 export const STORED = 4747;
 const EPHEMERAL = 24747;

@@ -1,4 +1,4 @@
-//! Records what clients do, and checks the record against the promises of `docs/promises.md`.
+//! Records what clients do, and checks the record against the promises of `docs/security/promises.md`.
 //!
 //! | Stage | Where it runs | What it makes |
 //! | --- | --- | --- |

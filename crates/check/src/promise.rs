@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::VIOLATIONS_LISTED;
 
-/// `docs/promises.md` says what each means, and where it cannot hold.
+/// `docs/security/promises.md` says what each means, and where it cannot hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {

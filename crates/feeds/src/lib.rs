@@ -1,4 +1,4 @@
-//! The feeds extension to Nostr, which docs/feeds.md specifies. Relays and clients both use this crate.
+//! The feeds extension to Nostr, which docs/reference/feeds.md specifies. Relays and clients both use this crate.
 //!
 //! A relay numbers envelopes in the order of their arrival. A client opens a *feed* from a position in that order, and
 //! can list and fetch what came before. Everything travels as compact binary records.

@@ -1,4 +1,4 @@
-//! The numbers that docs/feeds.md fixes, so that a client need not ask a relay for them.
+//! The numbers that docs/reference/feeds.md fixes, so that a client need not ask a relay for them.
 
 use std::time::Duration;
 

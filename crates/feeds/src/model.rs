@@ -1,4 +1,4 @@
-//! The simplest relay that follows docs/feeds.md: a list of envelopes in memory, searched from end to end. Tests and
+//! The simplest relay that follows docs/reference/feeds.md: a list of envelopes in memory, searched from end to end. Tests and
 //! simulations run it on a virtual clock. It enforces none of the limits, and checks no signatures but write proofs.
 
 use std::cmp::Reverse;

@@ -1,4 +1,4 @@
-//! The bytes that docs/feeds.md specifies, written out by hand, and envelopes to and from JSON.
+//! The bytes that docs/reference/feeds.md specifies, written out by hand, and envelopes to and from JSON.
 
 use folkmoot_feeds::*;
 use proptest::prelude::*;

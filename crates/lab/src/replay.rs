@@ -1,6 +1,6 @@
 //! `moot-lab replay`: signs, encodes and folds written histories of control events, and prints the outcomes.
 //!
-//! `docs/protocol.md` gives the format. Keys and ids are fixed by the history alone.
+//! `docs/reference/protocol.md` gives the format. Keys and ids are fixed by the history alone.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{BufRead, Write};

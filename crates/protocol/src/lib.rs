@@ -1,6 +1,6 @@
 //! Folkmoot's protocol: control events, the authority fold, keys and envelopes.
 //!
-//! Nothing here does I/O. Time and randomness are parameters. `docs/protocol.md` is the specification.
+//! Nothing here does I/O. Time and randomness are parameters. `docs/reference/protocol.md` is the specification.
 
 pub mod attestation;
 pub mod authority;

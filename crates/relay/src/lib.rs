@@ -1,4 +1,4 @@
-//! A Nostr relay built for fan-out. It knows nothing of communities; docs/relay.md describes it.
+//! A Nostr relay built for fan-out. It knows nothing of communities; docs/reference/relay.md describes it.
 //!
 //! An event's path, one stage a module: the `listener` hands its connection to a `shard`, which
 //! reads it; `intake` verifies it and posts it to every shard's `mailbox` for delivery; the

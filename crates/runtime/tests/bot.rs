@@ -1,4 +1,4 @@
-//! What docs/bots.md promises a bot, against a real relay.
+//! What docs/guides/bots.md promises a bot, against a real relay.
 
 use std::time::Duration;
 

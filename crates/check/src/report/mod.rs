@@ -1,4 +1,4 @@
-//! The report of `docs/scenarios.md`.
+//! The report of `docs/development/scenarios.md`.
 
 mod figures;
 mod overload;

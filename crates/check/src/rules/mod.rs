@@ -1,4 +1,4 @@
-//! The authority rules of `docs/protocol.md`, read as literally as they can be. Nothing here is incremental, and
+//! The authority rules of `docs/reference/protocol.md`, read as literally as they can be. Nothing here is incremental, and
 //! nothing is shared with the fold that clients run.
 
 mod fold;

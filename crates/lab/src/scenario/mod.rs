@@ -1,4 +1,4 @@
-//! Scenario files, as `docs/scenarios.md` describes them.
+//! Scenario files, as `docs/development/scenarios.md` describes them.
 
 mod hostile;
 mod pass;

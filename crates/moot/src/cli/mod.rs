@@ -1,4 +1,4 @@
-//! The commands of a member, and of staff. `docs/cli.md` is the guide.
+//! The commands of a member, and of staff. `docs/reference/cli.md` is the reference.
 
 mod audit;
 mod channels;

@@ -1,4 +1,4 @@
-//! The five promises of docs/brief.md, in order.
+//! The five promises of docs/development/brief.md, in order.
 
 use std::collections::BTreeSet;
 use std::thread::sleep;

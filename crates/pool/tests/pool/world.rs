@@ -385,7 +385,7 @@ impl World {
         vec![json!(["OK", id.to_hex(), refusal.is_none(), refusal.unwrap_or_default()]).to_string()]
     }
 
-    /// Shares the relay's line as docs/feeds.md says.
+    /// Shares the relay's line as docs/reference/feeds.md says.
     fn write(&mut self, index: usize) {
         const LOW_PRIORITY_CHARGE: usize = 64;
         let relay = &mut self.relays[index];

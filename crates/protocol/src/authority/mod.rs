@@ -1,6 +1,6 @@
 //! The authority fold: from a set of control events to one roster, set of ranks, banlist and epoch.
 //!
-//! `docs/protocol.md` gives the rules by number. An event passes through these stages:
+//! `docs/reference/protocol.md` gives the rules by number. An event passes through these stages:
 //!
 //! | Stage | What it decides |
 //! | --- | --- |

@@ -1,4 +1,4 @@
-//! The rules of `docs/protocol.md`, word for word and with no thought for speed. Shares no logic with the fold.
+//! The rules of `docs/reference/protocol.md`, word for word and with no thought for speed. Shares no logic with the fold.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;

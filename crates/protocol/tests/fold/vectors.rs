@@ -1,4 +1,4 @@
-//! The control-event vectors in `docs/protocol.md`, which a second implementation can check itself against.
+//! The control-event vectors in `docs/reference/protocol.md`, which a second implementation can check itself against.
 
 use std::fmt::Write;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use folkmoot_protocol::pack::pack;
 
 use crate::cast::*;
 
-const SPECIFICATION: &str = include_str!("../../../../docs/protocol.md");
+const SPECIFICATION: &str = include_str!("../../../../docs/reference/protocol.md");
 
 /// One vector: a name, and a value that runs on over indented lines.
 fn line(text: &mut String, name: &str, value: &str) {
@@ -61,7 +61,7 @@ fn the_specification_holds_what_the_code_makes() {
     line(&mut text, "frontier", &log.fold().frontier().to_string());
     line(&mut text, "fingerprint", &hex::encode(log.fold().fingerprint()));
     line(&mut text, "pack", &hex::encode(&pack(&log.events[2..])[0].bytes));
-    assert!(SPECIFICATION.contains(&text), "docs/protocol.md should hold:\n{text}");
+    assert!(SPECIFICATION.contains(&text), "docs/reference/protocol.md should hold:\n{text}");
 }
 
 #[test]
@@ -88,5 +88,5 @@ fn the_specification_names_the_failure_of_each_bad_event() {
             .and_then(|event| event.verify(community));
         writeln!(text, "| {at} | {length} | {with} | {} |", error.unwrap_err()).unwrap();
     }
-    assert!(SPECIFICATION.contains(&text), "docs/protocol.md should hold:\n{text}");
+    assert!(SPECIFICATION.contains(&text), "docs/reference/protocol.md should hold:\n{text}");
 }

@@ -1,4 +1,4 @@
-//! The vectors in `docs/protocol.md`, which a second implementation can check itself against.
+//! The vectors in `docs/reference/protocol.md`, which a second implementation can check itself against.
 
 use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
@@ -9,7 +9,7 @@ use folkmoot_protocol::keys::{
 };
 use rand::{CryptoRng, RngCore};
 
-const SPECIFICATION: &str = include_str!("../../../../docs/protocol.md");
+const SPECIFICATION: &str = include_str!("../../../../docs/reference/protocol.md");
 
 /// Every random byte is 03.
 struct Threes;
@@ -93,5 +93,5 @@ fn the_specifications_vectors_are_what_the_code_computes() {
         format!("{name:14}{}\n", lines.join(&format!("\n{:14}", "")))
     };
     let text = vectors.map(block).concat();
-    assert!(SPECIFICATION.contains(&text), "docs/protocol.md should hold:\n{text}");
+    assert!(SPECIFICATION.contains(&text), "docs/reference/protocol.md should hold:\n{text}");
 }

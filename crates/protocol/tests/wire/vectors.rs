@@ -1,4 +1,4 @@
-//! The wire vectors in `docs/protocol.md`.
+//! The wire vectors in `docs/reference/protocol.md`.
 
 use folkmoot_protocol::message::envelope_tweak;
 use folkmoot_protocol::wire::Place;
@@ -31,7 +31,7 @@ fn the_specification_holds_what_the_code_makes() {
         }
     }
     assert!(
-        include_str!("../../../../docs/protocol.md").contains(&text),
-        "docs/protocol.md should hold:\n{text}"
+        include_str!("../../../../docs/reference/protocol.md").contains(&text),
+        "docs/reference/protocol.md should hold:\n{text}"
     );
 }

@@ -1,4 +1,4 @@
-//! The parts of the feeds extension (docs/feeds.md) that all threads share. Each shard's own part is `shard::feeds`.
+//! The parts of the feeds extension (docs/reference/feeds.md) that all threads share. Each shard's own part is `shard::feeds`.
 //!
 //! Every accepted envelope gets an offset in the [`Log`], which keeps the newest in memory. A feed is an offset in that
 //! log and a [`Selector`]. What the log has dropped is on disk, and only a [`Job`] reads it there.

@@ -1,4 +1,4 @@
-//! Everything that crosses between a client and its screen. `docs/local-api.md` explains it, and the web app's types are
+//! Everything that crosses between a client and its screen. `docs/reference/local-api.md` explains it, and the web app's types are
 //! generated from it. Times are Unix milliseconds.
 
 mod calls;

@@ -1,7 +1,7 @@
 # Runs of the check under load
 
 Every run of `blackbox/under_load.py` on new seeds since 8d005a7, failures included. An independent review played them while the fixes were being made, so the commit changes
-from row to row. [The black box](../blackbox/README.md#the-promises-under-load) explains the check, and `make under-load SEEDS=N` plays a seed's plan again.
+from row to row. [The black box](../../blackbox/README.md#the-promises-under-load) explains the check, and `make under-load SEEDS=N` plays a seed's plan again.
 [The runs on the final code](#from-seed-8200-on-the-final-code) are at the end.
 
 | Seeds | Played | Too busy to judge, or not played to the end | Held | Broke only through made-up rotations | Broke otherwise |
@@ -392,7 +392,7 @@ The first two rows are from before those fixes, and each later one has more of t
 - Bugs in bold were first found under load. In no run was a saved message or staff action gone at the end, a message sealed under a stale key, or one read by an account that its key had locked out.
 - The binaries were release builds, after 178b0d5 without link-time optimisation. Up to five seeds ran at once, on six cores of a machine that was busy with other work. Homes and relays were in memory.
 - The check got stricter meanwhile. From seed 7012 it judges reads and deadlines during a change of relays, and from 7020 it plays timeouts.
-- [Its proxy got faster](../journal/a-move-under-load.md) up to seed 7015. From 7013 on, a change of all eight relays was too busy to judge in 5 of 21 seeds.
+- [Its proxy got faster](../a-move-under-load.md) up to seed 7015. From 7013 on, a change of all eight relays was too busy to judge in 5 of 21 seeds.
 - Seeds 6093 and 6095 were each played three times while the proxy was being mended, and all but the last play of each were too busy. One of those, of 6095, broke `move_completes`. In the last plays, on 178b0d5, both changes ended. Seed 6095 held, and 6093 broke `prompt_read` through move-spoils-reads.
 - Two calm runs with `--replace 8` broke `prompt_read` in the same way on 178b0d5. One was played again on 4086717 and held, as did seeds 7034 and 7035.
 - Seed 7045 was played twice more on 0703215, to trace it. It held, but commands still took 4 to 9 s.
@@ -549,10 +549,10 @@ The first row is from before those fixes, and each later one has more of them. S
 
 - Bugs in bold were first found by that seed. The binaries were release builds. Four seeds ran at once, on five cores of a machine that was busy with other work. Homes and relays were in memory.
 - Seed 7062 was played again on 120caf3, and was too busy for 10 s. It kept `exactly_once`. It broke `recovery` as the check then was, but three of the relays that its page asked were lying, one of them a former relay.
-  The check [now counts those](../journal/changed-tests.md#changes-that-came-with-the-fourth-set-of-fixes), from seed 8052 on, and the records of 7062 and 7101 then hold.
+  The check [now counts those](../changed-tests.md#changes-that-came-with-the-fourth-set-of-fixes), from seed 8052 on, and the records of 7062 and 7101 then hold.
 - On e7375c8, which has the fix for page-at-a-new-list, seeds 6073, 7122, 8033 and 8043 were played again and held. 7122 and 8043 were too busy for 20 and 10 s.
 - Seed 7102 was played eleven more times to trace move-after-a-wipe, and never held. It broke `prompt_send` in two of five runs on 120caf3 and ec6e45e, and in all six on e7375c8 and 435b7ab.
-  Most runs also broke `prompt_read`, four broke `recovery`, and one `move_completes`. Nine were too busy for up to 14 s. [The journal](../journal/bugs/move-after-a-wipe.md) has what they showed.
+  Most runs also broke `prompt_read`, four broke `recovery`, and one `move_completes`. Nine were too busy for up to 14 s. [The journal](../bugs/move-after-a-wipe.md) has what they showed.
 
 | Seed | Commit | Plan | Too busy for | Result | Cause |
 | --- | --- | --- | --- | --- | --- |
@@ -650,8 +650,8 @@ The first row is from before those fixes, and each later one has more of them. S
 | 435b7ab | 108 | 7 | 99 | 2 |
 
 - In no run was a saved message or staff action gone at the end, or a message read by an account that its key had locked out. No two clients disagreed on the same events.
-- Seed 8252 [sealed messages under a stale key](../journal/bugs/move-in-a-partition.md), in a partition under a small send quorum. Seed 8263 [showed one message 13 s late](../journal/bugs/post-during-a-slow-start.md).
-  Seed 8273 does not count, but its 2 s of being too busy came long before [a read called itself incomplete](../journal/bugs/made-up-rotation-beside-liars.md), so that is a bug too.
+- Seed 8252 [sealed messages under a stale key](../bugs/move-in-a-partition.md), in a partition under a small send quorum. Seed 8263 [showed one message 13 s late](../bugs/post-during-a-slow-start.md).
+  Seed 8273 does not count, but its 2 s of being too busy came long before [a read called itself incomplete](../bugs/made-up-rotation-beside-liars.md), so that is a bug too.
 - Those three were played again only to learn whether the last fixes had caused them, and all three also break on 120caf3. There 8252 broke `no_stale_key` and `current_answer` in its one run.
   Seed 8263 broke in two of four runs there, by up to 23 s, and in one of three more on 435b7ab. Seed 8273 broke `prompt_read` or `recovery` in two of four there and two of three more on 435b7ab, all four of which were too busy for 10 to 20 s.
 - Too busy were 5 of the 30 seeds that change relays, and 1 of the 20 with only stock relays. Such a seed is still judged on all but the deadlines in its busy seconds, and its result is in the table.

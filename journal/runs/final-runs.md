@@ -1,7 +1,7 @@
 # The last runs of the fault scenarios, the black box and the simulator
 
 All were of a release build of 435b7ab, after the last fix, on one machine with 32 AMD EPYC cores. Other tests ran beside them. No run was repeated, except where that is said.
-The [check under load](under-load.md), the [overload scenarios](overload.md) and [the peak](../docs/performance.md#the-present-transport) have records of their own.
+The [check under load](under-load.md), the [overload scenarios](overload.md) and [the peak](speed.md#the-present-transport) have records of their own.
 
 | What | Command | Result |
 | --- | --- | --- |
@@ -25,5 +25,12 @@ Each row is `moot-lab simulate FLAGS --seeds A..B`.
 | `--insider` | 72004000..72004840 | |
 | none | 72005000..72005840 | |
 
-All three are late, and none lost a message or used a stale key. [The journal](../journal/bugs/slow-stock-relays-miss-deadlines.md) has their traces.
+All three are late, and none lost a message or used a stale key. [The journal](../bugs/slow-stock-relays-miss-deadlines.md) has their traces.
 Before the last fixes, 900 other new seeds had all passed at 120caf3: the first 150 from each of 71000000, 71001000 and so on, with the same flags.
+
+## Earlier failures that were not shown to be fixed
+
+- Black-box seeds 6027 and 8023 once broke `rollback`, and in seed 8026 a returning member took 20 s to adopt a rotation. Each has since passed once.
+- Simulator seeds 41001053 and 52001016 (`--scarce --compound --insider`) once missed deadlines. They pass now, but a change to the client changes what a seed plays.
+- Simulator seed 314 broke `no_stale_key` once in code that was never committed, and cannot be traced: it passes at fec1a78, the first commit that can play it.
+- The likely cause of simulator seed 150 is [`shown-to-one`](../bugs/shown-to-one.md).

@@ -7,7 +7,7 @@ A number after a promise counts its violations. Limits are judged on the unshare
 
 ## While tracing
 
-"Cut" means that the load ended early, at 85 s for `surge` and 60 s for `stampede`. "With the fixes" is 120caf3 with the changes for [`rotations-starve-old-gaps`](../journal/bugs/rotations-starve-old-gaps.md) and [`crowd-adopts-late`](../journal/bugs/crowd-adopts-late.md).
+"Cut" means that the load ended early, at 85 s for `surge` and 60 s for `stampede`. "With the fixes" is 120caf3 with the changes for [`rotations-starve-old-gaps`](../bugs/rotations-starve-old-gaps.md) and [`crowd-adopts-late`](../bugs/crowd-adopts-late.md).
 
 | File | Code | Seed | Promises broken | Limits missed |
 | --- | --- | --- | --- | --- |
@@ -18,7 +18,7 @@ A number after a promise counts its violations. Limits are judged on the unshare
 | `surge` | 120caf3 | 9 | **`delivery` 139** | downloads 2.19 |
 | `surge` | about 178b0d5, which is earlier | 9 | **`delivery` 281** | downloads 2.19 |
 | `surge`, cut | with the fixes | 9 | **`delivery` 466** | not comparable |
-| `surge`, cut | [an attempt that was not kept](../journal/bugs/burst-makes-chat-late.md) | 9 | none | not comparable |
+| `surge`, cut | [an attempt that was not kept](../bugs/burst-makes-chat-late.md) | 9 | none | not comparable |
 | `surge`, cut | the same, with less of the lines for ids | 9 | none | not comparable |
 | `stampede` | 120caf3 | 11 | **`adoption` 131**, worst 26 s | catch-up 12 s at home and 18 s on phones, against 3 and 5; latency |
 | `stampede` | 120caf3 | 11 | **`adoption` 81**, worst 25 s | catch-up 19 and 19 s; adoption 5.2 s against 3; latency |
