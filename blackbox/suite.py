@@ -30,7 +30,7 @@ class Run(NamedTuple):
     standing: str = "fixed"
 
     def keeps_a_record(self):
-        return not self.script.startswith(("stories/app/", "stories/relay/"))
+        return not self.script.startswith(("stories/app/", "stories/relay/", "stories/stored/"))
 
 
 def catalogue():

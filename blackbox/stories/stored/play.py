@@ -1,0 +1,109 @@
+#!/usr/bin/env python3
+"""What earlier releases stored opens whole: homes, relay folders, backups and invites. store.py made the archives."""
+
+import argparse
+import asyncio
+import json
+import os
+import shutil
+import sqlite3
+import tarfile
+from contextlib import closing
+
+from release import HERE, INCOMPLETE, PASSPHRASE, QUEUED, release, until
+
+
+def assert_kept(then, now, where):
+    """An answer may have gained fields, and must be the same otherwise."""
+    if isinstance(then, dict) and isinstance(now, dict):
+        for key, value in then.items():
+            assert key in now, f"{where} has lost `{key}`"
+            assert_kept(value, now[key], f"{where} / {key}")
+    elif isinstance(then, list) and isinstance(now, list) and len(then) == len(now):
+        for number, pair in enumerate(zip(then, now, strict=True)):
+            assert_kept(*pair, f"{where} / {number}")
+    else:
+        assert then == now, f"{where} was {then!r}, and is {now!r}"
+
+
+def make_original(home):
+    """A home tells that it is a copy by a file's inode and change time. Unpacking changes them, unlike an upgrade."""
+    for path in home.rglob("origin-*"):
+        with closing(sqlite3.connect(path.with_name("state.db"))) as database, database:
+            file = path.stat()
+            seconds, nanoseconds = divmod(file.st_ctime_ns, 10**9)
+            database.execute("UPDATE origin SET birthmark = ?", [f"{file.st_ino} {seconds} {nanoseconds}"])
+
+
+async def homes_open_without_the_relays(stage, facts):
+    async def opens(name):
+        now = await stage.shown(stage.member(name), "--timeout", "1s", code=INCOMPLETE)
+        assert_kept(facts["shown"][name], now, f"{name}'s home")
+
+    await asyncio.gather(*map(opens, facts["shown"]))
+
+
+async def a_copied_home_keeps_the_queued_text(stage):
+    _, outbox = await stage.member("copy").attempt("outbox", "--timeout", "1s")
+    assert QUEUED in json.dumps(outbox), f"the outbox of a copied home is {outbox}"
+
+
+async def the_backup_restores_everything_from_the_relays(stage, facts):
+    """No other device is online, so whatever it shows was in the relays' folders."""
+    backup, device = json.loads((stage.path / "backup.json").read_text()), stage.member("restored")
+    addresses = [community["address"] for community in backup["communities"]]
+    api = await device.app()
+    reply = await api.call("start", name="meg", key=backup["key"], passphrase=PASSPHRASE, addresses=addresses)
+    assert "error" not in reply, reply
+    assert await until(lambda: "staff" in api.channels, 60), "the backup's community did not come back"
+    await device.stop()
+    await stage.shown(device)  # Names are learned by reading.
+    then = facts["shown"]["meg"]
+    for post in then["read general"] + then["read staff"] + then["search harbour"]:
+        # This device sent none of them, and has fetched xan's only after his ban.
+        post.update(saved=None, unverified=post["name"] == "xan")
+    assert_kept(then, await stage.shown(device), "meg's backup")
+
+
+async def queued_work_is_done(stage, facts):
+    olive, ana = stage.member("olive"), stage.member("ana")
+    await olive.steward()
+    await ana.app()
+
+    async def is_done():
+        roles = {member["key"]: member["role"] for member in await ana.do("members")}
+        return roles[facts["ana"]] == "moderator" and QUEUED in await olive.texts()
+
+    assert await until(is_done, 60), "the queued message and grant did not both go out"
+
+
+async def the_invite_admits_all_but_the_banned(stage, facts):
+    newcomer = await stage.join("newcomer", facts["invite"])
+    assert await newcomer.texts() == [post["text"] for post in facts["shown"]["olive"]["read general"]] + [QUEUED]
+    code, answer = await stage.member("xan").attempt("join", facts["invite"], "--timeout", "60s")
+    assert code == 1 and "banned" in answer["error"], f"the banned account's `moot join` gave {code}: {answer}"
+
+
+async def play(moot, number):
+    async with release(moot, number) as stage, asyncio.timeout(300):
+        with tarfile.open(stage.archive) as archive:
+            archive.extractall(stage.path)
+        facts, homes = json.loads((stage.path / "facts.json").read_text()), stage.path / "homes"
+        shutil.copytree(homes / "ana", homes / "copy")
+        make_original(homes)
+
+        await homes_open_without_the_relays(stage, facts)
+        await a_copied_home_keeps_the_queued_text(stage)
+        await stage.start_relays()
+        await the_backup_restores_everything_from_the_relays(stage, facts)
+        await queued_work_is_done(stage, facts)
+        await the_invite_admits_all_but_the_banned(stage, facts)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--moot", default="bin/moot", type=os.path.abspath)
+    parser.add_argument("name", choices=[path.name.removesuffix(".tar.xz") for path in HERE.glob("format-*")])
+    args = parser.parse_args()
+    asyncio.run(play(args.moot, int(args.name.removeprefix("format-"))))
+    print(f"{args.name}: holds")
