@@ -2,9 +2,12 @@ TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
+LINTERS := .tools/linters
+QUICK_SUITES := wire pool fold keys home hostile replay
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
+.PHONY: check lint-rust lint-web lint-python
 
 # Builds bin/moot, with the web app inside it.
 build: tools web
@@ -17,7 +20,27 @@ demo: build
 
 test: lint test-rust test-nostr-tools test-web test-blackbox
 
-lint: tools
+# The lints and the quick tests: about two minutes on a warm build.
+check: lint
+	@cargo test --workspace --locked --lib --bins $(addprefix --test ,$(QUICK_SUITES)) --quiet -- \
+		--exact $(addprefix --skip ,$(shell grep -v '^#' scripts/slow-tests.txt))
+
+lint: lint-rust lint-web lint-python
+
+lint-web: web/node_modules/.package-lock.json
+	cd web && npm run check
+
+# Stories and plots are tests, and need no annotations.
+lint-python: $(LINTERS)
+	$(LINTERS)/bin/ruff check --quiet
+	$(LINTERS)/bin/ruff format --quiet --diff
+	$(LINTERS)/bin/mypy $$($(LINTERS)/bin/ruff check --show-files | grep -vE '/stories/.*/play\.py|/plots_')
+
+$(LINTERS):
+	@scripts/need python3 python3-venv
+	python3 -m venv $@ && $@/bin/pip install --quiet ruff==0.17.9 mypy==2.5.0 || { rm -rf $@; exit 1; }
+
+lint-rust: tools
 	@cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
