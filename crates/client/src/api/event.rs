@@ -7,7 +7,7 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::Message;
 
-use super::{Refusal, Task};
+use super::{Cause, Gap, Refusal, Task};
 
 #[derive(Debug, Clone)]
 pub enum Event {
@@ -33,9 +33,11 @@ pub enum Event {
     Following(ChannelId),
     /// The client was away too long to fetch all that it missed, had no room for messages that it could not show yet,
     /// or has waited too long for what would let it find or show some.
-    /// Followed channels may lack messages from this Unix second and before, which history has.
     Gap {
-        until: u64,
+        /// Without one, it is in the mentions or in any followed channel.
+        channel: Option<ChannelId>,
+        /// It may begin before the channel was followed, which says nothing of that time.
+        gap: Gap,
     },
     /// Messages from before this Unix second have come live, but under a restriction that they claim to precede. They have
     /// been given as history, and nothing needs fetching.
@@ -47,6 +49,12 @@ pub enum Event {
         task: Task,
         result: Result<Outcome, Refusal>,
     },
+}
+
+impl Event {
+    pub(crate) fn skipped(channel: Option<ChannelId>, from: u64, until: u64) -> Self {
+        Self::Gap { channel, gap: Gap { from, until, cause: Cause::Skipped } }
+    }
 }
 
 #[derive(Debug, Clone)]

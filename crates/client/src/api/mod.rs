@@ -2,10 +2,12 @@
 
 mod command;
 mod event;
+mod gap;
 mod io;
 mod status;
 
 pub use command::*;
 pub use event::*;
+pub use gap::*;
 pub use io::*;
 pub use status::*;

@@ -106,7 +106,7 @@ impl Heard {
             }
         }
         if has_gap {
-            core.io.emit(Event::Gap { until: core.io.unix_s() });
+            core.io.emit(Event::skipped(None, 0, core.io.unix_s()));
         }
         self.until = Some(until);
     }

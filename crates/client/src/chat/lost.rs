@@ -70,7 +70,7 @@ impl Lost {
             }
         }
         if let Some(until) = until {
-            core.io.emit(Event::Gap { until });
+            core.io.emit(Event::skipped(None, 0, until));
         }
     }
 }

@@ -1,0 +1,63 @@
+//! What a device may lack of a channel.
+
+use std::ops::RangeInclusive;
+
+use folkmoot_protocol::codec_enum;
+
+/// A stretch of one channel in which this device may lack messages.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gap {
+    /// Unix seconds, both included.
+    pub from: u64,
+    pub until: u64,
+    pub cause: Cause,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cause {
+    /// Nobody has asked the relays for it.
+    Unfetched,
+    /// It was passed over while the channel was followed.
+    Skipped,
+    /// The relays at these URLs did not answer in full.
+    Unread {
+        relays: Vec<String>,
+        /// They may be all that saved some message. If not, one is missing only if the others have lost or hidden it.
+        could_save: bool,
+    },
+    /// A key that the member is entitled to has not come.
+    NoKey,
+    /// A rotation that the member cannot find or open may have moved the channel.
+    UnknownAddress,
+    /// Some relay holds more junk than could be read through.
+    Buried,
+    /// A rescue left the relays at these URLs before they were copied, and they were enough to save a message.
+    Lost { relays: Vec<String> },
+}
+
+codec_enum!(Cause {
+    0 => Unfetched,
+    1 => Skipped,
+    2 => Unread { relays, could_save },
+    3 => NoKey,
+    4 => UnknownAddress,
+    5 => Buried,
+    6 => Lost { relays },
+});
+
+impl Gap {
+    /// Whether a saved message may be in it, though no relay that has been read has lost or hidden anything.
+    pub fn is_firm(&self) -> bool {
+        !matches!(self.cause, Cause::Unread { could_save: false, .. })
+    }
+
+    pub fn seconds(&self) -> RangeInclusive<u64> {
+        self.from..=self.until
+    }
+
+    /// The part of it that lies in `seconds`.
+    pub fn within(&self, seconds: &RangeInclusive<u64>) -> Option<Self> {
+        let (from, until) = (self.from.max(*seconds.start()), self.until.min(*seconds.end()));
+        (from <= until).then(|| Self { from, until, cause: self.cause.clone() })
+    }
+}
