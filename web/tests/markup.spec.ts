@@ -48,6 +48,21 @@ test("formatting that is too deep or too dense is dropped, and the words are kep
   expect(plain("# One\n\n- t**w**o\n- `three`\nfour")).toBe("One two three four");
 });
 
+test("text that only happens to look like Markdown is shown as it was typed", () => {
+  const paths = [String.raw`C:\Users\_me\.ssh`, String.raw`\\server\share\*.txt`, String.raw`¯\_(ツ)_/¯`];
+  const marks = ["+", "-", "*", "#", ">", "42.", "```", "~~~ wavy", "# #"];
+  for (const text of [...paths, ...marks, ">_<", ">5 people", "+ 1 more", "# of bugs in C #", "2*3*4"])
+    expect(plain(text)).toBe(text);
+  expect(plain("```error: no such file\n  at main\n```")).toMatch(/^error: no such file\s+at main$/);
+  expect(plain('[docs](https://a.example "read this first")')).toBe('docs "read this first"');
+  expect(everyNode(parse("1999. then\n7. now")).filter(({ kind }) => kind === "li")).toMatchObject([
+    { value: 1999 },
+    { value: 7 },
+  ]);
+  const kinds = everyNode(parse("# a\n> b\n- *c*\n```\nd\n```")).map(({ kind }) => kind);
+  expect(kinds).toEqual(expect.arrayContaining(["heading", "blockquote", "ul", "em", "pre"]));
+});
+
 test("a link with no address, and generated posts, are all drawn", async ({ world }) => {
   const [ada] = await world.community("Ada");
   const generated = fc.sample(posts, 40).map((text) => `${text.slice(0, MAX_MESSAGE_BYTES / 4).toWellFormed()}.`);

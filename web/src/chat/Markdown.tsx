@@ -26,10 +26,10 @@ function element(node: Markup, mentions: Person[]): ReactNode {
       return draw(node.children, mentions);
     case "heading":
       return <p className="heading">{draw(node.children, mentions)}</p>;
-    case "ol":
-      return <ol start={node.start}>{draw(node.children, mentions)}</ol>;
+    case "li":
+      return <li value={node.value}>{draw(node.children, mentions)}</li>;
     case "link":
-      return <Link {...node}>{draw(node.children, mentions)}</Link>;
+      return <Link {...node}>{draw(node.children, [])}</Link>;
     default:
       return createElement(node.kind, null, draw(node.children, mentions));
   }

@@ -1,15 +1,16 @@
 // Turns a post's Markdown into a small tree. Any text gives a tree of bounded size and depth, and every link in it is
 // a valid web address, so that drawing the tree cannot fail.
 
-import markdownIt, { type Token } from "markdown-it";
+import type { Token } from "markdown-it";
+import { isWebAddress, parser } from "./dialect.ts";
 
-const TAGS = ["p", "blockquote", "ul", "li", "em", "strong", "s"] as const;
+const TAGS = ["p", "blockquote", "ul", "ol", "em", "strong", "s"] as const;
 
 export type Markup =
   | { kind: "text" | "code" | "pre"; text: string }
   | { kind: "break" }
   | { kind: (typeof TAGS)[number] | "heading" | "group"; children: Markup[] }
-  | { kind: "ol"; start: number; children: Markup[] }
+  | { kind: "li"; value?: number; children: Markup[] }
   /** `masked` is true if the link's words are not its address. */
   | { kind: "link"; href: string; host: string; masked: boolean; children: Markup[] };
 
@@ -22,23 +23,6 @@ export const MAX_DEPTH = 24;
  */
 export const MAX_MARKS = 2000;
 const MARKS = /[\n\r\\`*_~[\]>#+\-.):@]|\/\//g;
-
-const isWebAddress = (url: string) => /^https?:\/\//i.test(url) && URL.canParse(url);
-
-const parser = markdownIt("zero", { breaks: true, linkify: true, maxNesting: 12 }).enable([
-  "backticks",
-  "blockquote",
-  "emphasis",
-  "escape",
-  "fence",
-  "heading",
-  "link",
-  "linkify",
-  "list",
-  "newline",
-  "strikethrough",
-]);
-parser.validateLink = isWebAddress;
 
 export function parse(text: string): Markup[] {
   if ((text.match(MARKS)?.length ?? 0) > MAX_MARKS) return [{ kind: "pre", text }];
@@ -55,6 +39,8 @@ export function parse(text: string): Markup[] {
     } else if (token.nesting === 1) {
       const children: Markup[] = [];
       siblings.push(branch(token, children));
+      const title = token.attrGet("title");
+      if (title) siblings.push({ kind: "text", text: ` "${title}"` });
       open.push(children);
     } else {
       open.pop();
@@ -71,15 +57,18 @@ function branch(token: Token, children: Markup[]): Markup {
     return { kind: "link", href, host: new URL(href).host, masked: token.markup !== "linkify", children };
   }
   if (token.type === "heading_open") return { kind: "heading", children };
-  if (token.tag === "ol") return { kind: "ol", start: Number(token.attrGet("start") ?? 1), children };
+  if (token.tag === "li") return { kind: "li", value: token.info ? Number(token.info) : undefined, children };
   const tag = token.hidden ? undefined : TAGS.find((tag) => tag === token.tag);
   return { kind: tag ?? "group", children };
 }
 
-function leaf({ type, content }: Token): Markup {
+function leaf({ type, content, info, markup }: Token): Markup {
   if (type === "softbreak" || type === "hardbreak") return { kind: "break" };
   if (type === "code_inline") return { kind: "code", text: content };
-  return { kind: type === "fence" ? "pre" : "text", text: content };
+  if (type !== "fence") return { kind: "text", text: content };
+  // The opening line may name a language, but as often it is where a paste begins.
+  const text = info.trim() ? `${info}\n${content}` : content;
+  return text.trim() ? { kind: "pre", text } : { kind: "text", text: markup };
 }
 
 const BLOCKS = new Set<Markup["kind"]>(["p", "li", "heading", "pre"]);
