@@ -22,7 +22,7 @@ The first guess was that the virtual list would matter most. It was the number o
 
 Both draw the same 400 rows a second. The difference is the fixed cost of a layout for each batch. The server batches,
 so that a bot gets the benefit too, and a post after a quiet spell still goes at once. To repeat the first row, set
-`POSTS_GAP` to zero in `crates/moot/src/app/limits.rs`.
+`POSTS_GAP` to zero in `crates/app/src/limits.rs`.
 
 Every run with the 50 ms gap that got this far, in order:
 

@@ -3,7 +3,7 @@
 **How it showed.** In the check under load, a member was cut off from most relays. A banned moderator then signed a ban of her, which she could not yet know to be void.
 Her next page lacked a saved post and a deletion, and did not say `partial`.
 
-**The cause.** `page` in `crates/moot/src/app/answer/read.rs` fetches only for a member. For a removed account it gave what is stored, and set no mark.
+**The cause.** `page` in `crates/app/src/answer/read.rs` fetches only for a member. For a removed account it gave what is stored, and set no mark.
 
 **The fix.** A page says `partial` whenever a fetch was asked for and not made.
 
