@@ -17,6 +17,7 @@ use folkmoot_protocol::limits::MAX_RELAYS;
 use crate::core::Core;
 use crate::limits::{FRESH, SLOWER_RELAYS_WAIT};
 use crate::net::RelaySet;
+use crate::sync::LogState;
 use crate::{Client, Event, Now, Outcome, Refusal, Task};
 
 /// How long we stay for the old relays to take what we are still publishing.
@@ -139,7 +140,7 @@ impl Client {
                     || core.io.due(*since + SLOWER_RELAYS_WAIT);
                 let is_merged = has_heard_all
                     && !core.net.answered_since(*since).is_empty()
-                    && self.catch_up.has_read_log
+                    && core.log_state >= LogState::Read
                     && !self.catch_up.is_searching(core);
                 let Some(old) = RelayList::of(&core.authority).filter(|_| is_merged) else {
                     return;
@@ -165,17 +166,12 @@ impl Client {
     /// rotation waits for this one instead. Links are not signed, so a member only looks for it.
     pub fn open_link(&mut self, now: Now, epoch: Option<EventId>) {
         self.advance(now);
-        match self.awaited_epoch() {
+        match self.core.awaited_epoch() {
             Some(_) => self.core.address.epoch = epoch,
             None => self.opened_link = epoch,
         }
         epoch.into_iter().for_each(|epoch| self.catch_up.hear_of(&mut self.core, epoch));
         (self.reported, self.core.net.stirred) = (None, true);
-    }
-
-    /// The rotation that the link which we started from names, until we have it.
-    pub(crate) fn awaited_epoch(&self) -> Option<EventId> {
-        self.core.address.epoch.filter(|&epoch| !self.core.authority.is_placed(epoch))
     }
 
     /// Takes in the log of another client of this community, which has caught up with the relays that this log lists.
@@ -200,7 +196,7 @@ impl Client {
         let is_stranded = core.net.reachable().is_empty()
             && RelayList::of(&core.authority).is_some_and(|list| !list.former.is_empty())
             && core.net.is_decided(&mut core.io);
-        if !self.catch_up.has_read_log && !is_stranded {
+        if core.log_state == LogState::Unread && !is_stranded {
             return;
         }
         let announced =

@@ -7,6 +7,7 @@ use folkmoot_protocol::publish::{Destination, Publisher};
 use folkmoot_protocol::wire::Envelope;
 
 use crate::core::Core;
+use crate::sync::SendPermit;
 
 #[derive(Debug)]
 pub struct Writer {
@@ -30,9 +31,11 @@ impl Writer {
     pub fn envelope(
         &self,
         core: &mut Core,
+        permit: &SendPermit<'_>,
         sealing: &Sealing,
         mentioned: &[MemberKey],
     ) -> Envelope {
+        assert_eq!(permit.scope(), sealing.content.channel.scope(), "a permit for another channel");
         let (control, key) = (&core.address.control, &self.envelope_key);
         let sealed = sealing.seal(
             &core.me,
