@@ -135,22 +135,26 @@ fn write_link(f: &mut fmt::Formatter<'_>, prefix: &str, mut bytes: Vec<u8>) -> f
     write!(f, "{prefix}{}", URL_SAFE_NO_PAD.encode_to_string(bytes))
 }
 
-/// Reads the first link in `text`, which may have been copied with the words or the punctuation around it.
+/// Reads the first link in `text`. It may have been copied with the words around it, and mail or a web page may have put
+/// line breaks, quotation marks or invisible characters into it.
 fn read_link<T: Codec>(text: &str, prefix: &'static str) -> Result<T, LinkError> {
+    let is_base64 = |letter: &char| letter.is_ascii_alphanumeric() || matches!(letter, '-' | '_');
+    let text: String =
+        text.chars().filter(|letter| is_base64(letter) || prefix.contains(*letter)).collect();
     let (_, rest) = text.split_once(prefix).ok_or(LinkError::WrongPrefix(prefix))?;
-    let is_mark = |letter| matches!(letter, '-' | '_');
-    let end = rest.find(|letter: char| !letter.is_ascii_alphanumeric() && !is_mark(letter));
-    let encoded = &rest[..end.unwrap_or(rest.len())];
-    // A mark at the end may belong to the link or to the text, and only the checksum tells which.
-    let without_mark = encoded.strip_suffix(is_mark);
-    decode_link(encoded).or_else(|| decode_link(without_mark?)).ok_or(LinkError::Damaged)
+    decode_link(rest.chars().take_while(is_base64).collect()).ok_or(LinkError::Damaged)
 }
 
-fn decode_link<T: Codec>(encoded: &str) -> Option<T> {
+/// A link's own lengths say where it ends, so `encoded` may run on into other words.
+fn decode_link<T: Codec>(mut encoded: String) -> Option<T> {
+    // Base64 comes in groups of four, and this letter adds only zero bits.
+    while !encoded.len().is_multiple_of(4) {
+        encoded.push('A');
+    }
     let bytes = URL_SAFE_NO_PAD.decode_to_vec(encoded).ok()?;
-    let (bytes, sum) = bytes.split_last_chunk()?;
-    let is_intact = [CHECKSUM, EARLIER_CHECKSUM].iter().any(|label| checksum(label, bytes) == *sum);
-    is_intact.then(|| T::from_bytes(bytes).ok())?
+    let (link, sum): (T, [u8; 4]) = Reader::new(&bytes).read().ok()?;
+    let bytes = link.to_bytes();
+    [CHECKSUM, EARLIER_CHECKSUM].iter().any(|label| checksum(label, &bytes) == sum).then_some(link)
 }
 
 impl fmt::Display for Address {

@@ -81,6 +81,21 @@ fn a_link_is_found_among_other_words() {
 }
 
 #[test]
+fn a_link_that_mail_or_a_web_page_has_broken_up_is_read() {
+    let link = invite().to_string();
+    for inserted in ["\n", "\r\n", " ", "\n> > ", "=\r\n", "\u{200b}", "\u{ad}"] {
+        for width in [1, 7, 72] {
+            let lines = link.as_bytes().chunks(width).map(|line| str::from_utf8(line).unwrap());
+            let text =
+                format!("Join us\n{}\nand bring a friend", Vec::from_iter(lines).join(inserted));
+            assert_eq!(text.parse(), Ok(invite()), "{text}");
+        }
+    }
+    let lacks_a_line = format!("{}\n{}", &link[..72], &link[144..]);
+    assert_eq!(lacks_a_line.parse::<Invite>(), Err(LinkError::Damaged));
+}
+
+#[test]
 fn a_relay_cannot_be_counted_twice() {
     let relays = ["wss://a.example".to_owned(), "ws://A.example/".to_owned()];
     assert_eq!(check_relays(&relays), Err(LinkError::RepeatedRelay(relays[1].clone())));
