@@ -73,7 +73,7 @@ async fn main() -> ExitCode {
     let result = match command {
         Command::App(args) => app::run(args, &options).await,
         Command::Member(command) => command.run(&options).await,
-        Command::Relay(args) => relay::run(*args).await,
+        Command::Relay(args) => relay::run(*args, &options).await,
         Command::Demo(args) => demo::run(args, &options).await,
     };
     let Err(error) = result else { return ExitCode::SUCCESS };

@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use folkmoot_relay::{Config, Limits, MirrorError, Relay};
+use serde_json::json;
+
+use crate::cli::Options;
 
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -169,14 +172,19 @@ impl From<LimitArgs> for Limits {
     }
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args, options: &Options) -> anyhow::Result<()> {
     match args.transfer {
         Some(Transfer::Import { data }) => {
             let imported = folkmoot_relay::import(&data, io::stdin().lock())?;
-            println!("{imported}");
+            if imported.invalid == 0 || !options.json {
+                options.show(
+                    json!({ "stored": imported.stored, "skipped": imported.skipped }),
+                    imported,
+                );
+            }
             ensure!(
                 imported.invalid == 0,
-                "some lines were not valid events; the others were imported"
+                "some lines were not valid events; the others were imported ({imported})"
             );
             Ok(())
         }
@@ -185,11 +193,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             eprintln!("{count} exported");
             Ok(())
         }
-        None => serve(args).await,
+        None => serve(args, options).await,
     }
 }
 
-async fn serve(args: Args) -> anyhow::Result<()> {
+async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
     let most = NonZeroUsize::new(4).expect("4 is not 0");
     let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
     let config = Config {
@@ -215,7 +223,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let relay = Relay::start(config)?;
     let mut interrupted = pin!(crate::interrupted()?);
-    println!("{}", relay.url());
+    options.show(json!({ "url": relay.url() }), relay.url());
 
     let mut checks = tokio::time::interval(Duration::from_secs(1));
     loop {

@@ -70,7 +70,7 @@ impl Content {
         ))
     }
 
-    pub fn check(&self) -> Result<(), DecodeError> {
+    pub fn check(&self) -> Result<(), OverLimit> {
         let (what, size, most) = match &self.body {
             Body::Post { text, .. } | Body::Edit { text, .. } => {
                 ("the message", text.len(), MAX_MESSAGE_BYTES)
@@ -78,16 +78,23 @@ impl Content {
             Body::React { emoji, .. } => ("the reaction", emoji.len(), MAX_REACTION_BYTES),
             Body::Delete { .. } => ("", 0, 0),
         };
-        let sizes = [
-            (what, size, most),
-            ("the name", self.name.len(), MAX_NAME_BYTES),
-            ("the number of mentions", self.body.mentions().len(), MAX_MENTIONS),
-        ];
-        sizes
-            .iter()
-            .find(|(_, size, most)| size > most)
-            .map_or(Ok(()), |(what, ..)| Err(DecodeError::TooLarge(what)))
+        let within = |what, size, most, unit| match size <= most {
+            true => Ok(()),
+            false => Err(OverLimit { what, size, most, unit }),
+        };
+        within(what, size, most, "bytes")?;
+        within("the name", self.name.len(), MAX_NAME_BYTES, "bytes")?;
+        within("the message", self.body.mentions().len(), MAX_MENTIONS, "mentions")
     }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("{what} has {size} {unit}, which is over its limit of {most}")]
+pub struct OverLimit {
+    what: &'static str,
+    size: usize,
+    most: usize,
+    unit: &'static str,
 }
 
 /// The start of an epoch's id, by which an envelope names its key.
@@ -192,7 +199,7 @@ impl Decrypted {
         let plaintext =
             secret.open(content.get(KeyRef::BYTES..).ok_or(DecodeError::Truncated)?, &[])?;
         let (sealing, signature): (Sealing, Signature) = Codec::from_bytes(unpad(&plaintext)?)?;
-        sealing.content.check()?;
+        sealing.content.check().map_err(|over| DecodeError::TooLarge(over.what))?;
         Ok(Self { sealing, key, signature })
     }
 

@@ -12,10 +12,13 @@ use folkmoot_session::names;
 use folkmoot_session::status::obstacle;
 use folkmoot_session::timeline::{Acks, Post};
 use futures_util::future::{join_all, try_join_all};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::output::{count, note};
 use super::{Queued, Session};
+
+/// Editors on Windows begin a file with it.
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -64,7 +67,13 @@ impl Command {
                 };
                 let bodies =
                     try_join_all(texts.into_iter().map(|text| post(session, text, None))).await?;
-                return send(session, channel, bodies).await;
+                let saved = send(session, channel, bodies).await?;
+                let mut answer = json!(saved.last());
+                if lines {
+                    answer["messages"] = json!(saved);
+                }
+                session.options.show(answer, "");
+                return Ok(());
             }
             Self::Reply { message, text } => {
                 let to = find(session, &message).await?;
@@ -84,19 +93,21 @@ impl Command {
                 (own.channel, Body::Delete { of: own.id })
             }
         };
-        send(session, channel, vec![body]).await
+        session.options.show(send(session, channel, vec![body]).await?.pop(), "");
+        Ok(())
     }
 }
 
 fn given(text: String) -> Result<String> {
     let text = match text.as_str() {
         "-" => {
-            io::read_to_string(io::stdin()).context("cannot read standard input")?.trim_end().into()
+            let input = io::read_to_string(io::stdin()).context("cannot read standard input")?;
+            input.trim_start_matches(BYTE_ORDER_MARK).trim_end().into()
         }
         _ => text,
     };
     ensure!(!text.trim().is_empty(), "the message is empty");
-    Ok(text)
+    Ok(text.replace("\r\n", "\n"))
 }
 
 pub async fn find(session: &Session<'_>, id: &str) -> Result<Post> {
@@ -122,55 +133,58 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     Ok(Body::Post { text: text.into(), reply_to, mentions })
 }
 
-async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> Result<()> {
+/// Returns what to say of each message in JSON, once all are saved. In text, each is reported as soon as it is.
+async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> Result<Vec<Value>> {
+    let total = bodies.len();
     let queue = bodies.into_iter().map(|body| session.community.send_tracked(channel, body));
-    let (mut accepted, mut failed) = (Vec::new(), Vec::new());
-    for (place, result) in (1_usize..).zip(join_all(queue).await) {
-        match result {
-            Ok(sent) => accepted.push(sent),
+    let (mut saved, mut failed, mut queued) = (Vec::new(), Vec::new(), None);
+    for (place, accepted) in (1_usize..).zip(join_all(queue).await) {
+        let outcome = match accepted {
+            Ok(_) if queued.is_some() => continue,
+            Ok(sent) => await_saved(session, sent).await,
+            Err(error) => Err(error.into()),
+        };
+        match outcome {
+            Ok(json) => saved.push(json),
+            Err(error) if error.is::<Queued>() => queued = Some(error),
             Err(error) => failed.push((place, error)),
         }
     }
-    let is_partial = !accepted.is_empty();
     let places = Vec::from_iter(failed.iter().map(|(place, _)| place.to_string()));
-    let outcome = await_saved(session, accepted).await;
     // A failure comes before "queued", which would promise that every message is on the disk.
-    let Some((_, error)) = failed.into_iter().next() else { return outcome };
-    if let Err(other) = outcome {
+    let Some((_, error)) = failed.into_iter().next() else { return queued.map_or(Ok(saved), Err) };
+    if let Some(other) = queued {
         note(format_args!("the other messages: {other:#}"));
     }
-    let error = anyhow::Error::from(error);
-    Err(match is_partial {
+    Err(match places.len() < total {
         true => error.context(format!("only some messages failed (number {})", places.join(", "))),
         false => error,
     })
 }
 
-async fn await_saved(session: &Session<'_>, messages: Vec<Sent>) -> Result<()> {
-    for mut sent in messages {
-        let watched = sent.clone();
-        // What holds every message is explained more fully by the status.
-        let explain = |status: &Status| match (status.hold, watched.hold()) {
-            (None, Some(hold)) if !status.disk_behind => hold.to_string(),
-            _ => obstacle(status),
-        };
-        let waiting = session.wait_explained_by(explain, session.patience(), sent.saved());
-        let Some(saved) = waiting.await? else {
-            let reason =
-                sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());
-            return Err(Queued { id: Some(sent.id), reason }.into());
-        };
-        // The error tells the member now, so there is no need to tell them again.
-        if saved.is_err()
-            && let Err(error) = session.community.command(Order::Dismiss(sent.id)).await
-        {
-            note(format_args!("warning: {error}"));
-        }
-        let Acks { acks, relays } = saved?;
-        session.options.show(
-            json!({ "state": "saved", "id": sent.id, "acks": acks, "relays": relays }),
-            format_args!("{:.8} saved on {acks} of {}", sent.id, count(relays, "relay")),
-        );
+async fn await_saved(session: &Session<'_>, mut sent: Sent) -> Result<Value> {
+    let watched = sent.clone();
+    // What holds every message is explained more fully by the status.
+    let explain = |status: &Status| match (status.hold, watched.hold()) {
+        (None, Some(hold)) if !status.disk_behind => hold.to_string(),
+        _ => obstacle(status),
+    };
+    let waiting = session.wait_explained_by(explain, session.patience(), sent.saved());
+    let Some(saved) = waiting.await? else {
+        let reason = sent.hold().map_or(session.queued().await?.reason, |hold| hold.to_string());
+        return Err(Queued { id: Some(sent.id), reason }.into());
+    };
+    // The error tells the member now, so there is no need to tell them again.
+    if saved.is_err()
+        && let Err(error) = session.community.command(Order::Dismiss(sent.id)).await
+    {
+        note(format_args!("warning: {error}"));
     }
-    Ok(())
+    let Acks { acks, relays } = saved?;
+    let json = json!({ "state": "saved", "id": sent.id, "acks": acks, "relays": relays });
+    if !session.options.json {
+        let text = format!("{:.8} saved on {acks} of {}", sent.id, count(relays, "relay"));
+        session.options.show(&json, text);
+    }
+    Ok(json)
 }

@@ -75,12 +75,13 @@ impl Args {
                 count(others, "item")
             ));
         }
-        let answer = session.answer(json, table(rows));
-        if self.dismiss {
-            try_join_all(given_up.into_iter().map(|id| community.command(Order::Dismiss(id))))
-                .await?;
+        let dismissals = given_up.into_iter().map(|id| community.command(Order::Dismiss(id)));
+        if self.dismiss
+            && let Err(error) = try_join_all(dismissals).await
+        {
+            session.doubt(format!("these could not be dismissed: {error}"));
         }
-        answer
+        session.answer(json, table(rows))
     }
 }
 

@@ -47,7 +47,7 @@ fn harmless(text: &str) -> String {
         c.is_control() && c != '\n' && c != '\t'
             || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
     };
-    text.replace(steers, "\u{fffd}")
+    text.replace("\r\n", "\n").replace(steers, "\u{fffd}")
 }
 
 /// Indents all lines but the first, so that nobody's text can pass for a line of ours.
@@ -57,8 +57,10 @@ pub fn indented(text: &str) -> String {
 
 /// Rows in aligned columns.
 pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let rows: Vec<_> =
-        rows.into_iter().map(|row| row.map(|cell| cell.replace('\n', " "))).collect();
+    let rows: Vec<_> = rows
+        .into_iter()
+        .map(|row| row.map(|cell| Vec::from_iter(cell.lines()).join(" ")))
+        .collect();
     let width =
         |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     let widths: [usize; N] = std::array::from_fn(width);
@@ -81,4 +83,16 @@ pub fn count(number: usize, noun: &str) -> String {
 pub fn remarks<const N: usize>(remarks: [(bool, String); N]) -> String {
     let applying = remarks.into_iter().filter_map(|(applies, remark)| applies.then_some(remark));
     applying.collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_carriage_return_ends_a_line_but_cannot_overwrite_one() {
+        assert_eq!(harmless(&indented("one\r\ntwo")), "one\n    two");
+        assert_eq!(table([["one\r\ntwo".to_owned()]]), "one two");
+        assert_eq!(harmless("one\rtwo"), "one\u{fffd}two");
+    }
 }

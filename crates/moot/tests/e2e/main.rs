@@ -14,6 +14,7 @@ mod reasons;
 mod recovery;
 mod relays;
 mod rescue;
+mod sending;
 mod staff;
 mod story;
 mod ticking;

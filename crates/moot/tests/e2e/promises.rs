@@ -114,8 +114,7 @@ fn nothing_saved_is_lost_or_doubled_when_relays_and_senders_are_killed_mid_send(
     let mut saved = BTreeSet::new();
     for round in 0..8 {
         let lines = Vec::from_iter((0..150).map(|number| format!("{round}-{number}")));
-        let sender =
-            ana.start(["--json", "send", "general", "-", "--lines"]).input(&lines.join("\n"));
+        let sender = ana.start(["send", "general", "-", "--lines"]).input(&lines.join("\n"));
         // Half of the kills come at the first acknowledgement, and half at some moment before it.
         match round % 2 {
             0 => sender.prints("saved"),
@@ -123,7 +122,8 @@ fn nothing_saved_is_lost_or_doubled_when_relays_and_senders_are_killed_mid_send(
         }
         sender.signal(Signal::KILL);
         world.only((0..8).filter(|relay| (relay + round) % 8 > 2));
-        saved.extend(sender.fields("id"));
+        let said = sender.output();
+        saved.extend(said.lines().filter_map(|line| Some(line.split_once(" saved")?.0.to_owned())));
         world.only(0..8);
     }
     until("the outbox has drained", || ana.status()["queued"] == 0);
@@ -132,7 +132,8 @@ fn nothing_saved_is_lost_or_doubled_when_relays_and_senders_are_killed_mid_send(
 
     let shown = cy.list(["read", "general"], "id");
     let distinct = BTreeSet::from_iter(shown.clone());
-    assert!(!saved.is_empty() && saved.is_subset(&distinct));
+    let starts = BTreeSet::from_iter(shown.iter().map(|id| format!("{id:.8}")));
+    assert!(!saved.is_empty() && saved.is_subset(&starts));
     assert_eq!(BTreeSet::from_iter(cy.read()).len(), shown.len(), "a message was shown twice");
     until("the follower has them all", || BTreeSet::from_iter(follower.fields("id")) == distinct);
     assert_eq!(follower.fields("id").len(), shown.len());

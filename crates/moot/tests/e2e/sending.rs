@@ -1,0 +1,47 @@
+//! What `moot send` takes, what it says, and what readers are then shown.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Kind, World};
+
+#[test]
+fn with_json_several_lines_give_one_value_however_they_end() {
+    let mut world = World::on(Kind::Ours, 1);
+    let olive = world.owner.clone();
+    let send = |lines: &str, timeout, code| -> Value {
+        let sender =
+            olive.start(["--json", "send", "general", "-", "--lines", "--timeout", timeout]);
+        serde_json::from_str(&sender.input(lines).exits(code).output()).unwrap()
+    };
+    let answer = send("one\ntwo\nthree", "1m", 0);
+    let ids = answer["messages"].as_array().unwrap().iter().map(|each| each["id"].clone());
+    assert_eq!(Vec::from_iter(ids), olive.list(["read", "general"], "id"));
+
+    let answer = send(&format!("four\n{}", "x".repeat(40_000)), "1m", 1);
+    let error = "only some messages failed (number 2): \
+        the message has 40000 bytes, which is over its limit of 32000";
+    assert_eq!(answer, json!({ "error": error }));
+    world.only([]);
+    assert_eq!(send("five\nsix", "1s", 3)["state"], "queued");
+}
+
+#[test]
+fn with_json_a_relay_prints_one_value_too() {
+    let host = World::empty(Kind::Ours, 0);
+    let data = host.owner.home.join("relay");
+    let data = data.to_str().unwrap();
+    let imported = host.owner.json(["relay", "import", "--data", data]);
+    assert_eq!(imported, json!({ "stored": 0, "skipped": 0 }));
+    let import = host.owner.start(["--json", "relay", "import", "--data", data]);
+    let failed: Value = serde_json::from_str(&import.input("junk\n").exits(1).output()).unwrap();
+    assert!(failed["error"].as_str().unwrap().contains("1 invalid"), "{failed}");
+    let relay = host.owner.start(["--json", "relay", "--listen", "127.0.0.1:0", "--data", data]);
+    relay.prints(r#"{"url":"ws://127.0.0.1:"#);
+}
+
+#[test]
+fn text_from_windows_is_sent_as_plain_lines() {
+    let world = World::on(Kind::Ours, 1);
+    world.owner.start(["send", "general", "-"]).input("\u{feff}one\r\ntwo\r\n").exits(0);
+    assert_eq!(world.owner.read(), ["one\ntwo"]);
+}
