@@ -163,6 +163,8 @@ pub struct Applicant {
     /// The invite has expired, and only the applicant's own date says that they asked in time.
     pub invite_expired: bool,
     pub was_kicked: bool,
+    /// How many more their invite may let in. Nothing if it has no limit, or a pardon has given them their place back.
+    pub uses_left: Option<u64>,
 }
 
 /// A member is filling a followed channel with junk. Staff and recent speakers are read as usual, and others late.

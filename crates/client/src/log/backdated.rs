@@ -1,12 +1,57 @@
-//! Notes when a control event arrives that claims to be from a time at which we were reading the log and did not get it.
+//! Notes when control events arrive that claim to be much older.
 //!
 //! Signers choose their own dates and parents, so the log alone cannot tell such an event from an old one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::ids::EventId;
 
 use crate::core::Core;
 use crate::limits::BACKDATING_SLACK_S;
 use crate::record::Key;
+
+/// What this device knows of when control events reached it. Times are Unix seconds.
+#[derive(Debug, Clone, Default)]
+pub struct Arrivals {
+    /// When each event came that claims a date at which we were reading the log and did not get it.
+    pub backdated: BTreeMap<EventId, u64>,
+    /// The other late events, whose dates we cannot check, by when each batch began to come.
+    pub batches: BTreeMap<u64, LateBatch>,
+}
+
+/// The events of one absence. They share a record, since a newcomer to a large community gets many thousands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LateBatch {
+    /// When the last of them came.
+    arrived: u64,
+    /// The first and last dates that they claim.
+    oldest: u64,
+    newest: u64,
+}
+
+codec_struct!(LateBatch { arrived, oldest, newest });
+
+impl Arrivals {
+    /// Whether an event came late, at `since` or after, so that only its signer says how old it is.
+    pub fn came_late_since(&self, event: &ControlEvent, since: u64) -> bool {
+        let mut recent = self.batches.values().filter(|batch| batch.arrived >= since);
+        recent.any(|batch| (batch.oldest..=batch.newest).contains(&event.at()))
+    }
+
+    /// Notes that an event dated `at` has come `now`, and gives the key of its batch.
+    fn note_late(&mut self, at: u64, now: u64) -> u64 {
+        let open = self.batches.range(now.saturating_sub(BACKDATING_SLACK_S)..=now).next_back();
+        let began = open.map_or(now, |(&began, _)| began);
+        let batch =
+            self.batches.entry(began).or_insert(LateBatch { arrived: now, oldest: at, newest: at });
+        *batch =
+            LateBatch { arrived: now, oldest: batch.oldest.min(at), newest: batch.newest.max(at) };
+        began
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Backdated {
@@ -24,13 +69,22 @@ impl Backdated {
         }
         // A mark in the future was made by a wrong clock.
         let read_until = if self.read_until <= now { self.read_until } else { 0 };
+        let mut batch = None;
         for event in &core.news.placed {
-            if event.at().saturating_add(BACKDATING_SLACK_S) < read_until
-                && core.authority.event_rank(event.id()).is_some()
-            {
-                Arc::make_mut(&mut core.backdated).insert(event.id(), now);
-                core.io.put(Key::Backdated(event.id()), &now);
+            let due = event.at().saturating_add(BACKDATING_SLACK_S);
+            if due >= now || core.authority.event_rank(event.id()).is_none() {
+                continue;
             }
+            let arrivals = Arc::make_mut(&mut core.arrivals);
+            if due < read_until {
+                arrivals.backdated.insert(event.id(), now);
+                core.io.put(Key::Backdated(event.id()), &now);
+            } else {
+                batch = Some(arrivals.note_late(event.at(), now));
+            }
+        }
+        if let Some(began) = batch {
+            core.io.put(Key::LateBatch(began), &core.arrivals.batches[&began]);
         }
         self.is_listening = is_caught_up && is_connected;
         if self.is_listening {

@@ -55,9 +55,20 @@ impl Known {
         })
     }
 
+    /// Whether a grant was given to someone who then held more. If they have only got it since, nobody chose to take it away.
+    fn was_meant_to_lower(&self, authority: &Authority, command: &StaffCommand) -> bool {
+        let &StaffCommand::Grant { to, rank, permissions, .. } = command else { return false };
+        authority.grants(to).any(|(grant, endings)| {
+            matches!(*grant.action(), Action::Grant { rank: had, permissions: could, .. } if had > rank || !permissions.contains(could))
+                && self.includes(authority, grant.id())
+                && !endings.into_iter().any(|ending| self.includes(authority, ending))
+        })
+    }
+
     /// A later event that has settled what `command` is about.
     pub fn overtaken_by(&self, core: &Core, command: &StaffCommand) -> Option<EventId> {
-        let is_removal = only_takes_away(core, command);
+        let is_removal =
+            only_takes_away(core, command) && self.was_meant_to_lower(&core.authority, command);
         let settles = |event: &ControlEvent| {
             overtakes(event, core.key(), command) && (!is_removal || is_by_peer(core, event))
         };

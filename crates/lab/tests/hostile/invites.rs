@@ -1,6 +1,8 @@
 //! Who gets in by an invite after its maker's removal, a lockdown, or its expiry.
 
-use folkmoot_client::{Command, InviteTerms, Joining, Membership, Outcome, Setting, StaffCommand};
+use folkmoot_client::{
+    Command, Event, InviteTerms, Joining, Membership, Outcome, Refusal, Setting, StaffCommand,
+};
 use folkmoot_protocol::control::{Action, Admission, Field};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
@@ -152,10 +154,11 @@ fn a_default_invite_admits_only_so_many() {
 #[test]
 fn a_limited_invite_needs_approval_while_someone_who_came_by_it_is_banned() {
     let mut moot = Moot::on(3, true);
-    let (invite, other) = (moot.invite(), moot.invite());
+    let invite = moot.invite();
     let [raider, pardoned] = [(); 2].map(|()| moot.arrive(&invite));
     moot.wait(5);
     [raider, pardoned].into_iter().for_each(|member| _ = moot.ban(MEG, moot.key(member)));
+    let other = moot.invite();
     let (disguise, stranger) = (moot.arrive(&invite), moot.arrive(&other));
     moot.order(OWNER, StaffCommand::Unban(vec![moot.key(pardoned)]));
     moot.wait(10);
@@ -166,11 +169,52 @@ fn a_limited_invite_needs_approval_while_someone_who_came_by_it_is_banned() {
     assert_eq!(membership(&moot, stranger), Membership::Member);
     assert_eq!(membership(&moot, pardoned), Membership::Member);
     let listed = moot.members[YUL].client.view().invites();
-    assert!(listed.iter().all(|each| each.needs_approval == (each.id == invite.id())));
+    assert!(listed.iter().all(|each| each.needs_approval == (each.id != other.id())));
 
     moot.order(OWNER, StaffCommand::Unban(vec![moot.key(raider)]));
     moot.wait(5);
     assert_eq!(membership(&moot, disguise), Membership::Member);
+}
+
+/// Links are passed round in the chat, so Xan may have any that was made in his time.
+#[test]
+fn a_ban_makes_every_earlier_limited_invite_need_approval() {
+    let mut moot = Moot::on(3, true);
+    let seen = moot.invite();
+    let never_a_member = SecretKey::random(&mut moot.rng).public();
+    moot.ban(MEG, never_a_member);
+    let friend = moot.arrive(&seen);
+    moot.wait(10);
+    assert_eq!(membership(&moot, friend), Membership::Member);
+
+    moot.ban(MEG, moot.key(XAN));
+    let disguise = moot.arrive(&seen);
+    moot.wait(60);
+    assert_eq!(membership(&moot, disguise), Membership::Joining(Joining::AwaitingApproval));
+    assert_eq!(queue(&moot), [moot.key(disguise)]);
+}
+
+#[test]
+fn approvals_do_not_take_an_invite_past_its_limit() {
+    let mut moot = Moot::on(3, true);
+    let terms = InviteTerms { max_uses: Some(2), needs_approval: true, ..InviteTerms::default() };
+    let invite = invite_by(&mut moot, OWNER, terms);
+    let [first, second, third] = [(); 3].map(|()| moot.arrive(&invite));
+    moot.wait(5);
+    moot.command(MEG, Command::Staff(StaffCommand::Approve(queue(&moot))));
+    moot.wait(5);
+    assert_eq!((moot.fold(OWNER).invite_uses(invite.id()), queue(&moot).len()), (0, 3));
+    let refusal = Refusal::TooFewUses { invite: invite.id(), left: 2, applicants: 3 };
+    let is_told = |event: &Event| matches!(event, Event::Finished { result: Err(told), .. } if *told == refusal);
+    assert!(moot.members[MEG].events.iter().any(is_told));
+
+    moot.order(MEG, StaffCommand::Approve(vec![moot.key(first), moot.key(third)]));
+    moot.wait(5);
+    let used_up = Membership::Joining(Joining::InviteUsedUp);
+    assert_eq!(
+        [first, second, third].map(|each| membership(&moot, each)),
+        [Membership::Member, used_up, Membership::Member]
+    );
 }
 
 #[test]
@@ -226,7 +270,7 @@ fn a_spare_account_that_joined_and_left_needs_approval_too() {
     assert_eq!(membership(&moot, spare), Membership::Member);
 }
 
-/// Meg may first admit a made-up account by the owner's invite, and ban it. She is then banned herself.
+/// Meg may first admit a made-up account by the owner's invite, and ban it. She is then kicked.
 fn admits_without_approval(meg_meddles: bool) -> bool {
     let mut moot = Moot::on(3, true);
     let invite = moot.invite();
@@ -239,7 +283,8 @@ fn admits_without_approval(meg_meddles: bool) -> bool {
             moot.wait(2);
         }
     }
-    moot.ban(OWNER, moot.key(MEG));
+    let (targets, reason) = (vec![moot.key(MEG)], String::new());
+    moot.order(OWNER, StaffCommand::Kick { scope: Scope::Community, targets, reason });
     let newcomer = moot.arrive(&invite);
     moot.wait(30);
     membership(&moot, newcomer) == Membership::Member

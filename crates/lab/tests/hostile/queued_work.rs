@@ -65,6 +65,25 @@ fn is_not_repeated(mut moot: Moot, command: StaffCommand, reversal: StaffCommand
 }
 
 #[test]
+fn a_queued_badge_does_not_replace_a_role_that_a_junior_has_given_since() {
+    let mut moot = Moot::new();
+    let grant = |to, rank, permissions| StaffCommand::Grant {
+        to,
+        rank: Rank(rank),
+        permissions,
+        role: None,
+    };
+    let xan = moot.key(XAN);
+    moot.order(OWNER, grant(moot.key(MEG), 20, Permissions::ADMIN));
+    let backup = queue(&mut moot, vec![grant(xan, 1, Permissions::empty())]);
+    moot.members[ANN].running = false;
+    moot.order(MEG, grant(xan, 10, Permissions::MODERATOR));
+    restore(&mut moot, backup);
+    assert_eq!(moot.fold(OWNER).rank(xan), Rank::MODERATOR);
+    assert!(moot.members[ANN].client.queued_work()[0].set_aside.is_some());
+}
+
+#[test]
 fn a_restored_unban_does_not_lift_a_newer_ban() {
     let mut moot = Moot::new();
     let xan = moot.key(XAN);

@@ -90,10 +90,14 @@ pub(super) struct Roster {
     against: OrdSet<(Slot, MemberKey)>,
 }
 
+fn targets_in(pairs: &OrdSet<(Slot, MemberKey)>, removal: Slot) -> impl Iterator<Item = MemberKey> {
+    let all = (removal, PublicKey([0; 32]))..=(removal, PublicKey([0xff; 32]));
+    pairs.range(all).map(|(_, target)| *target)
+}
+
 impl Roster {
     pub fn targets(&self, removal: Slot) -> impl Iterator<Item = MemberKey> {
-        let all = (removal, PublicKey([0; 32]))..=(removal, PublicKey([0xff; 32]));
-        self.against.range(all).map(|(_, target)| *target)
+        targets_in(&self.against, removal)
     }
 
     /// Returns the removals that began or ceased to stand.
@@ -133,35 +137,23 @@ pub(super) struct Entries {
     by_identity: Trie<Slots, 16>,
     invite_uses: OrdMap<InviteId, u64>,
     counted: EventSet,
-    /// The unlifted bans of accounts that each invite has let in.
-    banned_users: OrdSet<BannedUser>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct BannedUser {
-    invite: InviteId,
-    ban: Slot,
-    account: MemberKey,
+    /// The unlifted bans of accounts that were once admitted, each with such an account.
+    banned_members: OrdSet<(Slot, MemberKey)>,
+    /// The same bans alone.
+    bans_of_members: EventSet,
 }
 
 impl Entries {
     /// Takes in what the counting events now say of one account in the community.
     pub fn update_bans(&mut self, graph: &Graph, key: MemberKey, account: &Account) {
         let mentions = graph.mentions(Scope::Community, key);
-        let is_ban = |&&slot: &&Slot| matches!(graph[slot].event.action(), Action::Ban { .. });
-        for &ban in mentions.iter().filter(is_ban) {
-            let user = |slot: &Slot| match *graph[*slot].event.action() {
-                Action::Admit { invite, .. } => {
-                    Some(BannedUser { invite: invite?, ban, account: key })
-                }
-                _ => None,
-            };
-            for stale in mentions.iter().filter_map(user) {
-                self.banned_users.remove(&stale);
+        for &ban in mentions.iter().filter(|&&slot| graph[slot].is_ban()) {
+            if account.unlifted_bans.contains(&ban) && !account.admissions.is_empty() {
+                self.banned_members.insert((ban, key));
+            } else {
+                self.banned_members.remove(&(ban, key));
             }
-            if account.unlifted_bans.contains(&ban) {
-                self.banned_users.extend(account.admissions.iter().filter_map(user));
-            }
+            self.bans_of_members.set(ban, targets_in(&self.banned_members, ban).next().is_some());
         }
     }
 
@@ -273,15 +265,10 @@ impl Authority {
         accounts.into_iter().collect()
     }
 
-    /// The unlifted bans of accounts that counting admissions have let in on this invite.
-    pub fn bans_of_users(&self, invite: InviteId) -> impl Iterator<Item = EventId> {
-        let first_from = move |ban| {
-            let least = BannedUser { invite, ban, account: PublicKey([0; 32]) };
-            let next = self.entries.banned_users.range(least..).next();
-            next.filter(|user| user.invite == invite).map(|user| user.ban)
-        };
-        let bans = std::iter::successors(first_from(0), move |&ban| first_from(ban + 1));
-        bans.map(|ban| self.graph[ban].event.id())
+    /// Whether an account that was once admitted has an unlifted ban that is not in the past of this placed event.
+    pub fn has_banned_a_member_since(&self, id: EventId) -> bool {
+        let bans = &self.entries.bans_of_members;
+        self.graph.node(id).is_some_and(|node| !bans.minus(&node.past).is_empty())
     }
 
     /// How many different accounts counting admissions have let in on this invite.

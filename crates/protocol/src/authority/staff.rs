@@ -8,7 +8,7 @@ use super::event_set::{EventSet, Slot};
 use super::trie::Trie;
 use super::verdict::{Forbidden, Power};
 use super::view::View;
-use crate::control::{Action, Permissions, Rank};
+use crate::control::{Action, ControlEvent, Permissions, Rank};
 use crate::ids::{EventId, MemberKey, PublicKey, RoleId};
 
 /// A term with no ending.
@@ -66,11 +66,17 @@ impl Authority {
         terms
     }
 
+    /// Each of an account's counting grants, with the events that ended its term. A sitting term has none.
+    pub fn grants(&self, key: MemberKey) -> impl Iterator<Item = (&ControlEvent, Vec<EventId>)> {
+        self.graph.grants(key).iter().filter_map(|&grant| {
+            let endings = self.terms.get(grant)?.endings.iter().map(|end| self.graph.id(end));
+            Some((&*self.graph[grant].event, endings.collect()))
+        })
+    }
+
     /// For each of an account's terms that has ended, the events that ended it.
     pub fn term_endings(&self, key: MemberKey) -> impl Iterator<Item = Vec<EventId>> {
-        let terms = self.graph.grants(key).iter().filter_map(|&grant| self.terms.get(grant));
-        let ended = terms.filter(|term| !term.endings.is_empty());
-        ended.map(|term| term.endings.iter().map(|ending| self.graph.id(ending)).collect())
+        self.grants(key).map(|(_, endings)| endings).filter(|endings| !endings.is_empty())
     }
 
     /// The owner and then everyone in a term: seniors first, equals in the order of their keys.

@@ -88,6 +88,14 @@ fn check_events(fold: &Authority, reference: &Reference) {
 
 fn check_accounts(fold: &Authority, reference: &Reference) {
     assert_eq!(fold.banned().collect::<Vec<_>>(), keys_where(|key| reference.banned(key)));
+    let admitted = keys_where(|key| !reference.admissions(ALL, key).is_empty());
+    let bans = Vec::from_iter(
+        reference.all().filter(|&e| admitted.iter().any(|&key| reference.unlifted_ban(e, key))),
+    );
+    for e in reference.all() {
+        let expected = bans.iter().any(|&ban| !reference.before(ban, e));
+        assert_eq!(fold.has_banned_a_member_since(reference.id(e)), expected);
+    }
     for key in KEYS {
         let sitting = reference.sitting(key);
         let rank =
@@ -127,8 +135,6 @@ fn check_accounts(fold: &Authority, reference: &Reference) {
             fold.invite_uses(invite),
             keys_where(|key| entered(key, invite, nobody)).len() as u64
         );
-        let banned_users = keys_where(|key| entered(key, invite, nobody) && fold.is_banned(key));
-        assert_eq!(fold.bans_of_users(invite).next().is_none(), banned_users.is_empty());
         assert_eq!(fold.accounts_of(identity), keys_where(|key| entered(key, no_invite, identity)));
     }
 }

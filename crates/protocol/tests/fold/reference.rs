@@ -200,7 +200,7 @@ impl Reference {
             && self.authorised(l)
     }
 
-    fn unlifted_ban(&self, e: usize, key: MemberKey) -> bool {
+    pub fn unlifted_ban(&self, e: usize, key: MemberKey) -> bool {
         self.bans(e, key) && self.counts(e, key) && !self.all().any(|l| self.lifts(l, e, key))
     }
 
