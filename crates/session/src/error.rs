@@ -14,6 +14,11 @@ pub enum Error {
     ChangedHands { what: &'static str, name: String, now: String, candidates: Vec<String> },
     #[error("there is already a {what} called {name:?}")]
     Taken { what: &'static str, name: String },
+    #[error(
+        "{member} would lose the role {role}, since a member has one role at a time. If you mean that, give `--replace`, \
+         or `replace` in the API"
+    )]
+    WouldLoseRole { member: String, role: String },
     #[error(transparent)]
     Refused(#[from] Refusal),
 }

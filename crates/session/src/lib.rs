@@ -9,6 +9,7 @@
 //! | [`history`] | Reads a page that has no holes, or says why it may have some |
 //! | [`status`] | What the client is waiting for, in a member's words |
 //! | [`names`] | Finds the member, channel or role that someone typed |
+//! | [`label`] | Checks the name of a community, channel, category or role |
 //! | [`staff`], [`audit`] | Staff work that takes several commands, the audit log, and undoing it |
 //! | [`api`] | The calls, answers and pushes of the app's API |
 //! | [`present`] | Turns a view of the community into those answers and pushes |
@@ -18,6 +19,7 @@ pub mod api;
 pub mod audit;
 mod error;
 pub mod history;
+pub mod label;
 mod limits;
 pub mod names;
 pub mod plan;

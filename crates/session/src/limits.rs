@@ -1,7 +1,7 @@
 //! Every limit of this crate, each with its reason.
 
-/// The name of a channel or role, in bytes. It has to fit a sidebar.
-pub const MAX_LABEL_BYTES: usize = 100;
+/// The name of a community, channel, category or role. It has to fit a sidebar.
+pub const MAX_LABEL_CHARS: usize = 100;
 
 /// Characters of a post that a reply quotes: one line on a wide screen.
 pub const QUOTE_CHARS: usize = 200;

@@ -2,13 +2,13 @@
 
 use folkmoot_client::{InviteTerms, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Field, Rank};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_MENTIONS;
 use rand::CryptoRng;
 
 use crate::api::{ChannelChange, Done, Id, RoleChange, SettingsChange, StaffCall, bare};
 use crate::present::{Roster, permission_bits};
-use crate::{Error, Result, audit, names, staff};
+use crate::{Error, Result, audit, label, names, staff};
 
 type Edits = Vec<(Field, Setting)>;
 
@@ -51,7 +51,7 @@ pub enum Work {
     },
 }
 
-/// The client checks that this member may give these commands. The id of a new channel is put in `done`.
+/// The client checks that this member may give these commands. The id of a new channel, and what an undo leaves, are put in `done`.
 pub fn staff(
     view: &View,
     call: StaffCall,
@@ -76,9 +76,10 @@ pub fn staff(
             return Err(Error::invalid(crate::status::RESCUE_RISK));
         }
         StaffCall::RetireRelays { anyway } => return Ok(Work::RetireRelays { anyway }),
-        StaffCall::Grant { member, role } => {
+        StaffCall::Grant { member, role, replace } => {
             let role = staff::roles(view).into_iter().find(|known| known.id == role.0);
-            staff::grant(member.0, &role.ok_or_else(|| Error::invalid("there is no such role"))?)
+            let role = role.ok_or_else(|| Error::invalid("there is no such role"))?;
+            staff::grant(view, member.0, &role, replace == Some(true))?
         }
         StaffCall::Demote { member } => StaffCommand::Demote(member.0),
         StaffCall::Resign => StaffCommand::Resign,
@@ -104,8 +105,12 @@ pub fn staff(
         }
         StaffCall::RemovePost { author, post } => raise(Field::MessageRemoved(author.0, post.0)),
         StaffCall::Rotate => StaffCommand::Rotate(Scope::Community),
-        StaffCall::Configure { change } => edit(settings(change, now_s))?,
+        StaffCall::Configure { mut change } => {
+            change.name = change.name.map(|name| label::checked("community", &name)).transpose()?;
+            edit(settings(change, now_s))?
+        }
         StaffCall::CreateChannel { private, mut change } => {
+            change.category = change.category.as_deref().map(label::category).transpose()?;
             let name = change.name.take().unwrap_or_default();
             let (channel, commands) = staff::create_channel(view, &name, private, rng, |id| {
                 channel_fields(id, change, now_s)
@@ -114,6 +119,7 @@ pub fn staff(
             return Ok(Work::Commands(commands));
         }
         StaffCall::EditChannel { channel, mut change } => {
+            change.category = change.category.as_deref().map(label::category).transpose()?;
             let name = change
                 .name
                 .take()
@@ -125,23 +131,13 @@ pub fn staff(
         StaffCall::AddToChannel { channel, members } => {
             StaffCommand::AddToChannel { channel: channel.0, members: bare(members) }
         }
-        StaffCall::SaveRole { role: Some(role), change } => edit(role_fields(role.0, change))?,
-        StaffCall::SaveRole {
-            role: None,
-            change: RoleChange { name, rank, permissions, colour },
-        } => {
-            let (name, rank) = (name.unwrap_or_default(), Rank(rank.unwrap_or_default()));
-            staff::create_role(
-                view,
-                &name,
-                rank,
-                permission_bits(&permissions.unwrap_or_default()),
-                colour,
-                rng,
-            )?
-            .1
+        StaffCall::SaveRole { role: Some(role), change } => {
+            role_fields(change).edit(view, role.0)?
         }
-        StaffCall::DeleteRole { role } => raise(Field::RoleDeleted(role.0)),
+        StaffCall::SaveRole { role: None, change } => role_fields(change).create(view, rng)?,
+        StaffCall::DeleteRole { role } => {
+            return staff::delete_role(view, role.0).map(Work::Commands);
+        }
         StaffCall::CreateInvite { seconds, max_uses, needs_approval, withholds_history } => {
             StaffCommand::Invite(InviteTerms {
                 valid_for_s: seconds,
@@ -152,14 +148,24 @@ pub fn staff(
             })
         }
         StaffCall::RevokeInvite { invite } => raise(Field::InviteRevoked(invite.0)),
+        StaffCall::ReopenInvite { invite } => staff::reopen([invite.0]),
         StaffCall::Approve { members } => StaffCommand::Approve(bare(members)),
         StaffCall::Decline { members } => StaffCommand::Decline(bare(members)),
         StaffCall::Reissue { action } => audit::reissue(view, action.0)?,
-        StaffCall::Undo { by, since } => {
-            return Ok(Work::Commands(audit::undo(view, by.0, since / 1000).commands));
+        StaffCall::Undo { by, since, include_late } => {
+            let late = audit::Late::included_if(include_late == Some(true));
+            return Ok(undoing(audit::undo(view, by.0, since / 1000, late), done));
+        }
+        StaffCall::UndoEntry { action } => {
+            return Ok(undoing(audit::undo_entry(view, action.0)?, done));
         }
     };
     Ok(Work::Commands(vec![command]))
+}
+
+fn undoing(undo: audit::Undo, done: &mut Done) -> Work {
+    done.remains = undo.shortfall();
+    Work::Commands(undo.commands)
 }
 
 /// The accounts to which this call can do nothing unless they have been admitted or banned.
@@ -204,12 +210,7 @@ fn channel_fields(id: ChannelId, change: ChannelChange, now_s: u64) -> Edits {
     ])
 }
 
-fn role_fields(id: RoleId, change: RoleChange) -> Edits {
-    let permissions = change.permissions.map(|names| permission_bits(&names).bits());
-    given([
-        (Field::RoleName(id), change.name.map(Setting::Text)),
-        (Field::RoleRank(id), change.rank.map(|rank| Setting::Number(rank.into()))),
-        (Field::RolePermissions(id), permissions.map(|bits| Setting::Number(bits.into()))),
-        (Field::RoleColour(id), change.colour.map(|colour| Setting::Number(colour.into()))),
-    ])
+fn role_fields(RoleChange { name, rank, permissions, colour }: RoleChange) -> staff::RoleFields {
+    let permissions = permissions.as_deref().map(permission_bits);
+    staff::RoleFields { name, rank: rank.map(Rank), permissions, colour }
 }

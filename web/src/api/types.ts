@@ -8,9 +8,13 @@ addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, }
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
-export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, } | { "method": "trust" };
+export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" };
 
-export type StaffCall = { "method": "grant", member: string, role: string, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, 
+export type StaffCall = { "method": "grant", member: string, role: string, 
+/**
+ * Without this, a grant that would cost the member their present role is refused.
+ */
+replace: boolean | null, } | { "method": "demote", member: string, } | { "method": "resign" } | { "method": "kick", members: Array<string>, channel: string | null, reason: string, } | { "method": "ban", members: Array<string>, purge: boolean, 
 /**
  * Also revokes the invites that they came by.
  */
@@ -18,7 +22,7 @@ revokeInvites: boolean | null, reason: string, } | { "method": "unban", members:
 /**
  * 100 if absent, and 0 for no limit.
  */
-maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | { "method": "revokeInvite", invite: string, } | { "method": "approve", members: Array<string>, } | { "method": "decline", members: Array<string>, } | { "method": "setRelays", relays: Array<string>, 
+maxUses: number | null, needsApproval: boolean, withholdsHistory: boolean, } | { "method": "revokeInvite", invite: string, } | { "method": "reopenInvite", invite: string, } | { "method": "approve", members: Array<string>, } | { "method": "decline", members: Array<string>, } | { "method": "setRelays", relays: Array<string>, 
 /**
  * They go even if not all of the history can be copied.
  */
@@ -30,7 +34,11 @@ acceptRisk: boolean, } | { "method": "retireRelays",
 /**
  * They go even if not all of the history can be copied.
  */
-anyway: boolean, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, };
+anyway: boolean, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
+/**
+ * Also reverses the entries that `planUndo` gives as `late`.
+ */
+includeLate: boolean | null, } | { "method": "undoEntry", action: string, };
 
 export type Failure = { message: string, };
 
@@ -158,7 +166,11 @@ export type Person = { key: string, name: string, rank: number,
  */
 role: string | null, colour: number | null, };
 
-export type Member = { present: boolean, banned: boolean, joinedAt: number | null, invite: string | null, timedOutUntil: number | null, key: string, name: string, rank: number, 
+export type Member = { present: boolean, banned: boolean, 
+/**
+ * A ban hides all that they posted.
+ */
+purged: boolean, joinedAt: number | null, invite: string | null, timedOutUntil: number | null, key: string, name: string, rank: number, 
 /**
  * The name of the role that they hold now.
  */
@@ -272,11 +284,19 @@ link: string | null,
 /**
  * A new channel.
  */
-channel: string | null, };
+channel: string | null, 
+/**
+ * What an undo has not put back, a sentence for each.
+ */
+remains: Array<string>, };
 
 export type Invite = { id: string, by: Person, expiresAt: number | null, maxUses: number | null, uses: number, needsApproval: boolean, withholdsHistory: boolean, revoked: boolean, };
 
-export type Applicant = { person: Person, invite: string, askedAt: number, inviteExpired: boolean, wasKicked: boolean, };
+export type Applicant = { person: Person, invite: string, askedAt: number, inviteExpired: boolean, wasKicked: boolean, 
+/**
+ * How many more their invite may let in, if that limits them.
+ */
+usesLeft: number | null, };
 
 export type AuditEntry = { id: string, 
 /**
@@ -290,7 +310,15 @@ under: Grant | null, kind: string, summary: string, reason: string | null, count
 /**
  * Why it does not count.
  */
-verdict: string, reissuable: boolean, };
+verdict: string, reissuable: boolean, 
+/**
+ * It counts, and is of a kind that `undoEntry` reverses.
+ */
+undoable: boolean, 
+/**
+ * How many accounts or changes `summary` only counts. `auditItems` lists them all.
+ */
+unnamed: number, };
 
 export type Grant = { id: string, rank: number, by: Person, };
 
@@ -302,7 +330,15 @@ steps: Array<string>,
 /**
  * What cannot be undone.
  */
-left: Array<AuditEntry>, };
+left: Array<AuditEntry>, 
+/**
+ * What staff must still put back afterwards, a sentence for each.
+ */
+remains: Array<string>, 
+/**
+ * Entries that reached this device within the period but claim to be older, and are left alone.
+ */
+late: Array<AuditEntry>, };
 
 export type Lockout = { 
 /**

@@ -2,9 +2,8 @@
 
 use folkmoot_client::StaffCommand;
 use folkmoot_protocol::control::{Action, Draft};
-use folkmoot_session::audit::{self, Filter};
+use folkmoot_session::audit::{self, Filter, Late};
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 const QUIET_S: u64 = 600;
@@ -22,7 +21,7 @@ fn undo(moot: &Moot, since: u64) -> Vec<StaffCommand> {
     let (view, meg) = (moot.members[ANN].client.view(), moot.key(MEG));
     let filter = Filter { since: Some(since), ..Filter::default() };
     let entries = audit::entries(&view, &filter, 0, usize::MAX);
-    let commands = audit::undo(&view, meg, since).commands;
+    let commands = audit::undo(&view, meg, since, Late::Offered).commands;
     assert_eq!(entries.iter().filter(|entry| entry.kind == "ban").count(), commands.len());
     commands
 }
@@ -58,9 +57,9 @@ fn a_device_that_was_off_knows_a_ban_that_is_dated_before_its_last_run() {
     assert_eq!(undo(&moot, stolen), [StaffCommand::Unban(vec![moot.key(XAN)])]);
 }
 
-/// Ann's device sees just what it does in the next test, where the ban must stay.
+/// Ann's device sees just what it does in the next test, where the ban must stay. So she is asked.
 #[test]
-fn a_ban_that_is_dated_within_an_absence_is_undone() {
+fn a_ban_that_is_dated_within_an_absence_is_offered() {
     let mut moot = quiet();
     moot.members[ANN].running = false;
     moot.wait(QUIET_S);
@@ -69,7 +68,19 @@ fn a_ban_that_is_dated_within_an_absence_is_undone() {
     moot.restart_with_records(ANN);
     moot.wait(60);
     assert!(moot.fold(ANN).is_banned(moot.key(XAN)));
-    known_bug("backdating-escapes-undo", !undo(&moot, stolen).is_empty());
+    moot.restart_with_records(ANN);
+    let plan =
+        |since, late| audit::undo(&moot.members[ANN].client.view(), moot.key(MEG), since, late);
+    let offered = plan(stolen, Late::Offered);
+    assert_eq!(Vec::from_iter(offered.late.iter().map(|entry| entry.kind)), ["ban"]);
+    assert!(offered.shortfall()[0].contains("may be backdated"));
+    let included = plan(stolen, Late::Included);
+    assert_eq!(
+        (included.commands, included.late),
+        (vec![StaffCommand::Unban(vec![moot.key(XAN)])], vec![])
+    );
+    // It had arrived by now, so it is no concern of a later period.
+    assert_eq!(plan(moot.unix_s(), Late::Included), audit::Undo::default());
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn the_api_refuses_to_deal_with_a_key_from_another_community() {
             StaffCall::Kick { members: vec![Id(key)], channel: None, reason: String::new() },
             StaffCall::Unban { members: vec![Id(key)] },
             StaffCall::Timeout { member: Id(key), seconds: 60 },
-            StaffCall::Undo { by: Id(key), since: 0 },
+            StaffCall::Undo { by: Id(key), since: 0, include_late: None },
         ] {
             let work = plan::staff(&view, call, 0, &mut moot.rng, &mut Done::default());
             assert_eq!(work.is_ok(), is_known, "{work:?}");

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use folkmoot_client::{Channel, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
-use folkmoot_session::staff;
+use folkmoot_session::{label, staff};
 use serde_json::json;
 
 use super::output::{remarks, table};
@@ -62,7 +62,7 @@ pub struct Fields {
     #[arg(long)]
     topic: Option<String>,
     /// The heading to list it under
-    #[arg(long)]
+    #[arg(long, value_parser = label::category)]
     category: Option<String>,
     /// Its place in the list
     #[arg(long)]

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use folkmoot_client::{Applicant, InviteInfo, InviteTerms, Member, Outcome, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::MemberKey;
-use folkmoot_session::names;
+use folkmoot_session::{names, staff};
 use serde_json::json;
 
 use super::output::{note, remarks, table};
@@ -42,9 +42,14 @@ pub enum Command {
         #[arg(required = true)]
         invites: Vec<String>,
     },
+    /// Let newcomers by these invites in without approval, as after a ban has made them need it
+    Reopen {
+        #[arg(required = true)]
+        invites: Vec<String>,
+    },
     /// List those who are waiting for approval
     Applicants,
-    /// Admit applicants
+    /// Admit applicants, unless that would take an invite past its limit
     Approve(Whom),
     /// Turn applicants down
     Decline(Whom),
@@ -119,6 +124,10 @@ impl Command {
                 session
                     .options
                     .show(json!({ "link": invite.to_string(), "id": invite.id() }), invite);
+                note(
+                    "Whoever gets this link can see for ever which keys are members, staff, banned or in a private \
+                     channel, even once it is revoked. Names and messages stay hidden until they are let in.",
+                );
             }
             Self::Invites => {
                 let invites = view.invites();
@@ -142,12 +151,31 @@ impl Command {
                     )
                     .await?;
             }
+            Self::Reopen { invites } => {
+                let open = |text: &String| {
+                    let invite = names::invite(&view, text)?;
+                    ensure!(
+                        staff::is_open(&invite),
+                        "invite {:.8} is revoked or used up",
+                        invite.id
+                    );
+                    Ok(invite.id)
+                };
+                let invites = invites.iter().map(open).collect::<Result<Vec<_>>>()?;
+                session
+                    .act(
+                        [staff::reopen(invites)],
+                        "Reopened. Those who were waiting for that alone are let in.",
+                    )
+                    .await?;
+            }
             Self::Applicants => {
                 let waiting = applicants(session).await?;
                 let json = waiting.iter().map(|one| {
                     json!({
                         "key": one.member, "name": one.name, "invite": one.invite, "asked_at": one.asked_at,
                         "invite_expired": one.invite_expired, "was_kicked": one.was_kicked,
+                        "uses_left": one.uses_left,
                     })
                 });
                 let rows = waiting.iter().map(|one| {

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use folkmoot_client::{Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
+use folkmoot_session::label;
 use serde_json::json;
 
 use super::output::table;
@@ -59,6 +60,7 @@ impl Command {
                     quorum.is_none_or(|quorum| quorum <= majority),
                     "the quorum can be at most a majority of the relays, which is {majority}"
                 );
+                let name = name.map(|name| label::checked("community", &name)).transpose()?;
                 let edits = [
                     (Field::Name, name.map(Setting::Text)),
                     (Field::Description, description.map(Setting::Text)),

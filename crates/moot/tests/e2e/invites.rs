@@ -20,6 +20,9 @@ fn banning_offers_to_revoke_the_invite_and_banning_a_raid_does_it() {
     assert!(advice.contains(&format!("moot revoke {:.8}", id(&offered))), "{advice}");
     olive.ok(["ban", "asked", "--revoke-invites"]);
     olive.ok(["ban", "--invite", &id(&raided)]);
+    // The others may have seen this one, so their bans have made it need approval.
+    assert!(advice.contains(&format!("moot reopen {:.8}", id(&kept))), "{advice}");
+    olive.ok(["reopen", &kept]);
     olive.ok(["ban", "--invite", &id(&kept), "--keep-invites"]);
 
     assert!(advice.contains("need approval"), "{advice}");

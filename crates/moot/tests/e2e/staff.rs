@@ -82,6 +82,8 @@ fn a_raid_is_selected_by_its_invite_and_banned_in_few_epochs() {
         (vec!["olive".to_owned(), "ana".into()], vec!["help".to_owned()])
     );
     assert!(ana.ok(["log"]).contains("and 2 more, hiding their messages (raid)"));
+    let (short, full) = (ana.ok(["log"]), ana.ok(["log", "--full"]));
+    assert!(full.matches("raider").count() >= short.matches("raider").count() + 5, "{full}");
     until("the steward has locked them all out", || ana.status()["awaiting_lockout"] == 0);
     assert!(ana.status()["rotations"].as_u64().unwrap() <= 2);
 }
@@ -145,4 +147,47 @@ fn a_ban_that_raced_a_demotion_is_void_and_can_be_reissued() {
     assert!(ban["verdict"].as_str().unwrap().contains("took the signer's role away"));
     olive.ok(["reissue", ban["id"].as_str().unwrap()]);
     assert_eq!(ana.list(["members", "--banned"], "name"), ["spam"]);
+}
+
+#[test]
+fn purging_a_raid_reaches_those_who_have_left_or_are_banned_already() {
+    let world = World::on(Kind::Ours, 3);
+    let olive = &world.owner;
+    let (leaked, _steward) = (olive.invite([]), olive.steward());
+    let [leaver, _, _] = ["leaver", "first", "second"].map(|name| {
+        let raider = world.home(name).init();
+        raider.ok(["join", &leaked]);
+        raider.say(name);
+        raider
+    });
+    leaver.ok(["leave"]);
+    until("she has left", || olive.roster().len() == 3);
+    let hint = olive.start(["members", "--invite", &leaked]).exits(0).errors();
+    assert!(hint.contains("leaver#"), "{hint}");
+
+    olive.ok(["ban", "first", "second"]);
+    olive.ok(["ban", "first", "--purge"]);
+    assert_eq!(olive.read(), ["leaver", "second"]);
+    olive.ok(["ban", "--invite", &leaked, "--purge"]);
+    assert_eq!(olive.list(["members", "--banned"], "name"), ["first", "leaver", "second"]);
+    assert!(olive.read().is_empty());
+}
+
+#[test]
+fn commands_on_roles_and_single_entries_say_what_they_take_and_leave() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [mo]) = (&world.owner, world.admit(["mo"]));
+    olive.fails(["role", "create", "Owner", "--rank", "1"], "already a role");
+    olive.fails(["settings", "--name", "  "], "1 to 100 characters");
+    olive.ok(["role", "create", "Helper", "--rank", "5", "--permissions", "moderate"]);
+    olive.ok(["grant", "mo", "moderator"]);
+    olive.fails(["grant", "mo", "Helper"], "would lose the role moderator");
+    assert!(olive.ok(["grant", "mo", "Helper", "--replace"]).contains("in place of moderator"));
+    assert!(olive.ok(["role", "delete", "Helper"]).contains("no longer has it"));
+    mo.fails(["lockdown", "on"], "role does not allow");
+
+    let ban = olive.json(["ban", "mo"]);
+    let said = olive.ok(["undo", "--entry", ban["events"][0].as_str().unwrap()]);
+    assert!(said.contains("Unban: mo") && said.contains("needs: an invite"), "{said}");
+    assert!(olive.list(["members", "--banned"], "name").is_empty());
 }

@@ -165,6 +165,23 @@ pub enum ReadCall {
     PlanUndo {
         by: Id<MemberKey>,
         since: u64,
+        include_late: Option<bool>,
+    },
+    /// What `undoEntry` would do.
+    PlanUndoEntry {
+        action: Id<EventId>,
+    },
+    /// Every account or change in an entry of the audit log.
+    AuditItems {
+        action: Id<EventId>,
+    },
+    /// The keys of those who are in a private channel.
+    ChannelMembers {
+        channel: Id<ChannelId>,
+    },
+    /// Those whom `deleteRole` would take a role from.
+    Holders {
+        role: Id<RoleId>,
     },
     Trust,
 }
@@ -176,6 +193,8 @@ pub enum StaffCall {
     Grant {
         member: Id<MemberKey>,
         role: Id<RoleId>,
+        /// Without this, a grant that would cost the member their present role is refused.
+        replace: Option<bool>,
     },
     Demote {
         member: Id<MemberKey>,
@@ -230,6 +249,7 @@ pub enum StaffCall {
         role: Option<Id<RoleId>>,
         change: RoleChange,
     },
+    /// Also takes it from those who hold it.
     DeleteRole {
         role: Id<RoleId>,
     },
@@ -241,6 +261,10 @@ pub enum StaffCall {
         withholds_history: bool,
     },
     RevokeInvite {
+        invite: Id<InviteId>,
+    },
+    /// Lets newcomers by it in without approval.
+    ReopenInvite {
         invite: Id<InviteId>,
     },
     Approve {
@@ -277,6 +301,12 @@ pub enum StaffCall {
     Undo {
         by: Id<MemberKey>,
         since: u64,
+        /// Also reverses the entries that `planUndo` gives as `late`.
+        include_late: Option<bool>,
+    },
+    /// Reverses one entry of the audit log.
+    UndoEntry {
+        action: Id<EventId>,
     },
 }
 

@@ -179,6 +179,8 @@ pub struct Member {
     pub person: Person,
     pub present: bool,
     pub banned: bool,
+    /// A ban hides all that they posted.
+    pub purged: bool,
     pub joined_at: Option<u64>,
     pub invite: Option<Id<InviteId>>,
     pub timed_out_until: Option<u64>,

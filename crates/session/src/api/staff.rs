@@ -48,6 +48,8 @@ pub struct Done {
     pub link: Option<String>,
     /// A new channel.
     pub channel: Option<Id<ChannelId>>,
+    /// What an undo has not put back, a sentence for each.
+    pub remains: Vec<String>,
 }
 
 #[derive(Debug, Serialize, TS)]
@@ -71,6 +73,8 @@ pub struct Applicant {
     pub asked_at: u64,
     pub invite_expired: bool,
     pub was_kicked: bool,
+    /// How many more their invite may let in, if that limits them.
+    pub uses_left: Option<u64>,
 }
 
 #[derive(Debug, Serialize, TS)]
@@ -89,6 +93,10 @@ pub struct AuditEntry {
     /// Why it does not count.
     pub verdict: String,
     pub reissuable: bool,
+    /// It counts, and is of a kind that `undoEntry` reverses.
+    pub undoable: bool,
+    /// How many accounts or changes `summary` only counts. `auditItems` lists them all.
+    pub unnamed: usize,
 }
 
 #[derive(Debug, Serialize, TS)]
@@ -104,6 +112,10 @@ pub struct UndoPlan {
     pub steps: Vec<String>,
     /// What cannot be undone.
     pub left: Vec<AuditEntry>,
+    /// What staff must still put back afterwards, a sentence for each.
+    pub remains: Vec<String>,
+    /// Entries that reached this device within the period but claim to be older, and are left alone.
+    pub late: Vec<AuditEntry>,
 }
 
 #[derive(Debug, Serialize, TS)]

@@ -6,7 +6,7 @@ use folkmoot_protocol::control::{Action, ControlEvent, Edit, Field, Value};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, RoleId, Scope};
 
 use super::{COUNTS, targets};
-use crate::names::describe;
+use crate::names::{describe, label};
 use crate::staff::{roles, title};
 
 /// Items named in a summary before the rest are only counted.
@@ -31,7 +31,7 @@ fn text(view: &View, field: Field) -> Option<String> {
     }
 }
 
-fn channel(view: &View, id: ChannelId) -> String {
+pub(super) fn channel(view: &View, id: ChannelId) -> String {
     let name = text(view, Field::ChannelName(id))
         .filter(|_| !id.is_private() || view.channel(id).is_some());
     name.map_or("a private or unknown channel".into(), |name| format!("#{name}"))
@@ -67,12 +67,31 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
         Action::Resign => ("resign", "resigned".into()),
         Action::Merge { packed: true } => ("merge", "packed the log for newcomers".into()),
         Action::Merge { .. } => ("merge", "joined branches of the log".into()),
-        Action::Edit { edits } => {
-            let mut changes: Vec<_> = edits.iter().map(|edit| change(view, edit)).collect();
-            changes.dedup();
-            ("edit", list(&changes, String::clone))
-        }
+        Action::Edit { edits } => ("edit", list(&changes(view, edits), String::clone)),
     }
+}
+
+fn changes(view: &View, edits: &[Edit]) -> Vec<String> {
+    let mut changes: Vec<_> = edits.iter().map(|edit| change(view, edit)).collect();
+    changes.dedup();
+    changes
+}
+
+/// Every account or change in an action.
+pub(super) fn items(view: &View, action: &Action) -> Vec<String> {
+    match action {
+        Action::Edit { edits } => changes(view, edits),
+        _ => view.accounts(targets(action)).iter().map(|one| label(&one.name, one.key)).collect(),
+    }
+}
+
+/// How many of its [`items`] an action's summary only counts.
+pub(super) fn unnamed(view: &View, action: &Action) -> usize {
+    let items = match action {
+        Action::Edit { edits } => changes(view, edits).len(),
+        _ => targets(action).len(),
+    };
+    items.saturating_sub(NAMED)
 }
 
 /// What a command that has not been signed yet would do.
@@ -158,6 +177,7 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
             format!("defined {}", role(view, *id))
         }
         RoleDeleted(id) => either("deleted", "restored", role(view, *id)),
+        InviteNeedsApproval(id) if !on => format!("let invite {id:.8} admit without approval"),
         InviteExpiry(id)
         | InviteKey(id)
         | InviteMaxUses(id)

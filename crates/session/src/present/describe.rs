@@ -76,9 +76,11 @@ impl Describer {
     pub fn member(&self, member: &Member) -> api::Member {
         let log = self.view.authority();
         api::Member {
-            person: self.person(member.key),
+            person: self
+                .named(member.key, self.roster.name_of(member.key).unwrap_or(&member.name).into()),
             present: log.is_member(Scope::Community, member.key),
             banned: log.is_banned(member.key),
+            purged: self.view.is_purged(member.key),
             joined_at: (member.joined_at > 0).then(|| to_ms(member.joined_at)),
             invite: member.invite.map(Id),
             timed_out_until: member.timed_out_until.map(to_ms),

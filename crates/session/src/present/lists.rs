@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::num::NonZeroUsize;
 
-use folkmoot_client::{Applicant, QueuedWork, Status};
+use folkmoot_client::{Applicant, Member, QueuedWork, Status};
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{ChannelId, Scope};
 
@@ -43,18 +43,26 @@ pub fn people(
     }
 }
 
+/// Includes those who have left or been kicked, but not the banned.
 pub fn select(now: &Describer, selection: Selection) -> Vec<api::Member> {
+    let (log, departed) = (now.view.authority(), selection.departed(&now.view));
+    // The roster may be older than the view.
+    let is_chosen = |member: &&Member| {
+        selection.contains(member) && log.is_member(Scope::Community, member.key)
+    };
     let members = now.roster.members.iter().map(|listed| &listed.member);
-    let mut chosen: Vec<_> = members.filter(|member| selection.contains(member)).collect();
+    let mut chosen: Vec<_> = members.filter(is_chosen).chain(&departed).collect();
     chosen.sort_by_key(|member| Reverse(member.joined_at));
-    chosen.into_iter().map(|member| now.member(member)).filter(|member| member.present).collect()
+    chosen.into_iter().map(|member| now.member(member)).collect()
 }
 
-/// How many current members joined in each of `steps` equal parts of the time between two Unix milliseconds.
+/// How many accounts that are not banned joined in each of `steps` equal parts of the time between two Unix milliseconds.
 pub fn arrivals(now: &Describer, since: u64, until: u64, steps: NonZeroUsize) -> Vec<usize> {
     let mut counts = vec![0; steps.get()];
     let step = until.saturating_sub(since).div_ceil(steps.get() as u64);
-    let times = now.roster.members.iter().map(|listed| to_ms(listed.member.joined_at));
+    let departed = now.view.departed();
+    let members = now.roster.members.iter().map(|listed| &listed.member);
+    let times = members.chain(&departed).map(|member| to_ms(member.joined_at));
     for at in times.filter(|at| (since..until).contains(at)) {
         counts[((at - since) / step) as usize] += 1;
     }
@@ -77,6 +85,7 @@ pub fn applicants(now: &Describer, applicants: Vec<Applicant>) -> Vec<api::Appli
         asked_at: to_ms(applicant.asked_at),
         invite_expired: applicant.invite_expired,
         was_kicked: applicant.was_kicked,
+        uses_left: applicant.uses_left,
     };
     applicants.into_iter().map(describe).collect()
 }
@@ -124,8 +133,15 @@ pub fn entries(now: &Describer, entries: Vec<audit::Entry>) -> Vec<api::AuditEnt
         counts: entry.counts,
         verdict: entry.verdict,
         reissuable: entry.reissuable,
+        undoable: entry.undoable,
+        unnamed: entry.unnamed,
     };
     entries.into_iter().map(describe).collect()
+}
+
+pub fn undo_plan(now: &Describer, undo: audit::Undo) -> api::UndoPlan {
+    let audit::Undo { steps, left, remains, late, .. } = undo;
+    api::UndoPlan { steps, left: entries(now, left), remains, late: entries(now, late) }
 }
 
 pub fn trust(now: &Describer, status: Status, address: String) -> api::Trust {

@@ -1,0 +1,97 @@
+//! What an undo does not put back, for staff to see to.
+//!
+//! Lifting a ban admits nobody: some of the bans may have been deserved, and their targets have not asked to come back.
+
+use std::collections::BTreeMap;
+
+use folkmoot_client::{Member, Role, View};
+use folkmoot_protocol::control::{Action, ControlEvent, Rank};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
+
+use super::{targets, words};
+use crate::{names, staff};
+
+/// Sentences on what is still amiss once `undone` are reversed, which lifts the bans of `unbanned`, in the order of their keys.
+///
+/// They follow from the present log, so an undo that is planned again lists what is left by then.
+pub(super) fn remains(
+    view: &View,
+    undone: &[&ControlEvent],
+    unbanned: &[MemberKey],
+) -> Vec<String> {
+    let log = view.authority();
+    let is_member = |key: &MemberKey| log.is_member(Scope::Community, *key);
+    let (mut bans, mut admitted, mut let_go) = (BTreeMap::new(), Vec::new(), Vec::new());
+    for event in undone {
+        let targets = targets(event.action()).into_iter();
+        match event.action() {
+            Action::Ban { .. } => targets.for_each(|key| _ = bans.entry(key).or_insert(event.id())),
+            Action::Admit { scope: Scope::Community, .. } => {
+                admitted.extend(targets.filter(is_member))
+            }
+            // A grant admits whoever is not a member yet.
+            Action::Grant { .. } => admitted.extend(targets.filter(is_member).filter(|&key| {
+                log.admissions(Scope::Community, key)
+                    .first()
+                    .is_some_and(|first| first.id() == event.id())
+            })),
+            Action::Kick { scope: Scope::Community, left: true, .. } => {
+                let_go.extend(targets.filter(|key| !is_member(key)))
+            }
+            _ => {}
+        }
+    }
+    let (still_banned, freed): (Vec<_>, Vec<_>) =
+        bans.keys().partition(|&&key| log.is_banned(key) && unbanned.binary_search(&key).is_err());
+    let roles = staff::roles(view);
+    let mut private = Vec::from_iter(view.channels().into_iter().map(|channel| channel.id));
+    private.retain(|channel| channel.is_private());
+    let describe = |Member { key, name, .. }| {
+        let ban = bans[&key];
+        let invite =
+            was_put_out(view, Scope::Community, key, ban).then(|| "an invite to come back".into());
+        let role = lost_role(view, &roles, key, ban).map(|role| format!("the role {role}"));
+        let channels = private.iter().filter(|id| was_put_out(view, id.scope(), key, ban));
+        let places =
+            channels.map(|&id: &ChannelId| format!("a place in {}", words::channel(view, id)));
+        let needs = Vec::from_iter(invite.into_iter().chain(role).chain(places));
+        (!needs.is_empty())
+            .then(|| format!("{} still needs: {}.", names::label(&name, key), needs.join(", ")))
+    };
+    let mut remains = Vec::from_iter(view.accounts(freed).into_iter().filter_map(describe));
+    for (what, mut keys) in [
+        ("Still banned, by an entry that this does not undo", still_banned),
+        ("Let in by them, and still in", admitted),
+        ("Said by them to have left, and still out", let_go),
+    ] {
+        keys.sort();
+        keys.dedup();
+        remains.extend(
+            (!keys.is_empty()).then(|| format!("{what}: {}.", words::accounts(view, &keys))),
+        );
+    }
+    remains
+}
+
+/// Whether an account was in `scope` until `ban`, and has not been since.
+fn was_put_out(view: &View, scope: Scope, key: MemberKey, ban: EventId) -> bool {
+    let log = view.authority();
+    let Some(admission) = log.admissions(scope, key).last().map(|last| last.id()) else {
+        return false;
+    };
+    let had_gone = |removal| log.in_past(admission, removal) && log.in_past(removal, ban);
+    !log.is_member(scope, key)
+        && !log.in_past(ban, admission)
+        && !log.removals(scope, key).iter().any(|removal| had_gone(removal.event.id()))
+}
+
+/// The highest role that `ban` ended, unless the account has one again.
+fn lost_role(view: &View, roles: &[Role], key: MemberKey, ban: EventId) -> Option<String> {
+    let log = view.authority();
+    let ended = log.grants(key).filter_map(|(grant, endings)| match *grant.action() {
+        Action::Grant { rank, role, .. } if endings.contains(&ban) => Some((rank, role)),
+        _ => None,
+    });
+    let (rank, role) = ended.max().filter(|_| log.rank(key) == Rank::MEMBER)?;
+    Some(staff::title(roles, rank, role))
+}

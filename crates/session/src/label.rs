@@ -1,0 +1,90 @@
+//! The names that staff give to a community, its channels, their categories and its roles.
+
+use icu_properties::CodePointSetData;
+use icu_properties::props::DefaultIgnorableCodePoint;
+
+use crate::limits::MAX_LABEL_CHARS;
+use crate::{Error, Result};
+
+/// A name as a reader tells it from others: in lower case, and without the characters that draw nothing.
+fn as_seen(name: &str) -> String {
+    let invisible = CodePointSetData::new::<DefaultIgnorableCodePoint>();
+    name.replace(|c| invisible.contains(c), "").trim().to_lowercase()
+}
+
+/// Whether nothing of a name would show.
+pub fn is_blank(name: &str) -> bool {
+    as_seen(name).is_empty()
+}
+
+/// `name` without the spaces round it, if it can name a `what`.
+pub fn checked(what: &str, name: &str) -> Result<String> {
+    let name = name.trim();
+    let fault = match name.chars().count() {
+        length if length > MAX_LABEL_CHARS => format!("this one has {length}"),
+        _ if is_blank(name) => "this one is blank".into(),
+        _ if name.contains(char::is_control) => "this one has a control character".into(),
+        _ => return Ok(name.into()),
+    };
+    Err(Error::invalid(format!(
+        "a {what}'s name takes 1 to {MAX_LABEL_CHARS} characters of plain text, and {fault}"
+    )))
+}
+
+/// The same for a name that must not look like any of `used`.
+pub(crate) fn unused<'a>(
+    what: &'static str,
+    name: &str,
+    used: impl IntoIterator<Item = &'a str>,
+) -> Result<String> {
+    let name = checked(what, name.trim().trim_start_matches('#'))?;
+    let seen = as_seen(&name);
+    match used.into_iter().any(|used| as_seen(used) == seen) {
+        true => Err(Error::Taken { what, name }),
+        false => Ok(name),
+    }
+}
+
+/// A blank category is none.
+pub fn category(name: &str) -> Result<String> {
+    if is_blank(name) { Ok(String::new()) } else { checked("category", name) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(name: &str) -> String {
+        checked("community", name).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn a_name_that_shows_nothing_is_refused() {
+        for name in ["", "   ", "\u{a0}\u{3000}", "\u{200b} \u{200b}", "\u{3164}"] {
+            assert!(refusal(name).contains("is blank"), "{name:?}");
+        }
+        assert_eq!(category(" \u{200b}").unwrap(), "");
+    }
+
+    #[test]
+    fn the_limit_is_the_same_in_every_script_and_the_refusal_names_it() {
+        for letter in ["a", "я", "潮"] {
+            assert_eq!(
+                checked("role", &format!(" {} ", letter.repeat(100))).unwrap(),
+                letter.repeat(100)
+            );
+            let refusal = refusal(&letter.repeat(101));
+            assert!(refusal.contains("1 to 100 characters") && refusal.contains("has 101"));
+        }
+    }
+
+    #[test]
+    fn case_and_invisible_characters_do_not_make_a_name_new() {
+        for name in ["Owner", "# owner", "Ow\u{200d}ner"] {
+            assert!(
+                matches!(unused("role", name, ["owner"]), Err(Error::Taken { .. })),
+                "{name:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Staff work that takes more than one plain [`StaffCommand`].
+
+mod roles;
+
+use std::collections::BTreeSet;
+
+use folkmoot_client::{InviteInfo, Member, Refusal, Setting, StaffCommand, View};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::ids::{ChannelId, InviteId, MemberKey, Scope};
+use rand::CryptoRng;
+
+pub use self::roles::*;
+use crate::{Error, Result, label};
+
+/// Those of `keys` that this community has never admitted or banned. An account has another key in each community.
+pub fn strangers(view: &View, keys: &[MemberKey]) -> Vec<MemberKey> {
+    let is_known = |key| view.member(key).is_some() || view.authority().is_banned(key);
+    keys.iter().copied().filter(|&key| !is_known(key)).collect()
+}
+
+/// Call it before an action that can do nothing to a stranger.
+pub fn refuse_strangers(view: &View, keys: &[MemberKey]) -> Result<()> {
+    let Some(key) = strangers(view, keys).pop() else { return Ok(()) };
+    Err(Error::Unknown { what: "member", name: key.to_string() })
+}
+
+/// The edit that gives a channel a name which no other has.
+pub fn name_channel(view: &View, channel: ChannelId, name: &str) -> Result<(Field, Setting)> {
+    let channels = view.channels();
+    let used = channels.iter().filter(|other| other.id != channel).map(|other| other.name.as_str());
+    Ok((Field::ChannelName(channel), Setting::Text(label::unused("channel", name, used)?)))
+}
+
+/// A new channel at the end of the list, with `extra` fields. Its maker is the first member of a private one.
+pub fn create_channel(
+    view: &View,
+    name: &str,
+    private: bool,
+    rng: &mut impl CryptoRng,
+    extra: impl FnOnce(ChannelId) -> Vec<(Field, Setting)>,
+) -> Result<(ChannelId, Vec<StaffCommand>)> {
+    let channel = ChannelId::random(private, rng);
+    let mut edits = extra(channel);
+    edits.push(name_channel(view, channel, name)?);
+    if !edits.iter().any(|(field, _)| matches!(field, Field::ChannelPosition(_))) {
+        let last = view.channels().iter().map(|other| other.position).max().unwrap_or_default();
+        edits.push((Field::ChannelPosition(channel), Setting::Number(last.saturating_add(1))));
+    }
+    let mut commands = vec![StaffCommand::Edit(edits)];
+    if private {
+        commands.push(StaffCommand::AddToChannel { channel, members: vec![view.me()] });
+    }
+    Ok((channel, commands))
+}
+
+/// Whether an invite is neither revoked nor used up.
+pub fn is_open(invite: &InviteInfo) -> bool {
+    !invite.revoked && invite.max_uses.is_none_or(|most| invite.uses < most)
+}
+
+/// The invites that these accounts came by, less those that are revoked or used up. An expired invite is included,
+/// since it can still fill the approval queue.
+pub fn invites_used_by(view: &View, accounts: &[MemberKey]) -> Vec<InviteId> {
+    let log = view.authority();
+    let last_invite = |&account: &MemberKey| {
+        log.admissions(Scope::Community, account).iter().rev().find_map(|event| {
+            match event.action() {
+                Action::Admit { invite, .. } => *invite,
+                _ => None,
+            }
+        })
+    };
+    let used: BTreeSet<_> = accounts.iter().filter_map(last_invite).collect();
+    let invites = view.invites().into_iter().filter(is_open);
+    invites.map(|invite| invite.id).filter(|id| used.contains(id)).collect()
+}
+
+/// A kick or a ban that also revokes these invites, if there are any.
+pub fn revoking(removal: StaffCommand, invites: &[InviteId]) -> StaffCommand {
+    if invites.is_empty() {
+        return removal;
+    }
+    let edits = invites.iter().map(|&invite| (Field::InviteRevoked(invite), Setting::Flag(true)));
+    StaffCommand::WithEdits { removal: Box::new(removal), edits: edits.collect() }
+}
+
+/// The command that lets newcomers by these invites in without approval, until the next ban.
+pub fn reopen(invites: impl IntoIterator<Item = InviteId>) -> StaffCommand {
+    let edit = |invite| (Field::InviteNeedsApproval(invite), Setting::Flag(false));
+    StaffCommand::Edit(invites.into_iter().map(edit).collect())
+}
+
+/// The command that spares newcomers the approval which the next ban brings about, if any would need it. Give it after that ban.
+pub fn keep_open(view: &View) -> Result<Option<StaffCommand>> {
+    let mut invites = view.invites();
+    invites.retain(|invite| is_open(invite) && invite.max_uses.is_some() && !invite.needs_approval);
+    if invites.is_empty() {
+        return Ok(None);
+    }
+    if !view.may(Permissions::INVITES) {
+        return Err(Refusal::NotPermitted.into());
+    }
+    Ok(Some(reopen(invites.iter().map(|invite| invite.id))))
+}
+
+/// Picks out a raid: those who joined between two Unix times, or by one invite, or both.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Selection {
+    pub joined_after: Option<u64>,
+    pub joined_before: Option<u64>,
+    pub invite: Option<InviteId>,
+}
+
+impl Selection {
+    /// Both times are included. Staff never are.
+    pub fn contains(&self, member: &Member) -> bool {
+        let window = self.joined_after.unwrap_or(0)..=self.joined_before.unwrap_or(u64::MAX);
+        member.rank == Rank::MEMBER
+            && window.contains(&member.joined_at)
+            && self.invite.is_none_or(|invite| member.invite == Some(invite))
+    }
+
+    /// Those whom it picks who have since left or been kicked. What they posted is still shown, and they can come back.
+    pub fn departed(&self, view: &View) -> Vec<Member> {
+        view.departed().into_iter().filter(|member| self.contains(member)).collect()
+    }
+}

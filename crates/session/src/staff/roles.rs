@@ -1,0 +1,178 @@
+//! Making, giving and deleting roles. A member shows one role at a time.
+
+use folkmoot_client::{Refusal, Role, Setting, StaffCommand, View};
+use folkmoot_protocol::authority::Term;
+use folkmoot_protocol::control::{Field, Permissions, Rank};
+use folkmoot_protocol::crypto;
+use folkmoot_protocol::ids::{MemberKey, RoleId};
+use rand::CryptoRng;
+
+use crate::{Error, Result, label, names};
+
+/// Every community has these without any edition. A grant of one names no role.
+const PRESETS: [(RoleId, &str, Rank, Permissions); 2] = [
+    (RoleId([0xad; 16]), "admin", Rank::ADMIN, Permissions::ADMIN),
+    (RoleId([0x0d; 16]), "moderator", Rank::MODERATOR, Permissions::MODERATOR),
+];
+
+/// What lists of members show in the place of a role. A role of such a name would pass its holder off as something else.
+const RESERVED_NAMES: [&str; 5] = ["owner", "member", "members", "banned", "no role"];
+
+pub fn is_preset(role: RoleId) -> bool {
+    PRESETS.iter().any(|(id, ..)| *id == role)
+}
+
+/// The presets and the community's own roles, the highest first.
+pub fn roles(view: &View) -> Vec<Role> {
+    let presets = PRESETS.map(|(id, name, rank, permissions)| Role {
+        id,
+        name: name.into(),
+        rank,
+        permissions,
+        colour: None,
+    });
+    let mut roles = view.roles();
+    roles.retain(|role| !is_preset(role.id));
+    roles.extend(presets);
+    roles.sort_by_key(|role| std::cmp::Reverse(role.rank));
+    roles
+}
+
+/// What to call someone of this rank who was granted this role.
+pub fn title(roles: &[Role], rank: Rank, role: Option<RoleId>) -> String {
+    let fits = |known: &&Role| {
+        role.map_or(is_preset(known.id) && known.rank == rank, |role| known.id == role)
+    };
+    match (rank, roles.iter().find(fits)) {
+        (Rank::OWNER, _) => "owner".into(),
+        (Rank::MEMBER, _) => "member".into(),
+        (_, Some(role)) => role.name.clone(),
+        (Rank(rank), None) if role.is_some() => format!("rank {rank} (deleted role)"),
+        (Rank(rank), None) => format!("rank {rank}"),
+    }
+}
+
+/// Whether `higher` gives all that `lower` does.
+pub(crate) fn covers(higher: &Term, lower: &Term) -> bool {
+    higher.rank >= lower.rank && higher.permissions.contains(lower.permissions)
+}
+
+/// The command that gives `to` what a term gives, and ends whatever else they hold beyond that.
+pub(crate) fn grant_again(
+    to: MemberKey,
+    Term { rank, permissions, role, .. }: Term,
+) -> StaffCommand {
+    StaffCommand::Grant { to, rank, permissions, role }
+}
+
+/// Gives a role. Unless the giver means to `replace` the one that the member has, this fails if they would lose by it.
+/// A promotion loses nothing, except from a role without permissions, which is nothing but its name.
+pub fn grant(view: &View, to: MemberKey, role: &Role, replace: bool) -> Result<StaffCommand> {
+    let (log, &Role { rank, permissions, .. }) = (view.authority(), role);
+    let named = Some(role.id).filter(|id| !is_preset(*id));
+    let is_lost = |held: &&Term| {
+        let is_same = held.role == named && (named.is_some() || held.rank == rank);
+        let is_promotion = rank > held.rank
+            && permissions.contains(held.permissions)
+            && !held.permissions.is_empty();
+        !is_same && !is_promotion
+    };
+    let terms = log.terms(to);
+    // A term that the highest covers was given up when that one came.
+    let mut held = terms.iter().filter(|&term| *term == terms[0] || !covers(&terms[0], term));
+    // Whoever may not give it at all is told that instead.
+    let may_give = view.may(Permissions::GRANT) && log.rank(to).max(rank) < log.rank(view.me());
+    match held.find(is_lost).filter(|_| may_give && !replace) {
+        Some(lost) => Err(Error::WouldLoseRole {
+            member: names::describe(view, to),
+            role: title(&roles(view), lost.rank, lost.role),
+        }),
+        None => Ok(StaffCommand::Grant { to, rank, permissions, role: named }),
+    }
+}
+
+/// Those who have a sitting term in one of the community's own roles, seniors first.
+pub fn holders(view: &View, role: RoleId) -> Vec<MemberKey> {
+    let log = view.authority();
+    let holds = |&key: &MemberKey| match &log.terms(key)[..] {
+        [] => false,
+        [highest, others @ ..] => {
+            highest.role == Some(role)
+                || others.iter().any(|term| term.role == Some(role) && !covers(highest, term))
+        }
+    };
+    log.staff().into_iter().map(|(key, _)| key).filter(holds).collect()
+}
+
+fn own_role(view: &View, id: RoleId) -> Result<Role> {
+    match roles(view).into_iter().find(|role| role.id == id) {
+        None => Err(Error::invalid("there is no such role")),
+        Some(role) if is_preset(id) => Err(Error::invalid(format!("{} is built in", role.name))),
+        Some(role) => Ok(role),
+    }
+}
+
+/// Takes a role from its holders, and then deletes it. A term outlives its role, so deleting alone would take no power away.
+pub fn delete_role(view: &View, id: RoleId) -> Result<Vec<StaffCommand>> {
+    let (log, role) = (view.authority(), own_role(view, id)?);
+    // Checked here, so that nobody is demoted for a deletion that is then refused.
+    if !view.may(Permissions::ROLES) {
+        return Err(Refusal::NotPermitted.into());
+    }
+    let take_away = |key| match log.terms(key)[0] {
+        highest if highest.rank >= log.rank(view.me()) || !view.may(Permissions::DEMOTE) => {
+            Err(Error::invalid(format!(
+                "{} holds the role {}, and you may not take it away, so it cannot be deleted",
+                names::describe(view, key),
+                role.name
+            )))
+        }
+        highest if highest.role == Some(id) => Ok(StaffCommand::Demote(key)),
+        highest => Ok(grant_again(key, highest)),
+    };
+    let deletion = StaffCommand::Edit(vec![(Field::RoleDeleted(id), Setting::Flag(true))]);
+    holders(view, id).into_iter().map(take_away).chain([Ok(deletion)]).collect()
+}
+
+/// What to set of a role. A new one needs a name and a rank.
+#[derive(Debug, Clone)]
+pub struct RoleFields {
+    pub name: Option<String>,
+    pub rank: Option<Rank>,
+    pub permissions: Option<Permissions>,
+    pub colour: Option<u32>,
+}
+
+impl RoleFields {
+    pub fn create(mut self, view: &View, rng: &mut impl CryptoRng) -> Result<StaffCommand> {
+        self.name.get_or_insert_default();
+        self.rank.get_or_insert(Rank::MEMBER);
+        self.permissions.get_or_insert(Permissions::empty());
+        self.set(view, RoleId(crypto::random(rng)))
+    }
+
+    pub fn edit(self, view: &View, id: RoleId) -> Result<StaffCommand> {
+        self.set(view, own_role(view, id)?.id)
+    }
+
+    fn set(self, view: &View, id: RoleId) -> Result<StaffCommand> {
+        if self.rank.is_some_and(|rank| rank == Rank::MEMBER || rank >= Rank::OWNER) {
+            return Err(Error::invalid(format!(
+                "a role's rank is from 1 to {}",
+                Rank::OWNER.0 - 1
+            )));
+        }
+        let roles = roles(view);
+        let others = roles.iter().filter(|role| role.id != id).map(|role| role.name.as_str());
+        let name = self.name.map(|name| label::unused("role", &name, others.chain(RESERVED_NAMES)));
+        let number = |number: u32| Setting::Number(number.into());
+        let edits = [
+            (Field::RoleName(id), name.transpose()?.map(Setting::Text)),
+            (Field::RoleRank(id), self.rank.map(|rank| number(rank.0.into()))),
+            (Field::RolePermissions(id), self.permissions.map(|all| number(all.bits()))),
+            (Field::RoleColour(id), self.colour.map(number)),
+        ];
+        let given = edits.into_iter().filter_map(|(field, setting)| Some((field, setting?)));
+        Ok(StaffCommand::Edit(given.collect()))
+    }
+}
