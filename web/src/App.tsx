@@ -1,8 +1,9 @@
-import { useLayoutEffect } from "react";
+import { useEffect, useLayoutEffect } from "react";
 import { UnopenedNotice } from "./shell/Banner";
 import { Shell } from "./shell/Shell";
 import { usePreferences } from "./state/preferences";
 import { useStore } from "./state/store";
+import { dropRepeatedClicks } from "./ui/aim";
 import { Boundary } from "./ui/Boundary";
 import { Button } from "./ui/Button";
 import { Toasts } from "./ui/Overlay";
@@ -16,6 +17,7 @@ export function App() {
   useLayoutEffect(() => {
     document.documentElement.dataset.theme = theme;
   }, [theme]);
+  useEffect(dropRepeatedClicks, []);
   return (
     <Boundary fallback={crashed}>
       <Screen />

@@ -28,15 +28,15 @@ const drafts = new Map<string, Draft>();
 export const unsentDrafts = () => Array.from(drafts.values(), ({ text }) => text).filter((text) => text.trim());
 
 function barrier(
-  { membership, me, timedOutUntil, lockedDown }: Community,
+  { membership, permissions, timedOutUntil, lockedDown }: Community,
   channel: Channel,
   now: number,
 ): string | undefined {
   if (membership !== "member") return "Only members can post.";
   if (timedOutUntil !== null && timedOutUntil > now)
     return `A moderator timed you out. You can post again from ${moment(timedOutUntil)}.`;
-  if (me.rank === 0 && lockedDown) return "Only staff can post during a lockdown.";
-  if (me.rank === 0 && channel.announcementOnly) return "Only staff can post in this channel.";
+  if (permissions.length === 0 && lockedDown) return "Only staff can post during a lockdown.";
+  if (permissions.length === 0 && channel.announcementOnly) return "Only staff can post in this channel.";
 }
 
 interface Props {
@@ -63,7 +63,7 @@ export function Composer(props: Props) {
 
 function Editor({ channel, feed, intent, onIntent }: Props) {
   const ask = useAsk();
-  const { me } = useCommunity();
+  const { me, permissions } = useCommunity();
   const box = useRef<HTMLTextAreaElement>(null);
   const listId = useId();
   const typedAt = useRef(0);
@@ -233,7 +233,7 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
       {channel.slowModeSeconds > 0 && (
         <p className="slow-mode">
           <Timer /> Slow mode: one message every {duration(channel.slowModeSeconds)}
-          {me.rank > 0 && ", except for staff"}
+          {permissions.length > 0 && ", except for staff"}
         </p>
       )}
     </>

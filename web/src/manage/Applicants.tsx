@@ -1,8 +1,11 @@
 import { Inbox } from "lucide-react";
-import type { Applicant } from "../api/types";
+import type { Applicant, Invite } from "../api/types";
 import { report, useAsk, useQuery } from "../state/community";
+import { openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { count, moment, number, short } from "../ui/format";
+import { Listing } from "../ui/Listing";
+import { FormDialog } from "../ui/Overlay";
 import { Paged } from "../ui/Paged";
 import { Arms, Name } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
@@ -10,12 +13,18 @@ import { Section } from "./Section";
 
 export function Applicants() {
   const query = useQuery("applicants", {});
+  const answer = useAnswer();
   const all = query.data ?? [];
+  const answerAll = all.length > 1 && (
+    <div className="row">
+      <Button onPress={() => openDialog(<DeclineAll applicants={all} />)}>Decline all {number(all.length)}</Button>
+      <Button tone="primary" onPress={() => openDialog(<ApproveAll applicants={all} />)}>
+        Approve all {number(all.length)}
+      </Button>
+    </div>
+  );
   return (
-    <Section
-      title="Waiting to join"
-      action={all.length > 1 && <Answers applicants={all} suffix={` all ${number(all.length)}`} />}
-    >
+    <Section title="Waiting to join" action={answerAll}>
       <Loaded query={query}>
         {(applicants) =>
           applicants.length === 0 ? (
@@ -40,7 +49,12 @@ export function Applicants() {
                       Asked {moment(applicant.askedAt)}, with invite {short(applicant.invite)}
                     </p>
                   </div>
-                  <Answers applicants={[applicant]} />
+                  <div className="row">
+                    <Button action={() => answer("decline", [applicant])}>Decline</Button>
+                    <Button tone="primary" action={() => answer("approve", [applicant])}>
+                      Approve
+                    </Button>
+                  </div>
                 </li>
               )}
             </Paged>
@@ -51,16 +65,71 @@ export function Applicants() {
   );
 }
 
-function Answers({ applicants, suffix }: { applicants: Applicant[]; suffix?: string }) {
+function useAnswer() {
   const ask = useAsk();
-  const members = applicants.map(({ person }) => person.key);
-  const requests = count(members.length, "request");
+  return (answer: "approve" | "decline", applicants: Applicant[]) =>
+    ask(answer, { members: applicants.map(({ person }) => person.key) }).then(
+      report(`${answer === "approve" ? "Approved" : "Declined"} ${count(applicants.length, "request")}.`),
+    );
+}
+
+/** Those whom their invites have room for, the first to ask first. */
+function withinLimits(applicants: Applicant[]): Applicant[] {
+  const taken = new Map<string, number>();
+  return applicants.filter(({ invite, usesLeft }) => {
+    if (usesLeft === null) return true;
+    const place = (taken.get(invite) ?? 0) + 1;
+    taken.set(invite, place);
+    return place <= usesLeft;
+  });
+}
+
+const people = (applicants: Applicant[]) => applicants.map(({ person }) => person);
+
+/** The queue can grow at any moment, so this names those whom it answers, and answers no others. */
+function ApproveAll({ applicants }: { applicants: Applicant[] }) {
+  const answer = useAnswer();
+  const chosen = withinLimits(applicants);
+  const fitting = new Set(chosen);
+  const beyond = applicants.filter((applicant) => !fitting.has(applicant));
   return (
-    <div className="row">
-      <Button action={() => ask("decline", { members }).then(report(`Declined ${requests}.`))}>Decline{suffix}</Button>
-      <Button tone="primary" action={() => ask("approve", { members }).then(report(`Approved ${requests}.`))}>
-        Approve{suffix}
-      </Button>
-    </div>
+    <FormDialog
+      title={`Approve ${count(chosen.length, "request")}?`}
+      submit="Approve"
+      onSubmit={() => answer("approve", chosen)}
+    >
+      <Listing title="These will be let in" people={people(chosen)} />
+      <Listing
+        title="These will need a new invite, since theirs will be used up"
+        tone="waiting"
+        people={people(beyond)}
+      />
+    </FormDialog>
+  );
+}
+
+function DeclineAll({ applicants }: { applicants: Applicant[] }) {
+  const answer = useAnswer();
+  return (
+    <FormDialog
+      title={`Decline ${count(applicants.length, "request")}?`}
+      submit="Decline"
+      tone="danger"
+      onSubmit={() => answer("decline", applicants)}
+    >
+      <Listing title="These will be turned down" people={people(applicants)} />
+    </FormDialog>
+  );
+}
+
+export function ReopenDialog({ invite: { id } }: { invite: Invite }) {
+  const ask = useAsk();
+  const waiting = (useQuery("applicants", {}).data ?? []).filter(({ invite }) => invite === id);
+  const reopen = () => ask("reopenInvite", { invite: id }).then(report("The invite no longer needs approval."));
+  return (
+    <FormDialog title={`Let anyone in by invite ${short(id)}?`} submit="Drop approval" tone="danger" onSubmit={reopen}>
+      <p>Someone who is banned and has this link can then come back under a new name.</p>
+      <Listing title="These are waiting by it, and may be let in at once" people={people(waiting)} />
+    </FormDialog>
   );
 }

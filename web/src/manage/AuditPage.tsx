@@ -6,13 +6,14 @@ import { may, report, useAsk, useCommunity, useQuery } from "../state/community"
 import { messageOf, openDialog } from "../state/overlays";
 import { Button, IconButton } from "../ui/Button";
 import { Segments } from "../ui/Form";
-import { moment, short } from "../ui/format";
+import { moment, number, short } from "../ui/format";
+import { Listing } from "../ui/Listing";
 import { Arms, Name, Tagged } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { OWNER_RANK } from "./permissions";
 import { QueuedWork } from "./QueuedWork";
 import { Section } from "./Section";
-import { UndoDialog } from "./UndoDialog";
+import { UndoDialog, UndoEntryDialog } from "./UndoDialog";
 
 const PAGE = 50;
 const VIEWS = [
@@ -95,7 +96,10 @@ function authority({ under, by }: AuditEntry): string {
 
 function Entry({ entry, onFilter }: { entry: AuditEntry; onFilter(by: Person): void }) {
   const ask = useAsk();
-  const { id, by, at, summary, reason, counts, verdict, reissuable } = entry;
+  const { me, permissions } = useCommunity();
+  const [isExpanded, setExpanded] = useState(false);
+  const { id, by, at, summary, reason, counts, verdict, reissuable, undoable, unnamed } = entry;
+  const mayUndo = undoable && permissions.length > 0 && by.rank <= me.rank;
   return (
     <li className="entry" data-void={!counts}>
       <Arms id={by.key} />
@@ -106,8 +110,14 @@ function Entry({ entry, onFilter }: { entry: AuditEntry; onFilter(by: Person): v
           </button>{" "}
           <bdi className="summary">
             <Tagged text={summary} />
-          </bdi>
+          </bdi>{" "}
+          {unnamed > 0 && (
+            <button type="button" className="link" aria-expanded={isExpanded} onClick={() => setExpanded(!isExpanded)}>
+              {isExpanded ? "Show fewer" : "Show all"}
+            </button>
+          )}
         </p>
+        {isExpanded && <Items action={id} />}
         {reason && <q>{reason}</q>}
         <p className="help">
           {moment(at)} · {authority(entry)}
@@ -127,7 +137,19 @@ function Entry({ entry, onFilter }: { entry: AuditEntry; onFilter(by: Person): v
           Reissue
         </Button>
       )}
+      {mayUndo && (
+        <IconButton
+          icon={Undo2}
+          label="Undo this action"
+          onPress={() => openDialog(<UndoEntryDialog entry={entry} />)}
+        />
+      )}
       <IconButton icon={ListFilter} label={`Only actions by ${by.name}`} onPress={() => onFilter(by)} />
     </li>
   );
+}
+
+function Items({ action }: { action: string }) {
+  const query = useQuery("auditItems", { action });
+  return <Loaded query={query}>{(lines) => <Listing title={`All ${number(lines.length)}`} lines={lines} />}</Loaded>;
 }

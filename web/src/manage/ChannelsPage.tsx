@@ -37,7 +37,12 @@ export function ChannelsPage() {
         {channels.length === 0 ? (
           <Empty icon={SearchX} title="No channel has that name" />
         ) : (
-          <VirtualList label="All channels" count={channels.length} height={height}>
+          <VirtualList
+            label="All channels"
+            count={channels.length}
+            height={height}
+            rowKey={(index) => channels[index]?.id}
+          >
             {(index, tabIndex) => <Row channel={channels[index] as Channel} skipped={tabIndex < 0} />}
           </VirtualList>
         )}

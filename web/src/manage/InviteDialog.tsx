@@ -38,8 +38,9 @@ export function InviteDialog() {
             onFocus={({ target }) => target.select()}
           />
           <p className="help">
-            They paste it into Folkmoot. Copy it now: it is not stored. It holds no key to the messages, so a leaked
-            link can simply be revoked.
+            They paste it into Folkmoot. Copy it now: it is not stored. It holds no key to names or messages. But
+            whoever gets it can see for ever which keys are members, staff, banned or in a private channel, even once it
+            is revoked.
           </p>
           <div className="form-actions">
             <CopyButton tone="primary" text={link}>

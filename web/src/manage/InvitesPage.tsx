@@ -8,7 +8,7 @@ import { count, moment, number, short } from "../ui/format";
 import { Paged } from "../ui/Paged";
 import { Name } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
-import { Applicants } from "./Applicants";
+import { Applicants, ReopenDialog } from "./Applicants";
 import { InviteDialog } from "./InviteDialog";
 import { Section } from "./Section";
 
@@ -72,6 +72,9 @@ function Invites() {
                     <p className="help">{terms(invite)}</p>
                   </div>
                   {closed(invite) && <span className="chip">{closed(invite)}</span>}
+                  {invite.needsApproval && !closed(invite) && (
+                    <Button onPress={() => openDialog(<ReopenDialog invite={invite} />)}>Drop approval</Button>
+                  )}
                   {/* Until it is revoked, an expired invite can still put requests in the queue. */}
                   {!invite.revoked && closed(invite) !== "Used up" && (
                     <Button action={() => ask("revokeInvite", { invite: invite.id }).then(report("Invite revoked."))}>

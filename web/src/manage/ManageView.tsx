@@ -1,5 +1,6 @@
 import { Banner } from "../shell/Banner";
 import { Topbar } from "../shell/Topbar";
+import { steadyRows } from "../ui/aim";
 import { AuditPage } from "./AuditPage";
 import { ChannelsPage } from "./ChannelsPage";
 import { InvitesPage } from "./InvitesPage";
@@ -28,7 +29,7 @@ export function ManageView({ page }: { page: ManagePage }) {
       <Topbar icon={page.icon} title={page.title} />
       <Banner />
       {/* biome-ignore lint/a11y/noNoninteractiveTabindex: the keyboard must be able to scroll it */}
-      <div className="page" key={page.slug} tabIndex={0}>
+      <div className="page" key={page.slug} tabIndex={0} ref={steadyRows}>
         <View />
       </div>
     </main>

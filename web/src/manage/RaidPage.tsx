@@ -11,14 +11,13 @@ import { count, DAY, duration, HOUR, instant, MINUTE, number, short } from "../u
 import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { VirtualList } from "../ui/VirtualList";
-import { Arrivals, STEPS, type Window } from "./Arrivals";
+import { Arrivals, STEPS } from "./Arrivals";
+import { ANY_INVITE, ANY_TIME, useRaidChoice, WHOLE_SPAN } from "./raidChoice";
 import { Section } from "./Section";
 
 const SPANS = [10 * MINUTE, HOUR, DAY, 30 * DAY].map(
   (seconds) => [seconds, `The last ${duration(seconds).replace(/^1 /, "")}`] as const,
 );
-const ANY_TIME = 0;
-const ANY_INVITE = "any";
 const height = () => 40;
 
 export function RaidPage() {
@@ -55,10 +54,8 @@ export function RaidPage() {
 }
 
 function Selection({ onBanned }: { onBanned(): void }) {
-  const [span, setSpan] = useState(HOUR);
-  const [invite, setInvite] = useState(ANY_INVITE);
-  const [window, setWindow] = useState<Window>({ since: null, until: null });
-  const [spared, setSpared] = useState<ReadonlySet<string>>(new Set());
+  const [{ span, invite, window, ...choice }, change] = useRaidChoice();
+  const spared = new Set(choice.spared);
   const invites = useQuery("invites", {}).data ?? [];
   // The chart ends on a whole step, so that it moves on only now and then.
   const stepMs = (span * 1000) / STEPS;
@@ -78,13 +75,13 @@ function Selection({ onBanned }: { onBanned(): void }) {
   });
   const chosen = (query.data ?? []).filter(({ key }) => !spared.has(key));
   const choose = (key: string, on: boolean) =>
-    setSpared(new Set(on ? [...spared].filter((other) => other !== key) : [...spared, key]));
+    change({ spared: on ? choice.spared.filter((other) => other !== key) : [...spared, key] });
   const used = invites.filter(({ uses }) => uses > 0).sort((a, b) => b.uses - a.uses);
 
   return (
     <Section
       title="Pick out the raiders"
-      about="Choose everyone who joined in a stretch of time, by one invite, or both. Staff are never chosen."
+      about="Choose everyone who joined in a stretch of time, by one invite, or both, even if they have left. Nobody with a role is chosen."
     >
       <div className="card padded">
         <div className="pair">
@@ -92,10 +89,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
             label="Joined in"
             options={[...SPANS, [ANY_TIME, "Any time"]]}
             value={span}
-            onChange={(seconds) => {
-              setSpan(seconds);
-              setWindow({ since: null, until: null });
-            }}
+            onChange={(span) => change({ span, window: WHOLE_SPAN })}
           />
           <Select
             label="By invite"
@@ -104,17 +98,24 @@ function Selection({ onBanned }: { onBanned(): void }) {
               ...used.map(({ id, by, uses }) => [id, `${short(id)} by ${by.name}, ${count(uses, "use")}`] as const),
             ]}
             value={invite}
-            onChange={setInvite}
+            onChange={(invite) => change({ invite })}
           />
         </div>
-        {start !== null && <Arrivals start={start} end={end} window={window} onChange={setWindow} />}
+        {start !== null && (
+          <Arrivals start={start} end={end} window={window} onChange={(window) => change({ window })} />
+        )}
         <div className="list-box">
           <Loaded query={query}>
             {(members) =>
               members.length === 0 ? (
                 <Empty icon={SearchX} title={nothingChosen ? "Choose a time or an invite" : "Nobody joined that way"} />
               ) : (
-                <VirtualList label="Accounts to ban" count={members.length} height={height}>
+                <VirtualList
+                  label="Accounts to ban"
+                  count={members.length}
+                  height={height}
+                  rowKey={(index) => members[index]?.key}
+                >
                   {(index, tabIndex) => {
                     const member = members[index] as Member;
                     return (
@@ -126,6 +127,7 @@ function Selection({ onBanned }: { onBanned(): void }) {
                         >
                           <PersonLine person={member} />
                         </Checkbox>
+                        {!member.present && <span className="chip">No longer a member</span>}
                         <span className="help end wide-only">{instant(member.joinedAt ?? 0)}</span>
                       </div>
                     );

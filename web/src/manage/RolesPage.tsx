@@ -1,13 +1,15 @@
 import { Plus, Trash2 } from "lucide-react";
 import { CheckboxGroup, ColorSwatch, ColorSwatchPicker, ColorSwatchPickerItem, Label } from "react-aria-components";
 import type { Permission, Role } from "../api/types";
-import { may, report, useAsk, useCommunity, useSeat } from "../state/community";
-import { closeDialog, openDialog } from "../state/overlays";
+import { may, report, useAsk, useCommunity, useQuery, useSeat } from "../state/community";
+import { openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { Checkbox, NumberField, TextField, useDraft } from "../ui/Form";
 import { hexColour } from "../ui/format";
+import { Listing } from "../ui/Listing";
 import { FormDialog } from "../ui/Overlay";
 import { RoleBadge } from "../ui/Person";
+import { Loaded } from "../ui/States";
 import { grantable, OWNER_RANK, PERMISSIONS } from "./permissions";
 import { Section } from "./Section";
 
@@ -19,7 +21,7 @@ function describe(permissions: Permission[]): string {
   return (
     ALL.filter((each) => permissions.includes(each))
       .map((each) => PERMISSIONS[each])
-      .join(" · ") || "No permissions"
+      .join(" · ") || "No permissions: only a badge"
   );
 }
 
@@ -100,22 +102,13 @@ function RoleEditor({ role }: { role?: Role }) {
     colour: role?.colour ?? (COLOURS[0] as number),
   });
   const save = () => ask("saveRole", { role: role?.id, change: role ? changes : values }).then(report("Role saved."));
-  const remove = (id: string) => (
-    <Button
-      tone="quiet"
-      icon={Trash2}
-      action={() => ask("deleteRole", { role: id }).then(report("Role deleted.")).then(closeDialog)}
-    >
+  const remove = role && (
+    <Button tone="quiet" icon={Trash2} onPress={() => openDialog(<DeleteDialog role={role} />)}>
       Delete role
     </Button>
   );
   return (
-    <FormDialog
-      title={role ? `Edit ${role.name}` : "New role"}
-      submit="Save role"
-      onSubmit={save}
-      beside={role && remove(role.id)}
-    >
+    <FormDialog title={role ? `Edit ${role.name}` : "New role"} submit="Save role" onSubmit={save} beside={remove}>
       <div className="pair">
         <TextField label="Name" isRequired autoFocus {...bind("name")} />
         <NumberField label={`Rank, 1 to ${me.rank - 1}`} minValue={1} maxValue={me.rank - 1} {...bind("rank")} />
@@ -150,6 +143,25 @@ function RoleEditor({ role }: { role?: Role }) {
           or taken away.
         </p>
       )}
+    </FormDialog>
+  );
+}
+
+function DeleteDialog({ role: { id, name } }: { role: Role }) {
+  const ask = useAsk();
+  const holders = useQuery("holders", { role: id });
+  const remove = () => ask("deleteRole", { role: id }).then(report(`Deleted ${name}.`));
+  return (
+    <FormDialog title={`Delete ${name}?`} submit="Delete" tone="danger" disabled={!holders.data} onSubmit={remove}>
+      <Loaded query={holders}>
+        {(people) =>
+          people.length === 0 ? (
+            <p>Nobody holds this role.</p>
+          ) : (
+            <Listing title="These will lose it, with its rank and permissions" people={people} />
+          )
+        }
+      </Loaded>
     </FormDialog>
   );
 }

@@ -1,10 +1,12 @@
 import { useState } from "react";
-import type { Person } from "../api/types";
-import { report, useAsk, useCommunity, useQuery } from "../state/community";
+import type { AuditEntry, Done, Person, UndoPlan } from "../api/types";
+import { type Query, report, useAsk, useCommunity, useQuery } from "../state/community";
+import { toast } from "../state/overlays";
 import { Select, Switch } from "../ui/Form";
 import { DAY, duration, HOUR, MINUTE } from "../ui/format";
+import { Listing } from "../ui/Listing";
 import { FormDialog } from "../ui/Overlay";
-import { PersonLine, Tagged } from "../ui/Person";
+import { Name, PersonLine, Tagged } from "../ui/Person";
 import { Loaded } from "../ui/States";
 
 const SPANS = [10 * MINUTE, HOUR, DAY, 7 * DAY, 0].map(
@@ -16,11 +18,12 @@ export function UndoDialog({ person }: { person: Person }) {
   const ask = useAsk();
   const [openedByDevice] = useState(Date.now);
   // The correction comes from the relays, which may not have been in reach when the dialog opened.
-  const { clockCorrection, caughtUp } = useCommunity();
+  const { clockCorrection } = useCommunity();
   const opened = openedByDevice + clockCorrection;
   const [span, setSpan] = useState(DAY);
   const [demote, setDemote] = useState(person.rank > 0);
-  const which = { by: person.key, since: span ? opened - span * 1000 : 0 };
+  const [includeLate, setIncludeLate] = useState(false);
+  const which = { by: person.key, since: span ? opened - span * 1000 : 0, includeLate };
   const plan = useQuery("planUndo", which);
   const undo = async () => {
     // The demotion comes first, or they could do it all again meanwhile.
@@ -30,7 +33,7 @@ export function UndoDialog({ person }: { person: Person }) {
         "Taking their role away is queued, and nothing is undone yet. Undo the rest once you are online.",
       );
     }
-    report(`Undid ${person.name}’s actions.`)(await ask("undo", which));
+    reportUndo(`${person.name}’s actions`, await ask("undo", which));
   };
   return (
     <FormDialog
@@ -43,35 +46,60 @@ export function UndoDialog({ person }: { person: Person }) {
       <PersonLine person={person} />
       <Select label="Their actions from" options={SPANS} value={span} onChange={setSpan} />
       {person.rank > 0 && <Switch label="Take their role away first" value={demote} onChange={setDemote} />}
-      <Loaded query={plan}>
-        {({ steps, left }) => (
-          <>
-            <Listing title="This will" lines={steps} />
-            {!caughtUp && <p className="note waiting">Your app has not caught up, so they may have done more.</p>}
-            {caughtUp && steps.length === 0 && (
-              <p className="note">They did nothing in that time that can be undone.</p>
-            )}
-            <Listing title="These cannot be undone" lines={left.map(({ summary }) => summary)} />
-          </>
-        )}
-      </Loaded>
+      {(includeLate || Boolean(plan.data?.late.length)) && (
+        <Switch
+          label="Also undo what may be backdated"
+          help="It reached your app in that time, but claims to be from earlier, when your app was away and could not check."
+          value={includeLate}
+          onChange={setIncludeLate}
+        />
+      )}
+      <Plan plan={plan} nothing="They did nothing in that time that can be undone." />
     </FormDialog>
   );
 }
 
-function Listing({ title, lines }: { title: string; lines: string[] }) {
-  if (lines.length === 0) return null;
+/** Reverses one entry of the audit log. */
+export function UndoEntryDialog({ entry: { id, by, summary } }: { entry: AuditEntry }) {
+  const ask = useAsk();
+  const plan = useQuery("planUndoEntry", { action: id });
   return (
-    <div className="note">
-      <strong>{title}</strong>
-      <ul>
-        {[...Map.groupBy(lines, (line) => line)].map(([line, { length }]) => (
-          <li key={line}>
-            <Tagged text={line} />
-            {length > 1 && ` (${length} times)`}
-          </li>
-        ))}
-      </ul>
-    </div>
+    <FormDialog
+      title="Undo this action?"
+      submit="Undo"
+      tone="danger"
+      disabled={!plan.data?.steps.length}
+      onSubmit={async () => reportUndo("that action", await ask("undoEntry", { action: id }))}
+    >
+      <p>
+        <Name person={by} /> <Tagged text={summary} />
+      </p>
+      <Plan plan={plan} nothing="Nothing of it is in force that you can undo." />
+    </FormDialog>
+  );
+}
+
+function reportUndo(what: string, done: Done) {
+  if (!done.saved || done.remains.length === 0) report(`Undid ${what}.`)(done);
+  else toast(`Undid ${what} in part. Open the undo again to see what is left to put right.`, "trouble");
+}
+
+const summaries = (entries: AuditEntry[]) => entries.map(({ summary }) => summary);
+
+function Plan({ plan, nothing }: { plan: Query<UndoPlan>; nothing: string }) {
+  const { caughtUp } = useCommunity();
+  return (
+    <Loaded query={plan}>
+      {({ steps, left, remains, late }) => (
+        <>
+          <Listing title="These may be backdated, and will stay" tone="waiting" lines={summaries(late)} />
+          <Listing title="This will" lines={steps} />
+          {!caughtUp && <p className="note waiting">Your app has not caught up, so they may have done more.</p>}
+          {caughtUp && steps.length + late.length === 0 && <p className="note">{nothing}</p>}
+          <Listing title="These cannot be undone" tone="waiting" lines={summaries(left)} />
+          <Listing title="Left for you to put right" tone="waiting" lines={remains} />
+        </>
+      )}
+    </Loaded>
   );
 }

@@ -1,7 +1,7 @@
 import { UserPlus } from "lucide-react";
 import { useState } from "react";
 import type { Channel, Person } from "../api/types";
-import { may, report, useAsk, useSeat } from "../state/community";
+import { may, report, useAsk, useQuery, useSeat } from "../state/community";
 import { complain, openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { SearchField } from "../ui/Form";
@@ -32,6 +32,7 @@ export function MemberPanel({ channel }: { channel: Channel }) {
 export function AddPeopleDialog({ channel }: { channel: Channel }) {
   const ask = useAsk();
   const [query, setQuery] = useState("");
+  const inside = new Set(useQuery("channelMembers", { channel: channel.id }).data);
   const add = ({ key, name }: Person) =>
     ask("addToChannel", { channel: channel.id, members: [key] }).then(
       report(`Added ${name} to #${channel.name}.`),
@@ -42,7 +43,12 @@ export function AddPeopleDialog({ channel }: { channel: Channel }) {
       <p>Each person you choose is given the channel’s key.</p>
       <SearchField label="Find a member" autoFocus value={query} onChange={setQuery} />
       <div className="list-box">
-        <PeopleList of="members" query={query} onChoose={add} />
+        <PeopleList
+          of="members"
+          query={query}
+          whyNot={({ key }) => (inside.has(key) ? "Already in" : undefined)}
+          onChoose={add}
+        />
       </div>
     </Dialog>
   );

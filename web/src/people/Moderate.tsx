@@ -2,26 +2,36 @@ import { useState } from "react";
 import type { Channel, Member, Person } from "../api/types";
 import { grantable } from "../manage/permissions";
 import { may, report, useAsk, useCommunity, useQuery, useSeat } from "../state/community";
+import { useNow } from "../state/time";
 import { Select, Switch, TextField, useDraft } from "../ui/Form";
-import { count, DAY, duration, HOUR, MINUTE } from "../ui/format";
+import { count, DAY, duration, HOUR, MINUTE, short } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
 import { PersonLine } from "../ui/Person";
 
 const TIMEOUTS = [MINUTE, 10 * MINUTE, HOUR, DAY, 7 * DAY].map((seconds) => [seconds, duration(seconds)] as const);
 const REASON = { label: "Reason", help: "Optional. Members can read it in the audit log.", autoFocus: true };
-const NO_ROLE = -1;
+const NO_ROLE = "none";
+/** A role that has been deleted, or that this member cannot give. */
+const UNLISTED = "unlisted";
 
 /** In a `raid`, the invites that they came by are revoked unless that is switched off. */
 export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?: boolean; onBanned?(): void }) {
   const ask = useAsk();
   const mayRevoke = may(useCommunity(), "invites");
   const used = new Set(people.map(({ invite }) => invite));
-  const invites = (useQuery("invites", {}).data ?? []).filter(
-    ({ id, revoked, uses, maxUses }) => used.has(id) && !revoked && uses < (maxUses ?? Infinity),
+  const now = useNow(MINUTE * 1000);
+  const open = (useQuery("invites", {}).data ?? []).filter(
+    ({ revoked, uses, maxUses }) => !revoked && uses < (maxUses ?? Infinity),
   );
+  const invites = open.filter(({ id }) => used.has(id));
   const only = people.length === 1 ? people[0] : undefined;
   const who = only?.name ?? count(people.length, "account");
   const { values, bind } = useDraft({ reason: "", purge: !only, revokeInvites: mayRevoke && Boolean(raid) });
+  const waysBack = open.filter(
+    ({ id, needsApproval, expiresAt }) =>
+      !needsApproval && (expiresAt ?? Infinity) > now && !(values.revokeInvites && used.has(id)),
+  );
+  const unlimited = waysBack.filter(({ maxUses }) => maxUses === null).map(({ id }) => short(id));
   const ban = async () => {
     report(`Banned ${who}.`)(await ask("ban", { members: people.map(({ key }) => key), ...values }));
     onBanned?.();
@@ -39,11 +49,16 @@ export function BanDialog({ people, raid, onBanned }: { people: Member[]; raid?:
           {...bind("revokeInvites")}
         />
       )}
-      {invites.length > 0 && !values.revokeInvites && (
+      {waysBack.some(({ maxUses }) => maxUses !== null) && (
         <p className="help">
-          {invites.some(({ maxUses, needsApproval }) => maxUses === null && !needsApproval)
-            ? "The invite they came by has no limit and stays open, so they can come back by it under a new name."
-            : "Newcomers by the same invite will need a moderator’s approval, so that they cannot come back under a new name."}
+          Newcomers by the invites made so far will need a moderator’s approval, so that they cannot come back under a
+          new name.
+        </p>
+      )}
+      {unlimited.length > 0 && (
+        <p className="note waiting">
+          An invite with no limit stays open, so they can come back under a new name until you revoke{" "}
+          {unlimited.join(", ")}.
         </p>
       )}
     </FormDialog>
@@ -87,27 +102,42 @@ export function TimeoutDialog({ person }: { person: Person }) {
   );
 }
 
+/** For an account that was banned without it. */
+export function PurgeDialog({ person }: { person: Person }) {
+  const ask = useAsk();
+  const purge = () =>
+    ask("ban", { members: [person.key], purge: true, reason: "" }).then(report(`Hid what ${person.name} posted.`));
+  return (
+    <FormDialog title={`Hide everything ${person.name} posted?`} submit="Hide" tone="danger" onSubmit={purge}>
+      <PersonLine person={person} />
+      <p>It disappears from everyone’s app for as long as they are banned.</p>
+    </FormDialog>
+  );
+}
+
 export function RoleDialog({ member }: { member: Person }) {
   const ask = useAsk();
   const community = useCommunity();
   const all = useSeat((seat) => seat.layout.roles);
   const [roles] = useState(() => all.filter((role) => grantable(community, role)));
-  const held = roles.findIndex(({ name }) => name === member.role);
+  const held = member.role === null ? NO_ROLE : (roles.find(({ name }) => name === member.role)?.id ?? UNLISTED);
   const [chosen, setChosen] = useState(held);
-  const role = roles[chosen];
+  const role = roles.find(({ id }) => id === chosen);
   const options = [
-    ...roles.map(({ name, rank }, i) => [i, `${name} (rank ${rank})`] as const),
+    ...(held === UNLISTED ? [[UNLISTED, member.role ?? ""] as const] : []),
+    ...roles.map(({ id, name, rank }) => [id, `${name} (rank ${rank})`] as const),
     [NO_ROLE, "No role"] as const,
   ];
+  const replace = held !== NO_ROLE && chosen !== held;
   const save = () =>
     role
-      ? ask("grant", { member: member.key, role: role.id }).then(report(`${member.name} is now ${role.name}.`))
+      ? ask("grant", { member: member.key, role: role.id, replace }).then(report(`${member.name} is now ${role.name}.`))
       : ask("demote", { member: member.key }).then(report(`${member.name} no longer has a role.`));
   return (
     <FormDialog
       title={`Change ${member.name}’s role`}
-      submit="Save"
-      disabled={!role && member.rank === 0}
+      submit={replace && role ? "Replace role" : "Save"}
+      disabled={!role && !replace}
       onSubmit={save}
     >
       <PersonLine person={member} />
@@ -118,6 +148,11 @@ export function RoleDialog({ member }: { member: Person }) {
         value={chosen}
         onChange={setChosen}
       />
+      {replace && (
+        <p className="note waiting">
+          A member has one role at a time, so they will no longer be <bdi>{member.role}</bdi>.
+        </p>
+      )}
     </FormDialog>
   );
 }

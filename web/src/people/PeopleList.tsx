@@ -28,10 +28,12 @@ interface Props {
   query: string;
   /** Shown when the list is empty even without a query. */
   empty?: ReactNode;
+  /** Why someone cannot be chosen. */
+  whyNot?(person: Person): string | undefined;
   onChoose(person: Person): void;
 }
 
-export function PeopleList({ of, channel, query, empty, onChoose }: Props) {
+export function PeopleList({ of, channel, query, empty, whyNot, onChoose }: Props) {
   const [page, setPage] = useState(0);
   const roster = useQuery(of, {
     ...(channel && { channel }),
@@ -56,7 +58,16 @@ export function PeopleList({ of, channel, query, empty, onChoose }: Props) {
             empty
           )
         ) : (
-          <VirtualList label={title} count={rows} height={height} onRange={onRange}>
+          <VirtualList
+            label={title}
+            count={rows}
+            height={height}
+            rowKey={(row) => {
+              const found = locate(groups, row);
+              return typeof found === "number" ? people[found - offset]?.key : undefined;
+            }}
+            onRange={onRange}
+          >
             {(row, tabIndex) => {
               const found = locate(groups, row);
               if (typeof found !== "number") {
@@ -68,9 +79,17 @@ export function PeopleList({ of, channel, query, empty, onChoose }: Props) {
               }
               const person = people[found - offset];
               if (!person) return <span className="placeholder" />;
+              const obstacle = whyNot?.(person);
               return (
-                <button type="button" className="nav-link" tabIndex={tabIndex} onClick={() => onChoose(person)}>
+                <button
+                  type="button"
+                  className="nav-link"
+                  tabIndex={tabIndex}
+                  aria-disabled={Boolean(obstacle)}
+                  onClick={() => obstacle || onChoose(person)}
+                >
                   <PersonLine person={person} />
+                  {obstacle && <span className="chip">{obstacle}</span>}
                 </button>
               );
             }}

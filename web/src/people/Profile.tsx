@@ -1,4 +1,4 @@
-import { Ban, Clock, DoorOpen, Shield, Undo2 } from "lucide-react";
+import { Ban, Clock, DoorOpen, EyeOff, Shield, Undo2 } from "lucide-react";
 import type { Channel, Member, Person } from "../api/types";
 import { UndoDialog } from "../manage/UndoDialog";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
@@ -9,7 +9,7 @@ import { moment, short } from "../ui/format";
 import { Dialog } from "../ui/Overlay";
 import { Arms, Name, RoleBadge } from "../ui/Person";
 import { Loaded } from "../ui/States";
-import { BanDialog, KickDialog, RoleDialog, TimeoutDialog } from "./Moderate";
+import { BanDialog, KickDialog, PurgeDialog, RoleDialog, TimeoutDialog } from "./Moderate";
 
 /** `within` is the private channel in whose member list they were chosen. */
 export function showProfile(person: Person, within?: Channel) {
@@ -107,6 +107,11 @@ function Actions({ member, within }: { member: Member; within?: Channel }) {
       {!banned && can("ban") && (
         <Button icon={Ban} {...opens(<BanDialog people={[member]} />)}>
           Ban
+        </Button>
+      )}
+      {banned && !member.purged && can("ban") && (
+        <Button icon={EyeOff} {...opens(<PurgeDialog person={member} />)}>
+          Hide their posts
         </Button>
       )}
       {banned && can("unban") && (

@@ -38,7 +38,7 @@ const AFTERWARDS = "You can read what was already on this device, but nothing ne
 const trouble = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "trouble", title, detail });
 const waiting = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "waiting", title, detail });
 
-function standing({ membership, diskTrouble }: Community): Notice | undefined {
+function standing({ membership, me, diskTrouble }: Community): Notice | undefined {
   if (membership === "banned") return trouble(Ban, "You were banned from this community.", AFTERWARDS);
   if (membership === "kicked")
     return trouble(
@@ -50,7 +50,11 @@ function standing({ membership, diskTrouble }: Community): Notice | undefined {
     return waiting(DoorOpen, "Your ban was lifted.", `${AFTERWARDS} An invite lets you join again.`);
   if (membership === "left") return waiting(DoorOpen, "You left this community.", AFTERWARDS);
   if (membership === "leaving")
-    return waiting(DoorOpen, "You are leaving.", "It takes effect when a moderator’s app is next online.");
+    return waiting(
+      DoorOpen,
+      "You are leaving.",
+      `It takes effect when ${me.rank > 0 ? "the app of someone senior to you" : "a moderator’s app"} is next online.`,
+    );
   if (diskTrouble) return trouble(HardDrive, "Folkmoot cannot write to this computer’s disk.", messageOf(diskTrouble));
 }
 

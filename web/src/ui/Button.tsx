@@ -26,7 +26,13 @@ export function Button({ tone = "plain", icon: Icon, action, isPending, children
   // React Aria's own pending state leaves an unnamed image in the page when its dialog closes.
   const pending = working || isPending;
   return (
-    <AriaButton onPress={action && run} {...props} aria-disabled={pending} className={`button ${tone}`}>
+    <AriaButton
+      onPress={action && run}
+      {...props}
+      aria-disabled={pending}
+      data-once={action && true}
+      className={`button ${tone}`}
+    >
       {pending ? <Spinner /> : Icon && <Icon />}
       {children}
     </AriaButton>

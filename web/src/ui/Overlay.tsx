@@ -2,6 +2,7 @@ import { CircleAlert, CircleCheck, type LucideIcon, X } from "lucide-react";
 import type { ReactNode } from "react";
 import * as Aria from "react-aria-components";
 import { closeDialog, useOverlays } from "../state/overlays";
+import { steadyRows } from "./aim";
 import { Button } from "./Button";
 import { Form, type FormProps } from "./Form";
 
@@ -9,7 +10,9 @@ export function DialogHost() {
   const dialog = useOverlays((overlays) => overlays.dialog);
   return (
     <Aria.ModalOverlay className="scrim" isOpen={dialog !== null} isDismissable onOpenChange={closeDialog}>
-      <Aria.Modal className="modal">{dialog}</Aria.Modal>
+      <Aria.Modal className="modal" ref={steadyRows}>
+        {dialog}
+      </Aria.Modal>
     </Aria.ModalOverlay>
   );
 }

@@ -5,6 +5,8 @@ interface Props {
   label: string;
   count: number;
   height(index: number): number;
+  /** What a row stands for. Focus then stays with that when rows come or go above it. */
+  rowKey?(index: number): string | undefined;
   /** A row to bring into view, each time that `revealKey` changes. */
   reveal?: number;
   revealKey?: string;
@@ -16,7 +18,7 @@ interface Props {
 const CONTROLS = "a, button, input";
 
 /** Draws only the rows in view. It is a single tab stop, and the arrow keys move within it. */
-export function VirtualList({ label, count, height, reveal, revealKey, onRange, children }: Props) {
+export function VirtualList({ label, count, height, rowKey, reveal, revealKey, onRange, children }: Props) {
   const scroller = useRef<HTMLDivElement>(null);
   const [chosen, setChosen] = useState(0);
   const moving = useRef(0);
@@ -51,6 +53,12 @@ export function VirtualList({ label, count, height, reveal, revealKey, onRange, 
       setChosen(active + (active > 0 && moving.current < 0 ? -1 : 1));
   });
 
+  // The row that has the focus may have moved.
+  useEffect(() => {
+    const focused = scroller.current?.querySelector<HTMLElement>("[data-index]:focus-within");
+    if (focused && !moving.current) setChosen(Number(focused.dataset.index));
+  });
+
   const onKeyDown = (event: KeyboardEvent) => {
     const step = { ArrowDown: 1, ArrowUp: -1, PageDown: 12, PageUp: -12, End: count, Home: -count }[event.key];
     if (!step || event.altKey || !scroller.current?.contains(event.target as Node)) return;
@@ -65,7 +73,7 @@ export function VirtualList({ label, count, height, reveal, revealKey, onRange, 
       <ul aria-label={label} style={{ height: list.getTotalSize() }} onKeyDownCapture={onKeyDown}>
         {rows.map(({ index, start, size }) => (
           <li
-            key={index}
+            key={rowKey?.(index) ?? index}
             data-index={index}
             aria-posinset={index + 1}
             aria-setsize={count}
