@@ -22,7 +22,7 @@ test: lint test-rust test-nostr-tools test-web test-blackbox
 
 # The lints and the quick tests: about two minutes on a warm build.
 check: lint
-	@cargo test --workspace --locked --lib --bins $(addprefix --test ,$(QUICK_SUITES)) --quiet -- \
+	@cargo test --workspace --locked --lib --bin moot $(addprefix --test ,$(QUICK_SUITES)) --quiet -- \
 		--exact $(addprefix --skip ,$(shell grep -v '^#' scripts/slow-tests.txt))
 
 lint: lint-rust lint-web lint-python
