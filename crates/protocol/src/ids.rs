@@ -109,6 +109,18 @@ id!(
 /// An account's key in one community. It cannot be linked to the Nostr identity from which it derives.
 pub type MemberKey = PublicKey;
 
+impl MessageId {
+    /// An id ends with the low 32 bits of its time, counted in these.
+    pub(crate) const TICK_MS: u64 = 64;
+
+    /// About when its message was written, given a Unix millisecond within four years of that.
+    pub fn written_ms(self, near_ms: u64) -> u64 {
+        let ([.., a, b, c, d], near) = (self.0, near_ms / Self::TICK_MS);
+        let ahead = u32::from_be_bytes([a, b, c, d]).wrapping_sub(near as u32).cast_signed();
+        near.saturating_add_signed(ahead.into()).saturating_mul(Self::TICK_MS)
+    }
+}
+
 impl CommunityId {
     pub fn genesis(self) -> EventId {
         EventId(self.0)

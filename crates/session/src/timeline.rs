@@ -39,6 +39,9 @@ pub struct Post {
     /// False if it was fetched as history.
     #[serde(skip)]
     pub live: bool,
+    /// In an [`Update::Changed`]: this change has made it mention the member.
+    #[serde(skip)]
+    pub adds_mention: bool,
 }
 
 impl Post {
@@ -92,10 +95,12 @@ pub enum Page {
 pub struct Mark {
     pub channel: ChannelId,
     pub read_ms: u64,
-    /// Others' posts since then. Counts up to 100.
+    /// Others' posts since then, and earlier ones that were never shown. Counts up to 100.
     pub unread: usize,
     /// Those that mention the member. Counts up to 100.
     pub mentions: usize,
+    /// The oldest of those.
+    pub first_mention: Option<Cursor>,
 }
 
 /// What an open community tells its member.
@@ -150,6 +155,7 @@ impl Post {
             saved: None,
             serial: number.into(),
             live: false,
+            adds_mention: false,
         }
     }
 }

@@ -1,4 +1,12 @@
-//! Where words begin and end, in scripts that put no spaces between them.
+//! Where the words of a message begin and end, for searches and mentions.
+
+use std::fmt::Write;
+
+use unicode_normalization::UnicodeNormalization;
+
+/// How far back from an `@` a web address is looked for, so that a text full of them takes linear time.
+const ADDRESS_REACH: usize = 256;
+const FENCE: &str = "```";
 
 /// Whether a word can end at this character with no space after it: Chinese, Japanese, Thai, Lao, Myanmar and Khmer,
 /// and Korean, which joins particles to its words.
@@ -16,12 +24,77 @@ pub(crate) fn is_unspaced(c: char) -> bool {
     )
 }
 
-/// Makes each such character a word of its own. A search for several of them is then a search for a phrase, and
-/// finds them anywhere in a sentence without a dictionary.
+/// Signs that mean something by themselves, unlike punctuation and Markdown's marks.
+fn is_symbol(c: char) -> bool {
+    matches!(c,
+        '+' | '#' | '$' | '%' | '&' | '@' | '=' | '<' | '>' | '^' | '|' | '¢'..='¥' | '©' | '®' | '°' | '±' | '×' | '÷'
+        | '\u{20a0}'..='\u{20cf}' // Currencies
+        | '\u{2190}'..='\u{2bff}' // Arrows, mathematics, shapes and the older emoji
+        | '\u{1f000}'..='\u{1faff}' // Emoji
+    )
+}
+
+/// Marks that are as often left out, or that cannot be seen.
+fn is_optional(c: char) -> bool {
+    matches!(c,
+        '\u{0591}'..='\u{05bd}' | '\u{05bf}' | '\u{05c1}' | '\u{05c2}' | '\u{05c7}' // Hebrew points
+        | '\u{0610}'..='\u{061a}' | '\u{0640}' | '\u{064b}'..='\u{065f}' | '\u{0670}' // Arabic vowels and tatweel
+        | '\u{00ad}' | '\u{200c}'..='\u{200f}' | '\u{2060}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}'
+    )
+}
+
+/// A message or a query as the words of the search index, which splits at whatever is not a letter or a digit.
+///
+/// Texts that look alike give the same words. Each symbol, each number and each character of a script without spaces
+/// becomes a word of its own. A query for `c++`, `1.2.3` or `天気` is then a phrase, and is found anywhere in a sentence.
+///
+/// An index holds these words, so a change here needs an upgrade of the archive that empties it.
 pub fn spaced(text: &str) -> String {
     let mut spaced = String::with_capacity(text.len());
-    for c in text.chars() {
-        if is_unspaced(c) { spaced.extend([' ', c, ' ']) } else { spaced.push(c) }
+    for c in text.nfkc().filter(|&c| !is_optional(c)) {
+        if is_unspaced(c) {
+            spaced.extend([' ', c, ' ']);
+        } else if is_symbol(c) {
+            // The index takes a private-use character for a letter, and no real word begins with it.
+            write!(spaced, " \u{e000}{:05x} ", u32::from(c)).expect("a string takes any text");
+        } else if spaced.ends_with(|last: char| last.is_numeric() != c.is_numeric()) {
+            spaced.extend([' ', c]);
+        } else {
+            spaced.push(c);
+        }
     }
     spaced
+}
+
+/// The first run of backticks, with what comes before and after it.
+fn split_at_ticks(text: &str) -> Option<(&str, &str, &str)> {
+    let (before, rest) = text.split_at(text.find('`')?);
+    let (ticks, after) = rest.split_at(rest.len() - rest.trim_start_matches('`').len());
+    Some((before, ticks, after))
+}
+
+/// The text with a space in place of each piece of code, which runs from some backticks to as many again.
+pub(crate) fn outside_code(mut text: &str) -> String {
+    let mut prose = String::new();
+    while let Some((before, opening, inside)) = split_at_ticks(text) {
+        prose.push_str(before);
+        let is_fence = opening.starts_with(FENCE) && (prose.is_empty() || prose.ends_with('\n'));
+        let mut runs =
+            std::iter::successors(split_at_ticks(inside), |(.., after)| split_at_ticks(after));
+        text = match runs.find(|(_, ticks, _)| *ticks == opening) {
+            Some((.., after)) => after,
+            None if is_fence => "",
+            None => inside,
+        };
+        prose.push(' ');
+    }
+    prose + text
+}
+
+/// Whether what follows this text is in the path or the query of a web address.
+pub(crate) fn ends_in_web_address(text: &str) -> bool {
+    let length = text.bytes().rev().take(ADDRESS_REACH).take_while(u8::is_ascii_graphic).count();
+    let word = &text[text.len() - length..];
+    word.contains("://")
+        || word.split_once('/').is_some_and(|(host, _)| host.contains('.') && !host.contains('@'))
 }

@@ -6,7 +6,11 @@ export type AccountCall = { "method": "start", name: string, key: string | null,
  */
 addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, };
 
-export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
+export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, 
+/**
+ * The date of the first post that was on screen. Mentions before it stay unread.
+ */
+from: number | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" };
 
@@ -260,11 +264,21 @@ export type Delivery = { id: string, channel: string,
 /**
  * Given while a post waits, and once it is given up. Absent for a reaction, an edit or a deletion.
  */
-text: string | null, progress: Progress, };
+text: string | null, 
+/**
+ * Given in place of `text` for those.
+ */
+change: Change | null, progress: Progress, };
+
+export type Change = { "kind": "edit", post: string, text: string, } | { "kind": "react", post: string, emoji: string, on: boolean, } | { "kind": "delete", post: string, };
 
 export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 
-export type Unread = { channel: string, mentions: number, readAt: number, };
+export type Unread = { channel: string, mentions: number, 
+/**
+ * The oldest of those.
+ */
+firstMention: Cursor | null, readAt: number, };
 
 export type ChannelChange = { name?: string, topic?: string, category?: string, position?: number, announcementOnly?: boolean, slowModeSeconds?: number, };
 

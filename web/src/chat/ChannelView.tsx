@@ -1,5 +1,5 @@
 import { Search, Settings2, Users } from "lucide-react";
-import { use, useEffect, useState } from "react";
+import { use, useCallback, useEffect, useState } from "react";
 import { onPush } from "../api/connection";
 import type { Channel } from "../api/types";
 import { ChannelDialog } from "../manage/ChannelDialog";
@@ -13,7 +13,8 @@ import { useRoute } from "../state/route";
 import { useStore } from "../state/store";
 import { nowIn } from "../state/time";
 import { IconButton } from "../ui/Button";
-import { Composer, type Intent } from "./Composer";
+import { Composer } from "./Composer";
+import { amend, type Intent } from "./drafts";
 import { Feed } from "./feed";
 import { SearchPanel } from "./SearchPanel";
 import { Timeline } from "./Timeline";
@@ -50,7 +51,7 @@ function useFeed(channel: string): Feed {
 
 export function ChannelView({ channel }: { channel: Channel }) {
   const feed = useFeed(channel.id);
-  const [intent, setIntent] = useState<Intent>();
+  const setIntent = useCallback((intent?: Intent) => amend(channel.id, { intent }), [channel.id]);
   const panel = useOverlays((overlays) => overlays.panel);
   const manages = useSeat(({ community }) => may(community, "channels") || may(community, "moderate"));
   const toggle = (which: "search" | "members") => ({
@@ -74,7 +75,7 @@ export function ChannelView({ channel }: { channel: Channel }) {
       <div className="columns">
         <div className="conversation">
           <Timeline channel={channel} feed={feed} onIntent={setIntent} />
-          <Composer channel={channel} feed={feed} intent={intent} onIntent={setIntent} />
+          <Composer channel={channel} feed={feed} onIntent={setIntent} />
         </div>
         {panel === "members" && <MemberPanel channel={channel} />}
         {panel === "search" && <SearchPanel channel={channel} />}

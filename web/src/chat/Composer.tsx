@@ -1,31 +1,19 @@
 import { Lock, Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
 import { type KeyboardEvent, useCallback, useEffect, useId, useLayoutEffect, useRef, useState } from "react";
-import type { Channel, Community, Person, Post } from "../api/types";
+import type { Channel, Community, Person } from "../api/types";
 import { useAsk, useCommunity } from "../state/community";
 import { complain } from "../state/overlays";
 import { useNow } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { duration, moment } from "../ui/format";
 import { Name, PersonLine, RoleBadge } from "../ui/Person";
+import { amend, type Editable, giveBack, type Intent, useChannelDraft } from "./drafts";
 import { EmojiButton } from "./EmojiPicker";
 import type { Feed } from "./feed";
+import { prose } from "./markup";
 import { useMentionChoices } from "./mentions";
 
-type Editable = Pick<Post, "id" | "text">;
-export type Intent = { kind: "reply"; post: Post } | { kind: "edit"; post: Editable };
-
-interface Draft {
-  text: string;
-  /** Who each completed `@name` meant. */
-  named: Person[];
-}
-
-const EMPTY: Draft = { text: "", named: [] };
 const TYPING_MS = 5000;
-/** By channel. Kept in memory only, since the browser's storage is not protected as the home is. */
-const drafts = new Map<string, Draft>();
-
-export const unsentDrafts = () => Array.from(drafts.values(), ({ text }) => text).filter((text) => text.trim());
 
 function barrier(
   { membership, permissions, timedOutUntil, lockedDown }: Community,
@@ -42,7 +30,6 @@ function barrier(
 interface Props {
   channel: Channel;
   feed: Feed;
-  intent?: Intent;
   onIntent(intent?: Intent): void;
 }
 
@@ -61,15 +48,17 @@ export function Composer(props: Props) {
   );
 }
 
-function Editor({ channel, feed, intent, onIntent }: Props) {
+function Editor({ channel, feed, onIntent }: Props) {
   const ask = useAsk();
   const { me, permissions } = useCommunity();
   const box = useRef<HTMLTextAreaElement>(null);
   const listId = useId();
   const typedAt = useRef(0);
   const lastSent = useRef<Promise<Editable | undefined>>(undefined);
+  const { intent, named, text: unsent } = useChannelDraft(channel.id);
   const editing = intent?.kind === "edit" ? intent.post : undefined;
-  const [{ text, named }, setDraft] = useState(() => drafts.get(channel.id) ?? EMPTY);
+  const text = editing?.text ?? unsent;
+  const purpose = intent && intent.kind + intent.post.id;
   const [caret, setCaret] = useState(0);
   const [highlighted, setHighlighted] = useState(0);
   const speakers = useCallback(
@@ -81,22 +70,16 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
         .reverse(),
     [feed, me.key],
   );
-  const { query, choices } = useMentionChoices(channel.id, editing ? "" : text.slice(0, caret), speakers);
+  const { query, choices } = useMentionChoices(channel.id, text.slice(0, caret), speakers);
   const choice = choices[highlighted % choices.length];
 
-  const write = (draft: Draft) => {
-    setDraft(draft);
-    if (!editing) drafts.set(channel.id, draft);
-  };
+  const write = (text: string, people = named) =>
+    editing ? onIntent({ kind: "edit", post: { id: editing.id, text } }) : amend(channel.id, { text, named: people });
 
-  useEffect(
-    () => setDraft(editing ? { text: editing.text, named: [] } : (drafts.get(channel.id) ?? EMPTY)),
-    [editing, channel.id],
-  );
   useEffect(() => {
     // On a phone, focus would raise the keyboard over the channel just opened.
-    if (intent || matchMedia("(pointer: fine)").matches) box.current?.focus();
-  }, [intent]);
+    if (purpose || matchMedia("(pointer: fine)").matches) box.current?.focus();
+  }, [purpose]);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the box grows with its text
   useLayoutEffect(() => {
     if (!box.current) return;
@@ -108,7 +91,7 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
   const insert = (addition: string, back = 0, person?: Person) => {
     const area = box.current as HTMLTextAreaElement;
     area.setRangeText(addition, area.selectionStart - back, area.selectionEnd, "end");
-    write({ text: area.value, named: person ? [...named, person] : named });
+    write(area.value, person ? [...named, person] : named);
     setCaret(area.selectionStart);
     requestAnimationFrame(() => area.focus());
   };
@@ -117,8 +100,12 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
   const send = () => {
     const said = text.trim();
     if (said === "") return;
+    const edited = () => feed.store.getState().posts.find(({ id }) => id === editing?.id);
     const answered = intent?.kind === "reply" ? intent.post : undefined;
-    const people = [...named.filter(({ name }) => said.includes(`@${name}`)), ...(answered ? [answered.author] : [])];
+    const people = [
+      ...named.filter(({ name }) => prose(said).includes(`@${name}`)),
+      ...(answered ? [answered.author] : []),
+    ];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
     const sent = editing
       ? ask("edit", { channel: channel.id, post: editing.id, text: said })
@@ -127,16 +114,13 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
       (id) => ({ id: editing?.id ?? id, text: said }),
       () => undefined,
     );
-    write(EMPTY);
-    onIntent(undefined);
+    amend(channel.id, editing ? { intent: undefined } : { intent: undefined, text: "", named: [] });
     if (!editing && !feed.pinned) feed.showNewest();
     sent.catch((error) => {
       complain(error);
-      // As a draft, a refused edit would be posted as a new message.
-      if (editing) return onIntent({ kind: "edit", post: { id: editing.id, text: said } });
-      // The words go back in the box, ahead of anything typed since.
-      const since = drafts.get(channel.id) ?? EMPTY;
-      write({ text: `${text}\n${since.text}`.trim(), named: [...named, ...since.named] });
+      // As a draft, a refused edit would be posted as a new message. That is right only if the old one is gone.
+      if (editing && !edited()?.deleted) write(said);
+      else giveBack(channel.id, text, editing ? [] : named);
     });
   };
 
@@ -212,7 +196,7 @@ function Editor({ channel, feed, intent, onIntent }: Props) {
           }}
           onBlur={() => setCaret(0)}
           onChange={({ target }) => {
-            write({ text: target.value, named });
+            write(target.value);
             setCaret(target.selectionStart);
             setHighlighted(0);
             if (Date.now() - typedAt.current < TYPING_MS) return;

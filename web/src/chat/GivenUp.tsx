@@ -6,7 +6,7 @@ import { useSeat } from "../state/community";
 import { closeDialog, openDialog } from "../state/overlays";
 import { count } from "../ui/format";
 import { Dialog } from "../ui/Overlay";
-import { Waiting } from "./PostRow";
+import { ChangeLine, Waiting } from "./PostRow";
 
 function useGivenUp() {
   const deliveries = useSeat((seat) => seat.deliveries);
@@ -38,10 +38,16 @@ function GivenUpDialog() {
   return (
     <Dialog title="Messages that were given up">
       <ol className="card rows">
-        {givenUp.map(({ id, text, progress }) => (
+        {givenUp.map(({ id, text, change, progress }) => (
           <li key={id} className="entry">
             <div className="grow">
-              <p>{text === null ? <i>An edit, a reaction or a deletion</i> : <bdi>{text}</bdi>}</p>
+              {change ? (
+                <ChangeLine change={change} />
+              ) : (
+                <p>
+                  <bdi>{text}</bdi>
+                </p>
+              )}
               <Waiting id={id} progress={progress} />
             </div>
           </li>

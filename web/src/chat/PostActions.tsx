@@ -6,7 +6,7 @@ import { may, report, useAsk, useCommunity } from "../state/community";
 import { complain, openDialog } from "../state/overlays";
 import { IconButton } from "../ui/Button";
 import { FormDialog, Menu, MenuItem } from "../ui/Overlay";
-import type { Intent } from "./Composer";
+import type { Intent } from "./drafts";
 import { EmojiButton } from "./EmojiPicker";
 
 export function PostActions({ post, onIntent }: { post: Post; onIntent(intent: Intent): void }) {

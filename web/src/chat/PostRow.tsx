@@ -1,6 +1,6 @@
 import { CircleAlert, Clock, CornerUpRight } from "lucide-react";
 import { memo, use, useState } from "react";
-import type { Delivery, Person, Post, Progress, Quote } from "../api/types";
+import type { Change, Delivery, Person, Post, Progress, Quote } from "../api/types";
 import { showProfile } from "../people/Profile";
 import { CommunityId, useAsk, useSeat } from "../state/community";
 import { complain } from "../state/overlays";
@@ -10,7 +10,7 @@ import { Boundary } from "../ui/Boundary";
 import { moment, number, time } from "../ui/format";
 import { Arms, Name, RoleBadge } from "../ui/Person";
 import { Ring, Spinner } from "../ui/Ring";
-import type { Intent } from "./Composer";
+import type { Intent } from "./drafts";
 import { Markdown } from "./Markdown";
 import { plain } from "./markup";
 import { PostActions } from "./PostActions";
@@ -24,6 +24,8 @@ interface Props {
   /** Follows another by the same author, so it needs no heading. */
   continued: boolean;
   progress: Progress | null;
+  /** The member's edits, reactions and deletion that the relays have not saved. */
+  changes?: Delivery[];
   latestOwn: boolean;
   sought: boolean;
   onIntent(intent: Intent): void;
@@ -50,7 +52,7 @@ export const PostRow = memo(function PostRow(props: Props) {
 });
 
 /** Hundreds are made each second in a busy channel, so a row is plain elements until it is pointed at or focused. */
-function Row({ post, me, continued, progress, latestOwn, sought, onIntent }: Props) {
+function Row({ post, me, continued, progress, changes, latestOwn, sought, onIntent }: Props) {
   const [hovered, setHovered] = useState(false);
   const [focused, setFocused] = useState(false);
   const tabIndex = focused ? 0 : -1;
@@ -94,8 +96,14 @@ function Row({ post, me, continued, progress, latestOwn, sought, onIntent }: Pro
         )}
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
         {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}
+        {changes?.map(({ id, change, progress }) => (
+          <div key={id} className="change">
+            {change && progress.state !== "sending" && <ChangeLine change={change} />}
+            <Waiting id={id} progress={progress} />
+          </div>
+        ))}
       </div>
-      {progress?.state === "saved" && !post.deleted && (
+      {progress?.state === "saved" && !post.deleted && !changes && (
         <span className="saved" data-latest={latestOwn || undefined}>
           <Ring filled={progress.acks} of={progress.relays} />
           <span>
@@ -184,6 +192,21 @@ export function PendingRow({ delivery, continued }: { delivery: Delivery; contin
         <Waiting id={delivery.id} progress={delivery.progress} />
       </div>
     </article>
+  );
+}
+
+export function ChangeLine({ change }: { change: Change }) {
+  const [label, text] =
+    change.kind === "edit"
+      ? ["Your edit: ", change.text]
+      : change.kind === "react"
+        ? [change.on ? "Your reaction: " : "Taking back your reaction: ", change.emoji]
+        : ["Deleting your message", ""];
+  return (
+    <p>
+      <i>{label}</i>
+      <bdi>{text}</bdi>
+    </p>
   );
 }
 

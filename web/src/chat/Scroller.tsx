@@ -1,5 +1,5 @@
 import { Component, createRef, type KeyboardEvent, type ReactNode } from "react";
-import type { Cursor } from "../api/types";
+import type { Cursor, Post } from "../api/types";
 import type { Feed } from "./feed";
 
 interface Props {
@@ -55,11 +55,19 @@ export class Scroller extends Component<Props> {
     }
     if (target && target !== before.target) {
       this.props.feed.pinned = false;
-      const row = this.element.querySelector<HTMLElement>(`[data-post="${CSS.escape(target.id)}"]`);
+      // The target may be only a time, or a post that is gone.
+      const { posts } = this.props.feed.store.getState();
+      const { id } = posts.find(({ id }) => id === target.id) ?? posts.find(({ at }) => at >= target.at) ?? target;
+      const row = this.element.querySelector<HTMLElement>(`[data-post="${CSS.escape(id)}"]`);
       row?.scrollIntoView({ block: "center" });
       row?.focus({ preventScroll: true });
     }
     this.settle();
+  }
+
+  postsInView(): Post[] {
+    const ids = new Set(this.rowsInView().map((row) => row.dataset.post));
+    return this.props.feed.store.getState().posts.filter(({ id }) => ids.has(id));
   }
 
   private rowsInView() {

@@ -1,23 +1,23 @@
 import { ArrowDown, KeyRound } from "lucide-react";
-import { Fragment, useEffect, useRef, useState } from "react";
+import { Fragment, useRef, useState } from "react";
 import { useStore as useFeed } from "zustand";
 import { useShallow } from "zustand/shallow";
 import type { Channel, Post } from "../api/types";
 import { InviteDialog } from "../manage/InviteDialog";
 import { channelIcon } from "../shell/ChannelList";
-import { may, useAsk, useCommunity, useSeat } from "../state/community";
+import { may, useCommunity, useSeat } from "../state/community";
 import { openDialog } from "../state/overlays";
-import { nowIn, useSettled } from "../state/time";
+import { useSettled } from "../state/time";
 import { Button } from "../ui/Button";
 import { count, day, sameDay } from "../ui/format";
 import { Failed, Loading } from "../ui/States";
-import type { Intent } from "./Composer";
+import type { Intent } from "./drafts";
 import type { Feed, FeedState } from "./feed";
 import { PendingRow, PostRow } from "./PostRow";
 import { Scroller } from "./Scroller";
+import { Unseen } from "./Unseen";
 
 const GROUP_MS = 5 * 60_000;
-const MARK_READ_MS = 500;
 
 const continues = (before: Post | undefined, post: Post) =>
   before?.author.key === post.author.key &&
@@ -43,16 +43,22 @@ export function Timeline({
   const { posts, atEnd, target } = state;
   const me = useSeat((seat) => seat.community.me.key);
   const deliveries = useSeat((seat) => seat.deliveries);
-  const [readAt] = useState(useSeat((seat) => seat.unread.get(channel.id)?.readAt));
+  const [readAt, setReadAt] = useState(useSeat((seat) => seat.unread.get(channel.id)?.readAt));
   const [pinned, setPinned] = useState(true);
   const newest = posts.at(-1);
-  useMarkRead(channel.id, pinned ? (newest?.at ?? 0) : undefined);
+  const scroller = useRef<Scroller>(null);
   // Spoken only in a lull, so that a flood does not bury a screen reader.
   const spoken = useSettled(newest, 600);
 
   const pending = [...deliveries.values()].filter(
     ({ id, channel: where, text }) => where === channel.id && text !== null && !posts.some((post) => post.id === id),
   );
+  const unsaved = [...deliveries.values()].filter(({ change, progress }) => change && progress.state !== "saved");
+  const changes = (post: Post) => {
+    const own = unsaved.filter(({ change }) => change?.post === post.id);
+    // A new empty list would redraw every row.
+    return own.length > 0 ? own : undefined;
+  };
   const latestOwn = posts.findLast((post) => post.author.key === me);
   const firstNew =
     readAt === undefined
@@ -61,7 +67,7 @@ export function Timeline({
 
   return (
     <div className="timeline-frame">
-      <Scroller feed={feed} target={target} onPinned={setPinned}>
+      <Scroller ref={scroller} feed={feed} target={target} onPinned={setPinned}>
         <Beginning channel={channel} feed={feed} state={state} />
         {posts.map((post, i) => {
           const before = posts[i - 1];
@@ -76,6 +82,7 @@ export function Timeline({
                 me={me}
                 continued={!newDay && !news && continues(before, post)}
                 progress={deliveries.get(post.id)?.progress ?? post.progress}
+                changes={changes(post)}
                 latestOwn={post === latestOwn}
                 sought={post.id === target?.id}
                 onIntent={onIntent}
@@ -86,6 +93,7 @@ export function Timeline({
         {atEnd && pending.map((delivery, i) => <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} />)}
       </Scroller>
       {state.partial && <MayHaveHoles feed={feed} />}
+      <Unseen channel={channel.id} feed={feed} scroller={scroller} newAfter={readAt} onNewAfter={setReadAt} />
       {!pinned && <Jump feed={feed} />}
       <p className="unseen" aria-live="polite">
         {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${spoken.text.slice(0, 300)}`}
@@ -116,34 +124,6 @@ function Jump({ feed }: { feed: Feed }) {
       </Button>
     </div>
   );
-}
-
-/** Marks the channel read up to `at`, but only while the member can see it. */
-function useMarkRead(channel: string, at: number | undefined) {
-  const ask = useAsk();
-  const community = useCommunity().id;
-  const seen = useRef(at);
-  seen.current = at;
-  useEffect(() => {
-    let marked: number | undefined;
-    let shown: number | undefined;
-    const mark = () => {
-      if (shown === undefined || shown === marked) return;
-      marked = shown;
-      ask("markRead", { channel, at: shown }).catch(() => (marked = undefined));
-    };
-    const look = () => {
-      if (document.hasFocus()) shown = seen.current;
-      mark();
-    };
-    const timer = setInterval(look, MARK_READ_MS);
-    return () => {
-      clearInterval(timer);
-      // Past the last post too, or a later reaction would bring the channel back as unread.
-      if (seen.current !== undefined) seen.current = Math.max(seen.current, nowIn(community));
-      look();
-    };
-  }, [ask, community, channel]);
 }
 
 /** What lies above the oldest post in the window. */

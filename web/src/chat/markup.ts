@@ -82,3 +82,12 @@ export function plain(text: string): string {
   };
   return parse(text).map(words).join("").replace(/ +/g, " ").trim();
 }
+
+/** The text outside code and links, which alone can mention anyone. */
+export function prose(text: string): string {
+  const words = (node: Markup): string[] => {
+    if (node.kind === "text") return [node.text];
+    return "children" in node && node.kind !== "link" ? node.children.flatMap(words) : [];
+  };
+  return parse(text).flatMap(words).join("\n");
+}

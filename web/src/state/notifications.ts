@@ -1,5 +1,6 @@
 import { call } from "../api/connection";
 import type { Post, Push } from "../api/types";
+import { plain } from "../chat/markup";
 import { usePreferences } from "./preferences";
 import { go, useRoute } from "./route";
 import { useStore } from "./store";
@@ -32,7 +33,7 @@ export function notify(push: Push) {
   const channel = seat?.layout.channels.find(({ id }) => id === post.channel);
   // One tag for each channel, so that a flood of mentions replaces one notification.
   const notification = new Notification(`${post.author.name} in #${channel?.name} · ${seat?.community.name}`, {
-    body: post.text.slice(0, 200),
+    body: plain(post.text).slice(0, 200),
     tag: post.channel,
     icon: "/icon.svg",
   });

@@ -54,9 +54,14 @@ function handOver(community: string, id: string) {
 function deliver(community: string, delivery: Delivery) {
   const { id, progress } = delivery;
   change(community, (seat) => {
-    const text = delivery.text ?? seat.deliveries.get(id)?.text ?? null;
+    const earlier = seat.deliveries.get(id);
+    const text = delivery.text ?? earlier?.text ?? null;
     if (progress.state === "saved" && text !== null) setTimeout(handOver, HANDOVER_MS, community, id);
-    const deliveries = new Map(seat.deliveries).set(id, { ...delivery, text });
+    const deliveries = new Map(seat.deliveries).set(id, {
+      ...delivery,
+      text,
+      change: delivery.change ?? earlier?.change ?? null,
+    });
     const saved = [...deliveries.values()].filter((each) => each.progress.state === "saved");
     for (const old of saved.slice(0, -SAVED_KEPT)) deliveries.delete(old.id);
     if (progress.state === "cancelled") deliveries.delete(id);

@@ -34,8 +34,9 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
     let (channel, body) = match call {
         ChatCall::Follow { channel } => return seat.follow(channel.0).await.map(|()| ended()),
         ChatCall::Unfollow { channel } => return seat.unfollow(channel.0).await.map(|()| ended()),
-        ChatCall::MarkRead { channel, at } => {
-            return Ok(async move { Ok(json!(seat.mark_read(channel.0, at).await?)) }.boxed());
+        ChatCall::MarkRead { channel, at, from } => {
+            let shown = from.unwrap_or(0)..=at;
+            return Ok(async move { Ok(json!(seat.mark_read(channel.0, shown).await?)) }.boxed());
         }
         ChatCall::Typing => return command(Command::Typing).await,
         ChatCall::Cancel { post } => return command(Command::Cancel(post.0)).await,

@@ -68,6 +68,8 @@ pub enum ChatCall {
     MarkRead {
         channel: Id<ChannelId>,
         at: u64,
+        /// The date of the first post that was on screen. Mentions before it stay unread.
+        from: Option<u64>,
     },
     Typing,
     Send {

@@ -1,6 +1,7 @@
 //! Posts, and how the member's own are getting on.
 
 use folkmoot_protocol::ids::{ChannelId, MessageId};
+use folkmoot_protocol::message::Body;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
@@ -51,10 +52,16 @@ pub struct Reaction {
 }
 
 /// A place in a timeline.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize, TS)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, TS)]
 pub struct Cursor {
     pub at: u64,
     pub id: Id<MessageId>,
+}
+
+impl From<timeline::Cursor> for Cursor {
+    fn from(cursor: timeline::Cursor) -> Self {
+        Self { at: cursor.at_ms, id: Id(cursor.id) }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Deserialize, TS)]
@@ -96,7 +103,31 @@ pub struct Delivery {
     pub channel: Id<ChannelId>,
     /// Given while a post waits, and once it is given up. Absent for a reaction, an edit or a deletion.
     pub text: Option<String>,
+    /// Given in place of `text` for those.
+    pub change: Option<Change>,
     pub progress: Progress,
+}
+
+/// What one of the member's messages does to a post.
+#[derive(Debug, Clone, Serialize, TS)]
+#[serde(tag = "kind", rename_all = "camelCase")]
+pub enum Change {
+    Edit { post: Id<MessageId>, text: String },
+    React { post: Id<MessageId>, emoji: String, on: bool },
+    Delete { post: Id<MessageId> },
+}
+
+impl Change {
+    pub(crate) fn of(body: &Body) -> Option<Self> {
+        match *body {
+            Body::Post { .. } => None,
+            Body::Edit { of, ref text } => Some(Self::Edit { post: Id(of), text: text.clone() }),
+            Body::React { to, ref emoji, on } => {
+                Some(Self::React { post: Id(to), emoji: emoji.clone(), on })
+            }
+            Body::Delete { of } => Some(Self::Delete { post: Id(of) }),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, TS)]
@@ -125,5 +156,7 @@ pub enum Progress {
 pub struct Unread {
     pub channel: Id<ChannelId>,
     pub mentions: usize,
+    /// The oldest of those.
+    pub first_mention: Option<Cursor>,
     pub read_at: u64,
 }

@@ -59,7 +59,7 @@ mod tests {
             AccountCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
             BackupSaved, Preview,
             Community, Membership, Joining, Hold, HoldKind, Permission, Layout, Channel, Role, Person,
-            Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery,
+            Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );

@@ -40,6 +40,9 @@ impl Batch {
                 !keep(&mut self.channels.entry(post.channel).or_default().new, post)
             }
             Update::Changed(post) | Update::Moved(post) => {
+                if post.adds_mention {
+                    self.mentions.push(Post::clone(&post));
+                }
                 let changed = &mut self.channels.entry(post.channel).or_default().changed;
                 changed.retain(|earlier| earlier.id != post.id);
                 // A screen may have it as a notification, and not follow its channel.

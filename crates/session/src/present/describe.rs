@@ -146,7 +146,8 @@ pub fn delivery(
         Progress::Refused(Refusal::Cancelled) => api::Progress::Cancelled,
         Progress::Refused(refusal) => api::Progress::Refused { reason: refusal.to_string() },
     };
-    api::Delivery { id: Id(id), channel: Id(channel), text, progress }
+    let change = content.and_then(|content| api::Change::of(&content.body));
+    api::Delivery { id: Id(id), channel: Id(channel), text, change, progress }
 }
 
 pub fn hold(hold: Hold) -> api::Hold {

@@ -1,0 +1,60 @@
+use std::ops::RangeInclusive;
+
+use super::*;
+
+pub(super) fn mention(at_ms: u64) -> Arrival {
+    let mentions = vec![FOUNDED.0.owner];
+    arrival(ANA, HALL, at_ms, Body::Post { text: "you".into(), reply_to: None, mentions })
+}
+
+impl Process {
+    async fn show(&self, shown: RangeInclusive<u64>) {
+        self.store.message_writer.store(Job::Read(HALL, shown)).await.unwrap();
+    }
+
+    /// The posts and the mentions.
+    fn unread(&self) -> (usize, usize) {
+        let mark = self.reader.marks().unwrap().into_iter().find(|mark| mark.channel == HALL);
+        mark.map_or((0, 0), |mark| (mark.unread, mark.mentions))
+    }
+}
+
+#[tokio::test]
+async fn what_was_never_shown_stays_unread_under_the_mark() {
+    let folder = tempdir().unwrap();
+    let mut process = Process::open(folder.path());
+    process.keep([mention(10), post(20, "skipped"), post(50, "shown")]).await;
+    process.show(50..=50).await;
+    assert_eq!(process.unread(), (1, 1));
+
+    let history = Arrival { live: false, ..mention(5) };
+    process.keep([history, post(30, "late"), mention(40)]).await;
+    assert_eq!(process.unread(), (3, 2));
+    process.show(40..=50).await;
+    assert_eq!(process.unread(), (1, 1));
+    process.show(10..=20).await;
+    assert_eq!(process.unread(), (0, 0));
+}
+
+#[tokio::test]
+async fn an_edit_mentions_once_whichever_of_it_and_its_post_comes_first() {
+    let question = post(1000, "who knows?");
+    let of = question.message.id;
+    let edit = |author, at_ms| {
+        arrival(author, HALL, at_ms, Body::Edit { of, text: "@name 7 does".into() })
+    };
+    for [first, second] in [[question.clone(), edit(ANA, 2000)], [edit(ANA, 2000), question]] {
+        let folder = tempdir().unwrap();
+        let mut process = Process::open(folder.path());
+        let is_edit = first.message.id != of;
+        process.keep([arrival(FOUNDED.0.owner, YARD, 7, Body::text("hello")), first]).await;
+        assert_eq!(process.unread(), (1, usize::from(is_edit)));
+        process.keep([second]).await;
+        assert_eq!(process.unread(), (1, 1));
+        assert_eq!(process.reader.post(of).unwrap().unwrap().mentions, [FOUNDED.0.owner]);
+
+        process.show(1000..=1000).await;
+        process.keep([edit(ANA, 3000), edit(BO, 4000)]).await;
+        assert_eq!(process.unread(), (0, 0));
+    }
+}

@@ -1,0 +1,123 @@
+//! What is unread although a channel's mark may have passed its date.
+//!
+//! The mark says only how far down the member has read. A mention further up may never have been on screen, and a post may
+//! arrive after later ones were read. Each of those has a row in `unseen` until it has been shown.
+
+use std::ops::RangeInclusive;
+
+use folkmoot_client::Arrival;
+use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, PublicKey};
+use folkmoot_protocol::limits::MAX_MENTIONS;
+use folkmoot_protocol::message::Body;
+use folkmoot_session::names;
+use rusqlite::{OptionalExtension, params};
+
+use super::Archive;
+use super::archive::time;
+use crate::Result;
+
+/// `edit` is the serial of the amendment that added the mention, if one did.
+pub(super) const TABLE: &str = "
+    CREATE TABLE unseen (
+        id BLOB NOT NULL, author BLOB NOT NULL, channel BLOB NOT NULL, at_ms INTEGER NOT NULL,
+        is_mention INTEGER NOT NULL, edit INTEGER, PRIMARY KEY (id, author)
+    ) WITHOUT ROWID;
+    CREATE INDEX unseen_in ON unseen (channel, is_mention, at_ms);
+    INSERT INTO unseen SELECT id, author, channel, at_ms, 1, NULL FROM posts LEFT JOIN marks USING (channel)
+        WHERE mentions_me AND at_ms > ifnull(read_ms, 0);
+    DROP INDEX mentions;
+    CREATE TRIGGER unseen_deleted AFTER UPDATE OF deleted ON posts BEGIN DELETE FROM unseen WHERE id = new.id; END;
+    CREATE TRIGGER unseen_moved AFTER UPDATE OF at_ms ON posts BEGIN
+        UPDATE unseen SET at_ms = new.at_ms WHERE id = new.id;
+    END;
+";
+
+impl Archive {
+    /// Call it for each message that was new to the archive. `joined_as` is the member's name in the control log.
+    pub(super) fn note_unseen(
+        &self,
+        arrival: &Arrival,
+        joined_as: impl FnOnce() -> String,
+    ) -> Result<()> {
+        let content = &arrival.message.content;
+        if arrival.hidden.is_some() || content.author == self.me {
+            return Ok(());
+        }
+        let (author, channel) = (content.author.0, content.channel.0);
+        match &content.body {
+            Body::Post { mentions, .. } => {
+                // History that is fetched from under the mark is not news.
+                let sql = "INSERT OR IGNORE INTO unseen SELECT id, author, channel, at_ms, ?4, NULL FROM posts
+                    WHERE iif(?3 > ifnull((SELECT read_ms FROM marks WHERE channel = ?2), 0), ?4, ?5)
+                    AND substr(id, 17) = substr(?1, 17) AND id = ?1 AND NOT deleted";
+                let (id, is_mention) = (arrival.message.id.0, mentions.contains(&self.me));
+                self.run(sql, params![id, channel, time(arrival.at_ms), is_mention, arrival.live])?;
+            }
+            Body::Edit { of, text } if self.is_named_in(text, joined_as)? => {
+                let sql = "UPDATE amendments SET names_me = 1 WHERE id = ?";
+                self.run(sql, [arrival.message.id.0])?;
+                // The edit comes to whomever it names, and its post may not have.
+                let sql = "INSERT OR IGNORE INTO unseen SELECT ?1, ?2, ?3, ?4, 1, (SELECT max(serial) FROM amendments)
+                    WHERE (?5 OR ?6 > ifnull((SELECT read_ms FROM marks WHERE channel = ?3), 0)) AND NOT EXISTS (
+                        SELECT 1 FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
+                        AND (mentions_me OR (author, channel) != (?2, ?3))
+                    ) AND NOT EXISTS (SELECT 1 FROM amendments WHERE (target, channel, author, kind) = (?1, ?3, ?2, 'delete'))";
+                let (written, at) = (time(of.written_ms(content.written_ms)), time(arrival.at_ms));
+                self.run(sql, params![of.0, author, channel, written, arrival.live, at])?;
+                self.apply_added_mention(*of)?;
+            }
+            Body::Delete { of } => {
+                self.run("DELETE FROM unseen WHERE (id, author) = (?, ?)", params![of.0, author])?;
+            }
+            Body::Edit { .. } | Body::React { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// An edit carries no list of mentions, so its text is read by the rule that its author followed.
+    fn is_named_in(&self, text: &str, joined_as: impl FnOnce() -> String) -> Result<bool> {
+        if !text.contains('@') {
+            return Ok(false);
+        }
+        let own = "SELECT name FROM names WHERE member = ?";
+        let own = self.database.query_row(own, [self.me.0], |row| row.get(0)).optional()?;
+        let own: String = own.unwrap_or_else(joined_as);
+        if names::mentioned([(&*own, self.me)], text).is_empty() {
+            return Ok(false);
+        }
+        let mut others =
+            self.database.prepare("SELECT name, member FROM names WHERE member != ?")?;
+        let others =
+            others.query_map([self.me.0], |row| Ok((row.get(0)?, PublicKey(row.get(1)?))))?;
+        let others: Vec<(String, MemberKey)> = others.collect::<Result<_, _>>()?;
+        let all = others.iter().map(|(name, key)| (&**name, *key)).chain([(&*own, self.me)]);
+        let named = names::mentioned(all, text);
+        Ok(named.contains(&self.me) && named.len() <= MAX_MENTIONS)
+    }
+
+    /// Makes a stored post mention this member, if its author has named them in an edit.
+    pub(super) fn apply_added_mention(&self, post: MessageId) -> Result<()> {
+        let sql = "SELECT serial, at_ms, mentions FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1
+            AND NOT (mentions_me OR deleted OR unverified) AND EXISTS (SELECT 1 FROM amendments AS a
+                WHERE (a.target, a.channel, a.author) = (posts.id, posts.channel, posts.author) AND names_me)";
+        let mut find = self.database.prepare_cached(sql)?;
+        let found =
+            find.query_row([post.0], |row| <(i64, i64, Vec<u8>)>::try_from(row)).optional()?;
+        let Some((serial, at_ms, mentions)) = found else { return Ok(()) };
+        let mentions = [Vec::from_bytes(&mentions)?, vec![self.me]].concat().to_bytes();
+        let sql = "UPDATE posts SET mentions_me = 1, mentions = ? WHERE serial = ?";
+        self.run(sql, params![mentions, serial])?;
+        self.run("UPDATE unseen SET at_ms = ? WHERE id = ?", params![at_ms, post.0]).map(drop)
+    }
+
+    /// The member has been shown the posts of these Unix milliseconds. Earlier ones are read too, except for mentions.
+    pub(super) fn note_read(&self, channel: ChannelId, shown: &RangeInclusive<u64>) -> Result<()> {
+        let (from, until) = (time(*shown.start()), time(*shown.end()));
+        let mark = "INSERT INTO marks (channel, read_ms) VALUES (?1, ?2)
+            ON CONFLICT DO UPDATE SET read_ms = max(read_ms, ?2)";
+        self.run(mark, params![channel.0, until])?;
+        let clear = "DELETE FROM unseen WHERE channel = ? AND (at_ms >= ? OR NOT is_mention) AND at_ms <= ?";
+        self.run(clear, params![channel.0, from, until]).map(drop)
+    }
+}

@@ -1,0 +1,45 @@
+// What has been typed in each channel and not sent. It outlasts a reload, and ends with the tab: the browser's lasting
+// storage is not protected as the home is.
+
+import { create } from "zustand";
+import { createJSONStorage, persist } from "zustand/middleware";
+import type { Person, Post } from "../api/types";
+
+export type Editable = Pick<Post, "id" | "text">;
+/** An edit holds its own text, so that it never replaces what was being written. */
+export type Intent = { kind: "reply"; post: Pick<Post, "id" | "author"> } | { kind: "edit"; post: Editable };
+
+export interface Draft {
+  text: string;
+  /** Who each completed `@name` meant. */
+  named: Person[];
+  intent?: Intent;
+}
+
+const EMPTY: Draft = { text: "", named: [] };
+
+const useDrafts = create<Record<string, Draft>>()(
+  persist(() => ({}), { name: "drafts", storage: createJSONStorage(() => sessionStorage) }),
+);
+
+export const useChannelDraft = (channel: string) => useDrafts((drafts) => drafts[channel] ?? EMPTY);
+
+const draftIn = (channel: string) => useDrafts.getState()[channel] ?? EMPTY;
+
+export function amend(channel: string, change: Partial<Draft>) {
+  useDrafts.setState({ [channel]: { ...draftIn(channel), ...change } });
+}
+
+/** Puts words back in the box, ahead of anything typed since. */
+export function giveBack(channel: string, text: string, named: Person[] = []) {
+  const since = draftIn(channel);
+  amend(channel, { text: `${text}\n${since.text}`.trim(), named: [...named, ...since.named] });
+}
+
+/** For a tab that is leaving this origin, which others may serve next. */
+export function takeDrafts(): string[] {
+  useDrafts.persist.clearStorage();
+  return Object.values(useDrafts.getState())
+    .flatMap(({ text, intent }) => (intent?.kind === "edit" ? [text, intent.post.text] : text))
+    .filter((text) => text.trim());
+}
