@@ -7,25 +7,31 @@ QUICK_SUITES := wire pool fold keys home hostile replay
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
+.PHONY: page test-site lint-wasm
 .PHONY: check lint-rust lint-web lint-python
 
 # Builds bin/moot, with the web app inside it.
-build: tools web
+build: tools page
 	cargo build --release --locked -p moot
 	mkdir -p bin && ln -sf $(TARGET)/release/moot bin/moot
 
-# Eight relays and a small community with bots, open in the app until Ctrl-C.
-demo: build
-	@exec bin/moot demo
+# Eight relays and a small community with bots, open in your browser until Ctrl-C.
+demo: build web
+	@exec bin/moot demo --site web/site
 
-test: lint test-rust test-nostr-tools test-web test-blackbox
+test: lint test-rust test-nostr-tools test-web test-site test-blackbox
 
 # The lints and the quick tests: about two minutes on a warm build.
-check: lint
+check: lint-rust lint-web lint-python
 	@cargo test --workspace --locked --lib --bin moot $(addprefix --test ,$(QUICK_SUITES)) --quiet -- \
 		--exact $(addprefix --skip ,$(shell grep -v '^#' scripts/slow-tests.txt))
 
-lint: lint-rust lint-web lint-python
+lint: lint-rust lint-web lint-python lint-wasm
+
+# Also forbids the calls that compile for a browser and then fail there. What it allows depends on the target.
+lint-wasm: tools
+	CLIPPY_CONF_DIR=$(abspath crates/browser) scripts/wasm-cargo clippy -p folkmoot-browser -- \
+		-D warnings -A dead_code -A clippy::drop_non_drop -A unfulfilled_lint_expectations
 
 lint-web: web/node_modules/.package-lock.json
 	cd web && npm run check
@@ -134,7 +140,17 @@ fuzz: $(CARGO_FUZZ)
 $(CARGO_FUZZ): | tools
 	cargo install cargo-fuzz --version 0.13.2 --locked --root .tools
 
-web: web/dist/index.html
+# Builds web/site: the whole client as static files, for any HTTPS host.
+web: tools web/node_modules/.package-lock.json
+	scripts/wasm-cargo build --profile browser -p folkmoot-browser
+	scripts/wasm-bindgen --target web --no-typescript --remove-name-section --remove-producers-section \
+		--out-dir web/wasm $(TARGET)/wasm/wasm32-unknown-unknown/browser/folkmoot_browser.wasm
+	cd web && npm run build-site
+	@cd web/site && find * -type f ! -name SHA256SUMS | LC_ALL=C sort | xargs sha256sum >SHA256SUMS
+	@sha256sum web/site/SHA256SUMS
+
+# The app as `moot app` serves it.
+page: web/dist/index.html
 
 web/dist/index.html: web/node_modules/.package-lock.json web/index.html web/vite.config.ts $(shell find web/src web/public)
 	cd web && npm run build
@@ -147,6 +163,10 @@ web/node_modules/.package-lock.json: web/package-lock.json
 test-web: browser
 	cd web && npm run check && MOOT=$(TARGET)/debug/moot npm test
 
+# Browsers run the site against real relays, beside native members.
+test-site: browser web
+	cd web && MOOT=$(TARGET)/debug/moot npm run test-site
+
 # Frame times and waits in a community of 40,000, with a channel at 400 messages a second.
 bench-web: browser build
 	cargo build --release --locked -p moot-lab
@@ -158,7 +178,7 @@ screenshots: browser
 	cd web && MOOT=$(TARGET)/debug/moot npx playwright test --project pictures
 	pngquant --force --ext .png docs/screenshots/*.png
 
-browser: tools web
+browser: tools page
 	@scripts/need ps procps
 	@[ -n "$$CHROMIUM" ] || scripts/need chromium chromium
 	cargo build --locked -p moot

@@ -1,7 +1,9 @@
 import { useEffect, useLayoutEffect } from "react";
 import { UnopenedNotice } from "./shell/Banner";
 import { Shell } from "./shell/Shell";
+import { BrokenDown } from "./site/BrokenDown";
 import { usePreferences } from "./state/preferences";
+import { useRoute } from "./state/route";
 import { useStore } from "./state/store";
 import { dropRepeatedClicks } from "./ui/aim";
 import { Boundary } from "./ui/Boundary";
@@ -10,6 +12,7 @@ import { Toasts } from "./ui/Overlay";
 import { Loading } from "./ui/States";
 import { AddCommunity } from "./welcome/AddCommunity";
 import { BackupStep, FirstRun, Unlock } from "./welcome/FirstRun";
+import { Invited } from "./welcome/Invited";
 import { Welcome } from "./welcome/Welcome";
 
 export function App() {
@@ -30,6 +33,9 @@ function Screen() {
   const link = useStore((store) => store.link);
   const account = useStore((store) => store.account);
   const backupSeen = usePreferences((preferences) => preferences.backupSeen);
+  const breakdown = useStore((store) => store.breakdown);
+  const invite = useRoute((route) => route.invite);
+  if (breakdown) return <BrokenDown breakdown={breakdown} />;
   if (link === "unauthorised" || (!account && link === "lost")) {
     return (
       <Welcome title="Open Folkmoot from your terminal">
@@ -40,6 +46,7 @@ function Screen() {
       </Welcome>
     );
   }
+  if (invite && account?.state !== "locked") return <Invited key={invite} link={invite} />;
   if (!account) return <Loading>Opening Folkmoot…</Loading>;
   if (account.state === "absent") return <FirstRun />;
   if (account.state === "locked") return <Unlock />;

@@ -4,6 +4,7 @@ mod app;
 mod cli;
 mod demo;
 mod relay;
+mod web_app;
 
 use std::process::ExitCode;
 

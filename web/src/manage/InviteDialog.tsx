@@ -1,9 +1,9 @@
 import { useState } from "react";
 import { useAsk, useCommunity } from "../state/community";
-import { CopyButton } from "../ui/Button";
 import { Form, Select, Switch, useDraft } from "../ui/Form";
 import { count, DAY, duration, HOUR } from "../ui/format";
 import { Dialog } from "../ui/Overlay";
+import { InviteLink } from "./InviteLink";
 
 const LIFETIMES = [HOUR, DAY, 7 * DAY, 30 * DAY, 0].map(
   (seconds) => [seconds, seconds ? `After ${duration(seconds)}` : "Never"] as const,
@@ -27,27 +27,7 @@ export function InviteDialog() {
   return (
     <Dialog title={`Invite people to ${name}`}>
       {link ? (
-        <>
-          <textarea
-            className="input code"
-            aria-label="Invite link"
-            rows={5}
-            readOnly
-            autoFocus
-            value={link}
-            onFocus={({ target }) => target.select()}
-          />
-          <p className="help">
-            They paste it into Folkmoot. Copy it now: it is not stored. It holds no key to names or messages. But
-            whoever gets it can see for ever which keys are members, staff, banned or in a private channel, even once it
-            is revoked.
-          </p>
-          <div className="form-actions">
-            <CopyButton tone="primary" text={link}>
-              Copy link
-            </CopyButton>
-          </div>
-        </>
+        <InviteLink invite={link} />
       ) : (
         <Form submit="Create link" onSubmit={create}>
           <div className="pair">

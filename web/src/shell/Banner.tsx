@@ -15,6 +15,8 @@ import {
 import { LOST } from "../api/connection";
 import type { Community } from "../api/types";
 import { GivenUpNotice } from "../chat/GivenUp";
+import { BackupReminder } from "../site/BackupReminder";
+import { isSite } from "../site/mode";
 import { useCommunity } from "../state/community";
 import { messageOf } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
@@ -33,6 +35,7 @@ interface Notice {
 /** A change of key holds messages for a moment, which is not worth a banner. */
 const BLINK_MS = 800;
 const KEPT = "What you write is kept, and sent as soon as it can be.";
+const FREE_SPACE = "Free some space on this device, but do not clear this site’s data: your key is in it.";
 const AFTERWARDS = "You can read what was already on this device, but nothing new.";
 
 const trouble = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "trouble", title, detail });
@@ -54,6 +57,12 @@ function standing({ membership, me, diskTrouble }: Community): Notice | undefine
       DoorOpen,
       "You are leaving.",
       `It takes effect when ${me.rank > 0 ? "the app of someone senior to you" : "a moderator’s app"} is next online.`,
+    );
+  if (diskTrouble && isSite)
+    return trouble(
+      HardDrive,
+      "This browser will store no more for Folkmoot.",
+      `${messageOf(diskTrouble)} ${FREE_SPACE}`,
     );
   if (diskTrouble) return trouble(HardDrive, "Folkmoot cannot write to this computer’s disk.", messageOf(diskTrouble));
 }
@@ -149,14 +158,16 @@ export function UnopenedNotice() {
   return (account?.state === "ready" ? account.unopened : []).map((why) => (
     <p key={why} className="banner trouble">
       <HardDrive />
-      <span>{messageOf(why)} Then start “moot app” again.</span>
+      <span>
+        {messageOf(why)} {isSite ? "Then reload this page." : "Then start “moot app” again."}
+      </span>
     </p>
   ));
 }
 
 export function Banner() {
   const community = useCommunity();
-  const lost = useStore((store) => store.link !== "open");
+  const lost = useStore((store) => !isSite && store.link !== "open");
   const held = useSettled(community.hold !== null, BLINK_MS);
   const notice = lost
     ? trouble(Unplug, LOST, "If “moot app” has stopped, run it again, and open the link that it prints.")
@@ -181,6 +192,7 @@ export function Banner() {
       <GivenUpNotice />
       <VoidNotice />
       <UnopenedNotice />
+      {isSite && !notice && <BackupReminder />}
     </div>
   );
 }

@@ -88,7 +88,7 @@ function BackupOffer() {
   if (backedUp || membership !== "member") return null;
   return (
     <div className="note waiting backup-offer">
-      <p>No backup holds this community yet. If this computer is lost, you may need one to get back in.</p>
+      <p>No backup holds this community yet. If this device is lost, you may need one to get back in.</p>
       <Button className="link" onPress={() => openDialog(<BackupDialog />)}>
         Save a new backup
       </Button>

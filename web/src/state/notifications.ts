@@ -35,7 +35,7 @@ export function notify(push: Push) {
   const notification = new Notification(`${post.author.name} in #${channel?.name} · ${seat?.community.name}`, {
     body: plain(post.text).slice(0, 200),
     tag: post.channel,
-    icon: "/icon.svg",
+    icon: document.querySelector<HTMLLinkElement>("link[rel=icon]")?.href,
   });
   shown.set(post.channel, { community, post, notification });
   notification.onclick = () => {

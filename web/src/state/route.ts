@@ -1,4 +1,4 @@
-// Where the member is, kept in the address bar: #/COMMUNITY/CHANNEL or #/COMMUNITY/PAGE.
+// Where the member is, kept in the address bar: #/COMMUNITY/CHANNEL or #/COMMUNITY/PAGE, or an invite.
 
 import { create } from "zustand";
 import type { Cursor } from "../api/types";
@@ -9,9 +9,14 @@ interface Route {
   place?: string;
   /** A post to show, in place of the newest. */
   post?: Cursor;
+  /** The invite that the page was opened with. */
+  invite?: string;
 }
 
 function read(): Route {
+  // Some programs escape the punctuation of a link that they pass on.
+  const [, code] = /^#folkmoot(?::|%3A)invite(?:\/|%2F)(.*)/i.exec(location.hash) ?? [];
+  if (code !== undefined) return { invite: `folkmoot:invite/${code}` };
   const [, community, place, at, id] = location.hash.split("/");
   return { community: community || undefined, place, post: id ? { at: Number(at), id } : undefined };
 }
@@ -22,6 +27,12 @@ addEventListener("hashchange", () => useRoute.setState(read(), true));
 
 export function href(community: string, place?: string, post?: Cursor): string {
   return ["#", community, place, post?.at, post?.id].filter((part) => part !== undefined).join("/");
+}
+
+/** Takes the invite out of the address bar, and out of reach of the Back button. */
+export function leaveInvite(community = "") {
+  history.replaceState(null, "", href(community));
+  useRoute.setState(read(), true);
 }
 
 export function go(community: string, place?: string, post?: Cursor) {

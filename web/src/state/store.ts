@@ -3,6 +3,7 @@
 import { create } from "zustand";
 import type { Link } from "../api/connection";
 import type { Account, Community, Delivery, Layout, Push, Unread } from "../api/types";
+import type { Breakdown } from "../site/messages";
 
 export interface Seat {
   community: Community;
@@ -14,6 +15,8 @@ export interface Seat {
 
 interface Store {
   link: Link;
+  /** Why the client cannot run in this browser. */
+  breakdown?: Breakdown;
   account?: Account;
   /** A forgotten community stays here, so that screens on their way out have something to draw. */
   seats: Record<string, Seat>;

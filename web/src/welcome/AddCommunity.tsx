@@ -28,8 +28,8 @@ function enter(community: string) {
   go(community);
 }
 
-export function JoinForm() {
-  const [link, setLink] = useState("");
+/** What a link leads to, or what is wrong with it. No relay is asked. */
+export function usePreview(link: string) {
   const [read, setRead] = useState<{ preview?: Preview; error?: string }>({});
   useEffect(() => {
     let live = true;
@@ -44,7 +44,12 @@ export function JoinForm() {
       live = false;
     };
   }, [link]);
-  const { preview, error } = read;
+  return read;
+}
+
+export function JoinForm() {
+  const [link, setLink] = useState("");
+  const { preview, error } = usePreview(link);
   return (
     <Form
       submit={preview?.name === null ? "Restore" : "Ask to join"}
@@ -53,7 +58,7 @@ export function JoinForm() {
     >
       <TextField
         label="Invite link"
-        placeholder="folkmoot:invite/…"
+        placeholder="https://… or folkmoot:invite/…"
         help="Ask a moderator for one."
         code
         autoFocus
@@ -68,7 +73,7 @@ export function JoinForm() {
   );
 }
 
-function PreviewCard({ preview: { community, name, relays } }: { preview: Preview }) {
+export function PreviewCard({ preview: { community, name, relays } }: { preview: Preview }) {
   return (
     <div className="preview">
       <Seal id={community} name={name ?? ""} />

@@ -1,6 +1,8 @@
 import { type ReactNode, useState } from "react";
 import { call } from "../api/connection";
 import type { Backup, BackupSaved } from "../api/types";
+import { BackupDownload } from "../site/BackupDownload";
+import { isSite } from "../site/mode";
 import { closeDialog } from "../state/overlays";
 import { useStore } from "../state/store";
 import { Button, CopyButton } from "../ui/Button";
@@ -88,10 +90,11 @@ function Saved({ saved: { file, communities }, onDone }: { saved: BackupSaved; o
         start a community, or when one moves to other relays.
       </p>
       <p>
-        Keep a copy away from this computer. The file is <code className="path">{file}</code>
+        Keep a copy away from this device. The file is{" "}
+        {isSite ? "among your downloads." : <code className="path">{file}</code>}
       </p>
       <div className="form-actions">
-        <CopyButton text={file}>Copy the path</CopyButton>
+        {isSite ? <BackupDownload address={file} /> : <CopyButton text={file}>Copy the path</CopyButton>}
         <Button tone="primary" autoFocus onPress={onDone}>
           Done
         </Button>

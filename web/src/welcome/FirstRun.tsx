@@ -2,8 +2,10 @@ import { useState } from "react";
 import { FileTrigger } from "react-aria-components";
 import { call } from "../api/connection";
 import type { Backup } from "../api/types";
+import { isSite } from "../site/mode";
 import { complain } from "../state/overlays";
 import { prefer } from "../state/preferences";
+import { useRoute } from "../state/route";
 import { Button } from "../ui/Button";
 import { Form, Segments, TextField, useDraft } from "../ui/Form";
 import { BackupForm, contents, readBackup } from "./Backup";
@@ -20,6 +22,8 @@ export function FirstRun() {
   const [way, setWay] = useState<"new" | "import">("new");
   const [backup, setBackup] = useState<Backup>();
   const { values, bind } = useDraft({ name: backup?.name ?? "", key: backup?.key ?? "", passphrase: "" });
+  // A browser that evicts the site leaves no other sign of it.
+  const wasInside = useRoute((route) => route.community !== undefined);
   const importing = way === "import";
   const encrypted = importing && values.key.trim().startsWith("ncryptsec");
   // The key may have been typed over since the file was chosen.
@@ -34,7 +38,14 @@ export function FirstRun() {
 
   return (
     <Welcome step={1} title="What should people call you?">
-      <p>There is no sign-up. Your account is a key that stays on this computer.</p>
+      <p>There is no sign-up. Your account is a key that stays on this device.</p>
+      {isSite && wasInside && (
+        <p className="note waiting">
+          This address is inside a community, but this browser holds no key. If you used Folkmoot here before, the
+          browser has cleared its storage. Choose “I have a key”: your backup brings everything back from the relays.
+          Without one, you need a new invite.
+        </p>
+      )}
       <Segments label="How to start" options={WAYS} value={way} onChange={setWay} />
       <Form submit="Continue" onSubmit={start}>
         <TextField
@@ -76,7 +87,7 @@ export function BackupStep({ npub }: { npub: string }) {
   return (
     <Welcome step={2} title="Save a backup">
       <p>
-        Nobody can reset your key for you. If this computer is lost, a backup is the only way to get it back. This one
+        Nobody can reset your key for you. If this device is lost, a backup is the only way to get it back. This one
         will hold only your key, since you are in no community. Folkmoot will ask for a new one when you are.
       </p>
       <BackupForm beside={skip} onDone={next} />

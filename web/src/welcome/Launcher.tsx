@@ -2,6 +2,7 @@
 // nobody else's service worker or cached page is waiting there. crates/moot/src/app/launch.rs explains how.
 
 import { useEffect, useState } from "react";
+import { isSite } from "../site/mode";
 import { complain } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { Toasts } from "../ui/Overlay";
@@ -10,7 +11,7 @@ import { Welcome } from "./Welcome";
 
 const APP_HOST = /^\w+\.(folkmoot\.localhost:\d+)$/.exec(location.host)?.[1];
 const APP = `http://${APP_HOST}`;
-export const isLauncher = APP_HOST !== undefined;
+export const isLauncher = !isSite && APP_HOST !== undefined;
 
 /** A page that has taken the probe's place may say nothing. After this long the member is asked, and the probe can still answer. */
 const PROBE_PATIENCE_MS = 5000;

@@ -3,6 +3,8 @@
 //
 // That page has the same origin, and so the same storage. It names its script by a hash, and its server by a secret.
 
+import { ownScript } from "../api/scripts";
+
 /** As the server gave it, before anything was rendered. */
 const PAGE = document.documentElement.cloneNode(true) as HTMLElement;
 const FOLDER = new URL(/* @vite-ignore */ "..", import.meta.url);
@@ -30,15 +32,8 @@ export function canKeep(): boolean {
   return isKnown;
 }
 
-interface TrustedTypes {
-  createPolicy(name: string, rules: { createScriptURL(url: string): string }): { createScriptURL(url: string): string };
-}
-
-const { trustedTypes } = window as { trustedTypes?: TrustedTypes };
-const policy = trustedTypes?.createPolicy("keeper", { createScriptURL: (url) => url });
-
 function startWorker(url: string, options: object): SharedWorker {
-  return new SharedWorker(policy?.createScriptURL(url) ?? url, options);
+  return new SharedWorker(ownScript(url), options);
 }
 
 /** The address lasts while some page has called this, and for a short while after. */

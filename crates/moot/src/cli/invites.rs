@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::output::{note, remarks, table};
 use super::{Session, time};
+use crate::web_app::WebApp;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -34,6 +35,9 @@ pub enum Command {
         /// Those who use it cannot read what was said under earlier keys
         #[arg(long)]
         no_history: bool,
+        /// Make a link that opens in a browser, in the web app at this address
+        #[arg(long, value_name = "URL", env = "MOOT_WEB_APP")]
+        web_app: Option<WebApp>,
     },
     /// List the invites
     Invites,
@@ -99,6 +103,7 @@ impl Command {
                 unlimited_uses,
                 approval,
                 no_history,
+                web_app,
             } => {
                 // Queued, it would be made when nobody is there to be given the link.
                 let online = session.until(session.patience(), |status| status.caught_up).await?;
@@ -121,9 +126,8 @@ impl Command {
                 else {
                     bail!("the client made no invite");
                 };
-                session
-                    .options
-                    .show(json!({ "link": invite.to_string(), "id": invite.id() }), invite);
+                let link = web_app.map_or_else(|| invite.to_string(), |app| app.link(&invite));
+                session.options.show(json!({ "link": link, "id": invite.id() }), link);
                 note(
                     "Whoever gets this link can see for ever which keys are members, staff, banned or in a private \
                      channel, even once it is revoked. Names and messages stay hidden until they are let in.",

@@ -1,8 +1,9 @@
 //! `moot demo`: eight relay processes and a small community with bots, all in a folder that goes when it ends.
 
 mod bots;
+mod site;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::Stdio;
 
@@ -17,6 +18,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
+use self::site::Site;
 use crate::app::{self, App};
 use crate::cli::Options;
 
@@ -35,6 +37,9 @@ const CHANNELS: [(&str, &str, bool); 3] = [
 pub struct Args {
     #[command(flatten)]
     app: app::Args,
+    /// Serve the static site in this folder too, and open an invite in it
+    #[arg(long, value_name = "FOLDER")]
+    site: Option<PathBuf>,
 }
 
 pub async fn run(args: Args, options: &Options) -> Result<()> {
@@ -68,19 +73,37 @@ async fn play(
 
     let home = Home::create(folder.join("owner"), "demo-owner", Identity::generate(), None)?;
     let (community, invite) = found(&home, urls.clone()).await?;
+    let site = match &args.site {
+        Some(folder) => Some(Site::open(folder, &community).await?),
+        None => None,
+    };
     let bots = bots::join(folder, &invite).await?;
     community.close().await?;
     let app = App::start(home.dir(), None, &args.app).await?;
+
+    let links = site.as_ref().map(|site| (site.admin_link(), site.address.link(&invite)));
+    let (_redirect, in_a_browser) = match &links {
+        None => (app.show(&args.app), String::new()),
+        Some((admin, member)) => (
+            args.app.open(admin),
+            format!(
+                "Join in your browser. The first to use this link is made an admin:\n\n  {admin}\n\n\
+                 To be a second member, open this one in another browser profile:\n\n  {member}\n\n"
+            ),
+        ),
+    };
+    let (admin_link, member_link) = links.unzip();
 
     let (moot, owner, guest) = (moot.display(), home.dir().display(), folder.join("you"));
     let (guest, pids) = (guest.display(), Vec::from_iter(relays.iter().filter_map(Child::id)));
     options.show(
         json!({
             "app": app.link(), "link": invite.to_string(), "owner_home": owner.to_string(),
-            "relays": urls, "relay_pids": pids,
+            "relays": urls, "relay_pids": pids, "admin_link": admin_link, "member_link": member_link,
         }),
         format_args!(
-            "{NAME} is running on {RELAYS} relays, with {} demo bots. The app, signed in as its owner:\n\n  \
+            "{NAME} is running on {RELAYS} relays, with {} demo bots.\n\n\
+             {in_a_browser}The app, signed in as its owner:\n\n  \
              {}\n\n\
              To join as someone else, run `{moot} --home {guest} app` and paste the invite below. \
              Or in a terminal:\n\n  \
@@ -98,7 +121,10 @@ async fn play(
             bots::spammer(&bots)?,
         ),
     );
-    try_join_all(bots.into_iter().map(bots::Bot::run)).await?;
+    tokio::try_join!(
+        try_join_all(bots.into_iter().map(bots::Bot::run)),
+        try_join_all(site.map(|site| site.serve(&home))),
+    )?;
     app.close().await
 }
 
@@ -118,8 +144,13 @@ async fn found(home: &Home, relays: Vec<String>) -> Result<(Community, Invite)> 
             community.staff(command).await?;
         }
     }
-    match community.staff(StaffCommand::Invite(InviteTerms::default())).await? {
-        Outcome::Invite(invite) => Ok((community, *invite)),
+    let invite = invite(&community, InviteTerms::default()).await?;
+    Ok((community, invite))
+}
+
+async fn invite(owner: &Community, terms: InviteTerms) -> Result<Invite> {
+    match owner.staff(StaffCommand::Invite(terms)).await? {
+        Outcome::Invite(invite) => Ok(*invite),
         _ => anyhow::bail!("the client made no invite"),
     }
 }

@@ -1,0 +1,84 @@
+// The transport to a client in the browser. `site/messages.ts` says how tabs share one.
+
+import { type Breakdown, DOOR, type Greeting, gone, hold, type Knock } from "../site/messages";
+import script from "../site/worker?worker&url";
+import { attach, detach, type Link, receive } from "./connection";
+import { ownScript } from "./scripts";
+
+const VERSION = new URL(script, location.href).href;
+
+/** The waits before each new worker. The one that a reload has just ended may hold its files for a few seconds more. */
+const RESTARTS_MS = [50, 200, 500, 1000, 2000];
+/** A worker that lasted this long was not failing as it started, so the count of restarts begins again. */
+const STEADY_MS = 60_000;
+
+interface Watcher {
+  onLink(link: Link): void;
+  onBreakdown(breakdown: Breakdown): void;
+}
+
+/** Connects, and reconnects whenever another worker takes over. */
+export function connect({ onLink, onBreakdown }: Watcher) {
+  const stop = new AbortController();
+  const giveUp = (breakdown: Breakdown) => {
+    stop.abort();
+    onBreakdown(breakdown);
+  };
+  // A frozen tab's worker would keep the home, and answer no other tab.
+  const sleep = () => {
+    stop.abort();
+    document.addEventListener("resume", () => connect({ onLink, onBreakdown }), { once: true });
+  };
+  document.addEventListener("freeze", sleep, { signal: stop.signal });
+  keepWorker(stop.signal, giveUp);
+  keepLine(stop.signal, { onLink, onBreakdown: giveUp });
+}
+
+/** Runs this tab's worker, and replaces it if it fails. All that it had confirmed is stored. */
+function keepWorker(stop: AbortSignal, giveUp: Watcher["onBreakdown"], failures = 0) {
+  if (stop.aborted) return;
+  const [worker, startedAt] = [new Worker(ownScript(script), { type: "module" }), performance.now()];
+  const end = () => Object.assign(worker, { onmessage: null, onerror: null }).terminate();
+  const restart = (breakdown: Breakdown) => {
+    end();
+    console.warn("The client stopped.", breakdown.cause, breakdown.detail);
+    const inARow = performance.now() - startedAt > STEADY_MS ? 0 : failures;
+    if (inARow < RESTARTS_MS.length) setTimeout(keepWorker, RESTARTS_MS[inARow], stop, giveUp, inARow + 1);
+    else giveUp(breakdown);
+  };
+  stop.addEventListener("abort", end);
+  worker.onmessage = ({ data }: MessageEvent<Breakdown>) => restart(data);
+  worker.onerror = ({ message }) => restart({ cause: "download", detail: message });
+}
+
+/** Keeps a channel to whichever worker serves. */
+function keepLine(stop: AbortSignal, watcher: Watcher) {
+  const [tab, closed] = [crypto.randomUUID(), Promise.withResolvers<void>()];
+  const [door, line] = [new BroadcastChannel(DOOR), new BroadcastChannel(tab)];
+  const close = () => {
+    stop.removeEventListener("abort", close);
+    door.close();
+    line.close();
+    closed.resolve();
+    detach();
+    watcher.onLink("connecting");
+  };
+  stop.addEventListener("abort", close);
+
+  line.onmessage = async ({ data }: MessageEvent<Greeting | string>) => {
+    if (typeof data === "string") return receive(data);
+    if (data.version !== VERSION) return watcher.onBreakdown({ cause: "otherVersion" });
+    door.close();
+    attach((text) => line.postMessage(text));
+    watcher.onLink("open");
+    await gone(data.worker);
+    if (stop.aborted) return;
+    close();
+    keepLine(stop, watcher);
+  };
+  const knock = () => {
+    door.onmessage = ({ data }: MessageEvent<Knock>) => data.tab || knock();
+    if (!stop.aborted) door.postMessage({ tab } satisfies Knock);
+  };
+  hold(tab, closed.promise).then(knock, ({ message }) => watcher.onBreakdown({ cause: "storage", detail: message }));
+}

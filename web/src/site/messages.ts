@@ -1,0 +1,39 @@
+// What tabs and workers tell each other, beside the local API.
+//
+// Every tab starts a worker. The one that gets the home's lock serves all the tabs, and when its tab closes the next
+// takes over. Each tab and each worker also holds a lock under its own id, which is how others learn that it has gone.
+
+/** The channel on which tabs and the serving worker find each other. A tab's own channel is named by its id. */
+export const DOOR = "door";
+
+/** A tab asks to be served. Without a tab, a worker has begun to serve, and tabs should ask again. */
+export interface Knock {
+  tab?: string;
+}
+
+/** The first message on a tab's own channel. All others are the API's text. */
+export interface Greeting {
+  worker: string;
+  /** The address of the worker's script, which has a hash of the whole client in it. */
+  version: string;
+}
+
+/** Why the client cannot run. A worker sends it to the tab that started it. */
+export interface Breakdown {
+  cause: "framed" | "insecure" | "download" | "storage" | "otherVersion" | "crash";
+  detail?: string;
+}
+
+/** Resolves once the lock is ours. It is held until `released`, or else for the life of this tab or worker. */
+export function hold(lock: string, released = new Promise<void>(() => {})): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const keep = () => {
+      resolve();
+      return released;
+    };
+    navigator.locks.request(lock, keep).catch(reject);
+  });
+}
+
+/** Resolves once the tab or worker with this id has gone. */
+export const gone = (id: string) => navigator.locks.request(id, { mode: "shared" }, () => {});

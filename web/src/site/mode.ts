@@ -1,0 +1,2 @@
+/** Whether this is the static site, and not the app that `moot app` serves. Tests under Node have no `env`. */
+export const isSite = import.meta.env?.MODE === "site";

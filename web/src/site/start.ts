@@ -1,0 +1,28 @@
+// Starts the static site, where the whole client runs in the browser.
+
+import { onPush } from "../api/connection";
+import { connect } from "../api/worker";
+import { notify } from "../state/notifications";
+import { applyPush, setLink, useStore } from "../state/store";
+import type { Breakdown } from "./messages";
+
+const onBreakdown = (breakdown: Breakdown) => useStore.setState({ breakdown });
+
+export function start() {
+  // A host that sets no headers cannot forbid framing, and the page around a frame could steer the member's clicks.
+  if (window.top !== window) return onBreakdown({ cause: "framed" });
+  if (!isSecureContext) return onBreakdown({ cause: "insecure" });
+  onPush(applyPush);
+  onPush(notify);
+  keepStorage();
+  connect({ onLink: setLink, onBreakdown });
+}
+
+/** Once there is a key, asks the browser not to evict it. It may say no, so the app presses for a backup anyway. */
+function keepStorage() {
+  const stop = useStore.subscribe(({ account }) => {
+    if (account?.state !== "ready") return;
+    stop();
+    navigator.storage.persist().catch(console.warn);
+  });
+}

@@ -1,0 +1,74 @@
+// The page that an invite's link opens. It is drawn at once, so that a name can be typed while the client downloads.
+//
+// Whoever made the link chose who serves this page. So it never asks for a key or a backup.
+
+import { useState } from "react";
+import { call } from "../api/connection";
+import { leaveInvite } from "../state/route";
+import { useStore } from "../state/store";
+import { Button, CopyButton } from "../ui/Button";
+import { Form, TextField } from "../ui/Form";
+import { Loading } from "../ui/States";
+import { PreviewCard, usePreview } from "./AddCommunity";
+import { Welcome } from "./Welcome";
+
+export function Invited({ link }: { link: string }) {
+  const account = useStore(({ account }) => (account?.state === "ready" ? account : undefined));
+  const [name, setName] = useState("");
+  const { preview, error } = usePreview(link);
+  const isMember = useStore(({ seats }) => {
+    const id = preview?.community ?? "";
+    return account?.communities.includes(id) && seats[id]?.community.membership === "member";
+  });
+
+  const join = async () => {
+    // No key is made for a damaged link. By the time of this answer the account is known too.
+    await call("preview", { link });
+    if (useStore.getState().account?.state === "absent") await call("start", { name: name.trim() });
+    leaveInvite(await call("join", { link }));
+  };
+  const decline = (
+    <Button tone="quiet" onPress={() => leaveInvite()}>
+      {error ? "Go on without it" : "Not now"}
+    </Button>
+  );
+
+  if (error)
+    return (
+      <Welcome title="This invite cannot be read">
+        <p className="note trouble" role="alert">
+          {error}
+        </p>
+        {decline}
+      </Welcome>
+    );
+  return (
+    <Welcome title={isMember ? "You’re already in" : "You’re invited"}>
+      <div className="invited-to" aria-live="polite">
+        {preview ? <PreviewCard preview={preview} /> : <Loading>Loading Folkmoot…</Loading>}
+      </div>
+      <Form submit={isMember ? "Open" : "Join"} beside={account && !isMember && decline} onSubmit={join}>
+        {account ? (
+          <p>
+            Your name there {isMember ? "is" : "will be"} <strong>{account.name}</strong>.
+          </p>
+        ) : (
+          <TextField
+            label="Your name"
+            help="There is no sign-up. Your account is a key that stays on this device."
+            isRequired
+            autoFocus
+            value={name}
+            onChange={setName}
+          />
+        )}
+      </Form>
+      {!account && (
+        <div className="elsewhere">
+          <p className="help">Already use Folkmoot somewhere else? Paste the invite there, and keep your account.</p>
+          <CopyButton text={link}>Copy the invite</CopyButton>
+        </div>
+      )}
+    </Welcome>
+  );
+}

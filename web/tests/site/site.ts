@@ -1,0 +1,82 @@
+// The static site on a host that sets no headers, and visitors who have nothing but a browser.
+
+import { execFile } from "node:child_process";
+import { promisify } from "node:util";
+import type { Browser, BrowserContext, BrowserContextOptions } from "@playwright/test";
+import { preview } from "vite";
+import { type App, Bot, MOOT } from "../processes.ts";
+import { test as base, expect, Screen, type World } from "../world.ts";
+
+export { expect };
+
+export const PHONE = { viewport: { width: 390, height: 780 } };
+
+export class Tab extends Screen {
+  /** All that a newcomer does after the click. */
+  async join(name: string) {
+    await this.page.getByLabel("Your name").fill(name);
+    await this.button("Join").click();
+    await expect(this.box).toBeVisible();
+  }
+}
+
+/** The native owner of a community, on the local API and the command line. */
+export class Owner {
+  constructor(
+    readonly app: App,
+    readonly bot: Bot,
+  ) {}
+
+  async hears(text: string) {
+    await expect.poll(() => this.bot.call("search", { text, limit: 10 })).toHaveLength(1);
+  }
+}
+
+/** Runs a command, and gives what it prints. */
+export async function moot(home: string, ...args: string[]): Promise<string> {
+  return (await promisify(execFile)(MOOT, ["--home", home, "--timeout", "2m", ...args])).stdout.trim();
+}
+
+export class Site {
+  constructor(
+    readonly address: string,
+    private readonly world: World,
+    private readonly browser: Browser,
+  ) {}
+
+  /** Gives the owner, and an invite that opens in this site. */
+  async community(relays = this.world.relays.map(({ url }) => url)): Promise<[Owner, string]> {
+    const app = await this.world.app();
+    const bot = await Bot.connect(app);
+    await bot.call("start", { name: "Ada" });
+    await bot.call("create", { name: "Tidewater Commons", relays });
+    await expect.poll(() => bot.community?.hold === null && bot.channel("general") !== "").toBe(true);
+    await bot.call("follow", { channel: bot.channel("general") });
+    return [new Owner(app, bot), await moot(app.home, "invite", "--web-app", this.address)];
+  }
+
+  /** The first tab of a new browser profile. */
+  async visitor(link = this.address, options?: BrowserContextOptions): Promise<Tab> {
+    return this.tab(await this.browser.newContext(options), link);
+  }
+
+  async tab(profile: BrowserContext, link = this.address): Promise<Tab> {
+    const [page, { complaints }] = [await profile.newPage(), this.world];
+    page.on("pageerror", (error) => complaints.push(String(error)));
+    page.on("console", (message) => {
+      if (/Content.Security.Policy|Trusted|panicked/.test(message.text())) complaints.push(message.text());
+    });
+    await page.goto(link);
+    return new Tab(page);
+  }
+}
+
+export const test = base.extend<{ site: Site }>({
+  site: async ({ world, browser }, use) => {
+    // Below the root, as on a host that gives each project a folder.
+    const options = { base: "/chat/", appType: "mpa", build: { outDir: "site" } } as const;
+    const host = await preview({ ...options, configFile: false, preview: { host: "127.0.0.1", port: 0 } });
+    await use(new Site(host.resolvedUrls?.local[0] ?? "", world, browser));
+    await host.close();
+  },
+});
