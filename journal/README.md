@@ -11,6 +11,8 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Key distribution](key-distribution.md), and [dealing cohorts ahead](dealing-ahead.md)
 - [Binding a key to its rotation](binding-a-key-to-its-rotation.md)
 - [Five answers prove nothing](five-answers-prove-nothing.md), and [showing a rotation](showing-a-rotation.md)
+- [Digging for buried bans](digging-for-buried-bans.md), and [one owner for the reasons to hold a send](readiness.md)
+- [Who is out of a private channel](out-of-a-private-channel.md)
 - [Messages under a rotation that turns out void](messages-under-a-void-rotation.md)
 - [Moving the community without a quorum](moving-without-a-quorum.md)
 - [Judging a message that was sent before a restriction](judging-older-messages.md)

@@ -11,7 +11,11 @@ When she issues the channel again from the audit log, it is empty, and the read 
 
 **Cost.** A former admin can make such channels up by backdating. A made-up private one makes a move need `--anyway`, as an empty one that she made while in office already did.
 
-**Still open.** Only the first 32 such channels are copied, so that she cannot slow every comparison. `so_is_the_last_of_many_void` is expected to fail.
+**The 33rd channel.** At first only 32 such channels were copied, so that she could not slow every comparison, and the rest were dropped in silence.
 Lifting that limit while there are former relays was tried and undone. It kept the message in the 101st such channel. But an independent review then had a banned admin make up 8,000 of them, and with 300 ms of lag the move stayed unfinished
 on all four tries, where it had taken 22 s. Any finite limit is one that she can fill.
-By reading, the copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.
+
+So a limit stays, and passing it is no longer silent. A move copies 512, which is one more filter for each address secret. With more, the community stays owed, and the owner is told to issue again those that matter. They then count, and are copied.
+Copying another 32 on each run was considered and not built: 8,000 would take 250 runs and a stored cursor. The tests are `so_is_the_last_of_many_void` and `more_void_channels_than_a_move_copies`.
+
+**What is left.** By reading, the copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.

@@ -5,12 +5,12 @@
 **The cause.** A start takes only the newest events of each rank, and trusts their parents to lead to the rest.
 
 **The fix.** The envelope of a demotion, kick or ban now carries an address of its own. If a rank has signed more than a page since the last pack, a client that has caught up lists the removals and rotations of that time before it sends.
-A steward cites all that it knows when it packs, so there is no need to look further back. It takes [one list](slower-starts.md) for all that time, and leaves out whoever puts junk in it. The code is `crates/client/src/buried_removals.rs`.
+A steward cites all that it knows when it packs, so there is no need to look further back. It takes [one list](slower-starts.md) for all that time, and leaves out whoever puts junk in it.
 
 **What we rejected.** Listing every control event since the last visit would download the log twice, and eight times over from stock relays.
 
-**What is left.** Any of the staff can sign a pack's mark, which [took a fix of its own](uncited-under-a-false-pack.md). Some 500 later removals that do not cite a ban still hide it.
-Only a question about each member of staff would show it, which a steward asks, and which is too much for every start. Within a minute of a real pack the list is put off, and messages do not wait for it.
+**What was left.** Any of the staff can sign a pack's mark, which [took a fix of its own](uncited-under-a-false-pack.md). Some 500 later removals still hid a ban, and within a minute of a real pack the list was put off.
+[One search](../digging-for-buried-bans.md) has since replaced both fixes, and closed those holes.
 
 **Tests.** In `hostile::eclipse`: `by_accident_under_a_page`, `by_accident_under_the_events` and the two `under_their_*`.
 

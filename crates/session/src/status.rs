@@ -59,6 +59,10 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
             Vec::from_iter(from.iter().map(String::as_str).filter(|url| !absent.contains(url)));
         let from = if from.is_empty() { continue } else { from.join(", ") };
         lines.push(match *scope {
+            Scope::Community if view.has_too_many_void_channels() => format!(
+                "- Former staff have made more channels that do not count than can be copied from {from}, so the copy \
+                 cannot be called whole. Issue those that matter again from the audit log, and copy once more."
+            ),
             Scope::Community if *lacks_keys => format!(
                 "- The public channels are copied from {from}, but for anything under a rotation whose key the owner lacks. \
                  It may come once its signer is online."

@@ -1,13 +1,14 @@
 //! Lending the owner the text keys of a private channel, so that she need take nobody's word that it has been copied.
 //!
 //! A text key gives an epoch's address and write key, and opens no message. Its rotation commits to it, so it cannot be false.
+//! Only those from before the move are lent, and the channel's stewards then take it to a new address.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
-use folkmoot_protocol::keys::{self, SignedHeader};
+use folkmoot_protocol::keys::{self, SignedHeader, TextKey};
 use folkmoot_protocol::wire::{NostrId, Payload, Place};
 use tracing::{debug, warn};
 
@@ -75,10 +76,30 @@ impl Loans {
     }
 }
 
-/// The keys that no link leads to. They lead to the rest.
+/// The newest keys from before the move. They lead to the rest.
+fn keys_to_lend(core: &Core, list: EventId, scope: Scope) -> Vec<(EventId, TextKey)> {
+    let authority = &core.authority;
+    let unlinked = core.keyring.inheritance(authority, scope, true).text_keys;
+    let mut unvisited = VecDeque::from(unlinked);
+    unvisited.extend(core.unplaced.text_keys(scope));
+    let (mut seen, mut lent) = (BTreeSet::new(), Vec::new());
+    while let Some((epoch, key)) = unvisited.pop_front() {
+        if !seen.insert(epoch) {
+            continue;
+        } else if !authority.in_past(list, epoch) {
+            lent.push((epoch, key));
+        } else if let Some(Ok(later)) = authority.event(epoch).map(|event| SignedHeader::of(event))
+        {
+            let linked = later.header.links.iter().map(|link| link.epoch);
+            unvisited
+                .extend(linked.filter_map(|id| Some((id, core.keyring.text_key(id)?.clone()))));
+        }
+    }
+    lent
+}
+
 fn publish(core: &mut Core, list: EventId, scope: Scope) -> Option<NostrId> {
-    let mut text_keys = core.keyring.inheritance(&core.authority, scope, true).text_keys;
-    text_keys.extend(core.unplaced.text_keys(scope));
+    let text_keys = keys_to_lend(core, list, scope);
     let (community, owner) = (core.address.community, core.address.owner);
     let sealed = keys::lend(community, &owner, &text_keys, &mut core.io.rng);
     let sealed = sealed.inspect_err(|error| warn!(%error, "cannot seal keys to the owner")).ok()?;
@@ -129,6 +150,12 @@ impl Borrowed {
 
     pub fn has(&self, epoch: EventId) -> bool {
         self.epochs.contains_key(&epoch)
+    }
+
+    /// Whether an epoch is one that is never lent, since nothing was saved under it on the former relays.
+    pub fn is_withheld(core: &Core, scope: Scope, epoch: EventId) -> bool {
+        !core.scopes.contains(&scope)
+            && core.relays_from.is_some_and(|list| core.authority.in_past(list, epoch))
     }
 
     pub fn has_write_key(&self, key: PublicKey) -> bool {

@@ -75,6 +75,13 @@ impl RelayList {
         Self::parse(text).ok()
     }
 
+    /// The owner's lists whose past we lack.
+    pub(crate) fn unplaced(core: &Core) -> impl Iterator<Item = Self> {
+        let by_owner =
+            core.authority.waiting().filter(|event| event.signer() == core.address.owner);
+        by_owner.filter_map(|event| Self::set_by(event.action()))
+    }
+
     pub(crate) fn set_by(action: &Action) -> Option<Self> {
         let Action::Edit { edits } = action else { return None };
         match &edits.iter().find(|edit| edit.field == Field::Relays)?.value {
@@ -92,10 +99,8 @@ pub(crate) fn saving_relays(core: &Core) -> RelaySet {
     let authority = &core.authority;
     let is_followed = core.relay_list_edit() == core.relays_from;
     let unfollowed = if is_followed { None } else { RelayList::of(authority) };
-    let unplaced = authority.waiting().filter(|event| event.signer() == core.address.owner);
-    let unplaced = unplaced.filter_map(|event| RelayList::set_by(event.action()));
     let mut saving = core.net.answered_since(core.io.now.saturating_sub(FRESH));
-    for list in unfollowed.into_iter().chain(unplaced) {
+    for list in unfollowed.into_iter().chain(RelayList::unplaced(core)) {
         saving = saving & core.net.named(&list.listed);
     }
     saving

@@ -43,6 +43,8 @@ pub struct Readiness {
     pub(super) is_digging: bool,
     /// We hold a rotation of the community whose past we cannot get.
     pub(super) has_unjudged_rotation: bool,
+    /// We hold such a list of relays, and it keeps no quorum of ours. So rotations may be saved where we do not look.
+    pub(super) may_have_moved: bool,
     pub(super) is_member: bool,
     /// We lack the rotation that our invite link names.
     pub(super) is_behind_link: bool,
@@ -124,6 +126,7 @@ impl Readiness {
             || self.is_digging
             || self.first_answers.holds_messages()
             || self.has_unjudged_rotation
+            || self.may_have_moved
     }
 }
 
@@ -149,6 +152,7 @@ mod tests {
         gives_way: false,
         is_digging: false,
         has_unjudged_rotation: false,
+        may_have_moved: false,
         is_member: true,
         is_behind_link: false,
     };
@@ -177,6 +181,7 @@ mod tests {
             (Readiness { gives_way: true, ..READY }, Hold::CatchingUp),
             (Readiness { is_digging: true, ..READY }, Hold::CatchingUp),
             (Readiness { has_unjudged_rotation: true, ..READY }, Hold::CatchingUp),
+            (Readiness { may_have_moved: true, ..READY }, Hold::CatchingUp),
             (Readiness { is_member: false, ..READY }, Hold::NotAdmitted),
             (Readiness { is_behind_link: true, ..READY }, Hold::BehindLink),
         ] {

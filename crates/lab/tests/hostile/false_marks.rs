@@ -117,7 +117,7 @@ fn nor_does_it_if_an_accomplice_puts_junk_on_top() {
     }
 }
 
-fn ban_of(target: MemberKey) -> Action {
+pub fn ban_of(target: MemberKey) -> Action {
     Action::Ban { targets: vec![target], purge: false, reason: None }
 }
 

@@ -1,10 +1,13 @@
 //! A community that talks on any three of its eight relays, when the three in reach are the liars.
 
-use folkmoot_client::{Command, Setting};
+use folkmoot_client::{Command, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::message::Body;
+use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::moot::*;
+use crate::moves;
+use crate::witnesses::{say, sealed_under, start, stop};
 
 #[test]
 fn a_message_that_only_liars_saved_waits_quietly_for_the_honest_relays() {
@@ -51,4 +54,42 @@ fn three_liars_cannot_backdate_the_messages_of_a_sender_who_reaches_a_fourth_rel
     moot.relays.splice(4.., far);
     moot.wait(60);
     assert_eq!(moot.shown(YUL), ["now"]);
+}
+
+/// The owner has moved to relays 8 to 10, and locks Xan out there. Yul's side of a partition has the list, but not its parent.
+#[test]
+fn nothing_is_sealed_on_relays_that_an_unplaced_list_has_dropped() {
+    let mut moot = Moot::on(8, true);
+    moot.set(OWNER, Field::SendQuorum, Setting::Number(3));
+    let plot = RelayPlot { feeds: true, page: 500, tricks: Vec::new() };
+    moot.relays.resize_with(11, || Some(Relay::new(&plot)));
+    moves::stop(&mut moot, ANN..=YUL);
+    let yuls_side = stop(&mut moot, 3..8);
+    moot.command(
+        OWNER,
+        Command::Staff(StaffCommand::Edit(vec![(Field::Name, Setting::Text("Moved".into()))])),
+    );
+    moot.wait(15);
+    moot.command(OWNER, Command::Rescue(moves::urls(8..11)));
+    moot.wait(60);
+    let stale = moot.epoch();
+    moot.ban(OWNER, moot.key(XAN));
+    moot.wait(10);
+    assert_ne!(moot.epoch(), stale);
+
+    moves::stop(&mut moot, [OWNER]);
+    let owners_side = stop(&mut moot, 0..3);
+    start(&mut moot, yuls_side);
+    let fold = moot.fold(OWNER);
+    let list = fold.event(fold.edition(Field::Relays).unwrap().1).unwrap();
+    moot.publish(OWNER, |publisher, rng| publisher.control(list, 0, rng));
+    moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(30);
+    assert!(!sealed_under(&moot, YUL).contains(&stale));
+
+    start(&mut moot, owners_side);
+    moot.wait(120);
+    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+    assert_eq!(moot.shown(YUL), ["secret"]);
 }

@@ -1,9 +1,10 @@
 //! Attempts to have a change of relays owe nothing while a saved message is still on the old ones alone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, Outcome, SAVED_ACKS, Setting, StaffCommand};
-use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_client::{Command, Event, Outcome, Owed, SAVED_ACKS, Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Edit, Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 use folkmoot_protocol::keys::{TextKey, lend};
 use folkmoot_protocol::message::Body;
@@ -698,7 +699,34 @@ fn a_channel_that_is_void_during_a_move_is_whole_once_it_is_issued_again() {
 fn so_is_the_last_of_many_void_channels() {
     assert!(is_void_channel_whole_again(32, false));
     assert!(is_void_channel_whole_again(31, true));
-    known_bug("move-drops-void-channels", is_void_channel_whole_again(32, true));
+    assert!(is_void_channel_whole_again(32, true));
+    assert!(is_void_channel_whole_again(100, true));
+}
+
+/// Ann makes them up by the thousand, ahead of a demotion that was signed before.
+#[test]
+fn more_void_channels_than_a_move_copies_are_owed_and_do_not_hold_up_the_rest() {
+    let mut moot = Moot::on(OLD.end, true);
+    moot.post(XAN, "real", moot.now().unix_ms);
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    let name = moot.fold(OWNER).edition(Field::ChannelName(moot.general())).unwrap().0.clone();
+    for _ in 0..40 {
+        let channels =
+            BTreeSet::from_iter((0..50).map(|_| ChannelId::random(false, &mut moot.rng)));
+        let edit = |id| Edit { field: Field::ChannelName(id), value: name.clone() };
+        let edits = channels.into_iter().map(edit).collect();
+        moot.forge(ANN, moot.draft(ANN, Action::Edit { edits }));
+        moot.wait(1);
+    }
+    moot.forge(OWNER, demotion);
+    moot.wait(60);
+    let began = moot.unix_s();
+    let owed = Move::new(&mut moot).begin().retire();
+    assert_eq!(owed, [Owed { scope: Scope::Community, from: urls(OLD), lacks_keys: false }]);
+    assert!(moot.unix_s() < began + 60);
+    OLD.for_each(|relay| _ = moot.stop_relay(relay));
+    let general = moot.general();
+    assert!(read_afresh(&mut moot, general).0.contains("real"));
 }
 
 /// The same for a private channel, whose admissions and rotations are void too.

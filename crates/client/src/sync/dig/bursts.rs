@@ -11,7 +11,7 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::Place;
 
-use super::crowding::Stragglers;
+use super::stragglers::Stragglers;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::payload::DecodedPayload;
@@ -149,7 +149,7 @@ impl Signer {
 
     fn drive(&mut self, core: &mut Core, key: MemberKey) {
         let has_ended = |list: &mut List| {
-            list.stragglers.are_late(core, &[list.search]) || !core.net.is_running(list.search)
+            list.stragglers.are_late(core, list.search) || !core.net.is_running(list.search)
         };
         if let Some(list) = self.list.take_if(has_ended) {
             core.net.cancel(list.search);

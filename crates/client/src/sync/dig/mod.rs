@@ -1,0 +1,348 @@
+//! Is a removal or a rotation hidden from us?
+//!
+//! After an absence a relay sends only the newest events of each rank, and their parents lead to the rest. But staff who sign at
+//! the same moment, or in a partition, do not cite each other, so a ban can lie under later events that do not lead to it.
+//! Removals and rotations have addresses of their own. After each start or reconnection we [list](list) them, over the
+//! [spans](spans) of time in which one could be hidden. Messages wait until that is done.
+
+mod bursts;
+mod list;
+mod spans;
+mod stragglers;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_protocol::control::{Action, Unverified};
+use folkmoot_protocol::ids::{EventId, MemberKey};
+use folkmoot_protocol::wire::Place;
+
+use self::bursts::RotationBursts;
+use self::list::List;
+use self::spans::{Marks, Span};
+use crate::core::Core;
+use crate::limits::*;
+use crate::log::payload::DecodedPayload;
+use crate::log::rules;
+use crate::net::{Incoming, Topic};
+use crate::record::Key;
+
+#[derive(Debug, Default)]
+pub struct Dig {
+    stage: Stage,
+    /// The Unix second of the last mark of a pack that we have looked under. It is kept on disk.
+    checked_until: u64,
+    /// The mark that divides the two jobs.
+    mark: u64,
+    /// The time since then, which is listed on each connection if something may be buried there.
+    recent: Job,
+    /// The time before it, which is listed once. It can be long, so a new connection goes on from where the last one stopped.
+    older: Job,
+    crowding: Crowding,
+    /// Those whose junk is in the way. That hides only their own events. It outlasts connections, since junk that is on its way
+    /// can cost us those.
+    left_out: BTreeSet<MemberKey>,
+    bursts: RotationBursts,
+}
+
+/// Since we last connected.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    #[default]
+    Offline,
+    /// A short list may have gone out beside the first questions. It is usually all that is needed.
+    Connected,
+    /// A whole one may have, while the slower relays have yet to answer those.
+    Settled,
+    Listing,
+    Done,
+}
+
+/// Lists that run side by side. They may reveal more staff, who are taken up in the next round.
+#[derive(Debug, Default)]
+struct Job {
+    lists: Vec<List>,
+    /// The staff who have been taken up, each with the Unix second from which.
+    taken: BTreeMap<MemberKey, u64>,
+    rounds: u32,
+    /// Too few relays answered, or someone was appointed too late to be taken up.
+    is_unsure: bool,
+}
+
+/// Signs that something has been pushed out of the relays' newest envelopes.
+#[derive(Debug, Default)]
+struct Crowding {
+    /// How many on the streams of control events were not the first envelope of their publisher's event.
+    among_control: usize,
+    /// The same has been seen among the newest rotations, where there is room for so few that one is too many.
+    among_rotations: bool,
+    /// The staff who published that.
+    suspects: BTreeSet<MemberKey>,
+    /// The other rotations from there. They are junk too, unless they turn out to count.
+    unjudged: Vec<EventId>,
+}
+
+impl Dig {
+    pub fn restore(&mut self, checked_until: u64) {
+        self.checked_until = checked_until;
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.stage == Stage::Listing || self.bursts.is_searching()
+    }
+
+    pub fn note(&mut self, core: &mut Core, incoming: &Incoming, payload: Option<&DecodedPayload>) {
+        self.bursts.note(core, incoming, payload);
+        let event = match payload {
+            Some(DecodedPayload::Event(event)) => Some(&**event),
+            _ => None,
+        };
+        if incoming.topic.is_some() {
+            return self.crowding.note(core, incoming, event);
+        }
+        for list in self.recent.lists.iter_mut().chain(&mut self.older.lists) {
+            list.note(core, incoming, event);
+        }
+    }
+
+    /// `has_answers` says that the relays in reach have been read since we last connected.
+    pub fn drive(&mut self, core: &mut Core, has_answers: bool) {
+        if !has_answers {
+            self.ask_early(core);
+        } else if self.stage != Stage::Done {
+            self.list(core);
+        }
+        self.bursts.drive(core, has_answers);
+    }
+
+    fn ask_early(&mut self, core: &mut Core) {
+        let stage = match core.is_settled() {
+            _ if core.net.open().is_empty() || core.net.is_line_kept() => Stage::Offline,
+            true => Stage::Settled,
+            false => Stage::Connected,
+        };
+        if stage == Stage::Offline || self.stage >= Stage::Listing {
+            std::mem::take(&mut self.recent).pause(core);
+            self.older.pause(core);
+            self.stage = Stage::Offline;
+        }
+        if stage > self.stage {
+            self.stage = stage;
+            let marks = Marks::of(&core.authority, core.io.unix_s());
+            let span = self.recent_span(core, &marks, marks.last());
+            let earlier = self.take_early_list(core, span.as_ref());
+            let early = earlier.or_else(|| List::early(core, span?, &self.left_out));
+            self.recent.lists.extend(early);
+        }
+        self.recent.lists.retain_mut(|list| list.watch_early(core, &mut self.left_out));
+    }
+
+    /// The list that went out early, if it has asked for all of `span`.
+    fn take_early_list(&mut self, core: &mut Core, span: Option<&Span>) -> Option<List> {
+        let mut list = self.recent.lists.pop()?;
+        if span.is_some_and(|span| list.narrow_to(core, span)) {
+            return Some(list);
+        }
+        list.pause(core);
+        None
+    }
+
+    fn list(&mut self, core: &mut Core) {
+        if self.stage != Stage::Listing {
+            self.stage = Stage::Listing;
+            if !self.begin(core) {
+                return self.finish(core);
+            }
+        }
+        // Both are driven, whatever the first says.
+        while !(self.recent.drive(core, &mut self.left_out)
+            | self.older.drive(core, &mut self.left_out))
+        {
+            if !self.take_up(core, &Marks::of(&core.authority, core.io.unix_s())) {
+                core.net.stirred = true;
+                return self.finish(core);
+            }
+        }
+    }
+
+    /// Returns whether there is anything to list.
+    fn begin(&mut self, core: &mut Core) -> bool {
+        let marks = Marks::of(&core.authority, core.io.unix_s());
+        if std::mem::replace(&mut self.mark, marks.last()) != marks.last() {
+            std::mem::take(&mut self.older).pause(core);
+        }
+        self.crowding.judge(core);
+        let early = self.take_early_list(core, self.recent_span(core, &marks, self.mark).as_ref());
+        let has_lists = self.take_up(core, &marks);
+        if let Some(early) = early {
+            self.recent.lists = vec![early];
+        }
+        has_lists
+    }
+
+    /// Starts a round with what the earlier ones have left. Returns whether there is anything to list.
+    fn take_up(&mut self, core: &Core, marks: &Marks) -> bool {
+        // A newer mark would open a gap between the two jobs. An older one means that what we have found has voided the last.
+        self.mark = self.mark.min(marks.last());
+        self.recent.take_up(self.recent_span(core, marks, self.mark));
+        let held = || list::held(&core.authority).map(|event| (event.signer(), event.at()));
+        self.older.take_up(marks.older(self.checked_until, self.mark, held));
+        !self.recent.lists.is_empty() || !self.older.lists.is_empty()
+    }
+
+    /// The time since `mark`, unless the relays' newest events have shown all of it.
+    fn recent_span(&self, core: &Core, marks: &Marks, mark: u64) -> Option<Span> {
+        let span = marks.recent(mark);
+        let mut by_rank = BTreeMap::<_, usize>::new();
+        for event in core.authority.events().filter(|event| event.at() >= span.since) {
+            *by_rank.entry(core.authority.rank(event.signer())).or_default() += 1;
+        }
+        self.crowding.may_bury(span, by_rank.into_values().max().unwrap_or(0))
+    }
+
+    fn finish(&mut self, core: &mut Core) {
+        let older = std::mem::take(&mut self.older);
+        if older.rounds > 0 && !older.is_unsure && self.mark > self.checked_until {
+            self.checked_until = self.mark;
+            core.io.put(Key::PacksChecked, &self.checked_until);
+        }
+        if self.recent.rounds > 0 {
+            self.crowding.among_control = 0;
+        }
+        self.stage = Stage::Done;
+        self.left_out.clear();
+    }
+}
+
+impl Job {
+    fn take_up(&mut self, spans: impl IntoIterator<Item = Span>) {
+        let mut spans = Vec::from_iter(spans);
+        spans.retain_mut(|Span { staff, since, .. }| {
+            staff.retain(|key| self.taken.get(key).is_none_or(|taken| taken > since));
+            !staff.is_empty()
+        });
+        if spans.is_empty() {
+            return;
+        } else if self.rounds == DIG_ROUNDS {
+            return self.is_unsure = true;
+        }
+        self.rounds += 1;
+        for span in spans {
+            self.taken.extend(span.staff.iter().map(|&key| (key, span.since)));
+            self.lists.push(List::new(span));
+        }
+    }
+
+    /// Returns whether there is more to wait for.
+    fn drive(&mut self, core: &mut Core, left_out: &mut BTreeSet<MemberKey>) -> bool {
+        for ended in self.lists.extract_if(.., |list| !list.drive(core, left_out)) {
+            self.is_unsure |= ended.is_unsure;
+        }
+        !self.lists.is_empty()
+    }
+
+    fn pause(&mut self, core: &mut Core) {
+        self.lists.iter_mut().for_each(|list| list.pause(core));
+    }
+}
+
+impl Crowding {
+    fn note(&mut self, core: &Core, incoming: &Incoming, event: Option<&Unverified>) {
+        let envelope = &incoming.event;
+        // Relays go by the envelope's date, and our count of recent events goes by the event's.
+        let original = event.filter(|event| {
+            event.signer() == envelope.pubkey && event.at().abs_diff(envelope.created_at) <= RACE_S
+        });
+        if let Some(Topic::Control(_)) = incoming.topic {
+            self.among_control += usize::from(original.is_none());
+        }
+        if envelope.addresses.contains(&core.at(Place::Rotations)) {
+            match original.filter(|_| self.unjudged.len() < CROWDING_NOTED) {
+                Some(rotation) => self.unjudged.push(rotation.id()),
+                None => self.among_rotations = true,
+            }
+            if original.is_none()
+                && rules::is_staff(&core.authority, envelope.pubkey)
+                && !self.suspects.contains(&envelope.pubkey)
+                && envelope.authenticate().is_ok()
+            {
+                self.suspects.insert(envelope.pubkey);
+            }
+        }
+    }
+
+    fn judge(&mut self, core: &Core) {
+        let authority = &core.authority;
+        let counts = |id| {
+            let action = authority.event(id).map(|event| event.action());
+            authority.event_rank(id).is_some() && matches!(action, Some(Action::Rotate { .. }))
+        };
+        self.among_rotations |= !self.unjudged.drain(..).all(counts);
+    }
+
+    /// The part of `span` that may lie under the newest envelopes, given the most events that one rank has signed in it.
+    fn may_bury(&self, mut span: Span, events: usize) -> Option<Span> {
+        if events + self.among_control >= NEWEST_CONTROL as usize {
+            return Some(span);
+        }
+        // To list the suspects too would bring all their junk again, from every stock relay.
+        span.staff.retain(|key| !self.suspects.contains(key));
+        self.among_rotations.then_some(span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkmoot_protocol::ids::PublicKey;
+
+    use super::*;
+
+    fn span(staff: impl IntoIterator<Item = u8>, since: u64) -> Option<Span> {
+        let staff = staff.into_iter().map(|key| PublicKey([key; 32])).collect();
+        Some(Span { staff, since, until: None })
+    }
+
+    /// What a round takes up of `span`.
+    fn round(job: &mut Job, span: Option<Span>) -> Option<Span> {
+        job.take_up(span);
+        job.lists.pop().map(|list| list.span)
+    }
+
+    #[test]
+    fn a_later_round_takes_up_only_new_staff_or_an_earlier_time() {
+        let mut job = Job::default();
+        assert_eq!(round(&mut job, span([1, 2], 500)), span([1, 2], 500));
+        assert_eq!(round(&mut job, span([1, 2], 500)), None);
+        assert_eq!(round(&mut job, span([1, 2, 3], 500)), span([3], 500));
+        assert_eq!(round(&mut job, span([1, 3], 100)), span([1, 3], 100));
+        assert!(!job.is_unsure);
+    }
+
+    #[test]
+    fn an_admin_who_keeps_appointing_cannot_hold_a_start_for_ever() {
+        let mut job = Job::default();
+        let rounds = (0..=u8::MAX).map_while(|key| round(&mut job, span(0..=key, 0))).count();
+        assert_eq!(rounds, DIG_ROUNDS as usize);
+        assert!(job.is_unsure, "the next start must look again");
+    }
+
+    #[test]
+    fn junk_counts_toward_a_full_page() {
+        let page = NEWEST_CONTROL as usize;
+        let all = span([1, 2], 0);
+        let buried = |among_control, events| {
+            Crowding { among_control, ..Crowding::default() }.may_bury(all.clone()?, events)
+        };
+        assert_eq!(buried(0, page - 1), None);
+        assert_eq!(buried(0, page), all);
+        assert_eq!(buried(1, page - 1), all);
+    }
+
+    #[test]
+    fn junk_among_the_rotations_has_its_publisher_listed_only_under_a_full_page() {
+        let suspects = [PublicKey([2; 32])].into();
+        let crowding = Crowding { among_rotations: true, suspects, ..Crowding::default() };
+        let buried = |events| crowding.may_bury(span([1, 2], 0)?, events);
+        assert_eq!(buried(0), span([1], 0));
+        assert_eq!(buried(NEWEST_CONTROL as usize), span([1, 2], 0));
+    }
+}

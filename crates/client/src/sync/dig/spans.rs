@@ -1,0 +1,160 @@
+//! Whose removals and rotations must be listed, and over what time.
+//!
+//! A steward cites all that it knows when it marks the log as packed. But any of the staff can sign such a mark. So it speaks only
+//! for its signer's own events, and for those of juniors, which the signer could overrule anyway.
+
+use std::collections::BTreeMap;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Rank};
+use folkmoot_protocol::ids::MemberKey;
+
+use crate::limits::{FEW_REMOVALS, RACE_S, UNCORRECTED_SLACK_S};
+use crate::log::rules;
+
+/// The envelopes of some of the staff between two Unix seconds, both included.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Span {
+    pub staff: Vec<MemberKey>,
+    pub since: u64,
+    pub until: Option<u64>,
+}
+
+/// Each of the staff, with the Unix second up to which some mark speaks for them.
+#[derive(Debug)]
+pub struct Marks(Vec<(MemberKey, u64)>);
+
+impl Marks {
+    pub fn of(authority: &Authority, now: u64) -> Self {
+        let mut latest = BTreeMap::<MemberKey, u64>::new();
+        for merge in authority.merges_after(authority.community().genesis()) {
+            if let Some(date) = mark_date(authority, merge, now) {
+                let latest = latest.entry(merge.signer()).or_default();
+                *latest = date.min(now).max(*latest);
+            }
+        }
+        Self::new(rules::rank_tiers(authority).concat(), &latest, |key| authority.rank(key))
+    }
+
+    fn new(
+        staff: Vec<MemberKey>,
+        latest: &BTreeMap<MemberKey, u64>,
+        rank: impl Fn(MemberKey) -> Rank,
+    ) -> Self {
+        let known_until = |key| {
+            let speaking = latest.iter().filter(|&(&by, _)| by == key || rank(by) > rank(key));
+            speaking.map(|(_, &date)| date).max().unwrap_or(0)
+        };
+        Self(staff.into_iter().map(|key| (key, known_until(key))).collect())
+    }
+
+    /// The date of the last mark, or 0.
+    pub fn last(&self) -> u64 {
+        self.0.iter().map(|&(_, until)| until).max().unwrap_or(0)
+    }
+
+    /// Everyone's, since `mark`.
+    pub fn recent(&self, mark: u64) -> Span {
+        let staff = self.0.iter().map(|&(key, _)| key).collect();
+        Span { staff, since: mark.saturating_sub(RACE_S), until: None }
+    }
+
+    /// What nothing speaks for between `checked_until` and `mark`. Staff share a span unless that would list more than a few
+    /// events needlessly. `held` gives the signer and date of each removal and rotation that we have.
+    pub fn older<I: Iterator<Item = (MemberKey, u64)>>(
+        &self,
+        checked_until: u64,
+        mark: u64,
+        held: impl Fn() -> I,
+    ) -> Vec<Span> {
+        let mut by_date = BTreeMap::<u64, Vec<MemberKey>>::new();
+        for &(key, until) in self.0.iter().filter(|(_, until)| checked_until.max(*until) < mark) {
+            by_date.entry(until.max(checked_until).saturating_sub(RACE_S)).or_default().push(key);
+        }
+        let mut spans = Vec::<Span>::new();
+        for (since, staff) in by_date {
+            let needless = |from| {
+                held().filter(|(by, at)| (from..since).contains(at) && staff.contains(by)).count()
+            };
+            match spans.last_mut().filter(|longer| needless(longer.since) <= FEW_REMOVALS) {
+                Some(longer) => longer.staff.extend(staff),
+                None => spans.push(Span { staff, since, until: Some(mark.saturating_sub(RACE_S)) }),
+            }
+        }
+        spans
+    }
+}
+
+/// The date up to which an event says that the log is packed, if it is a mark that we believe.
+///
+/// Its signer chooses that date. So we believe none by former staff, and none that is further ahead than an honest clock can be.
+fn mark_date(authority: &Authority, mark: &ControlEvent, now: u64) -> Option<u64> {
+    let is_believed = *mark.action() == Action::Merge { packed: true }
+        && rules::is_staff(authority, mark.signer())
+        && authority.event_rank(mark.id()).is_some();
+    let date = is_believed.then(|| {
+        let parents = mark.parents().iter().filter_map(|&id| authority.event(id));
+        parents.map(|parent| parent.at()).max().unwrap_or(0).min(mark.at())
+    });
+    date.filter(|&date| date <= now + UNCORRECTED_SLACK_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::{empty, repeat_n};
+
+    use folkmoot_protocol::ids::PublicKey;
+
+    use super::*;
+
+    // The first byte is the rank. Ann and Abe are equals.
+    const OWNER: MemberKey = key(3, 0);
+    const ANN: MemberKey = key(2, 0);
+    const ABE: MemberKey = key(2, 1);
+    const MEG: MemberKey = key(1, 0);
+
+    const fn key(rank: u8, number: u8) -> MemberKey {
+        let mut key = [number; 32];
+        key[0] = rank;
+        PublicKey(key)
+    }
+
+    fn marks<const N: usize>(latest: [(MemberKey, u64); N]) -> Marks {
+        Marks::new(vec![OWNER, ANN, ABE, MEG], &latest.into(), |key| Rank(key.0[0]))
+    }
+
+    fn between(staff: &[MemberKey], mark: u64, next: u64) -> Span {
+        Span { staff: staff.into(), since: mark.saturating_sub(RACE_S), until: Some(next - RACE_S) }
+    }
+
+    #[test]
+    fn the_owners_mark_speaks_for_everyone() {
+        assert_eq!(marks([(OWNER, 900)]).older(0, 900, empty), []);
+    }
+
+    #[test]
+    fn an_admins_speaks_for_neither_her_equals_nor_her_seniors() {
+        assert_eq!(marks([(ANN, 900)]).older(0, 900, empty), [between(&[OWNER, ABE], 0, 900)]);
+    }
+
+    #[test]
+    fn the_two_kinds_of_span_leave_no_time_between_them() {
+        let marks = marks([(MEG, 900)]);
+        assert_eq!(marks.older(0, marks.last(), empty)[0].until, Some(marks.recent(900).since));
+    }
+
+    #[test]
+    fn what_has_been_looked_under_is_not_listed_again() {
+        let marks = marks([(ANN, 900)]);
+        assert_eq!(marks.older(900, 900, empty), []);
+        assert_eq!(marks.older(500, 900, empty), [between(&[OWNER, ABE], 500, 900)]);
+    }
+
+    #[test]
+    fn an_earlier_steward_gets_a_span_of_his_own_if_he_has_signed_much() {
+        let marks = marks([(ABE, 500), (ANN, 900)]);
+        let older = |count| marks.older(0, 900, || repeat_n((ABE, 100), count));
+        assert_eq!(older(FEW_REMOVALS), [between(&[OWNER, ABE], 0, 900)]);
+        assert_eq!(older(FEW_REMOVALS + 1), [between(&[OWNER], 0, 900), between(&[ABE], 500, 900)]);
+    }
+}
