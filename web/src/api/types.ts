@@ -308,6 +308,10 @@ export type Invite = { id: string, by: Person, expiresAt: number | null, maxUses
 
 export type Applicant = { person: Person, invite: string, askedAt: number, inviteExpired: boolean, wasKicked: boolean, 
 /**
+ * Someone who is banned may have their invite, and so may be this applicant.
+ */
+invitePredatesBan: boolean, 
+/**
  * How many more their invite may let in, if that limits them.
  */
 usesLeft: number | null, };

@@ -31,8 +31,8 @@ export function Applicants() {
             <div className="card">
               <Empty icon={Inbox} title="Nobody is waiting">
                 <p>
-                  People appear here if their invite needs approval or expired while they waited, if they were kicked
-                  before, or if they asked during a lockdown.
+                  People appear here if their invite needs approval, is older than a ban or expired while they waited,
+                  if they were kicked before, or if they asked during a lockdown.
                 </p>
               </Empty>
             </div>
@@ -44,7 +44,10 @@ export function Applicants() {
                   <div className="grow">
                     <Name person={applicant.person} />{" "}
                     {applicant.wasKicked && <span className="chip trouble">Kicked before</span>}{" "}
-                    {applicant.inviteExpired && <span className="chip trouble">Invite expired</span>}
+                    {applicant.inviteExpired && <span className="chip trouble">Invite expired</span>}{" "}
+                    {applicant.invitePredatesBan && (
+                      <span className="chip waiting">Someone banned may have this link</span>
+                    )}
                     <p className="help">
                       Asked {moment(applicant.askedAt)}, with invite {short(applicant.invite)}
                     </p>

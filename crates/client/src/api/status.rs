@@ -163,6 +163,8 @@ pub struct Applicant {
     /// The invite has expired, and only the applicant's own date says that they asked in time.
     pub invite_expired: bool,
     pub was_kicked: bool,
+    /// Someone who is banned may have their invite, and so may be this applicant.
+    pub invite_predates_ban: bool,
     /// How many more their invite may let in. Nothing if it has no limit, or a pardon has given them their place back.
     pub uses_left: Option<u64>,
 }

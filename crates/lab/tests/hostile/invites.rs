@@ -192,6 +192,7 @@ fn a_ban_makes_every_earlier_limited_invite_need_approval() {
     moot.wait(60);
     assert_eq!(membership(&moot, disguise), Membership::Joining(Joining::AwaitingApproval));
     assert_eq!(queue(&moot), [moot.key(disguise)]);
+    assert!(moot.members[MEG].client.applicants()[0].invite_predates_ban);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! An undo takes away only what the undone gave, and says what it has not put back.
 
-use folkmoot_client::{Command, StaffCommand};
+use folkmoot_client::{Command, InviteTerms, StaffCommand};
 use folkmoot_protocol::control::{Permissions, Rank};
 use folkmoot_session::audit::{self, Late, Undo};
 use folkmoot_session::{names, staff};
@@ -72,4 +72,32 @@ fn one_entry_is_undone_alone_and_says_who_is_still_banned_by_another() {
     );
     let undo = audit::undo_entry(&view, of_yul).unwrap();
     assert!(undo.commands.is_empty() && undo.remains[0].starts_with("Still banned"), "{undo:?}");
+}
+
+#[test]
+fn undoing_the_making_of_a_role_says_that_it_deletes_it_and_ends_its_powers() {
+    let mut moot = Moot::on(3, true);
+    let fields = staff::RoleFields {
+        name: Some("Warden".into()),
+        rank: Some(Rank(5)),
+        permissions: Some(Permissions::BAN),
+        colour: None,
+    };
+    let create = fields.create(&moot.members[ANN].client.view(), &mut moot.rng).unwrap();
+    moot.order(ANN, create);
+    let (view, xan) = (moot.members[OWNER].client.view(), moot.key(XAN));
+    moot.order(OWNER, staff::grant(&view, xan, &view.roles()[0], false).unwrap());
+
+    let undo = plan(&moot, ANN);
+    assert_eq!(undo.steps.last().unwrap(), "Record that you deleted the role Warden.");
+    carry_out(&mut moot, undo);
+    assert_eq!(moot.fold(YUL).rank(xan), Rank::MEMBER);
+}
+
+#[test]
+fn undoing_a_ban_says_that_its_targets_invites_stay_revoked() {
+    let mut moot = Moot::on(3, true);
+    moot.order(MEG, StaffCommand::Invite(InviteTerms::default()));
+    moot.ban(ANN, moot.key(MEG));
+    assert!(plan(&moot, ANN).remains[0].contains("in place of the invites"));
 }

@@ -179,13 +179,14 @@ impl Command {
                     json!({
                         "key": one.member, "name": one.name, "invite": one.invite, "asked_at": one.asked_at,
                         "invite_expired": one.invite_expired, "was_kicked": one.was_kicked,
-                        "uses_left": one.uses_left,
+                        "invite_predates_ban": one.invite_predates_ban, "uses_left": one.uses_left,
                     })
                 });
                 let rows = waiting.iter().map(|one| {
                     let remarks = remarks([
                         (true, format!("invite {:.8}", one.invite)),
                         (one.invite_expired, "which has expired".into()),
+                        (one.invite_predates_ban, "which someone banned may have".into()),
                         (one.was_kicked, "was kicked".into()),
                     ]);
                     [names::label(&one.name, one.member), time::written(one.asked_at), remarks]

@@ -73,6 +73,8 @@ pub struct Applicant {
     pub asked_at: u64,
     pub invite_expired: bool,
     pub was_kicked: bool,
+    /// Someone who is banned may have their invite, and so may be this applicant.
+    pub invite_predates_ban: bool,
     /// How many more their invite may let in, if that limits them.
     pub uses_left: Option<u64>,
 }

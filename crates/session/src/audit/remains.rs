@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use folkmoot_client::{Member, Role, View};
-use folkmoot_protocol::control::{Action, ControlEvent, Rank};
+use folkmoot_client::{Member, Role, Setting, View};
+use folkmoot_protocol::control::{Action, ControlEvent, Field, Rank};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 
 use super::{targets, words};
@@ -46,6 +46,7 @@ pub(super) fn remains(
     let roles = staff::roles(view);
     let mut private = Vec::from_iter(view.channels().into_iter().map(|channel| channel.id));
     private.retain(|channel| channel.is_private());
+    let invites = view.invites();
     let describe = |Member { key, name, .. }| {
         let ban = bans[&key];
         let invite =
@@ -54,7 +55,14 @@ pub(super) fn remains(
         let channels = private.iter().filter(|id| was_put_out(view, id.scope(), key, ban));
         let places =
             channels.map(|&id: &ChannelId| format!("a place in {}", words::channel(view, id)));
-        let needs = Vec::from_iter(invite.into_iter().chain(role).chain(places));
+        // Lifting a ban does not revive its target's invites. One made since shows that they have seen to that.
+        let mut theirs = invites.iter().filter(|invite| invite.by == key);
+        let links = theirs.next().filter(|newest| {
+            newest.revoked
+                && view.setting(Field::InviteRevoked(newest.id)) != Some(Setting::Flag(true))
+        });
+        let links = links.map(|_| "new links in place of the invites that they made".into());
+        let needs = Vec::from_iter(invite.into_iter().chain(role).chain(places).chain(links));
         (!needs.is_empty())
             .then(|| format!("{} still needs: {}.", names::label(&name, key), needs.join(", ")))
     };

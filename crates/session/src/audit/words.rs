@@ -116,12 +116,7 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
         }
         StaffCommand::Resign => "resign".into(),
         StaffCommand::Edit(settings) => {
-            let mut changes: Vec<_> = settings
-                .iter()
-                .map(|(field, setting)| setting_change(view, *field, setting))
-                .collect();
-            changes.dedup();
-            format!("make a change: {}", list(&changes, String::clone))
+            format!("make a change: {}", list(&setting_changes(view, settings), String::clone))
         }
         StaffCommand::AddToChannel { channel: id, members } => {
             format!("add {} to {}", who(members), channel(view, *id))
@@ -136,13 +131,16 @@ pub fn describe_command(view: &View, command: &StaffCommand) -> String {
     }
 }
 
-fn setting_change(view: &View, field: Field, setting: &Setting) -> String {
-    let value = match setting {
-        Setting::Flag(flag) => Value::Flag(*flag),
-        Setting::Number(number) => Value::Number(*number),
-        Setting::Text(text) => Value::Plain(text.clone()),
+pub(super) fn setting_changes(view: &View, settings: &[(Field, Setting)]) -> Vec<String> {
+    let edit = |(field, setting): &(Field, Setting)| {
+        let value = match setting {
+            Setting::Flag(flag) => Value::Flag(*flag),
+            Setting::Number(number) => Value::Number(*number),
+            Setting::Text(text) => Value::Plain(text.clone()),
+        };
+        Edit { field: *field, value }
     };
-    change(view, &Edit { field, value })
+    changes(view, &Vec::from_iter(settings.iter().map(edit)))
 }
 
 fn change(view: &View, Edit { field, value }: &Edit) -> String {

@@ -85,6 +85,7 @@ pub fn applicants(now: &Describer, applicants: Vec<Applicant>) -> Vec<api::Appli
         asked_at: to_ms(applicant.asked_at),
         invite_expired: applicant.invite_expired,
         was_kicked: applicant.was_kicked,
+        invite_predates_ban: applicant.invite_predates_ban,
         uses_left: applicant.uses_left,
     };
     applicants.into_iter().map(describe).collect()

@@ -112,26 +112,31 @@ fn own_role(view: &View, id: RoleId) -> Result<Role> {
     }
 }
 
+/// For each holder of a role, the command that takes it from them. Fails unless this member may give them all.
+pub(crate) fn take_from_holders(view: &View, id: RoleId) -> Result<Vec<(MemberKey, StaffCommand)>> {
+    let log = view.authority();
+    let take_away = |key| match log.terms(key)[0] {
+        highest if highest.rank >= log.rank(view.me()) || !view.may(Permissions::DEMOTE) => {
+            Err(Error::invalid(format!(
+                "{} holds that role, and you may not take it away, so it cannot be deleted",
+                names::describe(view, key)
+            )))
+        }
+        highest if highest.role == Some(id) => Ok((key, StaffCommand::Demote(key))),
+        highest => Ok((key, grant_again(key, highest))),
+    };
+    holders(view, id).into_iter().map(take_away).collect()
+}
+
 /// Takes a role from its holders, and then deletes it. A term outlives its role, so deleting alone would take no power away.
 pub fn delete_role(view: &View, id: RoleId) -> Result<Vec<StaffCommand>> {
-    let (log, role) = (view.authority(), own_role(view, id)?);
+    let deleted = Field::RoleDeleted(own_role(view, id)?.id);
     // Checked here, so that nobody is demoted for a deletion that is then refused.
     if !view.may(Permissions::ROLES) {
         return Err(Refusal::NotPermitted.into());
     }
-    let take_away = |key| match log.terms(key)[0] {
-        highest if highest.rank >= log.rank(view.me()) || !view.may(Permissions::DEMOTE) => {
-            Err(Error::invalid(format!(
-                "{} holds the role {}, and you may not take it away, so it cannot be deleted",
-                names::describe(view, key),
-                role.name
-            )))
-        }
-        highest if highest.role == Some(id) => Ok(StaffCommand::Demote(key)),
-        highest => Ok(grant_again(key, highest)),
-    };
-    let deletion = StaffCommand::Edit(vec![(Field::RoleDeleted(id), Setting::Flag(true))]);
-    holders(view, id).into_iter().map(take_away).chain([Ok(deletion)]).collect()
+    let demotions = take_from_holders(view, id)?.into_iter().map(|(_, command)| command);
+    Ok(demotions.chain([StaffCommand::Edit(vec![(deleted, Setting::Flag(true))])]).collect())
 }
 
 /// What to set of a role. A new one needs a name and a rank.
