@@ -8,6 +8,7 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::request::{Ask, Endorsement};
+use folkmoot_session::staff::Selection;
 
 use crate::known_bug::known_bug;
 use crate::moot::*;
@@ -193,6 +194,23 @@ fn a_ban_makes_every_earlier_limited_invite_need_approval() {
     assert_eq!(membership(&moot, disguise), Membership::Joining(Joining::AwaitingApproval));
     assert_eq!(queue(&moot), [moot.key(disguise)]);
     assert!(moot.members[MEG].client.applicants()[0].invite_predates_ban);
+}
+
+#[test]
+fn a_raids_selection_includes_those_who_have_left() {
+    let mut moot = Moot::on(3, true);
+    let invite = moot.invite();
+    let raiders = [(); 2].map(|()| moot.arrive(&invite));
+    moot.wait(5);
+    moot.command(raiders[1], Command::Leave);
+    moot.wait(30);
+    assert_eq!(membership(&moot, raiders[1]), Membership::Left);
+    let raid = Selection { invite: Some(invite.id()), ..Selection::default() };
+    let chosen = raid.members(&moot.members[MEG].client.view());
+    assert_eq!(
+        Vec::from_iter(chosen.iter().map(|each| each.key)),
+        raiders.map(|each| moot.key(each))
+    );
 }
 
 #[test]

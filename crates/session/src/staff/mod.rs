@@ -120,6 +120,12 @@ impl Selection {
             && self.invite.is_none_or(|invite| member.invite == Some(invite))
     }
 
+    /// All whom it picks: the members, and then the [departed](Self::departed).
+    pub fn members(&self, view: &View) -> Vec<Member> {
+        let present = view.members().into_iter().filter(|member| self.contains(member));
+        present.chain(self.departed(view)).collect()
+    }
+
     /// Those whom it picks who have since left or been kicked. What they posted is still shown, and they can come back.
     pub fn departed(&self, view: &View) -> Vec<Member> {
         view.departed().into_iter().filter(|member| self.contains(member)).collect()
