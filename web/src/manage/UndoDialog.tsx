@@ -81,7 +81,11 @@ export function UndoEntryDialog({ entry: { id, by, summary } }: { entry: AuditEn
 
 function reportUndo(what: string, done: Done) {
   if (!done.saved || done.remains.length === 0) report(`Undid ${what}.`)(done);
-  else toast(`Undid ${what} in part. Open the undo again to see what is left to put right.`, "trouble");
+  else
+    toast(
+      `Undid ${what} in part. To see what is left to put right, open the undo again from the audit log.`,
+      "trouble",
+    );
 }
 
 const summaries = (entries: AuditEntry[]) => entries.map(({ summary }) => summary);
