@@ -18,6 +18,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Judging a message that was sent before a restriction](judging-older-messages.md)
 - [Copying what former staff signed](copying-what-former-staff-signed.md)
 - [What a link is trusted with](what-a-link-is-trusted-with.md), and [safe defaults for invites](safe-defaults-for-invites.md)
+- [Roles without permissions, and losing a role](badges-and-lost-roles.md), and [what an undo leaves](what-an-undo-leaves.md)
 
 ## Transport
 
@@ -44,6 +45,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [One reader of history](one-reader-of-history.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)
 - [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
+- [Clicks on rows that move](clicks-on-rows-that-move.md)
 
 ## Testing and measuring
 

@@ -38,3 +38,16 @@ The price is that the holder of an expired invite can backdate requests into the
 
 A new invite admits 100 people unless told otherwise. The number is a judgement, not a measurement. In the test, 210 accounts ask by one
 default invite: all were admitted before, and 100 are now.
+
+Approvals used to pass that limit: three applicants gave "3 of 1 use". Admitting the first to ask would let a claimed date decide, so the client refuses the whole approval, and staff choose.
+
+## Other invites that the banned may have
+
+Holding only the invite that a banned member came by left every other link that he had seen in the chat. Now a standing ban of a former member holds every earlier invite with a limit.
+
+- Offering to close them is no safe default.
+- Signing edits beside the ban needs the invites permission, misses unseen invites, and outlasts a pardon.
+- Withholding history from all who join after a ban punishes every newcomer, costs a rotation for each batch of them, and still lets him read on.
+
+It costs no event and no request. The fold keeps one set of such bans, and an invite's check is one difference of sets. The price is more approvals where bans are frequent, so `moot reopen` lifts it.
+A public invite, or a later link that someone hands him, still lets him in: his request is then just a stranger's.

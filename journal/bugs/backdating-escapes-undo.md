@@ -11,7 +11,9 @@ An entry that the asker or the owner had cited before the given time is old, whe
 
 Dating every entry by its arrival would be wrong: after a week away, undoing the last hour would lift a week of honest bans.
 
-**What no device can know.** An entry that is dated within the device's own absence, or from before it was set up, looks exactly like an honest one of that date. It is caught only if the asker or the owner signed something in between.
+**What no device can know.** An entry that is dated within the device's own absence, or from before it was set up, looks exactly like an honest one of that date. It is caught if the asker or the owner signed something in between.
+Otherwise `undo` lists it as possibly backdated, exits with 4, and reverses it with `--include-late`. The app shows it with a switch. Reversing it unasked would lift honest bans.
+For this the device keeps one record for each absence in which anything was signed: when its events came, and the range of their dates. A record for each event would cost a newcomer thousands of writes.
 An entry that is dated back by under two minutes passes too. `--since 0` misses nothing.
 
 **Tests.** `disk/backdated_ban_escapes_undo`, `disk/backdated_ban_is_undone` and `hostile::backdating`.

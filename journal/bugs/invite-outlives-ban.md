@@ -7,6 +7,8 @@
 **The fix.** While an account is banned, newcomers by the invite that it came by wait for approval. Stewards work that out from the log, so it holds for the app, the command line and bots alike,
 and whatever the permissions of whoever banned. Lifting the ban ends it, and so does `moot ban --keep-invites`. Accounts that have been pardoned are not held, so a pardon still takes one step. [One that only left is](spare-account-outlives-ban.md).
 
+This has since been widened to [every earlier invite](../safe-defaults-for-invites.md#other-invites-that-the-banned-may-have).
+
 An invite with no limit on its uses is meant to be public. One ban must not close it to thousands, and whoever is banned could find its successor in the same place. So it stays open.
 The app's dialog and `moot ban` say which of the two happens, and the list of invites shows it.
 

@@ -16,7 +16,7 @@ Only the invite's own signature in the request to join tells them apart, and adm
 before the change. We have not built that.
 If admissions without it went on counting, the moderator would simply sign one of those. So it could protect only invites that are made after such a change, and only from a moderator who has never seen their link.
 
-Nobody gets in who should not, and a moderator can do the same openly, since she may edit any invite. A pardon of the made-up account ends it, and so does a new invite.
+Nobody gets in who should not, and a moderator can do the same openly, since she may edit any invite. A pardon of the made-up account ends it, and so do `moot reopen` and a new invite.
 
 **Test.** `hostile::invites::a_made_up_ban` is expected to fail.
 
