@@ -42,7 +42,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
-- [One reader of history](one-reader-of-history.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
+- [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)
 - [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
 - [Clicks on rows that move](clicks-on-rows-that-move.md)

@@ -11,7 +11,10 @@ A relay that outlasts the wait gets only a second from the pages of the next 30 
 
 **The cost.** While a relay hangs, `moot read` takes 4 to 8 s, and so does the app's first page.
 
-**What is left, and why it cannot be fixed.** One or two relays that need over 8 s are still left out, with a warning and exit code 0. `hostile::whole_pages::a_page_has_what_two_very_slow` shows it, and is expected to fail.
+**Why no wait is long enough.** One or two relays that need over 8 s are still left out, with a warning and exit code 0.
 Until they answer, a reader sees exactly the same from two honest relays that are slow as from two liars who will never answer. Reads must be whole beside two such liars, so the reader
 must at some time stop and call the page whole, and an honest relay can be slower than that. The limit can only be moved, and it must stay below the 12 s for which the app waits.
 So "in reach" means that a relay answers within 8 s. A message is missing only if its third acknowledgement was a lie, and no member has copied it to the other relays since.
+
+**The second fix.** That argument is only about how long a reader waits. The page now names the relays that it left out, in the app too, and keeps them as a [gap](../stored-gaps.md), which is fetched from them in the background.
+`hostile::filled_gaps::a_page_names_the_relays` shows it. A single `moot read` still ends before then, with a warning and exit code 0.

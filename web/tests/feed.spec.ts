@@ -23,7 +23,7 @@ async function open(relays = { silent: false }) {
   const ask = async (_: string, { anchor, fetch }: { anchor: Anchor; fetch: boolean }): Promise<Page> => {
     if (fetch && relays.silent) await new Promise(() => {});
     const first = firstOf(anchor);
-    return { posts: range(first, first + 50).map(post), more: true, locked: 0, partial: false };
+    return { posts: range(first, first + 50).map(post), more: true, locked: 0, partial: false, gaps: [] };
   };
   const feed = new Feed(ask as Ask, "log");
   return { feed, shown: () => feed.store.getState().posts.map(({ at }) => at) };
@@ -62,4 +62,16 @@ test("a reader who has gone up is told when more was missed than could be fetche
   feed.pinned = false;
   feed.handle({ event: "gap", community: "" });
   expect(feed.store.getState().partial).toBe(true);
+});
+
+test("while a page waits for a slow relay, what the others have sent is shown and marked", async () => {
+  const relays = { silent: false };
+  const { feed, shown } = await open(relays);
+  await feed.showNewest();
+  feed.pinned = false;
+  relays.silent = true;
+  feed.loadOlder();
+  feed.handle(push(range(750, 950)));
+  await expect.poll(shown).toEqual(range(900, 1000));
+  expect(feed.store.getState().previewing).toBe(true);
 });

@@ -1,5 +1,6 @@
 // The device holds only parts of a channel. What is shown has no hole in it, or says that it may.
 
+import type { Anchor, Post } from "../src/api/types";
 import { Front } from "./front.ts";
 import { entries, expect, type Member, test, type World, write } from "./world.ts";
 
@@ -70,7 +71,9 @@ test("what was fetched for one jump is not spliced into the next", async ({ worl
   await jumpTo(bede, 750);
 });
 
-test("a page that too few relays answered is marked, wherever in the channel it is", async ({ world }) => {
+test("a page that too few relays answered is marked, wherever in the channel it is, until they have", async ({
+  world,
+}) => {
   const fronts = await world.front();
   const { ada, bede } = await withLog(world);
   await writeSlowly(ada, 0, 750);
@@ -84,15 +87,69 @@ test("a page that too few relays answered is marked, wherever in the channel it 
     await bede.page.getByRole("log").evaluate((box) => box.scrollTo(0, 0));
     await expect(warning).toBeVisible({ timeout: 100 });
   }).toPass({ intervals: [20] });
-  for (const front of fronts) front.release();
   await scrollTo(bede, 0);
   await expect(warning).toBeVisible();
   await bede.inspect("partial");
 
-  await bede.button("Try again").click();
+  for (const front of fronts) front.release();
+  await expect(warning).toBeHidden({ timeout: 60_000 });
+  await bede.button("Jump to newest").click();
   await expect(bede.post("Entry 749.")).toBeInViewport();
   expect(await scrollTo(bede, 0)).toHaveLength(750);
   await expect(warning).toBeHidden();
+});
+
+test("an old page and the quotes of a new one lack text that was deleted or edited in between", async ({ world }) => {
+  const { ada, bede } = await withLog(world);
+  const channel = ada.bot.layout?.channels.find(({ name }) => name === "log")?.id ?? "";
+  const send = (text: string, replyTo: string | null = null) =>
+    ada.bot.call("send", { channel, text, replyTo, mentions: [] });
+  const read = (anchor: Anchor) => bede.bot.call("posts", { channel, anchor, limit: 2, fetch: true });
+  const [secret, typo] = [await send("My password"), await send("Typo")];
+  await expect.poll(async () => (await read("newest")).posts).toHaveLength(2);
+  const [first] = (await read("newest")).posts as [Post];
+  await ada.bot.call("delete", { channel, post: secret });
+  await ada.bot.call("edit", { channel, post: typo, text: "Fixed" });
+  await writeSlowly(ada, 0, 450);
+  await send("One reply", secret);
+  await send("Another reply", typo);
+  await expect.poll(async () => (await read("newest")).posts.at(-1)?.text).toBe("Another reply");
+
+  expect(await read("newest")).toMatchObject({
+    posts: [{ replyTo: { state: "missing" } }, { replyTo: { text: "Fixed" } }],
+    partial: false,
+  });
+  expect((await read({ from: { at: first.at, id: first.id } })).posts.map(({ text }) => text)).toEqual(["", "Fixed"]);
+});
+
+test("a mention does not quote a post that was deleted while its channel was closed", async ({ world }) => {
+  const { ada, bede } = await withLog(world);
+  const channel = ada.bot.layout?.channels.find(({ name }) => name === "log")?.id ?? "";
+  const post = await ada.bot.call("send", { channel, text: "My password", replyTo: null, mentions: [] });
+  const read = () => bede.bot.call("posts", { channel, anchor: "newest", limit: 2, fetch: true });
+  await expect.poll(async () => (await read()).posts).toHaveLength(1);
+  await ada.bot.call("delete", { channel, post });
+  await writeSlowly(ada, 0, 1);
+  await ada.bot.call("send", { channel, text: "Look", replyTo: post, mentions: [bede.key] });
+  await expect.poll(() => bede.bot.mentions).toMatchObject([{ replyTo: { state: "missing" } }]);
+});
+
+test("a search says what it has left out, and searches that when asked to", async ({ world }) => {
+  const { ada, bede } = await withLog(world);
+  await writeSlowly(ada, 0, 300);
+  const panel = bede.page.getByRole("complementary", { name: "Search" });
+  await bede.button("Search").click();
+  await bede.page.getByRole("searchbox").fill("Entry 77");
+  await expect(panel).toContainText("No match on this device");
+  await bede.inspect("search-further");
+  await bede.button("Search further").click();
+  await expect(panel.getByRole("button", { name: "Entry 77" })).toBeVisible();
+  await expect(bede.button("Search further")).toBeHidden();
+
+  await bede.page.getByRole("searchbox").fill("kraken");
+  await expect(panel).toContainText("No match on this device");
+  await bede.button("Search further").click();
+  await expect(panel).toContainText("Nothing found");
 });
 
 test("a relay stays while its history cannot be copied, until the owner says otherwise", async ({ world }) => {

@@ -39,5 +39,10 @@ pub const HISTORY_PATIENCE: Duration = Duration::from_secs(12);
 /// The same for all the fetches of a page, of which junk can make any number. No call should take 20 s.
 pub const PAGE_PATIENCE: Duration = Duration::from_secs(19);
 
+/// How long a new reply is held back while the relays are asked whether the old post that it quotes has changed, and the least time
+/// between two such questions about one channel. Without an answer it is pushed as `unchecked`.
+pub const QUOTE_PATIENCE: Duration = Duration::from_millis(1_500);
+pub const QUOTE_CHECK_GAP: Duration = Duration::from_secs(30);
+
 /// How long a staff call waits to be saved before it answers that it is queued.
 pub const STAFF_PATIENCE: Duration = Duration::from_secs(10);

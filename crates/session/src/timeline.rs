@@ -26,7 +26,7 @@ pub struct Post {
     /// could have backdated it, so show it with a warning. Such posts are never announced, and never count as unread.
     /// A post also has this mark if its last edit is in doubt.
     pub unverified: bool,
-    /// In the results of a search: too few relays said in time whether it has since been edited or deleted.
+    /// It, or the post that it answers, may have been edited or deleted in a part of the channel that this home lacks.
     #[serde(skip)]
     pub unchecked: bool,
     /// In the order of their emoji.
@@ -81,6 +81,17 @@ impl Cursor {
     pub fn second(self) -> u64 {
         self.at_ms / 1000
     }
+
+    /// The place after which this one comes next.
+    pub fn just_before(mut self) -> Self {
+        for byte in self.id.0.iter_mut().rev() {
+            *byte = byte.wrapping_sub(1);
+            if *byte != u8::MAX {
+                return self;
+            }
+        }
+        Self { at_ms: self.at_ms.saturating_sub(1), ..self }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -122,8 +133,10 @@ pub enum Update {
     Status,
     /// A followed channel's backlog is stored, and a quorum of relays is sending the rest.
     Following(ChannelId),
-    /// More was said during an absence than is fetched unasked. The rest, from this Unix second back, is history.
+    /// Messages from this Unix second or before were passed over. Those of followed channels may yet come, as history.
     Gap { until: u64 },
+    /// What this home may lack of a channel has changed, as it does with each page that is fetched.
+    GapsChanged(ChannelId),
     /// There is news in a channel given to `Command::WatchUnread`.
     Unread(ChannelId),
     /// Why the disk is refusing writes, or nothing once it takes them again.

@@ -12,7 +12,7 @@ export type ChatCall = { "method": "follow", channel: string, } | { "method": "u
  */
 from: number | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
-export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" };
+export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -46,7 +46,7 @@ includeLate: boolean | null, } | { "method": "undoEntry", action: string, };
 
 export type Failure = { message: string, };
 
-export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "stale", community: string, } | { "event": "gap", community: string, };
+export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
 
 export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, 
 /**
@@ -226,7 +226,7 @@ text: string, edited: boolean, deleted: boolean,
  */
 unverified: boolean, 
 /**
- * In the results of a search: too few relays said in time whether it has since been edited or deleted.
+ * It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
  */
 unchecked: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
 /**
@@ -256,9 +256,13 @@ more: boolean,
  */
 locked: number, 
 /**
- * Whether a saved message could be missing, because too many relays did not answer or one took too long.
+ * Whether a saved message, an edit or a deletion could be missing from what has been fetched.
  */
-partial: boolean, };
+partial: boolean, 
+/**
+ * What this device may lack of this stretch, oldest first.
+ */
+gaps: Array<Gap>, };
 
 export type Delivery = { id: string, channel: string, 
 /**
@@ -271,6 +275,22 @@ text: string | null,
 change: Change | null, progress: Progress, };
 
 export type Change = { "kind": "edit", post: string, text: string, } | { "kind": "react", post: string, emoji: string, on: boolean, } | { "kind": "delete", post: string, };
+
+export type Gap = { channel: string, from: number, 
+/**
+ * Included. Absent if it reaches the present.
+ */
+until: number | null, cause: GapCause, 
+/**
+ * The URLs of those that are `unread` or `lost`.
+ */
+relays: Array<string>, 
+/**
+ * False if those relays are so few that a saved message is missing only if others have lost or hidden it.
+ */
+firm: boolean, };
+
+export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost";
 
 export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 

@@ -2,15 +2,15 @@ import { Search, SearchX } from "lucide-react";
 import { use, useEffect, useEffectEvent, useState } from "react";
 import { create } from "zustand";
 import { onPush } from "../api/connection";
-import type { Channel, Post, Push } from "../api/types";
-import { CommunityId, useChannels, useQuery } from "../state/community";
+import type { Channel, Gap, Post, Push } from "../api/types";
+import { CommunityId, useAsk, useChannels, useQuery } from "../state/community";
 import { roomForPanel, setPanel } from "../state/overlays";
 import { go } from "../state/route";
 import { useSettled } from "../state/time";
 import { Boundary } from "../ui/Boundary";
 import { Button } from "../ui/Button";
 import { SearchField, Segments } from "../ui/Form";
-import { moment } from "../ui/format";
+import { count, moment } from "../ui/format";
 import { PersonLine } from "../ui/Person";
 import { Empty, Loaded } from "../ui/States";
 import { plain } from "./markup";
@@ -25,6 +25,7 @@ const useSearch = create(() => ({ text: "", scope: "everywhere" as "everywhere" 
 export function SearchPanel({ channel }: { channel: Channel }) {
   const { text, scope } = useSearch();
   const query = useSettled(text.trim(), 150);
+  const only = scope === "here" ? channel.id : null;
   const scopes = [
     ["everywhere", "All channels"],
     ["here", "This channel"],
@@ -41,10 +42,10 @@ export function SearchPanel({ channel }: { channel: Channel }) {
         />
       </div>
       {query ? (
-        <Results text={query} channel={scope === "here" ? channel.id : null} />
+        <Results key={only} text={query} channel={only} />
       ) : (
         <Empty icon={Search} title="Search this device">
-          <p>Relays cannot read messages, so search covers the ones that your app has already received.</p>
+          <p>Relays cannot read messages, so search begins with the ones that your app has already received.</p>
         </Empty>
       )}
     </aside>
@@ -56,18 +57,34 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
   const channels = useChannels();
   const [limit, setLimit] = useState(PAGE);
   const results = useQuery("search", { text, channel, limit });
+  const unsearched = useQuery("unsearched", { channel, fetch: false });
+  const ask = useAsk();
+  // More may have been said by the next search, so what a fetch has left holds only for this one.
+  const [further, setFurther] = useState<{ text: string; gaps: Gap[]; posts: Post[]; replaces?: Post[] }>();
+  const searchFurther = async () => {
+    const gaps = await ask("unsearched", { channel, fetch: true });
+    setFurther({ text, gaps, posts: await ask("search", { text, channel, limit }), replaces: results.data });
+    results.retry();
+  };
+  const fetched = further?.text === text ? further : undefined;
+  const gaps = fetched?.gaps ?? unsearched.data;
+  const found = fetched && fetched.replaces === results.data ? fetched.posts : results.data;
+  const query = { ...results, error: results.error ?? unsearched.error, data: found && gaps && { posts: found, gaps } };
   const recheck = useEffectEvent((push: Push) => {
     const isFound = ({ id }: Post) => results.data?.some((post) => post.id === id) ?? true;
     const isRewritten = push.event === "posts" && push.changed.some(isFound);
-    if ((isRewritten || push.event === "stale") && push.community === community) results.retry();
+    if ((isRewritten || push.event === "stale" || push.event === "gapsChanged") && push.community === community) {
+      results.retry();
+      unsearched.retry();
+    }
   });
   useEffect(() => onPush(recheck), []);
   return (
-    <Loaded query={results}>
-      {(posts) =>
+    <Loaded query={query}>
+      {({ posts, gaps }) =>
         posts.length === 0 ? (
-          <Empty icon={SearchX} title="Nothing found">
-            <p>Scrolling back in a channel brings more of its messages to this device.</p>
+          <Empty icon={SearchX} title={gaps.length === 0 ? "Nothing found" : "No match on this device"}>
+            <Unsearched gaps={gaps} searchFurther={searchFurther} />
           </Empty>
         ) : (
           <div className="results">
@@ -92,10 +109,26 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
               </button>
             ))}
             {posts.length >= limit && <Button onPress={() => setLimit(limit + PAGE)}>Show older results</Button>}
+            <Unsearched gaps={gaps} searchFurther={searchFurther} />
           </div>
         )
       }
     </Loaded>
+  );
+}
+
+function Unsearched({ gaps, searchFurther }: { gaps: Gap[]; searchFurther(): Promise<void> }) {
+  const channels = new Set(gaps.filter(({ cause }) => cause !== "lost").map(({ channel }) => channel));
+  if (gaps.length === 0) return null;
+  if (channels.size === 0)
+    return <p className="help">Messages that were lost with earlier relays cannot be searched.</p>;
+  return (
+    <>
+      <p className="help">
+        Part of {count(channels.size, "channel")} has not been fetched to this device, and was not searched.
+      </p>
+      <Button action={searchFurther}>Search further</Button>
+    </>
   );
 }
 

@@ -13,6 +13,7 @@ import { count, day, sameDay } from "../ui/format";
 import { Failed, Loading } from "../ui/States";
 import type { Intent } from "./drafts";
 import type { Feed, FeedState } from "./feed";
+import { GapNote } from "./GapNote";
 import { PendingRow, PostRow } from "./PostRow";
 import { Scroller } from "./Scroller";
 import { Unseen } from "./Unseen";
@@ -92,26 +93,13 @@ export function Timeline({
         })}
         {atEnd && pending.map((delivery, i) => <PendingRow key={delivery.id} delivery={delivery} continued={i > 0} />)}
       </Scroller>
-      {state.partial && <MayHaveHoles feed={feed} />}
+      <GapNote feed={feed} state={state} />
       <Unseen channel={channel.id} feed={feed} scroller={scroller} newAfter={readAt} onNewAfter={setReadAt} />
       {!pinned && <Jump feed={feed} />}
       <p className="unseen" aria-live="polite">
         {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${spoken.text.slice(0, 300)}`}
       </p>
     </div>
-  );
-}
-
-function MayHaveHoles({ feed }: { feed: Feed }) {
-  const isOffline = useSeat((seat) => seat.community.hold?.kind === "offline");
-  const mayFetch = useSeat((seat) => ["member", "leaving"].includes(seat.community.membership));
-  // The banner says so then, and trying again would not help.
-  if (isOffline || !mayFetch) return null;
-  return (
-    <p className="note waiting holes" role="status">
-      Not everything has come from the relays, so messages may be missing here.
-      <Button onPress={() => feed.showNewest()}>Try again</Button>
-    </p>
   );
 }
 

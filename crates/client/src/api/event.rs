@@ -8,6 +8,7 @@ use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::message::Message;
 
 use super::{Cause, Gap, Refusal, Task};
+use crate::GapChange;
 
 #[derive(Debug, Clone)]
 pub enum Event {
@@ -32,13 +33,20 @@ pub enum Event {
     /// Follows [`super::Command::Follow`] once a quorum of relays is sending the channel and its backlog is in.
     Following(ChannelId),
     /// The client was away too long to fetch all that it missed, had no room for messages that it could not show yet,
-    /// or has waited too long for what would let it find or show some.
+    /// or has waited too long for what would let it find or show some. It goes on trying to fetch them as history.
     Gap {
         /// Without one, it is in the mentions or in any followed channel.
         channel: Option<ChannelId>,
         /// It may begin before the channel was followed, which says nothing of that time.
         gap: Gap,
     },
+    /// Whatever stores messages applies this to the channel's [`crate::Gaps`], no sooner than it stores those that came before.
+    GapsChanged {
+        channel: ChannelId,
+        change: GapChange,
+    },
+    /// Part of a gap in this channel has been fetched unasked. [`Event::GapsChanged`] has said what is left of it.
+    Filled(ChannelId),
     /// Messages from before this Unix second have come live, but under a restriction that they claim to precede. They have
     /// been given as history, and nothing needs fetching.
     Unannounced {

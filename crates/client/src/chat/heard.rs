@@ -52,6 +52,14 @@ impl Heard {
         self.lagging.values().flatten().map(|&(_, from)| from).min()
     }
 
+    /// The followed channels, each with the earliest Unix second from which this run reads some relay.
+    pub fn owed(&self) -> impl Iterator<Item = (ChannelId, u64)> {
+        self.began.iter().map(|(&channel, &began)| {
+            let lagging = self.lagging.get(&channel).into_iter().flatten();
+            (channel, lagging.map(|&(_, from)| from).fold(began, u64::min))
+        })
+    }
+
     /// `resumes` says that `since` is where an earlier run stopped.
     pub fn start(&mut self, channel: ChannelId, since: u64, resumes: bool) {
         let stored = self.stored.get(&channel).filter(|_| resumes).cloned().unwrap_or_default();

@@ -45,7 +45,7 @@ pub fn admission(moot: &Moot, member: MemberKey) -> Draft {
 }
 
 #[test]
-fn a_newcomers_first_words_that_a_flood_pushed_out_are_reported_missing() {
+fn a_newcomers_first_words_that_a_flood_pushed_out_are_reported_missing_and_fetched() {
     let mut moot = alone();
     let [zed, nobody, other] = [(); 3].map(|()| SecretKey::random(&mut moot.rng));
     let late = admission(&moot, zed.public());
@@ -57,11 +57,11 @@ fn a_newcomers_first_words_that_a_flood_pushed_out_are_reported_missing() {
     assert_eq!(gaps(&moot), 0, "nothing by someone admitted since the flood can have been lost");
     moot.forge(MEG, late);
     moot.wait(5);
-    assert_eq!((moot.shown(YUL), gaps(&moot)), (vec![], 1));
+    assert_eq!((moot.shown(YUL), gaps(&moot)), (vec!["hello"], 1));
 }
 
 #[test]
-fn what_was_dropped_during_a_ban_that_turns_out_void_is_reported_missing() {
+fn what_was_dropped_during_a_ban_that_turns_out_void_is_reported_missing_and_fetched() {
     let mut moot = alone();
     let targets = vec![moot.key(XAN)];
     moot.forge(MEG, moot.draft(MEG, Action::Ban { targets, purge: false, reason: None }));
@@ -70,8 +70,14 @@ fn what_was_dropped_during_a_ban_that_turns_out_void_is_reported_missing() {
     moot.wait(5);
     assert_eq!(gaps(&moot), 0);
     moot.forge(ANN, moot.draft(ANN, Action::Demote { target: moot.key(MEG) }));
-    moot.wait(5);
+    moot.wait(1);
     assert!(moot.shown(YUL).len() < FLOOD);
+    moot.wait(4);
+    let shown = moot.members[YUL].events.iter().filter_map(|event| match event {
+        Event::Message(arrival) if arrival.hidden.is_none() => Some(arrival.message.id),
+        _ => None,
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(shown).len(), FLOOD);
     assert_eq!(gaps(&moot), 1);
 }
 

@@ -417,7 +417,7 @@ fn a_returning_follower_reports_a_gap_if_junk_buries_the_refilled_copies() {
     moot.wait(60);
     moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
     moot.wait(75);
-    assert_ne!(shown_to_yul(&moot), texts);
+    assert_eq!(shown_to_yul(&moot), texts, "the gap is filled");
     assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Gap { .. })));
 }
 

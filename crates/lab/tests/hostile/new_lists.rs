@@ -53,8 +53,15 @@ impl Source for App<'_> {
         self.moot.command(YUL, Command::History { channel: self.moot.general(), until, count });
         let fetched = |event: &Event| {
             let Event::Finished { result: Ok(outcome), .. } = event else { return None };
-            let Outcome::History { next, locked, lacks_key, unanswered, unknown_address, buried } =
-                *outcome
+            let Outcome::History {
+                next,
+                locked,
+                lacks_key,
+                unanswered,
+                unknown_address,
+                buried,
+                ..
+            } = *outcome
             else {
                 return None;
             };

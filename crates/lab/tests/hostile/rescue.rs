@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use folkmoot_client::{Command, Event, Outcome, Progress, Refusal, StaffCommand};
+use folkmoot_client::{Cause, Command, Event, Outcome, Progress, Refusal, StaffCommand};
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::message::Body;
 use moot_lab::simulate::{Relay, RelayPlot};
@@ -109,6 +109,24 @@ fn the_move_takes_in_what_the_last_relay_has_and_members_follow_it_there() {
         assert!(matches!(last_told(&moot, YUL), Progress::Saved { relays: 3, .. }));
         only_run(&mut moot, &[OWNER]);
         assert_eq!(history(&mut moot, OWNER).len(), 2);
+    }
+}
+
+#[test]
+fn pages_from_before_a_rescue_have_a_gap_for_as_long_as_enough_relays_stay_lost() {
+    let mut moot = five_old_and_three_spare(true);
+    say(&mut moot, YUL, "before");
+    let mut lost = stop(&mut moot, LOST);
+    only_run(&mut moot, &[OWNER]);
+    rescue(&mut moot);
+    for left in (2..=4).rev() {
+        start(&mut moot, lost.split_off(left));
+        only_run(&mut moot, &[YUL]);
+        moot.wait(5);
+        assert_eq!(history(&mut moot, YUL), ["before"]);
+        let relays = lost.iter().map(|(relay, _)| format!("ws://{relay}")).collect();
+        let causes = crate::filled_gaps::stored_causes(&moot, YUL);
+        assert_eq!(causes.contains(&Cause::Lost { relays }), left >= 3, "{causes:?}");
     }
 }
 

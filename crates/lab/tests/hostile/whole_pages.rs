@@ -466,12 +466,6 @@ fn a_page_has_what_two_slow_relays_hold_or_says_that_it_may_not() {
     assert_eq!([0, 2, 3].map(reads_from_relays_that_take), [true; 3]);
 }
 
-/// They cannot be told from two liars who never answer, and those must not spoil every read.
-#[test]
-fn a_page_has_what_two_very_slow_relays_hold_or_says_that_it_may_not() {
-    known_bug("page-leaves-two-slow-relays", reads_from_relays_that_take(10));
-}
-
 #[test]
 fn relays_that_answer_no_page_delay_only_the_first_and_are_waited_for_once_they_do() {
     let mut moot = Moot::on(8, true);

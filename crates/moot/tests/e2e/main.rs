@@ -3,6 +3,7 @@
 mod bad_day;
 mod commands;
 mod following;
+mod gaps;
 mod harness;
 mod incomplete;
 mod invites;

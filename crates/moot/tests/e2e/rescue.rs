@@ -23,10 +23,16 @@ fn an_owner_moves_the_community_from_its_last_relay() {
     // Someone who reaches no old relay needs a new link, and finds the history copied.
     world.only([]);
     away.ok(["recover", &olive.field(["address"], "address")]);
-    assert_eq!(away.read(), ["on the old relays", "on the new relays"]);
+    assert_eq!(away.read_partly(), ["on the old relays", "on the new relays"]);
     olive.fails(["relays", "retire"], "out of reach");
     olive.ok(["relays", "retire", "--anyway"]);
     assert_eq!(ana.status()["former_relays"], serde_json::json!([]));
+
+    // The two lost relays may have been all that saved something, for good. But not in a later channel, and names still work.
+    assert!(away.start(["read", "general"]).exits(4).errors().contains("lost most of its relays"));
+    olive.ok(["channel", "create", "later"]);
+    away.ok(["read", "later"]);
+    olive.ok(["timeout", "ana", "1m"]);
 }
 
 #[test]

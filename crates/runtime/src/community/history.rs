@@ -2,21 +2,24 @@
 
 use std::pin::pin;
 
-use folkmoot_client::{Command, Outcome};
+use folkmoot_client::{Cause, Command, Gaps, Hold, Outcome};
 use folkmoot_protocol::ids::ChannelId;
-use folkmoot_session::history::{self, Connection, Coverage, Fetched, Request, Source, Stretch};
+use folkmoot_session::history::{
+    self, Connection, Coverage, Doubt, Fetched, Request, Source, Stretch,
+};
 use folkmoot_session::timeline::{Page, Post};
 
 use super::Community;
 use crate::driver::{Clock, SystemClock};
-use crate::{Error, Result};
+use crate::{Error, Result, lock};
 
 /// How often a fetch waits out its caller's patience, if late relays are all that keep it. Each search of a page may wait for them
 /// afresh, and for its turn behind other pages.
 const WAITS_FOR_LATE_RELAYS: usize = 2;
 
 impl Community {
-    /// A page with no holes, or with the reasons why it may have some. It fetches whatever the store may lack.
+    /// A page with no holes, or with the reasons why it may have some. It fetches whatever the store may lack, and any
+    /// later edits and deletions of its posts and of those that they quote.
     ///
     /// `give_up` is called before each fetch, with the Unix second that the fetch goes back from. If the future that
     /// it returns is ready before the relays have answered, the page is whatever the store has. It is called
@@ -34,7 +37,62 @@ impl Community {
         }
         let correction_ms = self.clock_correction_ms().await?;
         let mut source = Channel { community: self, id: channel, correction_ms, give_up };
-        history::read(&mut source, request).await
+        let mut stretch = history::read(&mut source, request).await?;
+        let seconds = stretch.seconds(request.page);
+        let was_fetched =
+            !stretch.doubts.iter().any(|doubt| matches!(doubt, Doubt::Offline | Doubt::TimedOut));
+        let given = was_fetched.then(|| seconds.clone());
+        if let Some(oldest) = self.mark_unchecked_beside(channel, &mut stretch.posts, given).await?
+            && was_fetched
+        {
+            let is_checked =
+                self.fetch_amendments(channel, oldest, || (source.give_up)(None)).await?;
+            stretch.posts = self.posts(stretch.posts.iter().map(|post| post.id).collect()).await?;
+            if !is_checked {
+                self.mark_unchecked_beside(channel, &mut stretch.posts, Some(seconds.clone()))
+                    .await?;
+                stretch.doubts.push(Doubt::Unchecked);
+            }
+        }
+        stretch.gaps = self.gaps(channel).await?.within(&seconds);
+        stretch.gaps.close(&seconds, |cause| was_fetched && *cause == Cause::Unfetched);
+        if stretch.gaps.iter().any(|gap| matches!(gap.cause, Cause::Lost { .. })) {
+            stretch.doubts.push(Doubt::Lost);
+        }
+        Ok(stretch)
+    }
+
+    /// A page from the disk alone, with the gaps in it.
+    pub async fn stored_history(
+        &self,
+        channel: ChannelId,
+        page: Page,
+        limit: usize,
+    ) -> Result<Stretch> {
+        // The gaps first, or one might close after the page had been read without its messages.
+        let gaps = self.gaps(channel).await?;
+        let posts = self.page(channel, page, limit.saturating_add(1)).await?;
+        let mut stretch = Stretch::stored(posts, page, limit);
+        stretch.gaps = gaps.within(&stretch.seconds(page));
+        self.mark_unchecked(channel, &mut stretch.posts).await?;
+        Ok(stretch)
+    }
+
+    /// What this home may lack of a channel.
+    pub async fn gaps(&self, channel: ChannelId) -> Result<Gaps> {
+        Ok(self.gaps_of(vec![channel]).await?.swap_remove(0).1)
+    }
+
+    pub(super) async fn gaps_of(&self, channels: Vec<ChannelId>) -> Result<Vec<(ChannelId, Gaps)>> {
+        let status = self.stored_snapshot().await?.status;
+        let is_receiving = !matches!(status.hold, Some(Hold::Offline { .. }))
+            && !self.0.dispatch.store.message_writer.has_overflowed();
+        let follows = lock(&self.0.dispatch.waiting).follows.clone();
+        let is_live = move |channel| is_receiving && follows.get(&channel) == Some(&true);
+        self.read(move |reader| {
+            channels.into_iter().map(|id| Ok((id, reader.archive.gaps(id, is_live(id))?))).collect()
+        })
+        .await
     }
 
     /// Stores at least the newest `count` messages from the Unix second `until` and before, if there are so many.

@@ -124,6 +124,11 @@ pub enum ReadCall {
         channel: Option<Id<ChannelId>>,
         limit: usize,
     },
+    /// The history that `search` leaves out. With `fetch`, first fetches as much of it as one call has time for.
+    Unsearched {
+        channel: Option<Id<ChannelId>>,
+        fetch: bool,
+    },
     /// Members by role and then by name: those who can read `channel`, and whose name or key matches `query`.
     Members {
         channel: Option<Id<ChannelId>>,

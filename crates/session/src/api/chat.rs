@@ -5,7 +5,7 @@ use folkmoot_protocol::message::Body;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use super::{Id, Person};
+use super::{Gap, Id, Person};
 use crate::timeline;
 
 /// A message with its edits and reactions applied. Hidden ones are never given.
@@ -22,7 +22,7 @@ pub struct Post {
     pub deleted: bool,
     /// Its author had been removed or restricted by the time this device saw it, so they could have backdated it.
     pub unverified: bool,
-    /// In the results of a search: too few relays said in time whether it has since been edited or deleted.
+    /// It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
     pub unchecked: bool,
     pub reply_to: Option<Quote>,
     pub mentions: Vec<Person>,
@@ -80,7 +80,8 @@ impl From<Anchor> for timeline::Page {
         match anchor {
             Anchor::Newest => Self::Newest,
             Anchor::Before(from) => Self::Before(cursor(from)),
-            Anchor::After(from) | Anchor::From(from) => Self::After(cursor(from)),
+            Anchor::After(from) => Self::After(cursor(from)),
+            Anchor::From(from) => Self::After(cursor(from).just_before()),
         }
     }
 }
@@ -93,8 +94,10 @@ pub struct Page {
     pub more: bool,
     /// Messages in this stretch under keys that this member has not been given. At least 1 without the current key.
     pub locked: usize,
-    /// Whether a saved message could be missing, because too many relays did not answer or one took too long.
+    /// Whether a saved message, an edit or a deletion could be missing from what has been fetched.
     pub partial: bool,
+    /// What this device may lack of this stretch, oldest first.
+    pub gaps: Vec<Gap>,
 }
 
 #[derive(Debug, Clone, Serialize, TS)]

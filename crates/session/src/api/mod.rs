@@ -4,12 +4,14 @@
 mod calls;
 mod chat;
 mod community;
+mod gaps;
 mod pushes;
 mod staff;
 
 pub use calls::*;
 pub use chat::*;
 pub use community::*;
+pub use gaps::*;
 pub use pushes::*;
 use serde::{Deserialize, Serialize};
 pub use staff::*;
@@ -60,6 +62,7 @@ mod tests {
             BackupSaved, Preview,
             Community, Membership, Joining, Hold, HoldKind, Permission, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
+            Gap, GapCause,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );

@@ -48,6 +48,11 @@ pub enum Push {
     Gap {
         community: Id<CommunityId>,
     },
+    /// The `gaps` of this channel's pages have changed.
+    GapsChanged {
+        community: Id<CommunityId>,
+        channel: Id<ChannelId>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]

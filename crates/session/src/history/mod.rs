@@ -8,8 +8,9 @@ mod coverage;
 mod tests;
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
-use folkmoot_client::{RelayStatus, SAVED_ACKS, Status};
+use folkmoot_client::{Gaps, RelayStatus, SAVED_ACKS, Status};
 
 pub use self::coverage::Coverage;
 use self::coverage::Span;
@@ -102,6 +103,10 @@ pub enum Doubt {
     Buried,
     /// This many relays did not answer, and all that saved some message could be among them.
     Unanswered(usize),
+    /// Some posts are [`Post::unchecked`].
+    Unchecked,
+    /// See [`folkmoot_client::Cause::Lost`]. Asking again does not help.
+    Lost,
 }
 
 impl fmt::Display for Doubt {
@@ -128,6 +133,18 @@ impl fmt::Display for Doubt {
             Self::Buried => {
                 write!(f, "a relay holds too much junk to read through, so messages may be missing")
             }
+            Self::Unchecked => {
+                write!(
+                    f,
+                    "too few relays said in time whether these messages have been edited or deleted"
+                )
+            }
+            Self::Lost => {
+                write!(
+                    f,
+                    "the community lost most of its relays, and earlier messages that only those held are gone"
+                )
+            }
             Self::Unanswered(count) => {
                 let relays = if *count == 1 { "relay" } else { "relays" };
                 write!(f, "{count} {relays} did not answer; anything held only there is missing")
@@ -149,6 +166,8 @@ pub struct Stretch {
     pub unanswered: usize,
     /// If there are none, every saved message in the stretch is among the posts, or is hidden or not the member's to read.
     pub doubts: Vec<Doubt>,
+    /// What the store may lack of the stretch, and why.
+    pub gaps: Gaps,
 }
 
 impl Stretch {
@@ -162,7 +181,18 @@ impl Stretch {
         Self { posts, more: extra > 0, ..Self::default() }
     }
 
-    /// Whether asking again may give more.
+    /// The Unix seconds that it spans, if it was read for `page`.
+    pub fn seconds(&self, page: Page) -> RangeInclusive<u64> {
+        let end =
+            |post: Option<&Post>| post.filter(|_| self.more).map(|post| post.cursor().second());
+        match page {
+            Page::Newest => end(self.posts.first()).unwrap_or(0)..=u64::MAX,
+            Page::Before(cursor) => end(self.posts.first()).unwrap_or(0)..=cursor.second(),
+            Page::After(cursor) => cursor.second()..=end(self.posts.last()).unwrap_or(u64::MAX),
+        }
+    }
+
+    /// Whether a saved message, an edit or a deletion may be missing.
     pub fn is_partial(&self) -> bool {
         !self.doubts.is_empty()
     }
@@ -186,7 +216,7 @@ pub async fn read<S: Source>(source: &mut S, request: Request) -> Result<Stretch
     if unanswered >= SAVED_ACKS.min(relays / 2 + 1) {
         doubts.push(Doubt::Unanswered(unanswered));
     }
-    Ok(Stretch { posts, more, locked, unanswered, doubts })
+    Ok(Stretch { posts, more, locked, unanswered, doubts, gaps: Gaps::default() })
 }
 
 /// A read under way. Its methods give `None` if the relays could not be asked, and note why.

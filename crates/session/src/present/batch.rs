@@ -15,6 +15,7 @@ pub struct ChannelNews {
     pub new: Vec<Post>,
     /// Each once, as it last was.
     pub changed: Vec<Post>,
+    pub gaps_changed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -52,6 +53,10 @@ impl Batch {
             }
             Update::Outbox { id, channel, progress } => {
                 self.deliveries.push((id, channel, progress));
+                false
+            }
+            Update::GapsChanged(channel) | Update::Following(channel) => {
+                self.channels.entry(channel).or_default().gaps_changed = true;
                 false
             }
             Update::Control(event) => bears_on_posts(event.action()),

@@ -1,0 +1,59 @@
+//! What a rescue has left behind for good.
+//!
+//! It is worked out from the log, so every device tells the same, whenever it joins. A relay is lost if the last list that
+//! names it says so: the owner takes that word back before she retires one that has been copied.
+
+use std::collections::BTreeSet;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
+use folkmoot_protocol::ids::ChannelId;
+
+use crate::core::saved_acks_among;
+use crate::limits::RESUME_SLACK_S;
+use crate::{Cause, Gap, RelayList};
+
+struct Rescue<'a> {
+    event: &'a ControlEvent,
+    /// How many relays saved a message until then.
+    saved_acks: usize,
+    lost: Vec<String>,
+}
+
+/// The time in which messages of `channel` may have been saved on lost relays alone. Those at `answered` have come back.
+pub fn gap(authority: &Authority, channel: ChannelId, answered: &[String]) -> Option<Gap> {
+    rescues(authority).into_iter().rev().find_map(|Rescue { event, saved_acks, mut lost }| {
+        lost.retain(|url| !answered.contains(url));
+        let until = event.at().saturating_add(RESUME_SLACK_S);
+        (lost.len() >= saved_acks && !was_made_after(authority, channel, event)).then_some(Gap {
+            from: 0,
+            until,
+            cause: Cause::Lost { relays: lost },
+        })
+    })
+}
+
+fn rescues(authority: &Authority) -> Vec<Rescue<'_>> {
+    let by_owner = authority.events().filter(|event| Some(event.signer()) == authority.owner());
+    let lists = by_owner.filter_map(|event| Some((event, RelayList::set_by(event.action())?)));
+    let (mut rescues, mut lost, mut listed_before) = (Vec::new(), BTreeSet::new(), 0);
+    for (event, list) in lists {
+        if list.lost.iter().any(|url| !lost.contains(url)) {
+            let saved_acks = saved_acks_among(listed_before);
+            rescues.push(Rescue { event, saved_acks, lost: list.lost.clone() });
+        }
+        lost.retain(|url| !list.listed.contains(url) && !list.former.contains(url));
+        lost.extend(list.lost);
+        listed_before = list.listed.len();
+    }
+    rescues.iter_mut().for_each(|rescue| rescue.lost.retain(|url| lost.contains(url)));
+    rescues
+}
+
+fn was_made_after(authority: &Authority, channel: ChannelId, rescue: &ControlEvent) -> bool {
+    let mut namings = authority.events().filter(|event| {
+        matches!(event.action(), Action::Edit { edits }
+            if edits.iter().any(|edit| edit.field == Field::ChannelName(channel)))
+    });
+    namings.all(|naming| authority.in_past(rescue.id(), naming.id()))
+}

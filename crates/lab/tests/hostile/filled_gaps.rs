@@ -1,0 +1,105 @@
+//! What a page or a follower has gone without is kept as a gap, and fetched unasked.
+
+use std::time::Duration;
+
+use folkmoot_client::{Cause, Command, Event, Gap, Gaps};
+
+use crate::flooder::read_history;
+use crate::moot::*;
+use crate::traffic::*;
+
+/// The causes of the gaps that a store beside this member's client would hold, but for what nobody has asked for.
+pub fn stored_causes(moot: &Moot, member: usize) -> Vec<Cause> {
+    let mut gaps = Gaps::default();
+    for event in &moot.members[member].events {
+        if let Event::GapsChanged { change, .. } = event {
+            gaps.apply(change);
+        }
+    }
+    gaps.into_iter().map(|gap| gap.cause).filter(|cause| *cause != Cause::Unfetched).collect()
+}
+
+fn unread(relays: usize) -> Cause {
+    let urls = (0..relays).map(|relay| format!("ws://{relay}")).collect();
+    Cause::Unread { relays: urls, could_save: relays >= 3 }
+}
+
+/// Yul follows nothing, and only the first `holders` relays have a message.
+fn held_by(holders: usize, feeds: bool) -> Moot {
+    let mut moot = Moot::on(8, feeds);
+    (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(1);
+    let others = moot.relays.split_off(holders);
+    moot.post(XAN, "rare", moot.now().unix_ms);
+    moot.relays.extend(others);
+    // Or Yul would copy it to them.
+    moot.discarding = (holders..8).collect();
+    moot
+}
+
+fn fills(moot: &Moot) -> usize {
+    moot.members[YUL].events.iter().filter(|event| matches!(event, Event::Filled(_))).count()
+}
+
+#[test]
+fn a_page_names_the_relays_that_were_too_slow_and_what_they_hold_comes_later() {
+    for (feeds, slow) in BOTH_KINDS.into_iter().flat_map(|feeds| [(feeds, 2), (feeds, 3)]) {
+        let mut moot = held_by(slow, feeds);
+        moot.relay_lag = (0..slow).map(|relay| (relay, Duration::from_secs(10))).collect();
+        read_history(&mut moot);
+        assert_eq!((moot.shown(YUL), stored_causes(&moot, YUL)), (vec![], vec![unread(slow)]));
+        moot.wait(60);
+        assert_eq!((moot.shown(YUL), stored_causes(&moot, YUL)), (vec!["rare"], vec![]));
+    }
+}
+
+#[test]
+fn relays_that_were_down_cost_nothing_until_they_are_back_and_then_they_alone_are_asked() {
+    for feeds in BOTH_KINDS {
+        let mut moot = held_by(3, feeds);
+        let address = general_address(&mut moot);
+        let mut down = Vec::from_iter((0..3).map(|relay| moot.stop_relay(relay)));
+        read_history(&mut moot);
+        moot.wait(300);
+        assert_eq!((fills(&moot), stored_causes(&moot, YUL)), (0, vec![unread(3)]));
+
+        let _silent = withhold(&mut moot, move |p| p.relay >= 3 && lists(p.cause, address));
+        moot.relays[2] = down.pop().unwrap();
+        moot.wait(60);
+        assert_eq!((moot.shown(YUL), stored_causes(&moot, YUL)), (vec!["rare"], vec![unread(2)]));
+        assert_eq!(fills(&moot), 1);
+    }
+}
+
+#[test]
+fn a_liar_that_never_answers_keeps_no_slow_relay_unread_and_is_asked_ever_more_rarely() {
+    let mut moot = held_by(2, true);
+    let lies = withhold(&mut moot, |p| p.relay == 0 && is_of_history(p.cause));
+    moot.relay_lag = [(1, Duration::from_secs(10))].into();
+    read_history(&mut moot);
+    moot.wait(1_200);
+    lies.assert_told();
+    assert_eq!((moot.shown(YUL), stored_causes(&moot, YUL)), (vec!["rare"], vec![unread(1)]));
+    assert!(fills(&moot) <= 9, "{}", fills(&moot));
+}
+
+#[test]
+fn a_gap_from_an_earlier_run_is_filled_and_nothing_outside_it_is_fetched() {
+    for feeds in BOTH_KINDS {
+        let mut moot = held_by(8, feeds);
+        moot.wait(5);
+        let from = moot.unix_s();
+        for number in 0..450 {
+            moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+            moot.tick();
+        }
+        let gaps = vec![Gap { from, until: moot.unix_s(), cause: Cause::Skipped }];
+        moot.wait(5);
+        moot.post(XAN, "later", moot.now().unix_ms);
+        moot.command(YUL, Command::FillGaps { channel: moot.general(), gaps });
+        moot.wait(10);
+        let numbers = moot.shown(YUL).into_iter().map(|text| text.parse::<usize>().unwrap());
+        assert!(std::collections::BTreeSet::from_iter(numbers).into_iter().eq(0..450));
+    }
+}

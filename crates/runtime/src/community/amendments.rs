@@ -1,0 +1,129 @@
+//! Fetching the edits and deletions that lie in a channel's gaps, before the posts that they may change are shown.
+
+use std::ops::RangeInclusive;
+
+use folkmoot_client::{Cause, Command, Outcome};
+use folkmoot_protocol::ids::ChannelId;
+use folkmoot_session::timeline::Post;
+
+use super::Community;
+use crate::Result;
+use crate::limits::{AMENDMENT_SKEW_S, AMENDMENT_TRIES};
+use crate::store::{Job, Span};
+
+impl Community {
+    /// Sets [`Post::unchecked`] on posts of one channel, by what the disk has. It asks no relay.
+    pub async fn mark_unchecked(&self, channel: ChannelId, posts: &mut [Post]) -> Result<()> {
+        self.mark_unchecked_beside(channel, posts, None).await.map(drop)
+    }
+
+    /// The same for replies that have just come live, of which only the quotes can be out of date. Returns whether any is.
+    pub async fn mark_unchecked_quotes(
+        &self,
+        channel: ChannelId,
+        posts: &mut [Post],
+    ) -> Result<bool> {
+        let replies =
+            Vec::from_iter(posts.iter_mut().filter(|post| post.live && post.reply_to.is_some()));
+        let Some(first) = replies.iter().map(|post| post.cursor().second()).min() else {
+            return Ok(false);
+        };
+        Ok(self.mark_unchecked_beside(channel, replies, Some(first..=u64::MAX)).await?.is_some())
+    }
+
+    /// The caller answers for the `given` Unix seconds. Returns the second of the oldest text that may be out of date.
+    pub(super) async fn mark_unchecked_beside(
+        &self,
+        channel: ChannelId,
+        posts: impl IntoIterator<Item = &mut Post>,
+        given: Option<RangeInclusive<u64>>,
+    ) -> Result<Option<u64>> {
+        let posts = Vec::from_iter(posts);
+        let mut gaps = self.gaps(channel).await?;
+        let amended = self.read(move |reader| reader.archive.amended(channel)).await?;
+        for seconds in given.into_iter().chain(amended.map(|span| span.from..=span.until)) {
+            gaps.close(&seconds, |_| true);
+        }
+        let open =
+            gaps.iter().filter(|gap| gap.is_firm() && !matches!(gap.cause, Cause::Lost { .. }));
+        let last_open = open.map(|gap| gap.until).max();
+        let quoted = self.posts(posts.iter().filter_map(|post| post.reply_to).collect()).await?;
+        let quoted = quoted.iter().filter(|first| first.channel == channel && !first.deleted);
+        let quoted: foldhash::HashMap<_, _> = quoted.map(|first| (first.id, first.at_ms)).collect();
+        let unchecked = posts.into_iter().filter_map(|post| {
+            let quote_ms = post.reply_to.and_then(|id| quoted.get(&id).copied());
+            let second = post.at_ms.min(quote_ms.unwrap_or(u64::MAX)) / 1000;
+            post.unchecked = !post.deleted && Some(second) <= last_open;
+            post.unchecked.then_some(second)
+        });
+        Ok(unchecked.min())
+    }
+
+    /// Stores the edits and deletions of a channel's posts from the Unix second `oldest` on. `give_up` is called before each
+    /// request, and says when to stop. Returns whether all have come.
+    pub async fn fetch_amendments<F: Future>(
+        &self,
+        channel: ChannelId,
+        oldest: u64,
+        give_up: impl FnMut() -> F,
+    ) -> Result<bool> {
+        let known = self.read(move |reader| reader.archive.amended(channel)).await?;
+        let from = self.extend_amended(vec![channel], known, oldest, give_up).await;
+        Ok(from.is_some_and(|from| from <= oldest))
+    }
+
+    /// Extends what is `known` of these channels to the present, and then back to the Unix second `oldest`. Gives the second
+    /// from which they are now up to date.
+    pub(super) async fn extend_amended<F: Future>(
+        &self,
+        channels: Vec<ChannelId>,
+        mut known: Option<Span>,
+        oldest: u64,
+        mut give_up: impl FnMut() -> F,
+    ) -> Option<u64> {
+        let oldest = oldest.saturating_sub(AMENDMENT_SKEW_S);
+        let (mut span, mut failures): (Option<Span>, _) = (None, 0);
+        while span.is_none_or(|span| span.from > oldest) && failures < AMENDMENT_TRIES {
+            let since = known.map_or(oldest, |known| known.until);
+            let until = span.map(|span| span.from - 1);
+            let command = Command::FindAmendments { channels: channels.clone(), since, until };
+            let page = tokio::select! {
+                biased;
+                _ = give_up() => break,
+                page = self.fetch_amendments_page(command) => page,
+            };
+            let Some(whole) = page else {
+                failures += 1;
+                continue;
+            };
+            let mut reached = Span { from: whole.from, until: span.unwrap_or(whole).until };
+            if let Some(known) = known.take_if(|known| reached.from <= known.until) {
+                reached = Span {
+                    from: known.from.min(reached.from),
+                    until: known.until.max(reached.until),
+                };
+            }
+            span = Some(reached);
+        }
+        for channel in channels {
+            self.0.dispatch.store.message_writer.send(Job::Amended(channel, span?));
+        }
+        span.map(|span| span.from)
+    }
+
+    /// Gives the seconds of which all is then stored. A disk that cannot take it is no reason to show nothing.
+    async fn fetch_amendments_page(&self, command: Command) -> Option<Span> {
+        let writer = &self.0.dispatch.store.message_writer;
+        let dropped = writer.dropped();
+        match self.task(command).await {
+            Ok(Outcome::Amendments { whole }) if writer.dropped() == dropped => {
+                whole.map(|whole| Span { from: *whole.start(), until: *whole.end() })
+            }
+            Ok(_) => None,
+            Err(error) => {
+                tracing::warn!("cannot look for edits and deletions: {error}");
+                None
+            }
+        }
+    }
+}

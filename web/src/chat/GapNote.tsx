@@ -1,0 +1,58 @@
+// Says what the window over a channel may lack, for as long as it does.
+
+import { create } from "zustand";
+import type { Gap, GapCause } from "../api/types";
+import { useSeat } from "../state/community";
+import { Button } from "../ui/Button";
+import { count } from "../ui/format";
+import { type Feed, type FeedState, mayYetCome } from "./feed";
+
+const REASONS: Partial<Record<GapCause, string>> = {
+  noKey: "A key has not reached your app yet",
+  unknownAddress: "Your app lacks a key that was withdrawn",
+  buried: "A relay holds too much junk to read through",
+};
+
+/** Notes that the member can do nothing about stay away once they have been read, until the page is loaded again. */
+const useDismissed = create(() => ({ notes: [] as string[] }));
+
+function lastingNotes(gaps: Gap[]): string[] {
+  const isLost = gaps.some(({ cause }) => cause === "lost");
+  const unread = new Set(gaps.filter(({ cause }) => cause === "unread").flatMap(({ relays }) => relays));
+  return [
+    isLost && "This community once lost most of its relays. Some earlier messages may be gone for good.",
+    unread.size > 0 && `${count(unread.size, "relay")} did not answer. Anything held only there will appear later.`,
+  ].filter((note) => note !== false);
+}
+
+export function GapNote({ feed, state }: { feed: Feed; state: Pick<FeedState, "partial" | "gaps" | "previewing"> }) {
+  const isOffline = useSeat((seat) => seat.community.hold?.kind === "offline");
+  const mayFetch = useSeat((seat) => ["member", "leaving"].includes(seat.community.membership));
+  const { notes } = useDismissed();
+  // The banner says so then, and trying again would not help.
+  if (isOffline || !mayFetch) return null;
+  if (mayYetCome(state)) {
+    const reason = state.gaps.map(({ cause }) => REASONS[cause]).find(Boolean);
+    return (
+      <p className="note waiting holes" role="status">
+        {reason ?? "Not everything has come from the relays"}, so messages may be missing here.
+        <Button onPress={() => feed.showNewest()}>Try again</Button>
+      </p>
+    );
+  }
+  if (state.previewing) {
+    return (
+      <p className="note waiting holes" role="status">
+        Some relays are still answering, so more may appear here.
+      </p>
+    );
+  }
+  const note = lastingNotes(state.gaps).find((note) => !notes.includes(note));
+  if (!note) return null;
+  return (
+    <p className="note waiting holes" role="status">
+      {note}
+      <Button onPress={() => useDismissed.setState({ notes: [...notes, note] })}>Got it</Button>
+    </p>
+  );
+}
