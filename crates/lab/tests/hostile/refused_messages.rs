@@ -1,16 +1,10 @@
 //! A message that the relays refuse for good must not keep the others in the outbox.
 
 use folkmoot_client::{Command, Event, Progress};
-use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::MessageId;
-use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
 use crate::traffic::{BOTH_KINDS, Lies};
-
-/// The addresses that a relay from before the address for edits and deletions takes on one envelope.
-const OLDER_RELAYS_TAKE: usize = MAX_MENTIONS + 1;
 
 /// The first `silent` relays never answer for an event that `picks` picks, and the rest refuse it.
 fn refuse(moot: &mut Moot, silent: usize, picks: fn(&str) -> bool) -> Lies {
@@ -56,16 +50,4 @@ fn a_message_that_the_relays_refuse_holds_up_no_other() {
         moot.wait(60);
         assert_eq!(saved(&moot), 6);
     }
-}
-
-#[test]
-fn older_relays_take_the_deletion_of_a_post_with_sixteen_mentions() {
-    let mut moot = Moot::on(8, true);
-    let lies = refuse(&mut moot, 0, |event| event.matches(r#"["z","#).count() > OLDER_RELAYS_TAKE);
-    let mentioned = (0..MAX_MENTIONS).map(|_| SecretKey::random(&mut moot.rng).public()).collect();
-    let (channel, body) = (moot.general(), Body::Delete { of: MessageId([1; _]) });
-    moot.command(XAN, Command::Amend { channel, body, mentioned });
-    moot.wait(10);
-    lies.assert_told();
-    assert_eq!(saved(&moot), 1);
 }

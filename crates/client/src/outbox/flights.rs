@@ -1,0 +1,217 @@
+//! Messages that have been sealed: when each is saved, when it is sealed again, and when it leaves the outbox.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_feeds::limits::CLOSES_AFTER;
+use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::message::{EpochRef, Message, epoch_ref};
+use folkmoot_protocol::wire::NostrId;
+
+use super::intent::{Exposure, Intent, Stage, Stored};
+use super::{Outbox, current_key};
+use crate::core::Core;
+use crate::keys::epochs::Epochs;
+use crate::limits::*;
+use crate::log::rules;
+use crate::moving::relay_list;
+use crate::record::Key;
+use crate::{Arrival, Event, Progress};
+
+#[derive(Debug)]
+pub struct Flight {
+    pub intent: Intent,
+    pub message: Arc<Message>,
+    pub envelope: NostrId,
+    /// The epochs of its key for which our attestations were not yet saved. It is no better saved than they are.
+    pub attested: Vec<EventId>,
+    pub sealed: Duration,
+    pub expires: Duration,
+    /// How many relays acknowledged it while its date still said when it arrived, and before its write key can have closed.
+    pub prompt_acks: usize,
+}
+
+#[derive(Debug)]
+pub struct SavedLately {
+    at: Duration,
+    message: Arc<Message>,
+    mentioned: Vec<MemberKey>,
+}
+
+impl Flight {
+    /// Whether relays have turned this envelope down, so that waiting for it is no use. That is no sign of overload, and they
+    /// may well take the next message.
+    pub fn is_refused(&self, core: &Core) -> bool {
+        match core.net.refusals(&self.envelope) {
+            0 => false,
+            refusals if refusals > core.net.most_liars() => true,
+            _ => !core.net.may_reach(&[self.envelope], core.saved_acks()),
+        }
+    }
+
+    /// Whether the fold has just changed so that no more copies may go out under its key.
+    fn is_stale(&self, core: &mut Core, epochs: &Epochs) -> bool {
+        let scope = self.intent.content.channel.scope();
+        core.news.in_fold()
+            && (current_key(core, scope) != Some(self.message.key)
+                || [Scope::Community, scope]
+                    .iter()
+                    .any(|&scope| epochs.hold(core, scope).is_some()))
+    }
+}
+
+impl Outbox {
+    pub(super) fn watch_lingering(&mut self, core: &mut Core, epochs: &Epochs) {
+        self.lingering.retain_mut(|flight| {
+            let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
+            flight.intent.tell(core, Progress::Saved { acks, relays });
+            let over = acks == relays
+                || flight.is_stale(core, epochs)
+                || core.io.due(flight.sealed + CHAT_LIFETIME);
+            if over {
+                core.net.withdraw(&flight.envelope);
+            }
+            !over
+        });
+    }
+
+    /// Some readers never fetch a rotation that turned out void, so what was said under it is said again.
+    ///
+    /// So is what was said just before we heard of a rival rotation, under a small quorum. We may have crossed a partition,
+    /// and sent it on the word of the relays behind us to readers who cannot get its key.
+    pub(super) fn recall(&mut self, core: &mut Core) {
+        let is_void = |scope, named: Option<EpochRef>| {
+            let mut rotations = core.authority.rotations(scope).rev();
+            named.is_some_and(|named| {
+                rotations
+                    .find(|rotation| epoch_ref(rotation.event.id()) == named)
+                    .is_some_and(|rotation| !rotation.verdict.counts())
+            })
+        };
+        let has_rival = |named: EpochRef| {
+            let epoch = core.authority.rotation_starting_with(Scope::Community, &named);
+            core.has_small_quorum()
+                && epoch.is_some_and(|epoch| rules::rival(&core.authority, epoch).is_some())
+        };
+        let (void, sound): (VecDeque<_>, _) =
+            self.saved.drain(..).partition(|SavedLately { at, message, .. }| {
+                (core.io.now <= *at + FRESH && has_rival(message.key.community))
+                    || is_void(Scope::Community, Some(message.key.community))
+                    || is_void(message.content.channel.scope(), message.key.channel)
+            });
+        self.saved = sound;
+        for SavedLately { message, mentioned, .. } in void.into_iter().rev() {
+            let told = Some(Progress::Saved { acks: core.saved_acks(), relays: core.net.count() });
+            let intent = Intent {
+                told,
+                ..Intent::new(message.content.clone(), mentioned, Exposure::Sealed)
+            };
+            self.queued.push_front(intent);
+        }
+    }
+
+    pub(super) fn watch_flights(&mut self, core: &mut Core, epochs: &Epochs) {
+        let (mut again, saving) = (Vec::new(), relay_list::saving_relays(core));
+        for mut flight in std::mem::take(&mut self.flights) {
+            let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
+            let attested = self.attester.acks(core, &flight.attested).unwrap_or(usize::MAX);
+            if core.net.confirm_acks(&flight.envelope, saving).min(attested) >= core.saved_acks() {
+                if flight.intent.acks().is_none() {
+                    let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
+                    let stored = Stored::new(core, &flight.intent, stage);
+                    core.io.put(Key::Outbox(flight.intent.id), &stored);
+                    if core.io.now < flight.sealed + SLOW_SAVE {
+                        self.window = self
+                            .window
+                            .map(|window| window + 1)
+                            .filter(|&window| window < OUTBOX_IN_FLIGHT);
+                    }
+                    let message = flight.message.clone();
+                    let inside = core.scopes.contains(&message.content.channel.scope());
+                    let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
+                    core.io.emit(Event::Message(Arrival {
+                        at_ms: message.sent_ms,
+                        message,
+                        live: true,
+                        hidden,
+                    }));
+                }
+                flight.intent.tell(core, Progress::Saved { acks, relays });
+            }
+            // Overloaded relays are better off with the queue here, where nothing in it grows old or is sent twice.
+            if !flight.is_refused(core)
+                && flight.intent.acks().is_none()
+                && core.io.now > flight.sealed + SLOW_SAVE
+            {
+                self.window = Some(1);
+            }
+            let stale = flight.is_stale(core, epochs);
+            // A relay can have had the next rotation since the sync that we sealed on, and readers may not take late writes.
+            let is_replaced = || {
+                current_key(core, flight.intent.content.channel.scope()) != Some(flight.message.key)
+            };
+            let age = core.io.now - flight.sealed;
+            if age <= CLOSES_AFTER - FRESH || (age <= CHAT_LIFETIME * 2 && !is_replaced()) {
+                flight.prompt_acks = acks;
+            }
+            if stale || core.io.due(flight.sealed + CHAT_LIFETIME) {
+                core.net.halt(&flight.envelope);
+            }
+            let saved = flight.intent.acks().is_some();
+            let expired = core.io.due(flight.expires);
+            // The first three to acknowledge may all be liars, so a message is let go only at a majority. Fewer will do
+            // only where the community has chosen to talk with fewer in reach, and no more are.
+            let reach = core.net.open().len().max(core.quorum).min(core.net.majority());
+            let is_answered = || core.net.is_answered(&flight.envelope) && attested >= reach;
+            let over = if saved { is_answered() } else { stale };
+            if !over && !expired {
+                self.flights.push(flight);
+                continue;
+            }
+            if saved
+                && (flight.prompt_acks.min(attested) >= reach
+                    || flight.intent.reseals >= RESEALS_AFTER_SAVED)
+            {
+                if reach <= core.net.most_liars() && self.provisional.len() < OUTBOX {
+                    let stored = Stored::new(core, &flight.intent, Stage::Provisional);
+                    core.io.put(Key::Outbox(flight.intent.id), &stored);
+                    self.provisional.push_back(Intent::new(
+                        stored.content,
+                        stored.mentioned,
+                        Exposure::Sealed,
+                    ));
+                } else {
+                    core.io.delete(Key::Outbox(flight.intent.id));
+                }
+                while self.saved.pop_front_if(|saved| saved.at + RECALL < core.io.now).is_some() {}
+                self.saved.push_back(SavedLately {
+                    at: core.io.now,
+                    message: flight.message.clone(),
+                    mentioned: flight.intent.mentioned.clone(),
+                });
+                let scope = flight.intent.content.channel.scope();
+                self.recall |= current_key(core, scope) != Some(flight.message.key)
+                    || epochs.hold(core, Scope::Community).is_some();
+                core.net.stirred |= self.recall;
+                if acks < relays && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
+                    self.lingering.push(flight);
+                } else {
+                    core.net.withdraw(&flight.envelope);
+                }
+            } else {
+                core.net.withdraw(&flight.envelope);
+                // Relays that ask us to slow down have not turned it down, and liars are too few to feign that.
+                let had_its_chance = core.net.read_since(flight.sealed).len() >= reach
+                    && !core.net.is_throttled_since(flight.sealed);
+                flight.intent.reseals += u32::from(saved && had_its_chance);
+                flight.intent.timeouts += u32::from(expired && !saved);
+                again.push(flight.intent);
+            }
+        }
+        if !again.is_empty() {
+            self.hold = None;
+        }
+        again.into_iter().rev().for_each(|intent| self.queued.push_front(intent));
+    }
+}

@@ -1,0 +1,137 @@
+//! One message in the outbox: what the member meant to say, what she has been told of it, and its record on the disk.
+
+use folkmoot_protocol::codec::{Codec, DecodeError};
+use folkmoot_protocol::ids::{MemberKey, MessageId};
+use folkmoot_protocol::message::Content;
+use folkmoot_protocol::{codec_enum, codec_struct};
+
+use super::given_up::{Entry, GivenUp};
+use super::withdrawals::{self, Name};
+use crate::core::Core;
+use crate::log::rules;
+use crate::record::Key;
+use crate::{Event, Progress, Refusal};
+
+/// A message in the outbox, as the disk has it.
+#[derive(Debug)]
+pub struct Stored {
+    pub content: Content,
+    /// The author's [`rules::round`] at the time of writing.
+    pub round: u32,
+    pub stage: Stage,
+    /// See [`Intent::mentioned`].
+    pub mentioned: Vec<MemberKey>,
+}
+
+codec_struct!(Stored { content, round, stage, mentioned });
+
+/// How far a stored message is known to have got. It may have got further since the disk was last written.
+#[derive(Debug, Clone, Copy)]
+pub enum Stage {
+    Unsaved,
+    /// The member has been told that it is saved, but no majority has it yet.
+    Saved {
+        acks: u32,
+        relays: u32,
+    },
+    /// See [`Outbox::provisional`].
+    Provisional,
+}
+
+codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => Provisional });
+
+impl Stored {
+    pub fn new(core: &Core, intent: &Intent, stage: Stage) -> Self {
+        let (content, mentioned) = (intent.content.clone(), intent.mentioned.clone());
+        Self { content, round: rules::round(&core.authority, core.key()), stage, mentioned }
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        matches!(self.stage, Stage::Unsaved)
+    }
+
+    /// Earlier versions did not store who is mentioned.
+    pub fn read(record: &[u8]) -> Result<Self, DecodeError> {
+        Self::from_bytes(record).or_else(|_| {
+            let ((content, round), stage): ((Content, _), _) = Codec::from_bytes(record)?;
+            Ok(Self { mentioned: content.body.mentions().to_vec(), content, round, stage })
+        })
+    }
+}
+
+/// Whether a copy of a message may have left this device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Exposure {
+    NeverSealed,
+    Sealed,
+    /// Read back from the disk, which cannot say. Frames do not wait for it, and it may be an old backup.
+    Restored {
+        round: u32,
+    },
+}
+
+#[derive(Debug)]
+pub struct Intent {
+    pub id: MessageId,
+    pub content: Content,
+    /// Who is sent it even if they do not follow its channel: those whom it mentions, or whom the post that it changes does.
+    pub mentioned: Vec<MemberKey>,
+    pub exposure: Exposure,
+    /// What the member was last told.
+    pub told: Option<Progress>,
+    /// How often its acknowledgements did not come in time, and how often it has been sealed since it was saved.
+    pub timeouts: u32,
+    pub reseals: u32,
+}
+
+impl Intent {
+    pub fn new(content: Content, mentioned: Vec<MemberKey>, exposure: Exposure) -> Self {
+        Self { id: content.id(), content, mentioned, exposure, told: None, timeouts: 0, reseals: 0 }
+    }
+
+    /// An earlier run may have told the member that such a message was refused, so an old backup must not send it.
+    pub fn predates_a_removal(&self, core: &Core) -> bool {
+        matches!(self.exposure, Exposure::Restored { round } if round < rules::round(&core.authority, core.key()))
+    }
+
+    pub fn acks(&self) -> Option<usize> {
+        match self.told {
+            Some(Progress::Saved { acks, .. }) => Some(acks),
+            _ => None,
+        }
+    }
+
+    /// Once saved, a message stays saved, whatever becomes of later copies.
+    pub fn tell(&mut self, core: &mut Core, progress: Progress) {
+        let news = self
+            .acks()
+            .is_none_or(|before| matches!(progress, Progress::Saved { acks, .. } if acks > before));
+        if news && self.told.as_ref() != Some(&progress) {
+            self.told = Some(progress.clone());
+            core.io.emit(Event::Outbox { id: self.id, channel: self.content.channel, progress });
+        }
+    }
+
+    pub fn name(&self, core: &Core) -> Name {
+        withdrawals::name(core, &Key::Outbox(self.id))
+    }
+
+    pub fn refuse(self, core: &mut Core, given_up: &mut GivenUp, refusal: Refusal) {
+        // Of the others the member is told that they may have been sent.
+        if self.exposure == Exposure::NeverSealed || refusal == Refusal::Cancelled {
+            withdrawals::withdraw(core, self.name(core));
+        }
+        self.give_up(core, given_up, refusal);
+    }
+
+    pub fn give_up(mut self, core: &mut Core, given_up: &mut GivenUp, refusal: Refusal) {
+        let unconfirmed = self.exposure != Exposure::NeverSealed;
+        if self.acks().is_none() && refusal != Refusal::Cancelled {
+            let (content, reason) = (self.content.clone(), refusal.to_string());
+            given_up.keep(core, self.id, Entry { content, reason, unconfirmed });
+        }
+        core.io.delete(Key::Outbox(self.id));
+        let progress = if unconfirmed { Progress::Unconfirmed } else { Progress::Refused };
+        self.tell(core, progress(refusal));
+    }
+}
