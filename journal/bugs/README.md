@@ -148,6 +148,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 
 ## Requests that never end
 
+- [Four full relays stalled a sender and a change of relays](full-relays.md)
 - [A relay that dropped one request was never used again](unanswered-once.md)
 - [What others published on an honest relay was held against that relay](shut-out.md)
 - [One message that the relays refuse holds up every later one](refused-message-holds-the-outbox.md)

@@ -162,6 +162,9 @@ impl Publisher {
             context.events.push_back(Event::Accepted { id, relay });
         } else if reason.starts_with("rate-limited:") || reason.starts_with("error:") {
             self.queue.extend(self.publications.get(&id).map(|publication| (publication.turn, id)));
+            if reason.starts_with("error:") {
+                context.events.push_back(Event::Failing(relay));
+            }
             // Envelopes that were sent together are refused together, which is one refusal.
             if sent.at >= self.paused_until {
                 let doublings = self.refusals / REFUSALS_PER_DOUBLING;

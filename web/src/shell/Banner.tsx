@@ -14,6 +14,7 @@ import {
 } from "lucide-react";
 import { LOST } from "../api/connection";
 import type { Community } from "../api/types";
+import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
 import { BackupReminder } from "../site/BackupReminder";
 import { isSite } from "../site/mode";
@@ -190,6 +191,7 @@ export function Banner() {
         </p>
       )}
       <GivenUpNotice />
+      <AtRiskNotice />
       <VoidNotice />
       <UnopenedNotice />
       {isSite && !notice && <BackupReminder />}

@@ -137,6 +137,8 @@ pub enum Hold {
     BehindLink,
     #[error("waiting for slow mode")]
     SlowMode,
+    #[error("waiting for earlier messages")]
+    EarlierMessages,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -39,6 +39,8 @@ pub struct Status {
     pub unsaved: usize,
     /// Messages that will not be sent, and that the member has yet to dismiss.
     pub given_up: usize,
+    /// Saved messages that so few relays have taken that all may be liars. They are kept, and offered again.
+    pub at_risk: usize,
     /// Staff commands from an earlier run that will never be signed, and that the member has yet to dismiss.
     pub set_aside: usize,
     /// Something is still on its way to a connected relay, or this steward has work in hand.
@@ -151,6 +153,8 @@ pub struct RelayStatus {
     pub damaged: u64,
     /// Its last reason for refusing something.
     pub refusal: Option<String>,
+    /// It says that it cannot store events, as when its disk is full.
+    pub failing: bool,
 }
 
 /// Someone in the approval queue.

@@ -86,6 +86,8 @@ pub struct Publications {
     rotation_acks: Vec<(EventId, RelayId)>,
     /// When each relay last refused an envelope for now.
     throttled: BTreeMap<RelayId, Duration>,
+    /// The relays that have said that they cannot store an envelope, and have accepted none since.
+    pub failing: RelaySet,
 }
 
 impl Publication {
@@ -143,6 +145,7 @@ impl Publications {
     }
 
     pub fn accepted(&mut self, id: feeds::NostrId, relay: RelayId, now: Duration) {
+        self.failing = self.failing - relay.into();
         let Some(publication) = self.all.get_mut(&id) else { return };
         publication.acks.insert(relay);
         if let Kind::Rotation(rotation) = publication.kind {
@@ -184,6 +187,7 @@ impl Publications {
             self.remove(&id);
         }
         (self.copies, self.rejections, self.rotation_acks, self.throttled) = Default::default();
+        self.failing = RelaySet::default();
         // The relays' numbers are reused, so an old relay's acknowledgement would pass for a new one's.
         for each in self.all.values_mut() {
             (each.acks, each.confirmed, each.refusals) = Default::default();
@@ -316,6 +320,18 @@ impl Net {
     /// Whether every relay in reach has answered, one way or the other.
     pub fn is_answered(&self, id: &NostrId) -> bool {
         (self.pool.owing(&(*id).into()) & self.open()).is_empty()
+    }
+
+    /// The same, but for those that cannot store anything at present.
+    pub fn is_answered_by_the_sound(&self, id: &NostrId) -> bool {
+        (self.pool.owing(&(*id).into()) & (self.open() - self.publications.failing)).is_empty()
+    }
+
+    /// How many of the relays in reach it is no use waiting for, since they have rejected the envelope or cannot store it.
+    pub fn unwilling(&self, id: &NostrId) -> usize {
+        let Publications { all, failing, .. } = &self.publications;
+        all.get(&(*id).into())
+            .map_or(0, |each| (((each.refusals | *failing) - each.acks) & self.open()).len())
     }
 
     /// Whether most relays are in reach and have yet to answer.

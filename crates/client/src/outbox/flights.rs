@@ -50,6 +50,29 @@ impl Flight {
         }
     }
 
+    /// How many relays should have the message before it is let go.
+    ///
+    /// The first three to acknowledge may all be liars, so that is a majority. It is fewer where the community has chosen
+    /// to talk with fewer in reach, and no more are, or where the others have said that they will not take it.
+    fn reach(&self, core: &Core) -> usize {
+        let open = core.net.open().len();
+        let wanted = open.max(core.quorum).min(core.net.majority());
+        match core.net.unwilling(&self.envelope) {
+            0 => wanted,
+            unwilling => wanted.min(open - unwilling),
+        }
+    }
+
+    /// A relay can have had the next rotation since the sync that we sealed on, and readers may not take late writes.
+    fn count_prompt_acks(&mut self, core: &Core) {
+        let scope = self.intent.content.channel.scope();
+        let is_replaced = || current_key(core, scope) != Some(self.message.key);
+        let age = core.io.now - self.sealed;
+        if age <= CLOSES_AFTER - FRESH || (age <= CHAT_LIFETIME * 2 && !is_replaced()) {
+            self.prompt_acks = core.net.acks(&self.envelope);
+        }
+    }
+
     /// Whether the fold has just changed so that no more copies may go out under its key.
     fn is_stale(&self, core: &mut Core, epochs: &Epochs) -> bool {
         let scope = self.intent.content.channel.scope();
@@ -114,91 +137,33 @@ impl Outbox {
     pub(super) fn watch_flights(&mut self, core: &mut Core, epochs: &Epochs) {
         let (mut again, saving) = (Vec::new(), relay_list::saving_relays(core));
         for mut flight in std::mem::take(&mut self.flights) {
-            let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
             let attested = self.attester.acks(core, &flight.attested).unwrap_or(usize::MAX);
             if core.net.confirm_acks(&flight.envelope, saving).min(attested) >= core.saved_acks() {
-                if flight.intent.acks().is_none() {
-                    let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
-                    let stored = Stored::new(core, &flight.intent, stage);
-                    core.io.put(Key::Outbox(flight.intent.id), &stored);
-                    if core.io.now < flight.sealed + SLOW_SAVE {
-                        self.window = self
-                            .window
-                            .map(|window| window + 1)
-                            .filter(|&window| window < OUTBOX_IN_FLIGHT);
-                    }
-                    let message = flight.message.clone();
-                    let inside = core.scopes.contains(&message.content.channel.scope());
-                    let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
-                    core.io.emit(Event::Message(Arrival {
-                        at_ms: message.sent_ms,
-                        message,
-                        live: true,
-                        hidden,
-                    }));
-                }
-                flight.intent.tell(core, Progress::Saved { acks, relays });
+                self.note_saved(core, &mut flight);
             }
+            let saved = flight.intent.acks().is_some();
             // Overloaded relays are better off with the queue here, where nothing in it grows old or is sent twice.
-            if !flight.is_refused(core)
-                && flight.intent.acks().is_none()
-                && core.io.now > flight.sealed + SLOW_SAVE
-            {
+            if !saved && !flight.is_refused(core) && core.io.now > flight.sealed + SLOW_SAVE {
                 self.window = Some(1);
             }
             let stale = flight.is_stale(core, epochs);
-            // A relay can have had the next rotation since the sync that we sealed on, and readers may not take late writes.
-            let is_replaced = || {
-                current_key(core, flight.intent.content.channel.scope()) != Some(flight.message.key)
-            };
-            let age = core.io.now - flight.sealed;
-            if age <= CLOSES_AFTER - FRESH || (age <= CHAT_LIFETIME * 2 && !is_replaced()) {
-                flight.prompt_acks = acks;
-            }
+            flight.count_prompt_acks(core);
             if stale || core.io.due(flight.sealed + CHAT_LIFETIME) {
                 core.net.halt(&flight.envelope);
             }
-            let saved = flight.intent.acks().is_some();
             let expired = core.io.due(flight.expires);
-            // The first three to acknowledge may all be liars, so a message is let go only at a majority. Fewer will do
-            // only where the community has chosen to talk with fewer in reach, and no more are.
-            let reach = core.net.open().len().max(core.quorum).min(core.net.majority());
-            let is_answered = || core.net.is_answered(&flight.envelope) && attested >= reach;
+            let reach = flight.reach(core);
+            let is_answered =
+                || core.net.is_answered_by_the_sound(&flight.envelope) && attested >= reach;
             let over = if saved { is_answered() } else { stale };
             if !over && !expired {
                 self.flights.push(flight);
                 continue;
             }
-            if saved
-                && (flight.prompt_acks.min(attested) >= reach
-                    || flight.intent.reseals >= RESEALS_AFTER_SAVED)
-            {
-                if reach <= core.net.most_liars() && self.provisional.len() < OUTBOX {
-                    let stored = Stored::new(core, &flight.intent, Stage::Provisional);
-                    core.io.put(Key::Outbox(flight.intent.id), &stored);
-                    self.provisional.push_back(Intent::new(
-                        stored.content,
-                        stored.mentioned,
-                        Exposure::Sealed,
-                    ));
-                } else {
-                    core.io.delete(Key::Outbox(flight.intent.id));
-                }
-                while self.saved.pop_front_if(|saved| saved.at + RECALL < core.io.now).is_some() {}
-                self.saved.push_back(SavedLately {
-                    at: core.io.now,
-                    message: flight.message.clone(),
-                    mentioned: flight.intent.mentioned.clone(),
-                });
-                let scope = flight.intent.content.channel.scope();
-                self.recall |= current_key(core, scope) != Some(flight.message.key)
-                    || epochs.hold(core, Scope::Community).is_some();
-                core.net.stirred |= self.recall;
-                if acks < relays && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
-                    self.lingering.push(flight);
-                } else {
-                    core.net.withdraw(&flight.envelope);
-                }
+            let holders = flight.prompt_acks.min(attested);
+            flight.intent.is_at_risk = saved && holders <= core.net.most_liars();
+            if saved && (holders >= reach || flight.intent.reseals >= RESEALS_AFTER_SAVED) {
+                self.let_go(core, epochs, flight, stale);
             } else {
                 core.net.withdraw(&flight.envelope);
                 // Relays that ask us to slow down have not turned it down, and liars are too few to feign that.
@@ -213,5 +178,52 @@ impl Outbox {
             self.hold = None;
         }
         again.into_iter().rev().for_each(|intent| self.queued.push_front(intent));
+    }
+
+    fn note_saved(&mut self, core: &mut Core, flight: &mut Flight) {
+        let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
+        if flight.intent.acks().is_none() {
+            let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
+            let stored = Stored::new(core, &flight.intent, stage);
+            core.io.put(Key::Outbox(flight.intent.id), &stored);
+            if core.io.now < flight.sealed + SLOW_SAVE {
+                self.window = self
+                    .window
+                    .map(|window| window + 1)
+                    .filter(|&window| window < OUTBOX_IN_FLIGHT);
+            }
+            let message = flight.message.clone();
+            let inside = core.scopes.contains(&message.content.channel.scope());
+            let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
+            let arrival = Arrival { at_ms: message.sent_ms, message, live: true, hidden };
+            core.io.emit(Event::Message(arrival));
+        }
+        flight.intent.tell(core, Progress::Saved { acks, relays });
+    }
+
+    /// For a saved message that has reached all the relays that it is going to for now.
+    fn let_go(&mut self, core: &mut Core, epochs: &Epochs, flight: Flight, stale: bool) {
+        if flight.intent.is_at_risk {
+            self.at_risk.keep(core, &flight.intent);
+        } else {
+            self.at_risk.note_safe(&flight.intent);
+            core.io.delete(Key::Outbox(flight.intent.id));
+        }
+        while self.saved.pop_front_if(|saved| saved.at + RECALL < core.io.now).is_some() {}
+        self.saved.push_back(SavedLately {
+            at: core.io.now,
+            message: flight.message.clone(),
+            mentioned: flight.intent.mentioned.clone(),
+        });
+        let scope = flight.intent.content.channel.scope();
+        self.recall |= current_key(core, scope) != Some(flight.message.key)
+            || epochs.hold(core, Scope::Community).is_some();
+        core.net.stirred |= self.recall;
+        let is_everywhere = core.net.acks(&flight.envelope) == core.net.count();
+        if !is_everywhere && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
+            self.lingering.push(flight);
+        } else {
+            core.net.withdraw(&flight.envelope);
+        }
     }
 }

@@ -34,16 +34,20 @@ pub enum Stage {
         acks: u32,
         relays: u32,
     },
-    /// See [`Outbox::provisional`].
-    Provisional,
+    /// See [`super::at_risk`].
+    AtRisk,
 }
 
-codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => Provisional });
+codec_enum!(Stage { 0 => Unsaved, 1 => Saved { acks, relays }, 2 => AtRisk });
 
 impl Stored {
     pub fn new(core: &Core, intent: &Intent, stage: Stage) -> Self {
         let (content, mentioned) = (intent.content.clone(), intent.mentioned.clone());
         Self { content, round: rules::round(&core.authority, core.key()), stage, mentioned }
+    }
+
+    pub fn into_intent(self) -> Intent {
+        Intent::new(self.content, self.mentioned, Exposure::Restored { round: self.round })
     }
 
     pub fn is_unsaved(&self) -> bool {
@@ -70,7 +74,7 @@ pub enum Exposure {
     },
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Intent {
     pub id: MessageId,
     pub content: Content,
@@ -82,11 +86,22 @@ pub struct Intent {
     /// How often its acknowledgements did not come in time, and how often it has been sealed since it was saved.
     pub timeouts: u32,
     pub reseals: u32,
+    /// It is saved, but the relays that took its last copy may all be liars.
+    pub is_at_risk: bool,
 }
 
 impl Intent {
     pub fn new(content: Content, mentioned: Vec<MemberKey>, exposure: Exposure) -> Self {
-        Self { id: content.id(), content, mentioned, exposure, told: None, timeouts: 0, reseals: 0 }
+        Self {
+            id: content.id(),
+            content,
+            mentioned,
+            exposure,
+            told: None,
+            timeouts: 0,
+            reseals: 0,
+            is_at_risk: false,
+        }
     }
 
     /// An earlier run may have told the member that such a message was refused, so an old backup must not send it.

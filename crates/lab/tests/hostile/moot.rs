@@ -105,6 +105,8 @@ pub struct Moot {
     pub discarded: usize,
     /// The relays to which every event is lost on the way.
     pub swallowing: Vec<usize>,
+    /// The relays that refuse every event, each with its reason.
+    pub refusing: BTreeMap<usize, &'static str>,
     /// The limit that every relay sets on the members' events.
     pub throttle: Option<Throttle>,
     /// How much longer the frames of some relays take to reach a member.
@@ -202,6 +204,7 @@ impl Moot {
             discarding: Vec::new(),
             discarded: 0,
             swallowing: Vec::new(),
+            refusing: BTreeMap::new(),
             throttle: None,
             relay_lag: BTreeMap::new(),
             connect_time: BTreeMap::new(),
@@ -490,6 +493,12 @@ impl Moot {
         let event = text.strip_prefix(r#"["EVENT",{"id":""#);
         if event.is_some() && self.swallowing.contains(&relay) {
             return;
+        }
+        if let Some((event, reason)) = event.zip(self.refusing.get(&relay))
+            && link != ATTACKER
+        {
+            let refusal = format!(r#"["OK","{}",false,"{reason}"]"#, &event[..64]);
+            return self.deliver(link, vec![refusal.into()]);
         }
         if let Some((event, throttle)) = event.zip(self.throttle.as_mut())
             && link != ATTACKER

@@ -13,12 +13,14 @@ use serde_json::json;
 use super::Session;
 use super::output::{count, note, table};
 
+pub const AT_RISK: &str = "saved on too few relays to be safe";
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Take out the one whose id starts so
     #[arg(long, value_name = "ID")]
     cancel: Option<String>,
-    /// Forget the messages that were given up, once they have been listed
+    /// Forget the messages that were given up or that too few relays took, once they have been listed
     #[arg(long)]
     dismiss: bool,
 }
@@ -35,15 +37,20 @@ impl Args {
         session.take_doubts();
 
         let (mut json, mut rows, mut given_up) = (Vec::new(), Vec::new(), Vec::new());
-        for (content, progress) in community.outbox().await? {
-            given_up.extend(is_given_up(&progress).then(|| content.id()));
+        let unsaved = community.outbox().await?.into_iter().map(|(each, how)| (each, Some(how)));
+        let at_risk = community.at_risk().await?.into_iter().map(|each| (each, None));
+        for (content, progress) in at_risk.chain(unsaved) {
+            given_up.extend(progress.as_ref().is_some_and(is_given_up).then(|| content.id()));
             let (state, reason) = match progress {
-                Progress::Refused(why) => ("refused", format!("not sent: {why}")),
-                Progress::Unconfirmed(why) => {
+                None => ("saved", AT_RISK.into()),
+                Some(Progress::Refused(why)) => ("refused", format!("not sent: {why}")),
+                Some(Progress::Unconfirmed(why)) => {
                     ("unconfirmed", format!("may or may not have been sent: {why}"))
                 }
-                Progress::Queued(hold) => ("queued", hold.to_string()),
-                Progress::Sending { .. } | Progress::Saved { .. } => ("sending", "sending".into()),
+                Some(Progress::Queued(hold)) => ("queued", hold.to_string()),
+                Some(Progress::Sending { .. } | Progress::Saved { .. }) => {
+                    ("sending", "sending".into())
+                }
             };
             let text = match &content.body {
                 Body::Post { text, .. }
@@ -75,9 +82,9 @@ impl Args {
                 count(others, "item")
             ));
         }
-        let dismissals = given_up.into_iter().map(|id| community.command(Order::Dismiss(id)));
+        let dismissals = given_up.into_iter().map(Order::Dismiss).chain([Order::DismissAtRisk]);
         if self.dismiss
-            && let Err(error) = try_join_all(dismissals).await
+            && let Err(error) = try_join_all(dismissals.map(|order| community.command(order))).await
         {
             session.doubt(format!("these could not be dismissed: {error}"));
         }

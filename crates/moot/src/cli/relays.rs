@@ -155,6 +155,13 @@ async fn finish<T>(
             seen = timeout(RECONNECTING, is_copying) => seen.is_ok(),
         };
         let status = session.community.status().await?;
+        let failing = Vec::from_iter(status.relays.iter().filter(|relay| relay.failing));
+        ensure!(
+            failing.len() * 2 < status.relays.len(),
+            "the change is unfinished, since half of the relays or more cannot store anything ({}). \
+             Give it again without those. If all the old ones are full, use `moot relays rescue`",
+            Vec::from_iter(failing.iter().map(|relay| relay.url.as_str())).join(", ")
+        );
         if !is_copying {
             let lost = status.relays.iter().filter(|relay| !relay.connected);
             bail!(

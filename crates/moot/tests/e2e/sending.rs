@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Kind, World};
+use crate::harness::{Kind, World, together, until};
 
 #[test]
 fn with_json_several_lines_give_one_value_however_they_end() {
@@ -44,4 +44,49 @@ fn text_from_windows_is_sent_as_plain_lines() {
     let world = World::on(Kind::Ours, 1);
     world.owner.start(["send", "general", "-"]).input("\u{feff}one\r\ntwo\r\n").exits(0);
     assert_eq!(world.owner.read(), ["one\ntwo"]);
+}
+
+const FULL: &[&str] = &["--max-storage-bytes", "1"];
+
+#[test]
+fn with_half_of_the_relays_full_members_talk_on_and_the_owner_can_add_others() {
+    let mut world = World::new();
+    let (olive, [ana, bo]) = (world.owner.clone(), world.admit(["ana", "bo"]));
+    together(&mut world.relays[..4], |relay| relay.restart_with(FULL));
+    let lines = Vec::from_iter((0..400).map(|number| number.to_string())).join("\n");
+    ana.start(["send", "general", "-", "--lines"]).input(&lines).exits(0);
+    ana.say("hello");
+
+    olive.start(["ban", &bo.key(), "--timeout", "1s"]).exits(3);
+    olive.start(["rotate", "--timeout", "1s"]).exits(3);
+    let spare = world.spare_relay("spare");
+    olive.ok(["relays", "add", spare.url()]);
+    until("the ban and its rotation are saved", || olive.status()["queued"] == 0);
+    assert_eq!(ana.list(["members", "--banned"], "name"), ["bo"]);
+}
+
+#[test]
+fn a_change_of_relays_that_the_full_ones_cannot_save_ends_with_that_reason() {
+    let mut world = World::on(Kind::Ours, 1);
+    world.relays[0].restart_with(FULL);
+    let spare = world.spare_relay("spare");
+    world.owner.fails(["relays", "set", spare.url(), "--timeout", "3s"], "cannot store anything");
+}
+
+#[test]
+fn a_sender_is_told_of_a_message_that_only_three_relays_took_until_more_have_it() {
+    let mut world = World::new();
+    let olive = world.owner.clone();
+    together(&mut world.relays[..5], |relay| relay.restart_with(FULL));
+    olive.say("hello");
+    until("a command warns of it", || {
+        olive.start(["status"]).exits(0).errors().contains("1 message saved on too few relays")
+    });
+    assert_eq!(olive.list(["outbox"], "text"), ["hello"]);
+    together(&mut world.relays[..5], |relay| relay.restart_with(&[]));
+    until("more relays have it", || olive.status()["at_risk"] == 0);
+    world.only(0..5);
+    let phone = olive.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.read_partly(), ["hello"]);
 }

@@ -102,6 +102,8 @@ pub enum ChatCall {
     Dismiss {
         post: Id<MessageId>,
     },
+    /// Stops offering the messages that `Community.atRisk` counts.
+    DismissAtRisk,
     /// Takes a staff action out of the queue before it is signed, or dismisses one that was set aside.
     CancelWork {
         work: String,

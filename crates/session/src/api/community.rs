@@ -36,6 +36,8 @@ pub struct Community {
     pub flooded_by: Option<Vec<Person>>,
     /// Staff actions from an earlier run that will never be signed. `queuedWork` says why.
     pub set_aside: usize,
+    /// Own messages that are saved, but on so few relays that all may be lying. The app keeps offering them to the others.
+    pub at_risk: usize,
     /// The member's own staff actions that have turned out void, newest first.
     pub void_actions: Vec<VoidAction>,
     /// Milliseconds to add to this device's clock, before comparing it with any time here.
@@ -107,6 +109,7 @@ pub enum HoldKind {
     AwaitingRotation,
     BehindLink,
     SlowMode,
+    EarlierMessages,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, TS)]

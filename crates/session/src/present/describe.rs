@@ -160,6 +160,7 @@ pub fn hold(hold: Hold) -> api::Hold {
         Hold::AwaitingRotation => api::HoldKind::AwaitingRotation,
         Hold::BehindLink => api::HoldKind::BehindLink,
         Hold::SlowMode => api::HoldKind::SlowMode,
+        Hold::EarlierMessages => api::HoldKind::EarlierMessages,
     };
     api::Hold { kind, reason: hold.to_string() }
 }
