@@ -47,7 +47,12 @@ impl Stored {
     }
 
     pub fn into_intent(self) -> Intent {
-        Intent::new(self.content, self.mentioned, Exposure::Restored { round: self.round })
+        // A post is written after what it follows, too.
+        let after_ms = self.content.written_ms.saturating_sub(1);
+        Intent {
+            after_ms,
+            ..Intent::new(self.content, self.mentioned, Exposure::Restored { round: self.round })
+        }
     }
 
     pub fn is_unsaved(&self) -> bool {
@@ -80,6 +85,8 @@ pub struct Intent {
     pub content: Content,
     /// Who is sent it even if they do not follow its channel: those whom it mentions, or whom the post that it changes does.
     pub mentioned: Vec<MemberKey>,
+    /// It is to be listed after the posts of this Unix millisecond.
+    pub after_ms: u64,
     pub exposure: Exposure,
     /// What the member was last told.
     pub told: Option<Progress>,
@@ -94,6 +101,7 @@ impl Intent {
     pub fn new(content: Content, mentioned: Vec<MemberKey>, exposure: Exposure) -> Self {
         Self {
             id: content.id(),
+            after_ms: 0,
             content,
             mentioned,
             exposure,

@@ -1,0 +1,76 @@
+//! Whatever a member posts is listed after what she had seen, and no clock drags the others' dates far ahead.
+
+use folkmoot_client::{Arrival, Command, Event};
+use folkmoot_protocol::message::Body;
+
+use crate::moot::*;
+
+fn timeline(moot: &Moot, reader: usize) -> Vec<&Arrival> {
+    let mut posts =
+        Vec::from_iter(moot.members[reader].events.iter().filter_map(|event| match event {
+            Event::Message(arrival) if arrival.hidden.is_none() => Some(arrival),
+            _ => None,
+        }));
+    posts.sort_by_key(|post| (post.at_ms, post.message.id));
+    posts.dedup_by_key(|post| post.message.id);
+    posts
+}
+
+fn bodies(moot: &Moot, reader: usize) -> Vec<Body> {
+    timeline(moot, reader).iter().map(|post| post.message.content.body.clone()).collect()
+}
+
+/// Returns as soon as Xan and Yul have both been shown it.
+fn say(moot: &mut Moot, member: usize, text: &str) {
+    moot.command(member, Command::Send { channel: moot.general(), body: Body::text(text) });
+    let deadline = moot.unix_s() + 4;
+    while ![XAN, YUL].iter().all(|&reader| moot.shown(reader).contains(&text)) {
+        assert!(moot.unix_s() <= deadline, "{text:?} is late");
+        moot.tick();
+    }
+}
+
+#[test]
+fn a_conversation_keeps_its_order_for_every_reader_whose_clock_is_near_the_relays() {
+    for xan_ahead_ms in [1_000, 3_900] {
+        let mut moot = Moot::new();
+        moot.boast = Box::new(|_, info| info.unix_ms = info.unix_ms.map(|ms| ms + 1_950));
+        moot.members[XAN].fast_ms = xan_ahead_ms;
+        moot.command(MEG, Command::Unfollow(moot.general()));
+        moot.wait(1);
+        let talk = ["question", "answer", "second question", "second answer"];
+        talk.iter().zip([XAN, YUL, XAN, YUL]).for_each(|(text, by)| say(&mut moot, by, text));
+        moot.command(MEG, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(3);
+        for reader in OWNER..=YUL {
+            assert_eq!(bodies(&moot, reader), talk.map(Body::text), "{xan_ahead_ms} ms, {reader}");
+        }
+    }
+}
+
+#[test]
+fn a_reply_keeps_its_place_across_a_restart() {
+    let mut moot = Moot::new();
+    moot.post(XAN, "question", moot.now().unix_ms + 4_000);
+    moot.tick();
+    moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("answer") });
+    moot.tick();
+    moot.restart_with_records(YUL);
+    moot.wait(5);
+    assert_eq!(bodies(&moot, OWNER), ["question", "answer"].map(Body::text));
+}
+
+#[test]
+fn posts_from_the_future_move_no_honest_date_by_more_than_two_seconds() {
+    let mut moot = Moot::new();
+    for round in 0..12 {
+        let ahead_ms = [1_900, 4_900, 3_600_000][round % 3];
+        moot.post(MEG, "from the future", moot.now().unix_ms + ahead_ms);
+        moot.tick();
+        let text = round.to_string();
+        say(&mut moot, [XAN, YUL][round % 2], &text);
+        let posts = timeline(&moot, YUL);
+        let post = posts.iter().find(|post| post.message.content.body == Body::text(&text));
+        assert!(post.unwrap().message.sent_ms <= moot.now().unix_ms + 2_000);
+    }
+}
