@@ -10,7 +10,7 @@ export type ChatCall = { "method": "follow", channel: string, } | { "method": "u
 /**
  * The date of the first post that was on screen. Mentions before it stay unread.
  */
-from: number | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "cancelWork", work: string, } | { "method": "leave" };
+from: number | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
 export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" };
 
@@ -104,6 +104,10 @@ floodedBy: Array<Person> | null,
  */
 setAside: number, 
 /**
+ * Own messages that are saved, but on so few relays that all may be lying. The app keeps offering them to the others.
+ */
+atRisk: number, 
+/**
  * The member's own staff actions that have turned out void, newest first.
  */
 voidActions: Array<VoidAction>, 
@@ -134,7 +138,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "slowMode";
+export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "slowMode" | "earlierMessages";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 

@@ -73,6 +73,9 @@ pub struct Arrival {
     /// False if it was fetched as history.
     pub live: bool,
     pub hidden: Option<Hidden>,
+    /// For a post in slow mode, the Unix second at which its interval begins. Only its author's earliest in that channel and
+    /// interval counts, by `sent_ms` and then id. That one may come last, and then whatever stores messages drops this one.
+    pub turn: Option<u64>,
 }
 
 /// Why every client keeps a message off the screen.

@@ -11,6 +11,7 @@ use folkmoot_protocol::wire::NostrId;
 
 use super::intent::{Exposure, Intent, Stage, Stored};
 use super::{Outbox, current_key};
+use crate::chat::restrictions::turn_of;
 use crate::core::Core;
 use crate::keys::epochs::Epochs;
 use crate::limits::*;
@@ -30,6 +31,8 @@ pub struct Flight {
     pub expires: Duration,
     /// How many relays acknowledged it while its date still said when it arrived, and before its write key can have closed.
     pub prompt_acks: usize,
+    /// When enough had to save it.
+    pub acknowledged: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -183,6 +186,10 @@ impl Outbox {
     fn note_saved(&mut self, core: &mut Core, flight: &mut Flight) {
         let (acks, relays) = (core.net.acks(&flight.envelope), core.net.count());
         if flight.intent.acks().is_none() {
+            let acknowledged = *flight.acknowledged.get_or_insert(core.io.now);
+            if !self.slow_mode.is_confirmed(core, &flight.message, acknowledged) {
+                return;
+            }
             let stage = Stage::Saved { acks: acks as u32, relays: relays as u32 };
             let stored = Stored::new(core, &flight.intent, stage);
             core.io.put(Key::Outbox(flight.intent.id), &stored);
@@ -195,7 +202,8 @@ impl Outbox {
             let message = flight.message.clone();
             let inside = core.scopes.contains(&message.content.channel.scope());
             let hidden = (!inside).then_some(crate::Hidden::AuthorRemoved);
-            let arrival = Arrival { at_ms: message.sent_ms, message, live: true, hidden };
+            let turn = turn_of(&core.authority, &message);
+            let arrival = Arrival { at_ms: message.sent_ms, message, live: true, hidden, turn };
             core.io.emit(Event::Message(arrival));
         }
         flight.intent.tell(core, Progress::Saved { acks, relays });

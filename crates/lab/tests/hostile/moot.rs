@@ -271,6 +271,14 @@ impl Moot {
         member
     }
 
+    /// Starts another device of a member, with nothing on its disk.
+    pub fn second_device(&mut self, member: usize) -> usize {
+        let (device, saved) = (self.members.len(), Saved::empty(self.address.community));
+        let setup = Setup { identity: identity(member), ..setup(device) };
+        self.add(Client::open(self.now(), setup, self.address.clone(), saved).unwrap());
+        device
+    }
+
     /// Starts a member's client again from its log, with none of its other records.
     pub fn restart(&mut self, member: usize) {
         self.members[member].records.clear();

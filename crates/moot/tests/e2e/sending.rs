@@ -90,3 +90,18 @@ fn a_sender_is_told_of_a_message_that_only_three_relays_took_until_more_have_it(
     phone.ok(["recover", &olive.field(["address"], "address")]);
     assert_eq!(phone.read_partly(), ["hello"]);
 }
+
+#[test]
+fn two_devices_in_slow_mode_have_one_post_saved_and_every_reader_is_shown_that_one() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [ana, bo]) = (&world.owner, world.admit(["ana", "bo"]));
+    olive.ok(["channel", "set", "general", "--slow-mode", "1h"]);
+    let (phone, follower, _steward) = (ana.second_device("phone"), bo.follow(), olive.steward());
+    phone.ok(["recover", &ana.field(["address"], "address")]);
+    ana.say("first");
+    phone.start(["send", "general", "second", "--timeout", "1h"]).prints("waiting for slow mode");
+    olive.say("last");
+    follower.prints("last");
+    assert_eq!(follower.fields("text"), ["first", "last"]);
+    [olive, &ana, &phone].iter().for_each(|reader| assert_eq!(reader.read(), ["first", "last"]));
+}

@@ -1,0 +1,114 @@
+//! A member's devices keep to slow mode together, and every reader takes the same post of an interval.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use folkmoot_client::{Command, Event, Hold, Progress, Setting, StaffCommand};
+use folkmoot_protocol::control::Field;
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::message::Body;
+
+use crate::moot::*;
+use crate::traffic::{BOTH_KINDS, general_address, withhold};
+
+const INTERVAL_S: u64 = 60;
+
+/// Gives Xan's phone too, at the start of an interval. Neither of his devices follows the channel.
+fn in_slow_mode(feeds: bool) -> (Moot, usize) {
+    let mut moot = Moot::on(3, feeds);
+    moot.set(OWNER, Field::ChannelSlowMode(moot.general()), Setting::Number(INTERVAL_S));
+    moot.command(XAN, Command::Unfollow(moot.general()));
+    let phone = moot.second_device(XAN);
+    moot.wait(10);
+    moot.wait(INTERVAL_S - moot.unix_s() % INTERVAL_S);
+    (moot, phone)
+}
+
+fn say(moot: &mut Moot, device: usize, text: &str) {
+    moot.command(device, Command::Send { channel: moot.general(), body: Body::text(text) });
+}
+
+fn outbox(moot: &Moot, device: usize) -> Vec<Progress> {
+    moot.members[device].client.outbox().into_iter().map(|(_, progress)| progress).collect()
+}
+
+#[test]
+fn a_second_device_waits_for_its_turn_though_the_key_has_changed() {
+    for feeds in BOTH_KINDS {
+        let (mut moot, phone) = in_slow_mode(feeds);
+        moot.members[phone].running = false;
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        say(&mut moot, XAN, "first");
+        moot.wait(8);
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.wake(phone);
+        say(&mut moot, phone, "second");
+        moot.wait(10);
+        assert_eq!(outbox(&moot, phone), [Progress::Queued(Hold::SlowMode)], "feeds: {feeds}");
+        moot.wait(INTERVAL_S);
+        assert_eq!((moot.shown(YUL), outbox(&moot, phone)), (vec!["first", "second"], vec![]));
+    }
+}
+
+#[test]
+fn of_two_posts_that_are_sent_at_once_only_one_is_called_saved_and_the_other_follows() {
+    for feeds in BOTH_KINDS {
+        let (mut moot, phone) = in_slow_mode(feeds);
+        for device in [XAN, phone] {
+            moot.members[device].lag = Duration::from_millis(200);
+            moot.command(device, Command::Typing);
+        }
+        moot.wait(2);
+        say(&mut moot, XAN, "laptop");
+        say(&mut moot, phone, "phone");
+        moot.wait(5);
+        let arrived = moot.members[YUL].events.iter().filter(|e| matches!(e, Event::Message(_)));
+        assert_eq!(arrived.count(), 2, "they did not race");
+        let waiting = [XAN, phone].map(|device| outbox(&moot, device)).concat();
+        assert_eq!(waiting, [Progress::Queued(Hold::SlowMode)], "feeds: {feeds}");
+        moot.wait(INTERVAL_S);
+        assert_eq!(BTreeSet::from_iter(moot.shown(YUL)), ["laptop", "phone"].into());
+    }
+}
+
+#[test]
+fn a_device_that_learns_too_late_of_the_earlier_post_says_so_and_sends_its_own_again() {
+    let (mut moot, phone) = in_slow_mode(false);
+    say(&mut moot, phone, "first");
+    moot.wait(2);
+    let address = general_address(&mut moot);
+    let lies = withhold(&mut moot, move |p| {
+        p.member == XAN && p.cause.reads(address) && p.frame.offers_events()
+    });
+    say(&mut moot, XAN, "second");
+    moot.wait(2);
+    lies.assert_told();
+    assert_eq!((moot.shown(YUL), outbox(&moot, XAN)), (vec!["first"], vec![]));
+
+    moot.tamper = Box::new(|passing| vec![passing.frame]);
+    let read_afresh = |moot: &mut Moot| {
+        moot.restart_with_records(XAN);
+        moot.command(XAN, Command::History { channel: moot.general(), until: None, count: 50 });
+        moot.wait(5);
+        moot.members[XAN].client.outbox()
+    };
+    let [(post, progress)] = &read_afresh(&mut moot)[..] else { panic!("she was not told") };
+    assert_eq!((&post.body, progress), (&Body::text("second"), &Progress::Queued(Hold::SlowMode)));
+    moot.wait(INTERVAL_S);
+    assert_eq!(moot.shown(YUL), ["first", "second"]);
+    assert!(read_afresh(&mut moot).is_empty());
+}
+
+#[test]
+fn dating_each_post_before_the_last_gets_only_two_announced() {
+    let (mut moot, _) = in_slow_mode(true);
+    moot.wait(2);
+    for earlier in 0..20 {
+        moot.post(XAN, &earlier.to_string(), moot.now().unix_ms - 50 * earlier);
+        moot.tick();
+    }
+    moot.wait(2);
+    let is_news = |event: &&Event| matches!(event, Event::Message(post) if post.live && post.hidden.is_none());
+    assert_eq!(moot.members[YUL].events.iter().filter(is_news).count(), 2);
+    assert_eq!(moot.shown(YUL).last(), Some(&"19"));
+}
