@@ -10,8 +10,10 @@ use super::Hold;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Status {
     pub membership: Membership,
-    /// A quorum of relays has been read, and nothing they showed is still being fetched.
+    /// The log of a quorum of relays has been read, and nothing they showed of it is still being fetched.
     pub caught_up: bool,
+    /// The relays in reach may hold missed mentions, or messages of a followed channel, that have yet to be passed on.
+    pub has_backlog: bool,
     /// Some relay has been reached since the start.
     pub has_been_online: bool,
     /// What former staff signed without a term is still being looked for. None of it counts, so no send waits for it.

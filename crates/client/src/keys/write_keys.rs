@@ -7,7 +7,7 @@ use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::wire::Place;
 
-use super::void_epochs;
+use super::{address_use, void_epochs};
 use crate::core::Core;
 use crate::limits::{UNCORRECTED_SLACK_S, VOID_WRITE_KEYS};
 
@@ -17,7 +17,7 @@ pub struct EpochKey {
     pub epoch: EventId,
     /// What a filter says to take only what was written in time.
     pub closing: WriteKey,
-    /// The date that the closing rotation claims.
+    /// When the closing rotation took effect.
     replaced_at: Option<u64>,
 }
 
@@ -52,7 +52,7 @@ pub fn of(core: &Core, scope: Scope) -> impl Iterator<Item = EpochKey> {
         let (key, closer) = (key.into(), closer.filter(|_| !open_elsewhere.contains(&key)));
         let closed_by = |closer: &ControlEvent| core.at(Place::Event(closer.id())).into();
         let closing = closer.map(closed_by).map_or(WriteKey::Open, WriteKey::ClosedBy);
-        let replaced_at = closer.map(|closer| closer.at());
+        let replaced_at = closer.map(|closer| address_use::began(core, closer));
         Some(EpochKey { key, epoch: rotation.id(), closing, replaced_at })
     })
 }

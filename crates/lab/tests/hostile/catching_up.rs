@@ -1,0 +1,275 @@
+//! A returning follower is shown what he missed, at a cost that does not grow with the community's age.
+//! `--nocapture` prints that cost.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use folkmoot_client::{Command, Event, Setting, StaffCommand};
+use folkmoot_protocol::control::{Action, Draft, Field};
+use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster};
+use folkmoot_protocol::message::Body;
+
+use crate::held_messages::gaps;
+use crate::moot::*;
+use crate::moves::stop;
+use crate::traffic::BOTH_KINDS;
+
+/// Longer than any margin that a reader allows on a rotation's date.
+const LONG_AGO_S: u64 = 1_200;
+
+/// Each moves every channel to a new address.
+pub fn rotate(moot: &mut Moot, times: usize) {
+    for _ in 0..times {
+        moot.members[OWNER].events.clear();
+        moot.command(OWNER, Command::Staff(StaffCommand::Rotate(Scope::Community)));
+        let is_done = |event: &Event| matches!(event, Event::Finished { result: Ok(_), .. });
+        within(moot, 30, |moot| moot.members[OWNER].events.iter().any(is_done));
+    }
+}
+
+/// A start reads the end of the log again, so that is made the same at every age.
+pub fn grow_old(moot: &mut Moot, rotations: usize) {
+    const RECENT: usize = 20;
+    for times in [rotations - RECENT, RECENT] {
+        rotate(moot, times);
+        moot.wait(LONG_AGO_S);
+    }
+}
+
+#[track_caller]
+fn within(moot: &mut Moot, seconds: u64, is_done: impl Fn(&Moot) -> bool) {
+    let deadline = moot.now().elapsed + Duration::from_secs(seconds);
+    while !is_done(moot) {
+        assert!(moot.now().elapsed < deadline, "not within {seconds} s");
+        moot.tick();
+    }
+}
+
+/// Only the owner and Yul are running.
+pub fn with_channels(feeds: bool, count: usize) -> (Moot, Vec<ChannelId>) {
+    let mut moot = Moot::on(8, feeds);
+    stop(&mut moot, ANN..=XAN);
+    let channels = Vec::from_iter((0..count).map(|_| ChannelId::random(false, &mut moot.rng)));
+    let names = channels.iter().map(|&id| (Field::ChannelName(id), Setting::Text("c".into())));
+    moot.order(OWNER, StaffCommand::Edit(names.collect()));
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    (moot, channels)
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Cost {
+    requests: usize,
+    sent: usize,
+    received: usize,
+}
+
+impl Cost {
+    /// Of Yul's requests that the relays answer during `play`.
+    pub fn of(moot: &mut Moot, play: impl FnOnce(&mut Moot)) -> Self {
+        let answered = Rc::new(RefCell::new(Vec::new()));
+        let noted = answered.clone();
+        moot.tamper = Box::new(move |p| {
+            let request = (p.relay, p.cause.clone());
+            if p.member == YUL && !noted.borrow().contains(&request) {
+                noted.borrow_mut().push(request);
+            }
+            vec![p.frame]
+        });
+        let before = moot.members[YUL].received_bytes;
+        play(moot);
+        moot.tamper = Box::new(|passing| vec![passing.frame]);
+        let (answered, mut bytes) = (answered.take(), Vec::new());
+        answered.iter().for_each(|(_, asked)| match asked {
+            Asked::Text(text) => bytes.extend(text.bytes()),
+            Asked::Record(request) => folkmoot_feeds::encode(request, &mut bytes),
+        });
+        let received = moot.members[YUL].received_bytes - before;
+        Self { requests: answered.len(), sent: bytes.len(), received }
+    }
+
+    #[track_caller]
+    pub fn assert_about(self, young: Self) {
+        println!("young: {young:?}, old: {self:?}");
+        let parts = |cost: Self| [cost.requests, cost.sent, cost.received];
+        let mut pairs = parts(self).into_iter().zip(parts(young));
+        assert!(pairs.all(|(old, young)| old <= young + young / 5), "{self:?} against {young:?}");
+    }
+}
+
+fn follow(moot: &mut Moot, channels: &[ChannelId], since_ms: Option<u64>) {
+    channels.iter().for_each(|&channel| moot.command(YUL, Command::Follow { channel, since_ms }));
+}
+
+/// Stops Yul, and gives his mark.
+fn leave(moot: &mut Moot) -> u64 {
+    stop(moot, [YUL]);
+    moot.members[YUL].client.followed_until_ms().expect("he has no mark to store")
+}
+
+fn come_back(moot: &mut Moot, channels: &[ChannelId], mark: u64) {
+    moot.members[YUL].events.clear();
+    moot.restart_with_records(YUL);
+    follow(moot, channels, Some(mark));
+}
+
+fn is_caught_up(moot: &Moot) -> bool {
+    let status = moot.members[YUL].client.status();
+    status.caught_up && !status.has_backlog
+}
+
+fn shown(moot: &Moot) -> usize {
+    BTreeSet::from_iter(moot.shown(YUL)).len()
+}
+
+/// The owner posts in each channel, and mentions Yul in one that he does not follow.
+fn talk(moot: &mut Moot, channels: &[ChannelId]) {
+    let mention = (moot.general(), vec![moot.key(YUL)]);
+    for (channel, mentions) in channels.iter().map(|&id| (id, Vec::new())).chain([mention]) {
+        let text = format!("{channel} at {}", moot.now().unix_ms);
+        let body = Body::Post { text, reply_to: None, mentions };
+        moot.command(OWNER, Command::Send { channel, body });
+    }
+    moot.wait(1);
+}
+
+fn cost_of_missing_one_rotation(feeds: bool, dead: usize, age: usize) -> Cost {
+    let (mut moot, channels) = with_channels(feeds, 10);
+    follow(&mut moot, &channels, None);
+    moot.wait(1);
+    (0..dead).for_each(|relay| drop(moot.stop_relay(relay)));
+    grow_old(&mut moot, age);
+    let mark = leave(&mut moot);
+    talk(&mut moot, &channels);
+    rotate(&mut moot, 1);
+    talk(&mut moot, &channels);
+    let cost = Cost::of(&mut moot, |moot| {
+        come_back(moot, &channels, mark);
+        within(moot, 5, is_caught_up);
+    });
+    assert_eq!(shown(&moot), 22, "after {age} rotations");
+    moot.wait(LONG_AGO_S);
+    assert!(dead > 0 || gaps(&moot) == 0);
+    cost
+}
+
+#[test]
+fn a_return_costs_the_same_after_300_rotations_as_after_30() {
+    let [young, old] = [30, 300].map(|age| cost_of_missing_one_rotation(true, 0, age));
+    old.assert_about(young);
+}
+
+#[test]
+fn so_it_does_with_three_relays_that_have_been_dead_all_along() {
+    for feeds in BOTH_KINDS {
+        let [young, old] = [30, 120].map(|age| cost_of_missing_one_rotation(feeds, 3, age));
+        old.assert_about(young);
+    }
+}
+
+#[test]
+fn more_missed_addresses_than_fit_a_filter_are_read_at_once_beside_three_dead_relays() {
+    for feeds in BOTH_KINDS {
+        let (mut moot, channels) = with_channels(feeds, 300);
+        follow(&mut moot, &channels, None);
+        moot.wait(5);
+        let mark = leave(&mut moot);
+        (0..3).for_each(|relay| drop(moot.stop_relay(relay)));
+        for some in channels.chunks(30) {
+            talk(&mut moot, &some[..4]);
+            rotate(&mut moot, 1);
+        }
+        come_back(&mut moot, &channels, mark);
+        within(&mut moot, 5, is_caught_up);
+        assert_eq!(shown(&moot), 50);
+        let back_ms = moot.now().unix_ms;
+        within(&mut moot, 120, |moot| moot.members[YUL].client.followed_until_ms() > Some(back_ms));
+    }
+}
+
+#[test]
+fn a_relay_that_returns_after_two_restarts_is_read_at_the_addresses_of_its_time() {
+    let (mut moot, channels) = with_channels(true, 1);
+    follow(&mut moot, &channels, None);
+    moot.wait(5);
+    let mut mark = leave(&mut moot);
+    moot.swallowing = (3..8).collect();
+    talk(&mut moot, &channels);
+    moot.restart(OWNER);
+    moot.swallowing.clear();
+    let [holder, ..] = [0, 1, 2].map(|relay| moot.stop_relay(relay));
+    rotate(&mut moot, 3);
+    stop(&mut moot, [OWNER]);
+    for _ in 0..2 {
+        come_back(&mut moot, &channels, mark);
+        moot.wait(LONG_AGO_S);
+        mark = moot.members[YUL].client.followed_until_ms().unwrap();
+    }
+    assert_eq!(shown(&moot), 0);
+    moot.relays[0] = holder;
+    within(&mut moot, 120, |moot| shown(moot) == 2);
+}
+
+/// Meg moves the channels by a rotation that claims to be a day old.
+pub fn backdate_a_rotation(moot: &mut Moot) {
+    let (fold, view) = (moot.fold(OWNER), moot.members[OWNER].client.view());
+    let inheritance = view.keyring().inheritance(&fold, Scope::Community, true);
+    let (roster, meg) = (ScopeRoster(&fold, Scope::Community), moot.secret_key(MEG));
+    let new = Forest::default()
+        .rotate(&roster, &meg, &Repairs::default(), &inheritance, &mut moot.rng)
+        .unwrap();
+    for (_, piece) in &new.pieces {
+        moot.publish(MEG, |publisher, rng| publisher.piece(piece, None, rng));
+    }
+    let draft = moot.draft(MEG, Action::Rotate { scope: Scope::Community, keys: new.keys() });
+    let rotation = moot.forge(MEG, Draft { at: draft.at - 24 * 3_600, ..draft });
+    moot.wait(2);
+    assert_eq!(moot.epoch(), rotation);
+}
+
+#[test]
+fn backdated_rotations_hide_nothing_even_if_a_run_that_followed_nothing_has_stored_them() {
+    for visits_first in [false, true] {
+        let (mut moot, channels) = with_channels(true, 1);
+        follow(&mut moot, &channels, None);
+        moot.wait(LONG_AGO_S);
+        let mark = leave(&mut moot);
+        for text in ["first", "second"] {
+            moot.command(OWNER, Command::Send { channel: channels[0], body: Body::text(text) });
+            moot.wait(1);
+            backdate_a_rotation(&mut moot);
+        }
+        if visits_first {
+            come_back(&mut moot, &[], mark);
+            moot.wait(60);
+        }
+        come_back(&mut moot, &channels, mark);
+        within(&mut moot, 5, is_caught_up);
+        assert_eq!(shown(&moot), 2);
+    }
+}
+
+#[test]
+fn he_is_not_caught_up_before_the_three_slow_relays_that_saved_a_message_have_answered() {
+    for has_slept in [false, true] {
+        let (mut moot, channels) = with_channels(true, 1);
+        follow(&mut moot, &channels, None);
+        moot.wait(5);
+        let mark = leave(&mut moot);
+        moot.swallowing = (3..8).collect();
+        talk(&mut moot, &channels);
+        stop(&mut moot, [OWNER]);
+        moot.wait(60);
+        moot.relay_lag = (0..3).map(|relay| (relay, Duration::from_secs(3))).collect();
+        if has_slept {
+            moot.wake(YUL)
+        } else {
+            come_back(&mut moot, &channels, mark)
+        }
+        moot.tick();
+        within(&mut moot, 60, is_caught_up);
+        assert_eq!(shown(&moot), 2);
+    }
+}
