@@ -47,7 +47,7 @@ pub fn of(core: &Core, scope: Scope) -> Vec<AddressUse> {
 /// The Unix second by which a rotation had taken effect. Its signer chose its date, so if we were reading the log then and did
 /// not get it, its arrival counts instead.
 pub fn began(core: &Core, rotation: &ControlEvent) -> u64 {
-    core.backdated.get(&rotation.id()).copied().unwrap_or(rotation.at())
+    core.arrivals.backdated.get(&rotation.id()).copied().unwrap_or(rotation.at())
 }
 
 /// The latest date among the counting rotations of each height.

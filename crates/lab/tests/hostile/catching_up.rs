@@ -7,10 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Setting, StaffCommand};
+use folkmoot_feeds::encode;
 use folkmoot_protocol::control::{Action, Draft, Field};
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::keys::{Forest, Repairs, ScopeRoster};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::Place;
 
 use crate::held_messages::gaps;
 use crate::moot::*;
@@ -30,13 +32,9 @@ pub fn rotate(moot: &mut Moot, times: usize) {
     }
 }
 
-/// A start reads the end of the log again, so that is made the same at every age.
 pub fn grow_old(moot: &mut Moot, rotations: usize) {
-    const RECENT: usize = 20;
-    for times in [rotations - RECENT, RECENT] {
-        rotate(moot, times);
-        moot.wait(LONG_AGO_S);
-    }
+    rotate(moot, rotations);
+    moot.wait(LONG_AGO_S);
 }
 
 #[track_caller]
@@ -67,27 +65,37 @@ pub struct Cost {
 }
 
 impl Cost {
-    /// Of Yul's requests that the relays answer during `play`.
+    /// Of Yul's requests that the relays answer during `play`. It leaves out his check of the log for buried removals, which
+    /// names each rotation since the last pack, up to a limit of its own.
     pub fn of(moot: &mut Moot, play: impl FnOnce(&mut Moot)) -> Self {
-        let answered = Rc::new(RefCell::new(Vec::new()));
-        let noted = answered.clone();
+        let fold = moot.fold(OWNER);
+        let places = fold.rotation_ids(Scope::Community).map(Place::Event).chain([Place::Removals]);
+        let log = Vec::from_iter(places.map(|place| moot.address.control.address(place)));
+        let total = Rc::new(RefCell::new(Self::default()));
+        let (noted, mut answered) = (total.clone(), Vec::new());
         moot.tamper = Box::new(move |p| {
-            let request = (p.relay, p.cause.clone());
-            if p.member == YUL && !noted.borrow().contains(&request) {
-                noted.borrow_mut().push(request);
+            if p.member == YUL && !log.iter().any(|&address| p.cause.reads(address)) {
+                let (mut cost, request) = (noted.borrow_mut(), (p.relay, p.cause.clone()));
+                let (mut sent, mut received) = (Vec::new(), Vec::new());
+                match p.cause {
+                    Asked::Text(text) => sent.extend(text.bytes()),
+                    Asked::Record(record) => encode(record, &mut sent),
+                }
+                match &p.frame {
+                    Said::Text(text) => received.extend(text.bytes()),
+                    Said::Record(record) => encode(record, &mut received),
+                }
+                cost.received += received.len();
+                if !answered.contains(&request) {
+                    answered.push(request);
+                    (cost.requests, cost.sent) = (cost.requests + 1, cost.sent + sent.len());
+                }
             }
             vec![p.frame]
         });
-        let before = moot.members[YUL].received_bytes;
         play(moot);
         moot.tamper = Box::new(|passing| vec![passing.frame]);
-        let (answered, mut bytes) = (answered.take(), Vec::new());
-        answered.iter().for_each(|(_, asked)| match asked {
-            Asked::Text(text) => bytes.extend(text.bytes()),
-            Asked::Record(request) => folkmoot_feeds::encode(request, &mut bytes),
-        });
-        let received = moot.members[YUL].received_bytes - before;
-        Self { requests: answered.len(), sent: bytes.len(), received }
+        total.take()
     }
 
     #[track_caller]
@@ -150,8 +158,7 @@ fn cost_of_missing_one_rotation(feeds: bool, dead: usize, age: usize) -> Cost {
         within(moot, 5, is_caught_up);
     });
     assert_eq!(shown(&moot), 22, "after {age} rotations");
-    moot.wait(LONG_AGO_S);
-    assert!(dead > 0 || gaps(&moot) == 0);
+    assert_eq!(gaps(&moot), 0);
     cost
 }
 

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use folkmoot_client::{Command, Event, Setting, StaffCommand};
+use folkmoot_client::{Accepted, Command, Event, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
-use folkmoot_protocol::ids::ChannelId;
+use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::Body;
 use rand::Rng;
 
+use crate::catching_up::{Cost, grow_old, rotate, with_channels};
 use crate::moot::*;
+use crate::moves::stop;
 
 const CHANNELS: usize = 1_200;
 
@@ -59,4 +61,133 @@ fn three_silent_relays_hide_no_unread_channel_and_looking_costs_less_than_follow
         vec![Command::WatchUnread(channels.iter().map(|&channel| (channel, now)).collect())]
     });
     assert!(looking < following, "{looking} bytes against {following}");
+}
+
+fn is_marked(moot: &Moot, channel: ChannelId) -> bool {
+    let mut events = moot.members[YUL].events.iter();
+    events.any(|event| matches!(event, Event::Unread(marked) if *marked == channel))
+}
+
+fn watch(moot: &mut Moot, channels: &[ChannelId], read_ms: u64) {
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::WatchUnread(channels.iter().map(|&id| (id, read_ms)).collect()));
+}
+
+fn send(moot: &mut Moot, member: usize, channel: ChannelId, body: Body) -> MessageId {
+    let now = moot.now();
+    match moot.members[member].client.handle_command(now, Command::Send { channel, body }) {
+        Ok(Accepted::Message(id)) => id,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn say(moot: &mut Moot, member: usize, channel: ChannelId) -> MessageId {
+    let id = send(moot, member, channel, Body::text("said"));
+    moot.wait(1);
+    id
+}
+
+#[test]
+fn a_post_is_marked_however_many_rotations_have_followed_it() {
+    for (feeds, rotations) in [(false, 10), (true, 10), (true, 270)] {
+        let (mut moot, channels) = with_channels(feeds, 3);
+        let read_ms = moot.now().unix_ms;
+        stop(&mut moot, [YUL]);
+        rotate(&mut moot, 1);
+        say(&mut moot, OWNER, channels[0]);
+        rotate(&mut moot, rotations);
+        for _ in 0..2 {
+            moot.restart_with_records(YUL);
+            watch(&mut moot, &channels, read_ms);
+            moot.wait(90);
+            let marked = Vec::from_iter(channels.iter().map(|&id| is_marked(&moot, id)));
+            assert_eq!(marked, [true, false, false], "{rotations} rotations");
+        }
+    }
+}
+
+#[test]
+fn channels_that_have_long_been_quiet_cost_no_more_in_an_old_community() {
+    let [young, old] = [30, 120].map(|age| {
+        let (mut moot, channels) = with_channels(true, 50);
+        let read_ms = moot.now().unix_ms;
+        watch(&mut moot, &channels, read_ms);
+        grow_old(&mut moot, age);
+        stop(&mut moot, [YUL]);
+        say(&mut moot, OWNER, channels[0]);
+        rotate(&mut moot, 1);
+        Cost::of(&mut moot, |moot| {
+            moot.restart_with_records(YUL);
+            watch(moot, &channels, read_ms);
+            moot.wait(4);
+            assert!(is_marked(moot, channels[0]));
+        })
+    });
+    old.assert_about(young);
+}
+
+#[test]
+fn a_post_in_the_second_of_the_read_mark_is_unread_only_if_it_came_later() {
+    let mut moot = Moot::on(3, true);
+    let (channel, sent_ms) = (moot.general(), moot.unix_s() * 1000 + 500);
+    moot.post(XAN, "said", sent_ms);
+    for (read_ms, is_unread) in [(sent_ms, false), (sent_ms - 1, true)] {
+        watch(&mut moot, &[channel], read_ms);
+        moot.wait(120);
+        assert_eq!(is_marked(&moot, channel), is_unread);
+    }
+}
+
+#[test]
+fn reactions_edits_deleted_posts_and_ones_own_mark_nothing_and_hide_no_post() {
+    for (feeds, is_away) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut moot, channels) = with_channels(feeds, 2);
+        let old = [0, 1].map(|place| (channels[place], say(&mut moot, OWNER, channels[place])));
+        let read_ms = moot.now().unix_ms;
+        watch(&mut moot, &channels, read_ms);
+        moot.wait(1);
+        say(&mut moot, YUL, channels[0]);
+        moot.members[YUL].running = !is_away;
+        rotate(&mut moot, 1);
+        say(&mut moot, OWNER, channels[1]);
+        for (channel, post) in old {
+            let regretted = send(&mut moot, OWNER, channel, Body::text("regretted"));
+            send(&mut moot, OWNER, channel, Body::Delete { of: regretted });
+            send(&mut moot, OWNER, channel, Body::Edit { of: post, text: "edited".into() });
+            for number in 0..100 {
+                let (emoji, on) = ("👍".into(), number % 2 == 0);
+                send(&mut moot, OWNER, channel, Body::React { to: post, emoji, on });
+                (0..5).for_each(|_| moot.tick());
+            }
+        }
+        rotate(&mut moot, 1);
+        if is_away {
+            moot.restart_with_records(YUL);
+            watch(&mut moot, &channels, read_ms);
+        }
+        moot.wait(100);
+        let marked = old.map(|(channel, _)| is_marked(&moot, channel));
+        assert_eq!(marked, [false, true], "feeds: {feeds}, away: {is_away}");
+    }
+}
+
+#[test]
+fn a_post_on_three_relays_is_marked_when_one_of_them_is_back() {
+    let (mut moot, channels) = with_channels(true, 1);
+    let read_ms = moot.now().unix_ms;
+    stop(&mut moot, [YUL]);
+    moot.wait(2);
+    moot.swallowing = (3..8).collect();
+    say(&mut moot, OWNER, channels[0]);
+    stop(&mut moot, [OWNER]);
+    let [holder, ..] = [0, 1, 2].map(|relay| moot.stop_relay(relay));
+    for _ in 0..2 {
+        moot.restart_with_records(YUL);
+        watch(&mut moot, &channels, read_ms);
+        moot.wait(400);
+    }
+    assert!(!is_marked(&moot, channels[0]));
+    moot.relays[0] = holder;
+    moot.wait(180);
+    assert!(is_marked(&moot, channels[0]));
 }

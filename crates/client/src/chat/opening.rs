@@ -1,0 +1,43 @@
+//! Opening one envelope of chat, for the parts that judge it without showing it.
+
+use folkmoot_protocol::crypto::Secret;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::message::{Decrypted, KeyRef, Message};
+use folkmoot_protocol::wire::Received;
+
+use super::reader::{ChatKey, under_unplaced};
+use crate::core::Core;
+
+#[derive(Debug)]
+pub enum Opened {
+    /// Its author wrote it, under a key of its channel.
+    Message(Box<Message>),
+    /// We lack the secret of the community's epoch that it names, or of its own scope's. In a public channel those are one.
+    Locked { community: EventId, own: EventId },
+}
+
+/// `None` for junk, and for an envelope that names no rotation of our scopes.
+pub fn open(core: &Core, event: &Received) -> Option<Opened> {
+    let (authority, key) =
+        (&core.authority, KeyRef::of(&event.content, &core.address.control).ok()?);
+    let decrypt = |secret: &Secret, scope: Scope| {
+        let decrypted = Decrypted::open(&event.content, (key, secret)).ok()?;
+        let message = decrypted.verify(core.address.community, event.pubkey).ok()?;
+        (message.content.channel.scope() == scope).then(|| Opened::Message(Box::new(message)))
+    };
+    if let Some(ChatKey { secret, scope, .. }) = under_unplaced(core, key) {
+        return decrypt(&secret, scope);
+    }
+    let community = authority.rotation_starting_with(Scope::Community, &key.community)?;
+    let (scope, own) = match key.channel {
+        None => (Scope::Community, community),
+        Some(named) => core
+            .scopes
+            .iter()
+            .find_map(|&scope| Some((scope, authority.rotation_starting_with(scope, &named)?)))?,
+    };
+    match core.keyring.chat_key(community, key.channel.map(|_| own)) {
+        Some(secret) => decrypt(&secret, scope),
+        None => Some(Opened::Locked { community, own }),
+    }
+}

@@ -1,0 +1,263 @@
+//! Asking one relay whether any of the watched channels has an unread post.
+//!
+//! It is asked for the newest few envelopes of many channels together, at their newest addresses first. Each channel that shows
+//! a post is left out of the next question, so a busy channel costs one envelope and not its traffic. Only if an answer is mostly
+//! reactions, edits and the like does the look page back through them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use folkmoot_protocol::crypto::Secret;
+use folkmoot_protocol::ids::{ChannelId, Scope};
+use folkmoot_protocol::message::{Body, Message};
+use folkmoot_protocol::wire::{Received, Tag};
+
+use super::Secrets;
+use super::tally::{Seen, Tally, Watch};
+use crate::chat::opening::{self, Opened};
+use crate::core::Core;
+use crate::keys::epochs::Epochs;
+use crate::keys::{missing_keys, write_keys};
+use crate::limits::*;
+use crate::log::rules;
+use crate::net::{Found, Purpose, RelayId, Search, SearchId, WriteKeys};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    Running,
+    /// The relay has answered for every channel.
+    Whole,
+    Failed,
+}
+
+/// Channels that have yet to be asked about under one address secret.
+#[derive(Debug)]
+struct Batch {
+    /// The relay has not answered for them before, so they may go back much further than the rest.
+    is_first: bool,
+    /// How many newer secrets their scope has.
+    age: usize,
+    secret: Secret,
+    keys: WriteKeys,
+    channels: Vec<ChannelId>,
+}
+
+#[derive(Debug, Default)]
+struct Question {
+    /// The addresses that may still show news.
+    open: BTreeMap<Tag, ChannelId>,
+    keys: WriteKeys,
+    /// The Unix second down to which it has paged, and in how many pages.
+    until: Option<u64>,
+    pages: u32,
+    /// The address and the date of each envelope of the present answer.
+    answer: Vec<(Tag, u64)>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Stage {
+    BetweenQuestions,
+    Searching(SearchId),
+    /// Waiting for the keys of what was found, until this time at most.
+    Opening(Found, Duration),
+}
+
+#[derive(Debug)]
+pub struct Look {
+    relay: RelayId,
+    tally: Tally,
+    batches: VecDeque<Batch>,
+    question: Question,
+    stage: Stage,
+    locked: Vec<(ChannelId, Received)>,
+}
+
+impl Look {
+    pub fn new(
+        core: &Core,
+        relay: RelayId,
+        watches: BTreeMap<ChannelId, Watch>,
+        secrets: &Secrets,
+    ) -> Self {
+        let (batches, tally) = (batches(core, &watches, secrets).into(), Tally::new(watches));
+        let (question, locked) = Default::default();
+        Self { relay, tally, batches, question, stage: Stage::BetweenQuestions, locked }
+    }
+
+    pub fn is_quiet(&self, channel: ChannelId) -> bool {
+        self.tally.since(channel).is_some()
+    }
+
+    /// See [`Tally::take_news`].
+    pub fn take_news(&mut self) -> BTreeMap<ChannelId, u64> {
+        self.tally.take_news()
+    }
+
+    pub fn receive(&mut self, core: &Core, event: Received) {
+        let Question { open, answer, .. } = &mut self.question;
+        let mut asked = event.addresses.iter().filter_map(|address| open.get_key_value(address));
+        let Some((&address, &channel)) = asked.next() else { return };
+        answer.push((address, event.created_at));
+        if self.tally.count(channel, event.id.short(), event.created_at, event.size()) {
+            match opening::open(core, &event) {
+                Some(Opened::Message(message)) => self.note(core, channel, &message),
+                Some(Opened::Locked { own, .. })
+                    if event.write_key() == core.keyring.write_key(own) =>
+                {
+                    self.locked.push((channel, event))
+                }
+                Some(Opened::Locked { .. }) | None => {}
+            }
+        }
+    }
+
+    fn note(&mut self, core: &Core, channel: ChannelId, message: &Message) {
+        let (id, sent_ms, author) = (message.id, message.sent_ms, message.content.author);
+        let seen = match message.content.body {
+            _ if message.content.channel != channel => return,
+            Body::Post { .. } if is_news(core, message) => Seen::Post { author, id, sent_ms },
+            Body::Delete { of } => Seen::Deletion { author, of },
+            Body::Post { .. } | Body::React { .. } | Body::Edit { .. } => return,
+        };
+        self.tally.note(channel, seen);
+    }
+
+    pub fn drive(&mut self, core: &mut Core, epochs: &mut Epochs) -> Progress {
+        loop {
+            self.stage = match self.stage {
+                Stage::BetweenQuestions if self.batches.is_empty() => return Progress::Whole,
+                Stage::BetweenQuestions => {
+                    self.question = self.next_question();
+                    self.ask(core, false)
+                }
+                Stage::Searching(search) => match core.net.finished(search) {
+                    Some(found) => Stage::Opening(found, core.io.now + HISTORY_KEY_WAIT),
+                    None => return Progress::Running,
+                },
+                Stage::Opening(found, deadline) => {
+                    if !self.unlock(core, epochs, deadline) {
+                        return Progress::Running;
+                    }
+                    self.tally.end_answer();
+                    let Some(next) = self.go_on(core, found) else { return Progress::Failed };
+                    next
+                }
+            };
+        }
+    }
+
+    fn next_question(&mut self) -> Question {
+        let mut question = Question::default();
+        let is_first = self.batches.front().map(|batch| batch.is_first);
+        while question.open.len() < FILTER_ADDRESSES
+            && question.keys.len() < REPLACED_WRITE_KEYS
+            && self.batches.front().map(|batch| batch.is_first) == is_first
+            && let Some(Batch { secret, keys, mut channels, .. }) = self.batches.pop_front()
+        {
+            channels.retain(|&channel| self.is_quiet(channel));
+            question.keys.extend(keys.into_iter().filter(|_| !channels.is_empty()));
+            question.open.extend(channels.into_iter().map(|id| (Tag::channel(&secret, id), id)));
+        }
+        question
+    }
+
+    fn ask(&mut self, core: &mut Core, is_page: bool) -> Stage {
+        let Question { open, keys, until, pages, .. } = &mut self.question;
+        let since = open.values().filter_map(|&channel| self.tally.since(channel)).min();
+        let Some(since) = since else { return Stage::BetweenQuestions };
+        let search = Search::new(Purpose::Unread, open.keys().copied().collect());
+        let search = search.under(keys.clone()).since(since).until(*until).on(self.relay.into());
+        *pages += u32::from(is_page);
+        let search = match is_page {
+            true => search.page((UNREAD_SAMPLE * *pages) as usize),
+            false => search.sample(UNREAD_SAMPLE),
+        };
+        Stage::Searching(core.net.search(search, &core.io))
+    }
+
+    /// Says whether every envelope has been judged. One whose key does not come in time may be a post.
+    fn unlock(&mut self, core: &mut Core, epochs: &mut Epochs, deadline: Duration) -> bool {
+        for (channel, event) in std::mem::take(&mut self.locked) {
+            let mut lacking = match opening::open(core, &event) {
+                Some(Opened::Locked { community, own }) => vec![community, own],
+                Some(Opened::Message(message)) => {
+                    self.note(core, channel, &message);
+                    continue;
+                }
+                None => continue,
+            };
+            lacking.retain(|&epoch| core.keyring.secret(epoch).is_none());
+            if !lacking.iter().all(|&epoch| missing_keys::is_owed(core, epoch)) {
+                continue;
+            }
+            lacking.iter().for_each(|&epoch| _ = epochs.want(core, epoch));
+            if lacking.iter().all(|&epoch| epochs.is_coming(core, epoch)) && !core.io.due(deadline)
+            {
+                self.locked.push((channel, event));
+            } else {
+                self.tally.note(channel, Seen::Unopened);
+            }
+        }
+        self.locked.is_empty()
+    }
+
+    /// `None` if the relay has not answered, or never comes to an end.
+    fn go_on(&mut self, core: &mut Core, found: Found) -> Option<Stage> {
+        (found.answered | found.former_answered).contains(self.relay).then_some(())?;
+        if !(found.continuing | found.former_continuing).contains(self.relay) {
+            return Some(Stage::BetweenQuestions);
+        }
+        let Question { open, until, pages, answer, .. } = &mut self.question;
+        let answer = std::mem::take(answer);
+        open.retain(|_, &mut channel| self.tally.since(channel).is_some());
+        for (address, date) in &answer {
+            // The newest come first, so the rest at that address are too old as well.
+            if open.get(address).is_some_and(|&channel| Some(*date) < self.tally.since(channel)) {
+                open.remove(address);
+            }
+        }
+        let in_the_way = answer.iter().filter(|(address, _)| open.contains_key(address)).count();
+        *until = found.next.or(*until);
+        (*pages < UNREAD_PAGES).then(|| self.ask(core, 2 * in_the_way >= answer.len()))
+    }
+}
+
+/// Whether a post would count as unread once it was stored.
+fn is_news(core: &Core, message: &Message) -> bool {
+    let (authority, author) = (&*core.authority, message.content.author);
+    let removals = authority.removals(message.content.channel.scope(), author);
+    let is_silenced = removals.iter().filter(|removal| removal.stands).any(|removal| {
+        let left_at = rules::is_leave(removal.event.action()).then(|| removal.event.at());
+        left_at.is_none_or(|at| at.saturating_add(RESUME_SLACK_S) < message.sent_ms / 1000)
+    });
+    author != core.key() && !is_silenced && rules::hides(authority, author, message.id).is_none()
+}
+
+/// In the order in which they are asked about.
+fn batches(core: &Core, watches: &BTreeMap<ChannelId, Watch>, secrets: &Secrets) -> Vec<Batch> {
+    let mut groups = BTreeMap::<(Scope, bool), Vec<_>>::new();
+    for (&channel, watch) in watches {
+        let group = groups.entry((channel.scope(), watch.quiet_before.is_none()));
+        group.or_default().push((channel, watch.since()));
+    }
+    let mut batches = Vec::new();
+    for ((scope, is_first), group) in groups {
+        let keys = BTreeMap::from_iter(write_keys::of(core, scope).map(|key| (key.epoch, key)));
+        let earliest = group.iter().map(|&(_, since)| since).min().unwrap_or_default();
+        for (age, used) in secrets[&scope].iter().rev().enumerate() {
+            if used.until < earliest {
+                continue;
+            }
+            let keys = used.epochs.iter().filter_map(|epoch| keys.get(epoch));
+            let keys = keys.filter(|key| key.was_used_since(earliest));
+            let keys = WriteKeys::from_iter(keys.map(|key| (key.key, key.closing)));
+            let owed = group.iter().filter(|&&(_, since)| since <= used.until);
+            let channels = Vec::from_iter(owed.map(|&(channel, _)| channel));
+            if !keys.is_empty() {
+                batches.push(Batch { is_first, age, secret: used.secret.clone(), keys, channels });
+            }
+        }
+    }
+    batches.sort_by_key(|batch| (batch.is_first, batch.age));
+    batches
+}
