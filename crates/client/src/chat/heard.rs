@@ -4,9 +4,10 @@
 //! hold that date back for ever, yet it may be the only honest one with some message. So we store its own date apart.
 //! That goes for former relays too, which alone may hold a channel that has not been copied yet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use folkmoot_pool::WRONG_CLOCK_S;
 use folkmoot_protocol::ids::ChannelId;
 
 use crate::Event;
@@ -31,6 +32,8 @@ pub struct Heard {
     lagging: BTreeMap<ChannelId, Stored>,
     /// For each followed channel, the Unix second from which this run reads it.
     began: BTreeMap<ChannelId, u64>,
+    /// Those for which that is where an earlier run stopped.
+    resumed: BTreeSet<ChannelId>,
 }
 
 impl Heard {
@@ -43,8 +46,17 @@ impl Heard {
         self.until
     }
 
+    /// The relays that owe a channel from before its mark. If none tells the time, all do: slow clocks may have written since.
     pub fn lagging(&self, core: &Core, channel: ChannelId) -> BTreeMap<RelayId, u64> {
-        self.lagging.get(&channel).map(|stored| by_number(core, stored)).unwrap_or_default()
+        let stored = self.lagging.get(&channel);
+        let mut lagging = stored.map(|stored| by_number(core, stored)).unwrap_or_default();
+        if self.resumed.contains(&channel) && !core.net.tells_time() {
+            for relay in (core.net.all() | core.net.former()).iter() {
+                let from = lagging.entry(relay).or_insert(self.began[&channel]);
+                *from = from.saturating_sub(WRONG_CLOCK_S);
+            }
+        }
+        lagging
     }
 
     /// The earliest Unix second from which an earlier run left some relay unread in a followed channel.
@@ -67,6 +79,7 @@ impl Heard {
         self.unread_from.insert(channel, unread_from.collect());
         self.lagging.insert(channel, stored);
         self.began.insert(channel, since);
+        self.resumed.extend(resumes.then_some(channel));
         self.until = None;
     }
 
@@ -74,6 +87,7 @@ impl Heard {
         self.unread_from.remove(&channel);
         self.lagging.remove(&channel);
         self.began.remove(&channel);
+        self.resumed.remove(&channel);
     }
 
     pub fn update(&mut self, core: &mut Core) {

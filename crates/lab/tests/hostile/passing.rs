@@ -71,7 +71,8 @@ impl Asked {
 
     /// Whether it asks for envelopes by their ids.
     pub fn is_fetch(&self) -> bool {
-        self.is_req_with("\"ids\"") || matches!(self, Self::Record(Request::Fetch { .. }))
+        // A subscription's last filter names an id too, but its first never does.
+        self.is_req_with(r#"",{"ids""#) || matches!(self, Self::Record(Request::Fetch { .. }))
     }
 
     fn is_req_with(&self, part: &str) -> bool {

@@ -61,6 +61,10 @@ impl Sync {
         self.unanswered.first().map(|question| question.at)
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.retry.failures > 0
+    }
+
     pub fn is_settling(&self) -> bool {
         self.unsettled.is_some()
     }

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use super::pages::{Answer, Hint};
+
 const ALL_BUCKETS: RangeInclusive<u8> = 0..=u8::MAX;
 
 /// The part of a NIP-01 filter that selects a page.
@@ -32,6 +34,11 @@ impl Tally {
         self.at_oldest += usize::from(self.oldest == Some(date));
         self.count += 1;
         self.buckets.extend(bucket);
+    }
+
+    pub fn answer(&self, slice: &Slice, hint: Option<Hint>) -> Answer {
+        let is_one_second = self.at_oldest == self.count;
+        Answer { limit: slice.limit, count: self.count, hint, is_one_second }
     }
 }
 
@@ -74,10 +81,9 @@ impl Listing {
         (limit > 0).then_some(Slice { since: self.since, until, buckets: None, limit })
     }
 
-    /// Takes in the answer to `slice`, from a relay whose pages hold `size`.
-    pub fn answered(&mut self, slice: &Slice, size: usize, tally: Tally) {
+    /// Takes in the answer to `slice`, from a relay whose pages hold `size`. It is `full` if the relay may have left some out.
+    pub fn answered(&mut self, slice: &Slice, size: usize, tally: Tally, full: bool) {
         let Tally { count, oldest, at_oldest, buckets: buckets_seen } = tally;
-        let full = count >= slice.limit;
         if let Some((second, buckets)) = self.crowded.pop() {
             let (first, last) = buckets.into_inner();
             let middle = first.midpoint(last);
@@ -98,7 +104,7 @@ impl Listing {
         } else if matches!(self.rest, Rest::Exhausted) {
             return;
         }
-        let is_short = slice.limit < self.wanted.min(size);
+        let is_short = count < self.wanted.min(size);
         // The next slice brings the oldest second again.
         let repeated = if is_short { at_oldest } else { 0 };
         (self.wanted, self.counts_crowded) =
@@ -137,15 +143,18 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::stock::pages::Pages;
 
-    /// Runs a listing against events given as (second, bucket), and returns the places of those seen.
+    /// Runs a listing against events given as (second, bucket), and returns the places of those seen. The relay is
+    /// asked for `size`, and gives at most `cap`.
     fn run(
         listing: &mut Listing,
         events: &[(u64, u8)],
-        size: usize,
+        (size, cap): (usize, usize),
         most: usize,
     ) -> BTreeSet<usize> {
-        let mut seen = BTreeSet::new();
+        let (mut seen, mut pages) =
+            (BTreeSet::new(), Pages::new(Some(size).filter(|&size| size <= cap)));
         while let Some(slice) = listing.next(size, most) {
             let dates = slice.since..=slice.until.unwrap_or(u64::MAX);
             let buckets = slice.buckets.clone().unwrap_or(ALL_BUCKETS);
@@ -153,10 +162,11 @@ mod tests {
                 .filter(|&i| dates.contains(&events[i].0) && buckets.contains(&events[i].1))
                 .collect();
             found.sort_by_key(|&i| std::cmp::Reverse(events[i].0));
-            found.truncate(slice.limit);
+            found.truncate(slice.limit.min(cap));
             let mut tally = Tally::default();
             found.iter().for_each(|&i| tally.add(events[i].0, Some(events[i].1)));
-            listing.answered(&slice, size, tally);
+            let is_full = pages.ended(tally.answer(&slice, None));
+            listing.answered(&slice, size, tally, is_full);
             seen.extend(found);
         }
         seen
@@ -167,7 +177,7 @@ mod tests {
         for (events, truncated) in [(9, false), (20, true)] {
             let mut listing = Listing::new(0, None, usize::MAX);
             // The other bucket makes the second fill a page in both cases.
-            run(&mut listing, &[vec![(5, 7); events], vec![(5, 8); 9]].concat(), 10, 10);
+            run(&mut listing, &[vec![(5, 7); events], vec![(5, 8); 9]].concat(), (10, 10), 10);
             assert_eq!(listing.truncated, truncated, "{events} in one bucket");
         }
     }
@@ -177,13 +187,14 @@ mod tests {
         fn successive_listings_skip_nothing(
             events in prop::collection::vec((0..6_u64, any::<u8>()), 0..400),
             size in 8..40_usize,
+            cap in 5..80_usize,
             most in 2..60_usize,
             count in 1..60_usize,
         ) {
             let (mut seen, mut until) = (BTreeSet::new(), None);
             loop {
                 let mut listing = Listing::new(0, until, count);
-                seen.extend(run(&mut listing, &events, size, most));
+                seen.extend(run(&mut listing, &events, (size, cap), most));
                 prop_assume!(!listing.truncated);
                 until = listing.rest();
                 if until.is_none() {

@@ -17,6 +17,7 @@ use folkmoot_feeds::{Filter, Key};
 
 use super::frames;
 use super::listing::Slice;
+use super::pages::{Answer, Hint, Pages};
 use crate::context::Context;
 use crate::stream::{Seen, burst_page};
 
@@ -227,9 +228,17 @@ impl Recheck {
     }
 
     /// An answer has ended. Returns whether there is more to ask.
-    pub fn answered(&mut self, done: &mut Rechecked, context: &Context) -> bool {
-        let is_full = self.questions.last().is_some_and(|asked| self.answer.len() == asked.limit);
-        let longer = burst_page(&self.answer).filter(|&longer| is_full && longer <= self.page_size);
+    pub fn answered(
+        &mut self,
+        (pages, hint): (&mut Pages, Option<Hint>),
+        done: &mut Rechecked,
+        context: &Context,
+    ) -> bool {
+        let (count, limit) = (self.answer.len(), self.questions.last().map(|asked| asked.limit));
+        let is_full = limit
+            .is_some_and(|limit| pages.ended(Answer { limit, count, hint, is_one_second: false }));
+        let longer = burst_page(&self.answer)
+            .filter(|&longer| limit == Some(count) && longer <= self.page_size);
         let is_large = self.answer.iter().map(|seen| seen.bytes).sum::<usize>() > USUAL_BYTES;
         let is_staff = |seen: &Seen| {
             self.streams.control.iter().any(|(_, tier)| tier.authors.contains(&seen.author))

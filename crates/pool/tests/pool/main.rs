@@ -3,6 +3,7 @@
 
 mod backlogs;
 mod dropped;
+mod habits;
 mod liars;
 mod overload;
 mod polling;

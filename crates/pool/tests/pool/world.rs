@@ -320,7 +320,9 @@ impl World {
                 let features = Features {
                     feeds: relay.stock.is_none(),
                     negentropy: relay.stock.as_ref().is_some_and(|stock| stock.negentropy),
-                    max_limit: Some(stock_relay::PAGE),
+                    max_limit: Some(stock_relay::PAGE).filter(|_| {
+                        !relay.stock.as_ref().is_some_and(|it| it.habits.states_no_limit)
+                    }),
                 };
                 reader.pool.handle_connected(now, link.connection, features);
                 reader.woken = true;

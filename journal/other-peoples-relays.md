@@ -1,0 +1,49 @@
+# What other people's relays really do
+
+## The problem
+
+The client was run against strfry and nostr-rs-relay, and read beside their sources. Our own stand-ins followed NIP-01 as we read it,
+so they had shown none of this.
+
+| Habit | What happened | What the client does now |
+| --- | --- | --- |
+| nostr-rs-relay sends no `EOSE` for a limit of 0 | Nothing could be sent. It had been [fixed once](driving-the-client.md), and was lost in a rewrite | Each subscription also asks for an impossible id, which is 102 bytes. `make test` runs that relay |
+| A relay gives fewer events than asked | 57 of 180 messages, and exit 0 | See below |
+| strfry sends no `Date` | A follower was shown two of six messages | See below |
+| strfry refuses a filter for one barred kind | A follower got nothing | Only requests to staff name kind 24747. A relay that refuses a stream is shown as behind |
+| strfry refuses a subscription by a notice, after its `EOSE` | The client took it for open | All that opened in the last round trip count as refused. Each new try lists what was missed |
+| strfry takes 2,978 addresses in a filter | A follower of 3,000 channels would get none | Filters of 2,048: together in a subscription, and one after another in a list |
+
+The tests are `pool::habits`, `hostile::wrong_clocks` and `e2e::stock`. [The check of new relays](checking-new-relays.md) refuses what cannot be worked round.
+
+## Short pages
+
+Two existing tests gave the cost. One reads a page from relays 400 ms away, and allows 4 s. The other lists a growing burst in one second,
+and allows 6.3 MB.
+
+| A short page is the last if | The page | The burst |
+| --- | --- | --- |
+| The relay has given a longer one, or it has under 5 events | 4.82 s | 9.8 MB, and sends were held |
+| The same, but a stated limit is believed under 16 events, and for a page of one second unless its length is a multiple of 10 or 25, or a power of two | 4.02 s | Within the limit |
+| The same, and it is believed over 100 too, but for a multiple of 25 or a power of two. **Chosen** | Within the limit | Within the limit |
+
+The wrong guess was that only the longest page so far pays, so that the cost would be slight. But a page of one second is proved whole
+only by asking for it again and then in halves, which brings it four times. And a growing burst is the longest page each time.
+
+A relay that states no limit keeps the strict rule. One that states a limit, keeps to a lower one, and has made that an odd number such as
+137, counts as a relay that lies: the others make up for it.
+
+## Wrong clocks
+
+A stock relay can be asked only by date. With no `Date` header nothing corrects a sender's clock, so what arrived during an absence may have any date.
+
+| Option | Result |
+| --- | --- |
+| Find strfry's time by offering ephemeral events until it refuses one | Not built. It relies on one program's defaults, and adds round trips to every start |
+| Report a gap after every reconnection | Not built. It would nearly always be false, and it shows no message |
+| Raise the slack of 60 s everywhere | Not built. Every sync and poll would pay, on relays that do tell the time too |
+| List the absence with no latest date, and from 15 minutes before the last 100 to 200 envelopes | Chosen: six of six. It costs each such relay those envelopes again at a reconnection, and other relays nothing |
+
+**What is left.** A clock over 15 minutes slow can still be missed, in a busy channel or just after the follower began. Going further back
+would give a bot old commands as news, since a relay cannot say which arrived late. Telling them apart takes a stored list of all that the
+channel held before. Mentions in channels that are not followed get two minutes after a restart.
