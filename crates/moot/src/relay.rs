@@ -155,6 +155,7 @@ impl From<LimitArgs> for Limits {
             events_per_connection_s: unless_zero(args.events_per_connection_s),
             burst_events: args.burst_events,
             idle_close: unless_zero(args.idle_close_s),
+            ping_after: Self::DEFAULT.ping_after,
             egress_mbit: unless_zero(args.egress_mbit),
             connections_per_client: unless_zero(args.connections_per_client),
             publishers_per_client: unless_zero(args.publishers_per_client),

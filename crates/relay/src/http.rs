@@ -1,6 +1,6 @@
 //! The first request on a connection: a WebSocket upgrade, the NIP-11 document or the metrics.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::SystemTime;
 
 use serde_json::json;
@@ -42,10 +42,8 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         else {
             return plain("400 Bad Request", "This relay speaks version 13 of WebSocket.\n");
         };
-        // A proxy appends what it saw. Anything before that is the client's own claim.
         let forwarded = shared.config.client_address_header.as_deref().and_then(header);
-        let client = forwarded.and_then(|list| list.rsplit(',').next()?.trim().parse().ok());
-        let client = client.unwrap_or(peer);
+        let client = forwarded.and_then(forwarded_address).unwrap_or(peer);
         let limit = shared.config.limits.connections_per_client;
         let Some(seat) = shared.clients.seat(client, limit) else {
             return plain("429 Too Many Requests", "Too many connections from your address.\n");
@@ -59,23 +57,42 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         return Answer::Upgrade { response, length, client, seat };
     }
 
-    match (request.method, request.path) {
+    let path = request.path.and_then(|target| target.split('?').next());
+    let mut answer = match (request.method, path) {
         (Some("OPTIONS"), _) => plain("200 OK", ""),
-        (Some("GET"), Some("/metrics")) => {
+        (Some("GET" | "HEAD"), Some("/metrics")) => {
             shared.metrics.stored_bytes.set(shared.pending.stored_bytes() as usize);
             shared.metrics.refusing_events.set(shared.storage_trouble.read().is_some().into());
             respond("200 OK", "text/plain; version=0.0.4", &shared.metrics.render())
         }
-        (Some("GET"), _) if header("accept").is_some_and(|types| types.contains(NOSTR_JSON)) => {
+        (Some("GET" | "HEAD"), _)
+            if header("accept").is_some_and(|types| types.contains(NOSTR_JSON)) =>
+        {
             respond("200 OK", NOSTR_JSON, &information(&shared.config))
         }
-        (Some("GET"), _) => {
+        (Some("GET" | "HEAD"), _) => {
             plain("200 OK", "This is a Nostr relay. Connect with a Nostr client.\n")
         }
         _ => plain("405 Method Not Allowed", ""),
+    };
+    if let (Some("HEAD"), Answer::Final(response)) = (request.method, &mut answer) {
+        response.truncate(response.find(HEAD_END).map_or(0, |end| end + HEAD_END.len()));
     }
+    answer
 }
 
+/// Reads `X-Forwarded-For` and its like, with or without a port, or RFC 7239's `Forwarded`. A proxy appends what it saw, so
+/// anything before the last comma is the client's own claim.
+fn forwarded_address(list: &str) -> Option<IpAddr> {
+    let last = list.rsplit(',').next()?;
+    let mut pairs = last.split(';').filter_map(|pair| pair.trim().split_once('='));
+    let node = pairs.find(|(name, _)| name.eq_ignore_ascii_case("for")).map(|(_, node)| node);
+    let node = node.unwrap_or(last).trim().trim_matches('"');
+    let with_port = node.parse().map(|address: SocketAddr| address.ip());
+    with_port.or_else(|_| node.trim_matches(['[', ']']).parse()).ok()
+}
+
+const HEAD_END: &str = "\r\n\r\n";
 const NOSTR_JSON: &str = "application/nostr+json";
 
 fn plain(status: &str, body: &str) -> Answer {

@@ -151,3 +151,8 @@ pub fn close_frame(output: &mut Frames, code: CloseCode, reason: &'static str) {
     let frame = tungstenite::protocol::frame::Frame::close(Some(close));
     frame.format(&mut output.0).expect("a Vec takes any write");
 }
+
+pub fn ping_frame(output: &mut Frames) {
+    let frame = tungstenite::protocol::frame::Frame::ping(Bytes::new());
+    frame.format(&mut output.0).expect("a Vec takes any write");
+}

@@ -40,11 +40,14 @@ use self::subscriptions::Subscriptions;
 use self::uploads::Uploaders;
 use crate::event::Verified;
 use crate::http::{self, Answer};
-use crate::limits::{HANDSHAKE_TIMEOUT, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE};
+use crate::limits::{
+    HANDSHAKE_TIMEOUT, Limits, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE,
+};
 use crate::listener::Seat;
 use crate::mailbox::Letter;
 use crate::reader::{Order, Ticket};
 use crate::relay::Shared;
+use crate::socket::ping_frame;
 use crate::socket::{Received, WebSocket};
 use crate::writer::Submission;
 
@@ -316,8 +319,8 @@ impl<'a> Shard<'a> {
         self.next_sweep = self.now + if stopping { SWEEP_EVERY / 50 } else { SWEEP_EVERY };
         self.take_back_buffers();
         self.forget_paid_searches();
-        let idle_close = self.shared.config.limits.idle_close;
-        let (mut closed, mut dropped) = (vec![], vec![]);
+        let Limits { idle_close, ping_after, .. } = self.shared.config.limits;
+        let (mut closed, mut dropped, mut pinged) = (vec![], vec![], vec![]);
         for (key, connection) in &mut self.connections {
             connection.output.trim(self.now);
             let quiet = self.now - connection.last_active;
@@ -333,6 +336,14 @@ impl<'a> Shard<'a> {
                 Phase::Open(_) if idle_close.is_some_and(|limit| idle > limit) => {
                     closed.push((key, CloseCode::Normal, "idle"));
                 }
+                Phase::Open(_)
+                    if idle_close.is_none()
+                        && connection.output.unsent() == 0
+                        && connection.output.since_write(self.now) > ping_after =>
+                {
+                    ping_frame(&mut connection.output.queue.frames);
+                    pinged.push(key);
+                }
                 Phase::Open(_) => {}
                 _ if quiet > HANDSHAKE_TIMEOUT => dropped.push(key),
                 _ if stopping && connection.output.unsent() == 0 && !connection.has_input => {
@@ -342,6 +353,7 @@ impl<'a> Shard<'a> {
             }
         }
         closed.into_iter().for_each(|(key, code, reason)| self.close(key, code, reason));
+        pinged.into_iter().for_each(|key| self.flush_soon(key));
         dropped.into_iter().for_each(|key| self.remove(key));
     }
 }

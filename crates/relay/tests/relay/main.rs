@@ -14,6 +14,7 @@ mod memory;
 mod nips;
 mod one_address;
 mod positions;
+mod proxied;
 mod transfer;
 mod unlisted;
 
