@@ -171,3 +171,39 @@ async fn a_message_of_empty_fragments_is_not_downloaded_without_end() {
     server.join().unwrap();
     assert!(error.to_string().contains("too many fragments"), "{error}");
 }
+
+#[tokio::test]
+async fn a_cached_date_does_not_set_the_clock_and_an_error_page_is_no_document() {
+    let cached = "HTTP/1.1 200 OK\r\nDate: Fri, 01 Jan 2027 00:00:00 GMT\r\nAge: 3000\r\n\r\n{}";
+    let refused = "HTTP/1.1 403 Forbidden\r\n\r\n{\"limitation\":{\"max_limit\":77}}";
+    for answer in [cached, refused] {
+        assert_eq!(connect(answer, drop).await.1, RelayInfo::default());
+    }
+}
+
+#[tokio::test]
+async fn a_request_has_the_headers_that_curl_sends_and_a_redirect_is_explained() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let server = thread::spawn(move || {
+        let both = Vec::from_iter(listener.incoming().take(2).map(Result::unwrap));
+        let head = |stream| {
+            let lines =
+                std::io::BufRead::lines(std::io::BufReader::new(stream)).map(Result::unwrap);
+            Vec::from_iter(lines.take_while(|line| !line.is_empty()))
+        };
+        let heads = Vec::from_iter(both.iter().map(head));
+        for mut stream in both {
+            _ = stream.write_all(b"HTTP/1.1 308 Moved\r\nLocation: https://localhost/new\r\n\r\n");
+        }
+        heads
+    });
+    let error =
+        WebSockets::default().connect(&format!("ws://ana:a%40b@{address}")).await.unwrap_err();
+    assert!(error.to_string().contains("moved to https://localhost/new"), "{error}");
+    let expected =
+        [&*format!("host: {address}"), "user-agent: folkmoot", "authorization: Basic YW5hOmFAYg=="];
+    for head in server.join().unwrap() {
+        assert!(expected.iter().all(|header| head.iter().any(|line| line == header)), "{head:?}");
+    }
+}

@@ -62,6 +62,7 @@ async fn play(
     args: &Args,
     options: &Options,
 ) -> Result<()> {
+    folkmoot_runtime::driver::reach_loopback_directly();
     let moot = std::env::current_exe()?;
     for number in 0..RELAYS {
         let mut relay = Command::new(&moot);
