@@ -25,7 +25,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Positions and feeds](positions-and-feeds.md), which is the place to start
 - [When every relay is slow](when-everyone-is-slow.md), and [idle members](idle-members.md)
 - [Write keys](write-keys.md), which keep outsiders' junk away from readers, and [junk that is fetched twice](junk-fetched-twice.md)
-- [Polling stock relays](polling-stock-relays.md) with NIP-77
+- [Polling stock relays](polling-stock-relays.md) with NIP-77, [what other people's relays really do](other-peoples-relays.md), and [proxies](proxies.md)
 - [A member who changes sides](changing-sides.md) in a partition
 - [Publishing under a rate limit](publishing-under-a-rate-limit.md), and [late and long reads](late-and-long-reads.md)
 - [Catching up without a clock](catching-up.md), and [what a client drops](what-a-client-drops.md)

@@ -20,4 +20,26 @@ largest size, and read both back. Nothing is changed unless all pass.
 runs of `create`, because their proxies had dropped its first connection. The client itself never noticed such drops, since it reconnects. The
 check now tries three times, half a second apart.
 
+## It drives the client's own pool
+
+The first check wrote its own frames: two events and one `REQ`. Default nostr-rs-relay passed it and then carried nothing. So did a strfry
+that allowed only kind 4747, a nostr-rs-relay at ten requests a minute, and one relay under three addresses.
+
+| Option | Result |
+| --- | --- |
+| Add each missing frame to the check | Not tried. Two sets of frames would drift apart again, and feeds would stay untested |
+| Found a throwaway community | Not tried. It leaves more behind, and a failure is only a timeout with no reason |
+| Give a `Pool` one relay, and a member's streams | Chosen. Every frame but the deletion is the client's, and each step fails with its own reason |
+
+It costs a stock relay about 60 requests and 18 events, of which one has 62 KB. Ours gets four events, and keeps three.
+
+**One relay under two addresses.** Names and IP addresses prove nothing, since one host can run several relays and a proxy hides both. A
+store's id exists only on ours, and a copied folder shares it. So each relay, those that stay included, is given an event of its own, and two
+are one if each has the other's. A mirror has only one of them. A relay that is being dropped is not compared, so that a relay can change
+its address. Two stock relays that copy each other within a second are refused too. An operator who keeps two stores on one disk is not
+found, and nor is a second address of a listed relay that takes over 8 s to answer.
+
+**Old dates.** A copy of chat cannot be given a new date: its signature names its envelope's key, and history is paged by date. So a move
+first offers an event as old as the community. That also refuses a move whose old relays have expired all such chat, which then needs `--anyway`.
+
 The check keeps mistakes out. It does not help a community that has lost half its relays later, and a relay can pass it and then lie.

@@ -158,7 +158,7 @@ test("a relay stays while its history cannot be copied, until the owner says oth
   const doomed = await Front.before(world.relays[0]?.url ?? "");
   let answers = 0;
   doomed.holds = ([type]) => {
-    if (type === "OK" && ++answers === 3) doomed.close();
+    if (type === "OK" && ++answers === 5) doomed.close();
     return false;
   };
   const relays = [doomed.url, ...world.relays.slice(1).map(({ url }) => url)];

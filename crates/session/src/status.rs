@@ -12,21 +12,59 @@ const COPIERS_NAMED: usize = 5;
 pub const DISK_BEHIND: &str =
     "the disk is full or has stalled, and changes to the community are not shown until it has them";
 
+/// What is shown of a relay's reason for failing its check: a line or two, since a stranger wrote it.
+const MAX_QUOTED_REFUSAL_CHARS: usize = 200;
+
+/// What relays call a date that they will not take.
+const DATE_WORDS: [&str; 5] = ["created_at", "expired", "future", "timestamp", "creation date"];
+
+/// A relay's own words, kept short and on one line.
+pub fn quote_refusal(reason: &str) -> String {
+    let words = reason.chars().filter(|c| !c.is_control()).take(MAX_QUOTED_REFUSAL_CHARS);
+    format!("\"{}\"", String::from_iter(words))
+}
+
+/// What to add to a relay's refusal of something that we dated just now. It may be nothing.
+pub fn clock_advice(refusal: &str) -> &'static str {
+    let is_about_the_date = DATE_WORDS.iter().any(|word| refusal.contains(word));
+    if is_about_the_date { "; check this device's clock" } else { "" }
+}
+
 /// What the client is waiting for.
 pub fn obstacle(status: &Status) -> String {
     let connected = status.relays.iter().filter(|relay| relay.connected).count();
     let refusal = status.relays.iter().find_map(|relay| relay.refusal.as_ref());
     match (status.membership, status.hold, refusal) {
         _ if status.disk_behind => DISK_BEHIND.into(),
-        (Membership::Joining(joining), None | Some(Hold::NotAdmitted), _) => joining.to_string(),
+        (Membership::Joining(joining), None | Some(Hold::NotAdmitted), _) => {
+            format!("{joining}{}", common_refusal(status))
+        }
+        (_, Some(hold @ (Hold::Offline { .. } | Hold::CatchingUp)), _) => {
+            format!("{hold}{}", common_refusal(status))
+        }
         (_, Some(hold), _) => hold.to_string(),
         (_, None, Some(refusal)) => {
-            format!("too few relays have acknowledged, and one says: {refusal}")
+            format!(
+                "too few relays have acknowledged, and one says: {refusal}{}",
+                clock_advice(refusal)
+            )
         }
         (_, None, None) => {
             format!("waiting for the relays ({connected} of {} connected)", status.relays.len())
         }
     }
+}
+
+/// If half of the relays have refused something, that is likely to be the real cause of a wait. Otherwise it is empty.
+fn common_refusal(status: &Status) -> String {
+    let connected = status.relays.iter().filter(|relay| relay.connected);
+    let refusals = connected.filter_map(|relay| relay.refusal.as_deref());
+    let refusals = Vec::from_iter(refusals.filter(|why| !why.starts_with("rate-limited:")));
+    let (count, all) = (refusals.len(), status.relays.len());
+    refusals.first().filter(|_| 2 * count >= all).map_or(String::new(), |why| {
+        let (words, advice) = (quote_refusal(why), clock_advice(why));
+        format!(", but {count} of {all} relays have refused this device. One says {words}{advice}")
+    })
 }
 
 /// What an owner must agree to before moving the community without a quorum.

@@ -71,7 +71,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
 
 async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result<()> {
     let community = &session.community;
-    session.home.check_relays(&relays, &community.latest_view().await?.relays()).await?;
+    session.home.check_move(&community.latest_view().await?, &relays, anyway).await?;
     for old in community.status().await?.relays {
         if anyway && !old.connected && !relays.contains(&old.url) {
             note(format_args!(

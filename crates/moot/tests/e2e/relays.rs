@@ -110,12 +110,12 @@ fn relays_that_come_back_empty_are_refilled() {
     };
     let steward = olive.steward();
     for relay in &mut world.relays {
-        // Nor need the two messages with which `create` tried this relay. The larger is the largest event here.
+        // Nor need the three messages with which `create` tried this relay. One is the largest event here.
         let events = parsed(relay);
         let largest = events.iter().max_by_key(|event| event.content.len()).unwrap();
         let trials = events.iter().filter(|event| event.addresses == largest.addresses);
         let trials = BTreeSet::from_iter(trials.map(|event| event.id));
-        assert!(trials.len() == 2 && largest.content.len() > MAX_PAYLOAD_BYTES);
+        assert!(trials.len() == 3 && largest.content.len() > MAX_PAYLOAD_BYTES);
         let held = &kept(relay) - &trials;
         assert!(!held.is_empty());
         relay.restore(&[]);

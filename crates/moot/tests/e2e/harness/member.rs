@@ -47,6 +47,12 @@ impl Member {
     ) -> Running {
         let logs = tempfile::tempdir().unwrap();
         let log = |name| File::create(logs.path().join(name)).unwrap();
+        // The relays are on this machine, whatever proxy its user has.
+        for (name, _) in std::env::vars_os() {
+            if name.to_string_lossy().to_lowercase().ends_with("_proxy") {
+                command.env_remove(name);
+            }
+        }
         command.args(arguments).arg("--home").arg(&self.home).envs(self.environment.clone());
         let child =
             command.stdin(Stdio::piped()).stdout(log("out")).stderr(log("err")).spawn().unwrap();

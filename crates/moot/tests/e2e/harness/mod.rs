@@ -1,6 +1,7 @@
 //! A community on relays of its own, and members who run `moot`.
 
 mod attacker;
+mod front;
 mod member;
 mod relay;
 mod ticking;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
+pub use self::front::{Front, Passage};
 pub use self::member::Member;
 pub use self::relay::{Kind, Relay};
 
@@ -75,7 +77,11 @@ impl World {
     }
 
     pub fn spare_relay(&self, name: &str) -> Relay {
-        Relay::new(Kind::Ours, self.folder.path().join(name))
+        self.spare_relay_of(Kind::Ours, name)
+    }
+
+    pub fn spare_relay_of(&self, kind: Kind, name: &str) -> Relay {
+        Relay::new(kind, self.folder.path().join(name))
     }
 
     /// A home with nothing in it.

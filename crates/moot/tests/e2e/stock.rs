@@ -1,0 +1,135 @@
+//! Relays that others wrote, and the check of new ones. `make test-nostr-rs-relay` plays the first test on nostr-rs-relay.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Front, Kind, Passage, World, until};
+
+#[test]
+fn a_community_moves_onto_them() {
+    let mut world = World::on(Kind::Ours, 3);
+    let olive = world.owner.clone();
+    let [ana] = world.admit(["ana"]);
+    ana.say("before the move");
+    let follower = ana.follow();
+
+    let new = ["new-0", "new-1", "new-2"].map(|name| world.spare_relay_of(Kind::Stock, name));
+    olive.ok(["relays", "set"].into_iter().chain(new.iter().map(|relay| relay.url())));
+    olive.say("after the move");
+    follower.prints("after the move");
+
+    world.only([]);
+    let phone = ana.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.read(), ["before the move", "after the move"]);
+}
+
+fn names_kind(frame: &Value, kind: u16) -> bool {
+    frame[0] == "REQ" && frame[2]["kinds"].as_array().is_some_and(|all| all.contains(&kind.into()))
+}
+
+/// Each is a setting of strfry or nostr-rs-relay.
+#[test]
+fn a_relay_that_would_fail_later_is_refused_with_the_reason() {
+    let world = World::empty(Kind::Stock, 1);
+    let relay = &world.relays[0];
+    let bars_the_ephemeral_kind = Front::before(relay, |frame| match names_kind(&frame, 24747) {
+        true => Passage::Answered(vec![json!(["CLOSED", frame[1], "kind not allowed: 24747"])]),
+        false => Passage::On(frame),
+    });
+    let drops_ephemeral_events = Front::before(relay, |frame| match frame[1]["kind"] == 24747 {
+        true => Passage::Answered(vec![json!(["OK", frame[1]["id"], true, ""])]),
+        false => Passage::On(frame),
+    });
+    let mut open = BTreeSet::new();
+    let has_ten_subscriptions = Front::before(relay, move |frame| {
+        if frame[0] == "CLOSE" {
+            open.remove(&frame[1].to_string());
+        } else if frame[0] == "REQ" && open.len() == 10 {
+            let notice = json!(["NOTICE", "ERROR: too many concurrent REQs"]);
+            return Passage::Answered(vec![json!(["EOSE", frame[1]]), notice]);
+        } else if frame[0] == "REQ" {
+            open.insert(frame[1].to_string());
+        }
+        Passage::On(frame)
+    });
+    let mut requests = 0;
+    let stalls_after_fifty_requests = Front::before(relay, move |frame| {
+        requests += usize::from(frame[0] == "REQ");
+        if requests > 50 { Passage::Answered(Vec::new()) } else { Passage::On(frame) }
+    });
+    let gives_three_events = Front::before(relay, |frame| Passage::On(capped(frame, 3)));
+    let unfit = [
+        (bars_the_ephemeral_kind, "kind not allowed: 24747"),
+        (drops_ephemeral_events, "does not pass new events of kind 24747 on"),
+        (has_ten_subscriptions, "too many concurrent REQs"),
+        (stalls_after_fifty_requests, "does not answer requests as fast"),
+        (gives_three_events, "it gave 3 of 16"),
+    ];
+    let urls = unfit.iter().map(|(front, _)| &*front.url);
+    let create = ["create", "Commons", "--relay"].into_iter().chain(urls);
+    let errors = world.owner.start(create).exits(1).errors();
+    for (front, reason) in &unfit {
+        let is_said = |line: &str| line.contains(&front.url) && line.contains(reason);
+        assert!(errors.lines().any(is_said), "expected {reason:?} in {errors}");
+    }
+}
+
+fn capped(mut frame: Value, most: u64) -> Value {
+    if let Some(limit) = frame[2]["limit"].as_u64() {
+        frame[2]["limit"] = limit.min(most).into();
+    }
+    frame
+}
+
+#[test]
+fn all_of_a_channel_is_read_from_a_relay_that_gives_short_pages_and_does_not_say_so() {
+    let world = World::empty(Kind::Ours, 1);
+    let front = Front::before(&world.relays[0], |frame| Passage::On(capped(frame, 20)));
+    let olive = &world.owner;
+    olive.ok(["create", "Commons", "--relay", &front.url]);
+    let lines = Vec::from_iter((0..180).map(|number| format!("line {number}")));
+    olive.start(["send", "general", "--lines", "-"]).input(&lines.join("\n")).exits(0);
+    let phone = olive.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.list(["read", "general", "--limit", "1000"], "text"), lines);
+}
+
+#[test]
+fn one_relay_is_refused_under_a_second_address() {
+    for kind in [Kind::Ours, Kind::Stock] {
+        let world = World::empty(kind, 2);
+        let (olive, first, second) = (&world.owner, world.relays[0].url(), world.relays[1].url());
+        let (alias, fault) = (format!("{first}/nostr"), format!("is the same relay as {first},"));
+        olive.fails(["create", "Commons", "--relay", first, second, &alias], &fault);
+        olive.ok(["create", "Commons", "--relay", first, second]);
+        let front = Front::before(&world.relays[0], Passage::On);
+        olive.fails(["relays", "add", &front.url], &fault);
+        // A relay may still change its address.
+        olive.ok(["relays", "set", &alias, second]);
+    }
+}
+
+#[test]
+fn a_wait_that_the_relays_cause_is_put_down_to_them() {
+    static REFUSING: AtomicBool = AtomicBool::new(false);
+    let world = World::empty(Kind::Ours, 1);
+    let front = Front::before(&world.relays[0], |frame| match REFUSING.load(Relaxed) {
+        true if frame[0] == "EVENT" => Passage::Answered(vec![json!([
+            "OK",
+            frame[1]["id"],
+            false,
+            "invalid: created_at too late"
+        ])]),
+        _ => Passage::On(frame),
+    });
+    world.owner.ok(["create", "Commons", "--relay", &front.url]);
+    let link = world.owner.invite([]);
+    REFUSING.store(true, Relaxed);
+    let joining = world.home("ana").init().start(["join", &link]);
+    until("the clock is named", || {
+        joining.errors().contains("too late\"; check this device's clock")
+    });
+}
