@@ -4,6 +4,8 @@ PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
 LINTERS := .tools/linters
 QUICK_SUITES := wire pool fold keys home hostile replay
+# The relays of tests and benchmarks are on this machine, whatever proxy its user has.
+export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
@@ -19,7 +21,7 @@ build: tools page
 demo: build web
 	@exec bin/moot demo --site web/site
 
-test: lint test-rust test-nostr-tools test-web test-site test-blackbox
+test: lint test-rust test-nostr-tools test-nostr-rs-relay test-web test-site test-blackbox
 
 # The lints and the quick tests: about two minutes on a warm build.
 check: lint-rust lint-web lint-python
@@ -87,12 +89,13 @@ relay-stalls: tools
 	python3 blackbox/suite.py --moot $(TARGET)/release/moot --reports $(TARGET)/blackbox --at-once 1 \
 		$$(awk '/^by-hand.*relay-stalls/ { print "relay/" $$2 }' blackbox/stories/relay/list.txt)
 
-# Our client against relays that others wrote. The first of these is part of `make test`.
+# Our client against relays that others wrote. Both are part of `make test`.
 test-nostr-relay-builder: tools
 	cargo test --locked -p moot --test e2e on_stock_relays
 
-test-nostr-rs-relay: $(NOSTR_RS_RELAY)
-	NOSTR_RS_RELAY=$(NOSTR_RS_RELAY) cargo test --locked -p moot --test e2e on_stock_relays
+test-nostr-rs-relay: $(NOSTR_RS_RELAY)-dev
+	NOSTR_RS_RELAY=$< cargo test --workspace --locked --test e2e -- --exact story::on_stock_relays \
+		stock::a_community_moves_onto_them
 
 # The runs behind docs/performance.md, or those that match ONLY='members-*', and its plots. Over an hour on 32 cores.
 bench: tools $(PLOTTER)
@@ -118,9 +121,12 @@ bench-relay-link: build
 	unshare --map-root-user --net sh -ec 'ip link set lo up; \
 	  cargo bench --frozen -p folkmoot-relay --bench relays -- --moot $(abspath bin/moot) --workloads narrow-link $(ARGS)'
 
-$(NOSTR_RS_RELAY): | tools
-	scripts/need protoc protobuf-compiler
-	cargo install nostr-rs-relay --version 0.8.12 --root .tools
+$(NOSTR_RS_RELAY): crates/moot/tests/nostr-rs-relay/Cargo.lock | tools
+	scripts/build-nostr-rs-relay release $@
+
+# Unoptimised, which takes under four processor-minutes.
+$(NOSTR_RS_RELAY)-dev: crates/moot/tests/nostr-rs-relay/Cargo.lock | tools
+	scripts/build-nostr-rs-relay dev $@
 
 # Every scenario in scenarios/faults/, or those that match ONLY='staff-*'. Each takes about a minute, six at a time on 32 cores.
 faults: tools
