@@ -13,3 +13,5 @@ The message is at an address that only the keys give, so a reader is sent the sa
 **Test.** `hostile::attestations::a_banned_rotators_false_attestation` is expected to fail. `hostile::unattested::a_message_by_a_removed_rotator` is the first history.
 
 **Cost.** None, since there is no fix.
+
+**Later.** An [independent review](../bugs-said-to-have-no-fix.md) found a fix that takes a new format: seal the key to the owner in each attestation.

@@ -1,7 +1,5 @@
 # A made-up ban makes an invite need approval
 
-**This bug is open.**
-
 **How it showed.** In an independent review, a moderator admitted a made-up account by the owner's invite, and banned it. Every newcomer by that invite then needed approval, also after the moderator was banned.
 
 **The cause.** A limited invite [needs approval](invite-outlives-ban.md) while one of its users is banned, and any moderator can say that an account came by any invite.
@@ -18,6 +16,8 @@ If admissions without it went on counting, the moderator would simply sign one o
 
 Nobody gets in who should not, and a moderator can do the same openly, since she may edit any invite. A pardon of the made-up account ends it, and so do `moot reopen` and a new invite.
 
-**Test.** `hostile::invites::a_made_up_ban` is expected to fail.
+**Test.** `hostile::invites::a_made_up_ban` shows the limit.
 
 **Cost.** None, since no fix was kept.
+
+**Later.** An [independent review](../bugs-said-to-have-no-fix.md) found no fix either, so this is a limit in the threat model.

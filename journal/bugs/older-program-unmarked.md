@@ -1,4 +1,4 @@
-# An older program's message can be left out with no mark (open)
+# An older program's message can be left out with no mark
 
 **How it shows.** A reader cannot get the keys of an epoch, and only programs from before attestations wrote under it. No staff but its rotator have opened it with a newer program.
 The rotator has also been purged, or ran an older program in a community that a newer one founded. The read lacks those messages and exits with 0.
@@ -13,6 +13,8 @@ Links now have another checksum, which older programs do not take, and those alr
 **Why no fix is possible there.** Take two histories. In one, the rotation is real, an older program wrote under it, and the relays withhold the keys. In the other, its signer made it up and published random bytes as keys and as messages.
 A reader without the key cannot tell the bytes apart, so it must mark both or neither. To mark both, even after a purge, would let any former staff mark pages for good, with no remedy at all.
 
-**Tests.** `cargo test -p folkmoot-protocol --test wire a_link_of_the_earlier_form`. The two of `hostile::unattested::an_older_programs_message` are expected to fail.
+**Tests.** `cargo test -p folkmoot-protocol --test wire a_link_of_the_earlier_form`. The two of `hostile::unattested::an_older_programs_message` show the limit.
 
 **Cost.** A format changes. Any earlier program says of a new link that it is damaged, also for an older community, and must be updated to join or to recover by it.
+
+**Later.** An [independent review](../bugs-said-to-have-no-fix.md) found no fix either, so this is a limit in the threat model.

@@ -28,7 +28,9 @@ We considered discounting a stock relay that lacks a rotation which it once show
 every send, and her own ban, while one relay is down.
 
 **Tests.** In `hostile::witnesses`: `wiped_relays_to_which_a_stranger_…`, `a_member_who_restarts_sees_through_…`, `a_banned_member_cannot_vouch_…`, `a_banned_moderator_cannot_vouch_…` and `…_from_a_backup_of_an_earlier_run_…`.
-`a_full_replay_on_wiped_stock_relays_…` is expected to fail.
+`a_full_replay_on_wiped_stock_relays_…` shows the limit, and `a_device_that_knew_no_store_…` is expected to fail.
 
 **Cost.** One record on disk for each relay. A member asks for a voucher only while it lacks witnesses, and the owner once on a new device and after a wipe. Until the owner has been online, a relay that was wiped while a device was away
 counts for that device as one of the three that may be faulty, even if others have refilled it. If five relays are then down or new to it, and one at least is down, its sends wait for a relay or for the owner (`a_member_who_waits_for_the_owners_voucher_…`). An older relay names a new store at every start, and is treated as wiped each time.
+
+**Later.** An [independent review](../bugs-said-to-have-no-fix.md) upheld the argument for stock relays, and found a fix for new devices on ours.

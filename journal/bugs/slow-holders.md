@@ -25,4 +25,6 @@ and not down, or are stock relays, or the device is new.
 
 **What else limits it.** Every client that has the rotation offers it to the relays that lack it, so the first member to reach a holder and one of the two that missed it ends the danger.
 
-**Tests.** `hostile::witnesses::a_rotation_that_only_slow_…` and the story `history/slow_holders` pass. `three_hung_relays_cost_…` shows the cost, and `a_rotation_that_only_very_slow_…` is expected to fail.
+**Tests.** `hostile::witnesses::a_rotation_that_only_slow_…` and the story `history/slow_holders` pass. `three_hung_relays_cost_…` shows the cost, and `a_rotation_that_only_very_slow_…` the limit.
+
+**Later.** An [independent review](../bugs-said-to-have-no-fix.md) found no fix either, so this is a limit in the threat model.

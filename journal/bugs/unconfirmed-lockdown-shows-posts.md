@@ -14,3 +14,5 @@ A reader without the merge holds the same events in both. To hide the first post
 **Test.** `hostile::restrictions::a_post_under_a_lockdown_is_hidden_though` is expected to fail. The second run is `a_late_restriction_that_is_never`, which passes.
 
 **Cost.** None, since there is no fix.
+
+**Later.** An [independent review](../bugs-said-to-have-no-fix.md) upheld the argument for a reader who has no merge, but found that a steward could supply one.

@@ -34,3 +34,5 @@ A rotation could say in a new format whether its copies are complete, but the tw
 **Tests.** `security/withheld_parent`, and in `hostile::obstruction` `a_seniors_steward` and `it_demotes_whoever`, and `hostile::crafty_staff::a_withheld_parent_below`. `hostile::obstruction::two_of_the_staff_together` shows what is left.
 
 **Cost.** A steward now demotes unasked. If five relays lie or are out of a senior's reach, and the rest show a rotation without its ban, that steward gives the banned account a new key until the ban reaches it.
+
+**Later.** An [independent review](../bugs-said-to-have-no-fix.md) found that the second choice is safe, so a senior's steward could end the hold.

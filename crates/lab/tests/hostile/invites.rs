@@ -10,7 +10,6 @@ use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::request::{Ask, Endorsement};
 use folkmoot_session::staff::Selection;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 
 fn invite_by(moot: &mut Moot, member: usize, terms: InviteTerms) -> Invite {
@@ -290,7 +289,7 @@ fn a_spare_account_that_joined_and_left_needs_approval_too() {
 }
 
 /// Meg may first admit a made-up account by the owner's invite, and ban it. She is then kicked.
-fn admits_without_approval(meg_meddles: bool) -> bool {
+fn newcomer_after_meg(meg_meddles: bool, is_reopened: bool) -> Membership {
     let mut moot = Moot::on(3, true);
     let invite = moot.invite();
     if meg_meddles {
@@ -304,15 +303,20 @@ fn admits_without_approval(meg_meddles: bool) -> bool {
     }
     let (targets, reason) = (vec![moot.key(MEG)], String::new());
     moot.order(OWNER, StaffCommand::Kick { scope: Scope::Community, targets, reason });
+    if is_reopened {
+        moot.set(OWNER, Field::InviteNeedsApproval(invite.id()), Setting::Flag(false));
+    }
     let newcomer = moot.arrive(&invite);
     moot.wait(30);
-    membership(&moot, newcomer) == Membership::Member
+    membership(&moot, newcomer)
 }
 
+/// A limit in the threat model: it looks just like a real raider's ban.
 #[test]
-fn a_made_up_ban_does_not_make_an_invite_need_approval() {
-    assert!(admits_without_approval(false));
-    known_bug("made-up-ban-closes-an-invite", admits_without_approval(true));
+fn a_made_up_ban_makes_an_invite_need_approval_until_it_is_reopened() {
+    assert_eq!(newcomer_after_meg(false, false), Membership::Member);
+    assert_eq!(newcomer_after_meg(true, false), Membership::Joining(Joining::AwaitingApproval));
+    assert_eq!(newcomer_after_meg(true, true), Membership::Member);
 }
 
 /// In the log this is just what Meg's made-up ban looks like.

@@ -495,7 +495,7 @@ fn nor_does_it_hide_what_was_said_while_the_first_was_lifted_or_cut_short() {
 }
 
 /// Ann's lockdown is saved at once. With `is_lost`, her device is gone before it can sign the merge that says so.
-fn read_of_a_post_under_a_lockdown(is_lost: bool) -> Option<Hidden> {
+fn under_a_lockdown(is_lost: bool) -> Moot {
     let mut moot = Moot::new();
     moot.tamper = Box::new(move |p| {
         let is_unheard = is_lost && p.member == ANN && p.frame.is_ok();
@@ -506,10 +506,28 @@ fn read_of_a_post_under_a_lockdown(is_lost: bool) -> Option<Hidden> {
     moot.wait(1);
     moot.members[ANN].running = !is_lost;
     assert!(moot.fold(YUL).edition(Field::Lockdown).is_some());
+    moot
+}
+
+fn read_of_a_later_post(moot: &mut Moot, text: &'static str) -> Option<Hidden> {
     moot.wait(10);
-    moot.post(XAN, "brazen", moot.now().unix_ms);
-    let [hidden] = read_afresh(&mut moot, ["brazen"]);
+    moot.post(XAN, text, moot.now().unix_ms);
+    let [hidden] = read_afresh(moot, [text]);
     hidden
+}
+
+fn read_of_a_post_under_a_lockdown(is_lost: bool) -> Option<Hidden> {
+    read_of_a_later_post(&mut under_a_lockdown(is_lost), "brazen")
+}
+
+/// A limit in the threat model: an honest post from before a late lockdown looks the same.
+#[test]
+fn with_no_staff_online_a_post_under_a_lockdown_is_only_marked_until_one_of_them_confirms_it() {
+    let mut moot = under_a_lockdown(true);
+    (OWNER..=MEG).for_each(|staff| moot.members[staff].running = false);
+    assert_eq!(read_of_a_later_post(&mut moot, "before the merge"), MARKED);
+    moot.forge(MEG, moot.draft(MEG, Action::Merge { packed: false }));
+    assert_eq!(read_of_a_later_post(&mut moot, "after it"), Some(Hidden::StaffOnly));
 }
 
 #[test]

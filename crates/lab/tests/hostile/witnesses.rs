@@ -234,12 +234,29 @@ fn a_banned_moderator_cannot_vouch_for_a_new_store() {
     }
 }
 
-/// A stock relay then answers just as one that was down, and that must count.
+/// A limit in the threat model: a stock relay then answers just as one that was down, and that must count.
 #[test]
-fn a_full_replay_on_wiped_stock_relays_is_seen_through() {
+fn a_full_replay_on_wiped_stock_relays_hides_a_rotation_until_a_holder_is_back() {
     let mut moot = Moot::on(8, false);
-    lose_a_rotation_and_replay(&mut moot);
+    let old = moot.epoch();
+    let mut holders = lose_a_rotation_and_replay(&mut moot);
     moot.restart_with_records(YUL);
+    say(&mut moot, YUL);
+    moot.wait(60);
+    assert_eq!(sealed_under(&moot, YUL), [old]);
+
+    start(&mut moot, holders.split_off(2));
+    moot.wait(10);
+    say(&mut moot, YUL);
+    moot.wait(10);
+    assert_eq!(sealed_under(&moot, YUL), [old, moot.epoch()]);
+}
+
+#[test]
+fn a_device_that_knew_no_store_sees_through_a_full_replay_on_wiped_relays_with_feeds() {
+    let mut moot = Moot::on(8, true);
+    lose_a_rotation_and_replay(&mut moot);
+    moot.restart(YUL);
     say(&mut moot, YUL);
     moot.wait(60);
     known_bug("replayed-relay-vouches", sealed_under(&moot, YUL).is_empty());
@@ -316,7 +333,7 @@ fn a_refill_ends_though_two_relays_go_down_during_it() {
 }
 
 /// Three liars and three honest relays saved a rotation, and two were down. Those three now answer `lag` later than the rest.
-fn waits_for_holders(lag: Duration) -> bool {
+fn speak_beside_slow_holders(lag: Duration) -> Moot {
     let mut moot = Moot::on(8, true);
     stop_everyone(&mut moot);
     let missing = stop(&mut moot, 0..2);
@@ -331,6 +348,11 @@ fn waits_for_holders(lag: Duration) -> bool {
     moot.restart_with_records(YUL);
     say(&mut moot, YUL);
     moot.wait(60);
+    moot
+}
+
+fn waits_for_holders(lag: Duration) -> bool {
+    let moot = speak_beside_slow_holders(lag);
     sealed_under(&moot, YUL) == [moot.epoch()]
 }
 
@@ -340,10 +362,14 @@ fn a_rotation_that_only_slow_relays_hold_is_waited_for() {
     assert!(waits_for_holders(Duration::from_secs(3)));
 }
 
-/// To the sender this looks just like five honest relays and three that hang, when it must send.
+/// A limit in the threat model: this looks just like five honest relays and three that hang, when Yul must send.
 #[test]
-fn a_rotation_that_only_very_slow_relays_hold_is_waited_for() {
-    known_bug("slow-holders", waits_for_holders(Duration::from_secs(12)));
+fn a_rotation_that_only_very_slow_relays_hold_is_missed_until_they_answer() {
+    let moot = speak_beside_slow_holders(Duration::from_secs(12));
+    let old = moot.fold(YUL).genesis().unwrap().id();
+    assert_eq!(sealed_under(&moot, YUL).first(), Some(&old));
+    assert_eq!(moot.fold(YUL).epoch(Scope::Community), Some(moot.epoch()));
+    assert_ne!(moot.epoch(), old);
 }
 
 /// How many seconds Yul takes to seal a message after a start.
