@@ -40,15 +40,18 @@ def told_of_a_gap(f: Facts, up: Line) -> float:
     return min((line.t for line in f.of("gap", up.dev) if line.t >= up.t), default=EVER)
 
 
-def first_shown(f: Facts) -> dict[str, float]:
-    return {text: t for (dev, _, text), t in reversed(shown_when(f).items()) if dev == RETURNER}
+def first_shown(f: Facts, up: Line) -> dict[str, float]:
+    """A post is stored before it is announced. So if she was stopped again, one that she only stored counts from then."""
+    stops = [down.t for down in f.of("down", up.dev) if down.t > up.t][:1]
+    stored = {post[0]: t for t in stops for line in f.of("store", up.dev) for post in line.posts}
+    return stored | {text: t for (dev, _, text), t in reversed(shown_when(f).items()) if dev == up.dev}
 
 
 @check
 def prompt_catch_up(f: Facts) -> Cases:
     """15 s after she is connected again, she has been shown what an honest relay in reach holds, or told of a gap."""
-    shown = first_shown(f)
     for up, missed in absences(f):
+        shown = first_shown(f, up)
         spans = ((up.t + k, up.t + k + CATCH_UP) for k in range(int(f.phase["last reads"] - up.t - CATCH_UP)))
         if span := next((s for s in spans if f.is_connected(up.dev, *s) and f.has_steward(*s)), None):
             due = [m for m in followed(f, up, missed) if f.holders(m.envelopes, *span) & f.sound(up.dev, *span)]
@@ -59,13 +62,11 @@ def prompt_catch_up(f: Facts) -> Cases:
 @check
 def catch_up(f: Facts) -> Cases:
     """In the end, however busy the machine was, she has all that she missed, or a gap that her page still admits."""
-    shown, stores = first_shown(f), f.of("store", RETURNER)
     for up, missed in absences(f):
-        # A post is stored before it is announced, so a later kill may come between the two.
-        stored = {post[0] for line in stores if line.life > up.life for post in line.posts}
+        shown, stores = first_shown(f, up), f.of("store", up.dev)
         admitted = {line.channel for line in stores if not line.whole and told_of_a_gap(f, up) < EVER}
         due = [m.text for m in followed(f, up, missed) if f.survives(m) and m.channel not in admitted]
-        lacks = [text for text in due if text not in shown and text not in stored]
+        lacks = [text for text in due if text not in shown]
         yield lacks and f"{up.dev}, back at {up.t:.1f} s, never got {some(lacks)} of {len(due)}"
 
 
