@@ -11,6 +11,9 @@ A reload still got the other user's page. So a tab that loses the server, and do
 A restored tab, a bookmark and the Back button still asked the port, with none of our code running. So the app now leaves its HTTP address as soon as it has reached its server, for a `blob:` address of the same origin (`web/src/welcome/keep.ts`). The tab's history then holds no address that the port can answer.
 A `blob:` address dies with whatever made it, so a reload failed when the page made it, and again when a plain shared worker did. A shared worker with `extendedLifetime` outlasts the reload. It also outlasts a closed tab for a moment, so that page names its script by a hash, and accepts only the server that it was made for.
 
+A false "Welcome back" worked because the real app showed one too. `moot app` now asks at the terminal, and its page has no form for unlocking. The API keeps `unlock`, for programs.
+The page still asks for the passphrase before a backup, so a patient imitation can still fish for it.
+
 **Still open.** The link of an earlier run, or an address that is typed or taken from the browser's history. A browser fetches that from whoever holds the port, before any code of ours runs. Any user can listen at any loopback address and free port, and a new host name does not help, since the old one is asked for. So no server on plain HTTP can prevent it.
 A browser without `extendedLifetime` stays at the HTTP address, since it could otherwise never be reloaded. Only Chromium 156 was tested.
 

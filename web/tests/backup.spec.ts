@@ -1,6 +1,8 @@
 // A backup says what it holds, and the key never crosses the API.
 
+import { spawn } from "node:child_process";
 import { readFileSync, statSync } from "node:fs";
+import { Bot, MOOT } from "./processes.ts";
 import { expect, invite, type Member, test } from "./world.ts";
 
 const SECRET = "ebb and flow and ebb";
@@ -61,4 +63,27 @@ test("the token alone neither gets the key nor changes its passphrase", async ({
   await ada.inspect("unprotect");
   await ada.submit("Stop asking");
   await expect.poll(() => ada.bot.account).toMatchObject({ protected: false });
+});
+
+test("in a terminal, moot app asks there for the passphrase of a protected home", async ({ world }) => {
+  const app = await world.app();
+  const bot = await Bot.connect(app);
+  await bot.call("start", { name: "Ada" });
+  await bot.call("protect", { passphrase: SECRET });
+  await app.kill();
+  const env = { PATH: process.env.PATH, MOOT, MOOT_HOME: app.home };
+  const terminal = spawn("script", ["-qec", 'exec "$MOOT" app --no-open --port 0', "/dev/null"], { env });
+  let screen = "";
+  terminal.stdout.on("data", (text) => (screen += text));
+  try {
+    await expect.poll(() => screen).toContain("Passphrase:");
+    terminal.stdin.write(`${SECRET}\n`);
+    const link = /:(\d+)\/#token=(\w+)\s/;
+    await expect.poll(() => screen).toMatch(link);
+    const [, port, token = ""] = link.exec(screen) ?? [];
+    const { account } = await Bot.connect({ api: `ws://127.0.0.1:${port}/api`, token });
+    expect(account).toMatchObject({ state: "ready", protected: true });
+  } finally {
+    terminal.kill();
+  }
 });

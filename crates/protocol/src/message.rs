@@ -64,7 +64,7 @@ codec_struct!(Content { author, name, channel, written_ms, nonce, body });
 impl Content {
     pub fn id(&self) -> MessageId {
         let hash: [u8; 16] = crypto::hash("folkmoot/1/message-id", &[&self.to_bytes()]);
-        let time = ((self.written_ms / 64) as u32).to_be_bytes();
+        let time = ((self.written_ms / MessageId::TICK_MS) as u32).to_be_bytes();
         MessageId(std::array::from_fn(
             |i| if i < hash.len() { hash[i] } else { time[i - hash.len()] },
         ))

@@ -16,6 +16,9 @@ const WAYS = [
   ["import", "I have a key"],
 ] as const;
 
+export const NO_SIGN_UP =
+  "There is no sign-up. Your account is a key that stays on this device. Whoever can read the device’s files can take it, unless you set a passphrase, and can read your messages even then.";
+
 const OTHERS = "To get another community back, paste its address or an invite link afterwards.";
 
 export function FirstRun() {
@@ -38,7 +41,7 @@ export function FirstRun() {
 
   return (
     <Welcome step={1} title="What should people call you?">
-      <p>There is no sign-up. Your account is a key that stays on this device.</p>
+      <p>{NO_SIGN_UP}</p>
       {isSite && wasInside && (
         <p className="note waiting">
           This address is inside a community, but this browser holds no key. If you used Folkmoot here before, the
@@ -97,6 +100,16 @@ export function BackupStep({ npub }: { npub: string }) {
 
 export function Unlock() {
   const [passphrase, setPassphrase] = useState("");
+  if (!isSite) {
+    return (
+      <Welcome title="Unlock Folkmoot in your terminal">
+        <p>
+          Stop <code>moot app</code> and run it in a terminal, which asks for your passphrase. Never unlock it in a
+          page: another user of this computer could be showing you a false one.
+        </p>
+      </Welcome>
+    );
+  }
   return (
     <Welcome title="Welcome back">
       <Form submit="Unlock" onSubmit={() => call("unlock", { passphrase })}>

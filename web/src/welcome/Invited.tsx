@@ -10,6 +10,7 @@ import { Button, CopyButton } from "../ui/Button";
 import { Form, TextField } from "../ui/Form";
 import { Loading } from "../ui/States";
 import { PreviewCard, usePreview } from "./AddCommunity";
+import { NO_SIGN_UP } from "./FirstRun";
 import { Welcome } from "./Welcome";
 
 export function Invited({ link }: { link: string }) {
@@ -53,14 +54,7 @@ export function Invited({ link }: { link: string }) {
             Your name there {isMember ? "is" : "will be"} <strong>{account.name}</strong>.
           </p>
         ) : (
-          <TextField
-            label="Your name"
-            help="There is no sign-up. Your account is a key that stays on this device."
-            isRequired
-            autoFocus
-            value={name}
-            onChange={setName}
-          />
+          <TextField label="Your name" help={NO_SIGN_UP} isRequired autoFocus value={name} onChange={setName} />
         )}
       </Form>
       {!account && (
