@@ -33,4 +33,11 @@ The need is read from the log, so a steward who returns a month after the move s
 | Lend only the channel's tags, and no key | She could not check them against the rotation's commitment, which brings back the false receipt |
 | Ask each channel's members first | Whoever says no, or nothing, loses the history when the old relays go |
 
-She still sees the times, sizes and mentions of what was said before the move. Whoever copies envelopes sees their dates and sizes.
+She still sees the times, sizes and mentions of what was said before the move. Whoever copies envelopes sees their dates and sizes. So members are told: by a banner until the addresses have moved, and by a line beside the channel's members for good.
+
+## A stopped channel looked well
+
+Only a channel's own members knew that it was held, and only once they had written something. An owner outside it saw nothing, "Change the key now" changed the community's key and called that a success, and her "Add people" promised a key that she did not have.
+
+Why a channel is stopped follows from the log alone, so any client can work it out. `ChannelKeys::need` does, and one function puts that into words for the app, the command line and the API, with the staff who can mend it.
+The owner gets a banner for any stopped channel. Admins see them only among the channels and the raid tools, since in a large community some channel's staff are always away.

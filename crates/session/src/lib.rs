@@ -8,6 +8,7 @@
 //! | [`timeline`] | Posts, places among them, and the updates of an open community |
 //! | [`history`] | Reads a page that has no holes, or says why it may have some |
 //! | [`status`] | What the client is waiting for, in a member's words |
+//! | [`channel_keys`] | Which private channels need a new key, and who can make one |
 //! | [`names`] | Finds the member, channel or role that someone typed |
 //! | [`label`] | Checks the name of a community, channel, category or role |
 //! | [`staff`], [`audit`] | Staff work that takes several commands, the audit log, and undoing it |
@@ -17,6 +18,7 @@
 
 pub mod api;
 pub mod audit;
+pub mod channel_keys;
 mod error;
 pub mod history;
 pub mod label;

@@ -104,7 +104,9 @@ pub fn staff(
             set(Field::Timeout(member.0), Setting::Number(now_s + u64::from(seconds)))
         }
         StaffCall::RemovePost { author, post } => raise(Field::MessageRemoved(author.0, post.0)),
-        StaffCall::Rotate => StaffCommand::Rotate(Scope::Community),
+        StaffCall::Rotate { channel } => {
+            StaffCommand::Rotate(channel.map_or(Scope::Community, |id| Scope::Channel(id.0)))
+        }
         StaffCall::Configure { mut change } => {
             change.name = change.name.map(|name| label::checked("community", &name)).transpose()?;
             edit(settings(change, now_s))?

@@ -22,7 +22,11 @@ replace: boolean | null, } | { "method": "demote", member: string, } | { "method
 /**
  * Also revokes the invites that they came by.
  */
-revokeInvites: boolean | null, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate" } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, 
+revokeInvites: boolean | null, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
+/**
+ * A private channel, to change its key and not the community's.
+ */
+channel?: string, } | { "method": "configure", change: SettingsChange, } | { "method": "createChannel", private: boolean, change: ChannelChange, } | { "method": "editChannel", channel: string, change: ChannelChange, } | { "method": "deleteChannel", channel: string, } | { "method": "addToChannel", channel: string, members: Array<string>, } | { "method": "saveRole", role: string | null, change: RoleChange, } | { "method": "deleteRole", role: string, } | { "method": "createInvite", seconds: number | null, 
 /**
  * 100 if absent, and 0 for no limit.
  */
@@ -142,6 +146,16 @@ export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 
+export type KeyNotice = { 
+/**
+ * Its members' messages are queued until it has one.
+ */
+stopped: boolean, reason: string, 
+/**
+ * Who can make one.
+ */
+remedy: string, };
+
 export type Layout = { 
 /**
  * In the order to show them.
@@ -156,7 +170,11 @@ export type Channel = { id: string, name: string, topic: string, category: strin
 /**
  * False for a private channel that this member may manage but is not in.
  */
-readable: boolean, announcementOnly: boolean, slowModeSeconds: number, };
+readable: boolean, announcementOnly: boolean, slowModeSeconds: number, keyNotice: KeyNotice | null, 
+/**
+ * A change of relays lets the owner, who is not in it, see the times, sizes and mentions of its messages until then.
+ */
+lentToOwner: boolean, };
 
 export type Role = { id: string, 
 /**

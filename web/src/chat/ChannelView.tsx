@@ -6,6 +6,7 @@ import { ChannelDialog } from "../manage/ChannelDialog";
 import { MemberPanel } from "../people/MemberPanel";
 import { Banner } from "../shell/Banner";
 import { channelIcon } from "../shell/ChannelList";
+import { ChannelKeyNotices } from "../shell/KeyNotices";
 import { Topbar } from "../shell/Topbar";
 import { CommunityId, may, useAsk, useSeat } from "../state/community";
 import { complain, openDialog, setPanel, useOverlays } from "../state/overlays";
@@ -72,6 +73,7 @@ export function ChannelView({ channel }: { channel: Channel }) {
         <IconButton icon={Users} label="Members" {...toggle("members")} />
       </Topbar>
       <Banner />
+      <ChannelKeyNotices channel={channel} />
       <div className="columns">
         <div className="conversation">
           <Timeline channel={channel} feed={feed} onIntent={setIntent} />

@@ -3,6 +3,7 @@ import { useState } from "react";
 import type { Channel } from "../api/types";
 import { AddPeopleDialog } from "../people/MemberPanel";
 import { channelIcon } from "../shell/ChannelList";
+import { StoppedChannels } from "../shell/KeyNotices";
 import { useChannels } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { Button, IconButton } from "../ui/Button";
@@ -32,6 +33,7 @@ export function ChannelsPage() {
       about="Private ones are listed here even if you cannot read them."
       action={add}
     >
+      <StoppedChannels />
       <SearchField label="Find a channel" value={query} onChange={setQuery} />
       <div className="list-box tall">
         {channels.length === 0 ? (
@@ -58,7 +60,9 @@ function Row({ channel, skipped }: { channel: Channel; skipped: boolean }) {
     <div className="line">
       <Icon />
       <strong>{channel.name}</strong>
-      <span className="help grow">{[channel.category, channel.topic].filter(Boolean).join(" · ")}</span>
+      <span className="help grow">
+        {[channel.keyNotice?.stopped && "Stopped", channel.category, channel.topic].filter(Boolean).join(" · ")}
+      </span>
       {channel.private && (
         <IconButton
           icon={UserPlus}

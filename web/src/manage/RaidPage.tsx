@@ -2,6 +2,7 @@ import { Ban, KeyRound, Lock, LockOpen, SearchX } from "lucide-react";
 import { useEffect, useRef, useState } from "react";
 import type { Member } from "../api/types";
 import { BanDialog } from "../people/Moderate";
+import { StoppedChannels, useStoppedChannels } from "../shell/KeyNotices";
 import { may, report, useAsk, useCommunity, useQuery } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { useNow } from "../state/time";
@@ -167,11 +168,16 @@ function Lockout({ bans }: { bans: number }) {
   useEffect(() => {
     if (bans > 0) stages.current?.scrollIntoView();
   }, [bans]);
+  const stopped = useStoppedChannels();
+  const unchanged =
+    stopped.length > 1 ? `those of ${count(stopped.length, "private channel")}` : `that of #${stopped[0]?.name}`;
+  const changed =
+    stopped.length > 0 ? `The community’s key has changed, but not ${unchanged}.` : "The key has changed.";
   const rotate = may(community, "rotate") && (
     <Button
       tone={silenced > 0 ? "primary" : "plain"}
       icon={KeyRound}
-      action={() => ask("rotate", {}).then(report("The key has changed."))}
+      action={() => ask("rotate", {}).then(report(changed))}
     >
       Change the key now
     </Button>
@@ -182,6 +188,7 @@ function Lockout({ bans }: { bans: number }) {
       about="A ban silences at once. In a wave of bans, the key changes about every 40 seconds, and that locks them out."
       action={rotate}
     >
+      <StoppedChannels />
       <div ref={stages} className="stages" role="status">
         <p className="card padded" data-state={silenced > 0 ? "waiting" : undefined}>
           <strong>{number(silenced)}</strong> silenced, but can still read

@@ -1,11 +1,12 @@
 import { UserPlus } from "lucide-react";
 import { useState } from "react";
 import type { Channel, Person } from "../api/types";
-import { may, report, useAsk, useQuery, useSeat } from "../state/community";
+import { may, report, useAsk, useChannels, useQuery, useSeat } from "../state/community";
 import { complain, openDialog } from "../state/overlays";
 import { Button } from "../ui/Button";
 import { SearchField } from "../ui/Form";
 import { Dialog } from "../ui/Overlay";
+import { Tagged } from "../ui/Person";
 import { PeopleList } from "./PeopleList";
 import { showProfile } from "./Profile";
 
@@ -23,6 +24,12 @@ export function MemberPanel({ channel }: { channel: Channel }) {
             Add people
           </Button>
         )}
+        {channel.lentToOwner && (
+          <p className="help">
+            A change of relays let the owner see the times, sizes and mentions of this channel’s messages until then,
+            but not what they say.
+          </p>
+        )}
       </div>
       <PeopleList of="members" channel={within?.id} query={query} onChoose={(person) => showProfile(person, within)} />
     </aside>
@@ -32,6 +39,7 @@ export function MemberPanel({ channel }: { channel: Channel }) {
 export function AddPeopleDialog({ channel }: { channel: Channel }) {
   const ask = useAsk();
   const [query, setQuery] = useState("");
+  const { readable, keyNotice } = useChannels().find(({ id }) => id === channel.id) ?? channel;
   const inside = new Set(useQuery("channelMembers", { channel: channel.id }).data);
   const add = ({ key, name }: Person) =>
     ask("addToChannel", { channel: channel.id, members: [key] }).then(
@@ -40,7 +48,16 @@ export function AddPeopleDialog({ channel }: { channel: Channel }) {
     );
   return (
     <Dialog title={`Add people to #${channel.name}`}>
-      <p>Each person you choose is given the channel’s key.</p>
+      <p>
+        {readable
+          ? "Each person you choose is given the channel’s key."
+          : "You are not in this channel, so you cannot give its key. Those you choose get it once staff who are in it are online."}
+      </p>
+      {keyNotice?.stopped && (
+        <p>
+          {keyNotice.reason} <Tagged text={keyNotice.remedy} />
+        </p>
+      )}
       <SearchField label="Find a member" autoFocus value={query} onChange={setQuery} />
       <div className="list-box">
         <PeopleList

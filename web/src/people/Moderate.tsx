@@ -80,7 +80,7 @@ export function KickDialog({ person, channel }: { person: Person; channel?: Chan
       <PersonLine person={person} />
       <p>
         {channel
-          ? "The channel’s key changes without them. They stay in the community."
+          ? "The channel’s messages wait until its own staff have changed its key, which is at once if they are online. This person stays in the community."
           : "The community’s key changes without them. They can return with an invite, if a moderator approves."}
       </p>
       <TextField {...REASON} value={reason} onChange={setReason} />

@@ -28,38 +28,59 @@ impl KeyNeed {
     }
 }
 
+/// How the keys of the private channels stand. Making it goes through the log, so keep it to ask about many.
+#[derive(Debug)]
+pub struct ChannelKeys<'a> {
+    authority: &'a Authority,
+    keyring: &'a Keyring,
+    last_move: Option<EventId>,
+}
+
 impl View {
-    /// Those of `channels` that are private and need a new key. Only its members can tell that a move is the reason.
-    pub fn key_needs(
-        &self,
-        channels: impl IntoIterator<Item = ChannelId>,
-    ) -> impl Iterator<Item = (ChannelId, KeyNeed)> {
-        let (authority, moved) = (&**self.authority(), last_move(self.authority()));
-        let need = move |scope| match authority.sendable(scope) {
+    pub fn channel_keys(&self) -> ChannelKeys<'_> {
+        let (authority, keyring) = (self.authority(), self.keyring());
+        ChannelKeys { authority, keyring, last_move: last_move(authority) }
+    }
+}
+
+impl ChannelKeys<'_> {
+    /// Only a channel's members can tell that a move is the reason.
+    pub fn need(&self, channel: ChannelId) -> Option<KeyNeed> {
+        let scope = channel.is_private().then(|| channel.scope())?;
+        match self.authority.sendable(scope) {
             Err(Unsendable::NoEpoch) => Some(KeyNeed::First),
-            _ if is_open_to_the_removed(authority, scope) => Some(KeyNeed::Removal),
+            _ if is_open_to_the_removed(self.authority, scope) => Some(KeyNeed::Removal),
             Err(Unsendable::TermEnded { .. }) => Some(KeyNeed::EndedTerm),
             Err(_) => Some(KeyNeed::Removal),
-            Ok(()) => {
-                is_address_lent(authority, self.keyring(), scope, moved?).then_some(KeyNeed::Move)
-            }
-        };
-        let private = channels.into_iter().filter(|channel| channel.is_private());
-        private.filter_map(move |channel| Some((channel, need(channel.scope())?)))
+            Ok(()) => is_address_lent(self.authority, self.keyring, scope, self.last_move?)
+                .then_some(KeyNeed::Move),
+        }
     }
 
-    /// The members of a private channel who can change its key, seniors first.
-    pub fn key_changers(&self, channel: ChannelId) -> Vec<MemberKey> {
-        let mut staff = self.key_givers(channel);
-        staff.retain(|&key| rules::may(self.authority(), key, to_rotate(channel.scope())));
+    /// Whether a move has called for lending the owner the channel's addresses until then, though she is not in it.
+    pub fn was_lent(&self, channel: ChannelId) -> bool {
+        let first = self.authority.rotation_ids(channel.scope()).next();
+        let is_earlier = |(moved, first)| !self.authority.in_past(moved, first);
+        self.last_move.zip(first).is_some_and(is_earlier)
+            && !has_owner(self.authority, channel.scope())
+    }
+
+    /// Its members who can change its key, seniors first.
+    pub fn changers(&self, channel: ChannelId) -> Vec<MemberKey> {
+        let mut staff = self.givers(channel);
+        staff.retain(|&key| rules::may(self.authority, key, to_rotate(channel.scope())));
         staff
     }
 
-    /// The members of a private channel whose clients hand its key to newcomers, seniors first.
-    pub fn key_givers(&self, channel: ChannelId) -> Vec<MemberKey> {
-        let staff = self.authority().staff().into_iter().map(|(key, _)| key);
-        staff.filter(|&key| self.authority().is_member(channel.scope(), key)).collect()
+    /// Its members whose clients hand its key to newcomers, seniors first.
+    pub fn givers(&self, channel: ChannelId) -> Vec<MemberKey> {
+        let staff = self.authority.staff().into_iter().map(|(key, _)| key);
+        staff.filter(|&key| self.authority.is_member(channel.scope(), key)).collect()
     }
+}
+
+fn has_owner(authority: &Authority, scope: Scope) -> bool {
+    authority.owner().is_some_and(|owner| authority.is_member(scope, owner))
 }
 
 /// What a member of `scope` needs in order to change its key.
@@ -111,8 +132,7 @@ pub fn is_address_lent(
     moved: EventId,
 ) -> bool {
     let current = authority.epoch(scope).and_then(|epoch| keyring.address(authority, epoch));
-    let has_owner = authority.owner().is_some_and(|owner| authority.is_member(scope, owner));
-    current.filter(|_| !has_owner).is_some_and(|current| {
+    current.filter(|_| !has_owner(authority, scope)).is_some_and(|current| {
         let mut all = keyring.addresses(authority, scope).into_iter();
         all.any(|(first, address)| address.0 == current.0 && !authority.in_past(moved, first))
     })

@@ -1,6 +1,6 @@
 //! Nothing that is said in a private channel reaches those who are out of it.
 
-use folkmoot_client::{Command, Setting, StaffCommand};
+use folkmoot_client::{Command, KeyNeed, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::keys::{self, SignedHeader};
@@ -121,6 +121,26 @@ fn lent_addresses(moot: &Moot) -> Vec<Secret> {
     });
     let header = |epoch| SignedHeader::of(fold.event(epoch).unwrap()).unwrap().header;
     loans.map(|(epoch, key)| key.address(&header(epoch))).collect()
+}
+
+#[test]
+fn members_are_told_of_a_loan_and_a_steward_who_returns_later_ends_it() {
+    let mut moot = with_a_private_channel(true);
+    let told = |moot: &Moot| {
+        let view = moot.members[YUL].client.view();
+        (view.channel_keys().need(VAULT), view.channel_keys().was_lent(VAULT))
+    };
+    assert_eq!(told(&moot), (None, false));
+    stop(&mut moot, [ANN]);
+    Move::new(&mut moot).in_full();
+    moot.wait(10);
+    assert_eq!(told(&moot), (Some(KeyNeed::Move), true));
+    assert!(yul_says(&mut moot, "not held"));
+
+    moot.members[ANN].is_steward = true;
+    moot.restart_with_records(ANN);
+    moot.wait(10);
+    assert_eq!(told(&moot), (None, true));
 }
 
 /// Yul comes online only after Ann has moved the channel, and must not lend the new address.

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use folkmoot_client::{Channel, Setting, StaffCommand};
+use folkmoot_client::{Channel, ChannelKeys, Setting, StaffCommand, View};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::{ChannelId, MemberKey};
-use folkmoot_session::{label, staff};
+use folkmoot_session::{channel_keys, label, staff};
 use serde_json::json;
 
-use super::output::{remarks, table};
+use super::output::{note, remarks, table};
 use super::settings::{Switch, since_now};
 use super::{Session, moderation, time};
 
@@ -92,10 +92,14 @@ impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let view = session.community.view().await?;
         let Self::Channel(change) = self else {
-            let channels = view.channels();
+            let (channels, keys) = (view.channels(), view.channel_keys());
+            channels
+                .iter()
+                .filter_map(|each| channel_keys::notice(&view, &keys, each))
+                .for_each(note);
             return session.answer(
-                Vec::from_iter(channels.iter().map(json)),
-                table(channels.iter().map(row)),
+                Vec::from_iter(channels.iter().map(|each| json(&view, &keys, each))),
+                table(channels.iter().map(|each| row(&keys, each))),
             );
         };
         match change {
@@ -135,11 +139,18 @@ impl Command {
             Change::Add { channel, who } => {
                 let (channel, members) =
                     (private(session, &channel).await?, session.members(&who).await?);
-                let done =
-                    format!("Added {} to #{}.", session.describe(&members).await?, channel.name);
-                session
-                    .act([StaffCommand::AddToChannel { channel: channel.id, members }], done)
-                    .await
+                let who = session.describe(&members).await?;
+                let events = session
+                    .save([StaffCommand::AddToChannel { channel: channel.id, members }])
+                    .await?;
+                let view = session.community.latest_view().await?;
+                let notice = channel_keys::notice(&view, &view.channel_keys(), &channel);
+                let wait = notice.filter(|notice| notice.stopped).map(|notice| notice.to_string());
+                let wait = wait.or_else(|| channel_keys::key_from_others(&view, &channel));
+                let text = wait.as_ref().map_or(String::new(), |wait| format!(" {wait}"));
+                let json = json!({ "state": "saved", "events": events, "key_awaits": wait });
+                session.options.show(json, format_args!("Added {who} to #{}.{text}", channel.name));
+                Ok(())
             }
             Change::Remove { channel, who } => {
                 let (channel, targets) =
@@ -174,23 +185,36 @@ async fn describe_removal(
     Ok(sentences.join(" "))
 }
 
+/// Tells someone who writes in a private channel if it needs a new key.
+pub async fn warn_of_key(session: &Session<'_>, channel: ChannelId) -> Result<()> {
+    if channel.is_private() {
+        let view = session.community.latest_view().await?;
+        let notice = |channel| channel_keys::notice(&view, &view.channel_keys(), &channel);
+        view.channel(channel).and_then(notice).into_iter().for_each(note);
+    }
+    Ok(())
+}
+
 pub async fn private(session: &Session<'_>, name: &str) -> Result<Channel> {
     let channel = session.channel(name).await?;
     ensure!(channel.id.is_private(), "#{} is public: every member is in it", channel.name);
     Ok(channel)
 }
 
-fn json(channel: &Channel) -> serde_json::Value {
+fn json(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> serde_json::Value {
     json!({
         "id": channel.id, "name": channel.name, "topic": channel.topic, "category": channel.category,
         "private": channel.id.is_private(), "announcement_only": channel.announcement_only,
-        "slow_mode_s": channel.slow_mode_s,
+        "slow_mode_s": channel.slow_mode_s, "key_notice": channel_keys::notice(view, keys, channel),
+        "lent_to_owner": keys.was_lent(channel.id),
     })
 }
 
-fn row(channel: &Channel) -> [String; 4] {
+fn row(keys: &ChannelKeys<'_>, channel: &Channel) -> [String; 4] {
     let remarks = remarks([
         (channel.id.is_private(), "private".into()),
+        (keys.need(channel.id).is_some_and(|need| need.stops_messages()), "stopped".into()),
+        (keys.was_lent(channel.id), "a move showed the owner its times, sizes and mentions".into()),
         (channel.announcement_only, "announcement-only".into()),
         (channel.slow_mode_s > 0, format!("slow mode {} s", channel.slow_mode_s)),
     ]);

@@ -150,6 +150,7 @@ async fn send(session: &Session<'_>, channel: ChannelId, bodies: Vec<Body>) -> R
             Err(error) => failed.push((place, error)),
         }
     }
+    super::channels::warn_of_key(session, channel).await?;
     let places = Vec::from_iter(failed.iter().map(|(place, _)| place.to_string()));
     // A failure comes before "queued", which would promise that every message is on the disk.
     let Some((_, error)) = failed.into_iter().next() else { return queued.map_or(Ok(saved), Err) };

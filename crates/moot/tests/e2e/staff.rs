@@ -21,6 +21,31 @@ fn a_private_channel_is_read_only_by_those_in_it() {
 }
 
 #[test]
+fn an_owner_outside_a_stopped_channel_is_told_who_can_mend_it() {
+    let world = World::on(Kind::Ours, 1);
+    let (olive, [ada, ana, bo]) = (&world.owner, world.admit(["ada", "ana", "bo"]));
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    ada.ok(["channel", "add", "den", "ana"]);
+    let said = olive.ok(["channel", "add", "den", "bo"]);
+    assert!(said.contains("you cannot give its key. They get it once ada"), "{said}");
+
+    for said in [olive.ok(["kick", "ana"]), olive.ok(["rotate"])] {
+        assert!(said.contains("#den is stopped") && said.contains("that key: ada"), "{said}");
+    }
+    olive.fails(["rotate", "--channel", "den"], "that key: ada");
+    olive.ok(["demote", "ada"]);
+    olive.fails(["rotate", "--channel", "den"], "must join the channel");
+    assert!(olive.ok(["channels"]).contains("stopped"));
+
+    olive.ok(["channel", "add", "den", "olive"]);
+    olive.ok(["rotate", "--channel", "den"]);
+    assert!(!olive.ok(["channels"]).contains("stopped"));
+    bo.ok(["send", "den", "after ana"]);
+    assert!(world.readable_by(&ana).is_empty());
+}
+
+#[test]
 fn roles_timeouts_slow_mode_announcements_lockdown_and_removal() {
     let world = World::on(Kind::Ours, 3);
     let (olive, [usher, ana]) = (&world.owner, world.admit(["usher", "ana"]));

@@ -234,7 +234,11 @@ pub enum StaffCall {
         author: Id<MemberKey>,
         post: Id<MessageId>,
     },
-    Rotate,
+    Rotate {
+        /// A private channel, to change its key and not the community's.
+        #[ts(optional)]
+        channel: Option<Id<ChannelId>>,
+    },
     Configure {
         change: SettingsChange,
     },

@@ -150,6 +150,25 @@ pub struct Channel {
     pub readable: bool,
     pub announcement_only: bool,
     pub slow_mode_seconds: u64,
+    pub key_notice: Option<KeyNotice>,
+    /// A change of relays lets the owner, who is not in it, see the times, sizes and mentions of its messages until then.
+    pub lent_to_owner: bool,
+}
+
+/// A private channel needs a new key.
+#[derive(Debug, Clone, PartialEq, Serialize, TS)]
+pub struct KeyNotice {
+    /// Its members' messages are queued until it has one.
+    pub stopped: bool,
+    pub reason: String,
+    /// Who can make one.
+    pub remedy: String,
+}
+
+impl std::fmt::Display for KeyNotice {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {}", self.reason, self.remedy)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]

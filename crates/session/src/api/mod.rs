@@ -60,7 +60,7 @@ mod tests {
         let types = declare!(
             AccountCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
             BackupSaved, Preview,
-            Community, Membership, Joining, Hold, HoldKind, Permission, Layout, Channel, Role, Person,
+            Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
             Gap, GapCause,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
