@@ -36,3 +36,16 @@ their signer outranked that member both then and now. `docs/reference/protocol.m
 - A reaction cannot carry a mark. Dropping all of them during a lockdown would hide honest ones, so a backdated one is shown.
 
 Six of the eight tests in `crates/lab/tests/hostile/restrictions.rs` failed on the old code. The other two guard what was already right.
+
+## Making the mark last
+
+A marked post lost its mark when it was fetched again after the restriction, and a lifted restriction counted for nothing. So a post that was openly dated within a lockdown became an ordinary one when that ended.
+
+| Option | Verdict |
+| --- | --- |
+| Go on hiding what is dated within a lifted restriction | Lifting is the remedy for a rogue's lockdown, and for one that the other side of a partition never heard of. It would lose saved posts for good |
+| Mark for good all that is dated before any lockdown | One lockdown would mark the whole history of every member, and the mark would single out nothing |
+| **Mark for good what is dated within a lockdown, or before the end of its author's timeout, and clear no stored mark** | Chosen, and the only one built |
+
+A device that had the honest posts before keeps them unmarked, so the backdated ones stand out there. One that first loads history during a lockdown keeps the mark on all of it.
+Edits and reactions still lose theirs. They show no date, and could as well have been made afterwards. Each post of history costs three more lookups in the fold, and a live one none.

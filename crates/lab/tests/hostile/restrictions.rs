@@ -144,7 +144,7 @@ fn a_reader_who_was_away_gets_a_banned_authors_posts_only_as_history() {
 }
 
 #[test]
-fn a_backdated_post_is_hidden_live_and_marked_in_history_while_the_timeout_lasts() {
+fn a_backdated_post_is_hidden_live_and_marked_in_history_even_after_the_timeout() {
     let mut moot = Moot::new();
     let before = moot.now().unix_ms - 2_000;
     moot.set(OWNER, Field::Timeout(moot.key(XAN)), Setting::Number(moot.unix_s() + 60));
@@ -154,7 +154,37 @@ fn a_backdated_post_is_hidden_live_and_marked_in_history_while_the_timeout_lasts
     assert_eq!(arrival(&moot, YUL, "backdated").hidden, Some(Hidden::TimedOut));
     assert_eq!(read_afresh(&mut moot, ["backdated", "brazen"]), [MARKED, Some(Hidden::TimedOut)]);
     moot.wait(60);
-    assert_eq!(read_afresh(&mut moot, ["backdated", "brazen"]), [SHOWN, Some(Hidden::TimedOut)]);
+    assert_eq!(read_afresh(&mut moot, ["backdated", "brazen"]), [MARKED, Some(Hidden::TimedOut)]);
+    say(&mut moot, XAN, "afterwards");
+    assert_eq!(read_afresh(&mut moot, ["afterwards"]), [SHOWN]);
+}
+
+#[test]
+fn what_was_posted_under_a_restriction_stays_marked_once_that_is_lifted() {
+    for is_timeout in [false, true] {
+        let mut moot = Moot::new();
+        say(&mut moot, YUL, "before");
+        moot.wait(2);
+        restrict(&mut moot, ANN, is_timeout, 600);
+        moot.post(XAN, "brazen", moot.now().unix_ms);
+        say(&mut moot, MEG, "by staff");
+        let field = if is_timeout { Field::Timeout(moot.key(XAN)) } else { Field::Lockdown };
+        moot.members[ANN].fast_ms = 1_900;
+        moot.set(ANN, field, Setting::Number(0));
+        say(&mut moot, XAN, "just after");
+        let read = read_afresh(&mut moot, ["before", "brazen", "by staff", "just after"]);
+        assert_eq!(read, [SHOWN, MARKED, SHOWN, SHOWN], "timeout: {is_timeout}");
+    }
+}
+
+#[test]
+fn a_rogue_who_is_undone_and_demoted_leaves_no_mark_on_history() {
+    let mut moot = Moot::new();
+    say(&mut moot, XAN, "before");
+    moot.set(MEG, Field::Lockdown, Setting::Number(1));
+    moot.set(OWNER, Field::Lockdown, Setting::Number(0));
+    demote(&mut moot, MEG);
+    assert_eq!(read_afresh(&mut moot, ["before"]), [SHOWN]);
 }
 
 #[test]
