@@ -48,9 +48,11 @@ pub enum Ask {
     Stuck {
         events: Vec<EventId>,
     },
+    /// Takes back the asker's requests to join or to leave that have this round, and this date or an earlier one.
+    Retract,
 }
 
-codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events } });
+codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {

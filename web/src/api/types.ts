@@ -4,7 +4,11 @@ export type AccountCall = { "method": "start", name: string, key: string | null,
 /**
  * Those of the communities in the backup that `key` came from.
  */
-addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, };
+addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
+/**
+ * Even if the relays cannot be told of that.
+ */
+force: boolean | null, };
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, 
 /**

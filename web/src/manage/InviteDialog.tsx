@@ -1,4 +1,5 @@
 import { useState } from "react";
+import type { Done } from "../api/types";
 import { useAsk, useCommunity } from "../state/community";
 import { Form, Select, Switch, useDraft } from "../ui/Form";
 import { count, DAY, duration, HOUR } from "../ui/format";
@@ -13,21 +14,20 @@ const LIMITS = [0, 1, 10, 100, 1000].map((uses) => [uses, uses ? count(uses, "us
 export function InviteDialog() {
   const ask = useAsk();
   const { name } = useCommunity();
-  const [link, setLink] = useState<string>();
+  const [made, setMade] = useState<Done>();
   const { values, bind } = useDraft({ seconds: 7 * DAY, maxUses: 100, needsApproval: false, withholdsHistory: false });
-  const create = async () => {
-    const { link } = await ask("createInvite", {
-      ...values,
-      seconds: values.seconds || null,
-    });
-    if (link === null)
-      throw new Error("Too few relays are in reach to save the invite. Try again when you are back online.");
-    setLink(link);
-  };
+  const create = () => ask("createInvite", { ...values, seconds: values.seconds || null }).then(setMade);
   return (
     <Dialog title={`Invite people to ${name}`}>
-      {link ? (
-        <InviteLink invite={link} />
+      {made?.link ? (
+        <>
+          {!made.saved && (
+            <p className="note waiting">
+              This link does not work yet, since too few relays have saved it. Your app keeps trying.
+            </p>
+          )}
+          <InviteLink invite={made.link} />
+        </>
       ) : (
         <Form submit="Create link" onSubmit={create}>
           <div className="pair">

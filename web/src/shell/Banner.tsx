@@ -42,7 +42,7 @@ const AFTERWARDS = "You can read what was already on this device, but nothing ne
 const trouble = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "trouble", title, detail });
 const waiting = (icon: LucideIcon, title: string, detail: string): Notice => ({ icon, tone: "waiting", title, detail });
 
-function standing({ membership, me, diskTrouble }: Community): Notice | undefined {
+function standing({ membership, joining, me, diskTrouble }: Community): Notice | undefined {
   if (membership === "banned") return trouble(Ban, "You were banned from this community.", AFTERWARDS);
   if (membership === "kicked")
     return trouble(
@@ -52,6 +52,9 @@ function standing({ membership, me, diskTrouble }: Community): Notice | undefine
     );
   if (membership === "unbanned")
     return waiting(DoorOpen, "Your ban was lifted.", `${AFTERWARDS} An invite lets you join again.`);
+  if (joining?.waiting)
+    return waiting(DoorOpen, "You have asked to join again.", `${messageOf(joining.reason)} ${AFTERWARDS}`);
+  if (joining) return trouble(DoorOpen, "You were not let in.", `${messageOf(joining.reason)} ${AFTERWARDS}`);
   if (membership === "left") return waiting(DoorOpen, "You left this community.", AFTERWARDS);
   if (membership === "leaving")
     return waiting(

@@ -1,3 +1,4 @@
+import { useState } from "react";
 import { call } from "../api/connection";
 import { useAsk, useCommunity } from "../state/community";
 import { FormDialog } from "../ui/Overlay";
@@ -13,16 +14,25 @@ export function LeaveDialog() {
 }
 
 export function ForgetDialog() {
-  const { id, name, membership } = useCommunity();
+  const { id, name, membership, joining } = useCommunity();
+  // Taking a request back passes through "leaving", which must not change what the dialog says.
+  const [was] = useState({ asking: joining?.waiting, leaving: membership === "leaving" });
+  const [force, setForce] = useState(false);
+  const forget = () =>
+    call("forget", { target: id, force }).catch((error) => {
+      setForce(true);
+      throw error;
+    });
   return (
     <FormDialog
       title={`Remove ${name || "this community"}?`}
-      submit="Remove"
+      submit={force ? "Remove anyway" : "Remove"}
       tone="danger"
-      onSubmit={() => call("forget", { target: id })}
+      onSubmit={forget}
     >
       <p>This deletes its messages and keys from this device. Nobody else is affected.</p>
-      {membership === "leaving" && (
+      {was.asking && <p>Your request to join is taken back first.</p>}
+      {was.leaving && (
         <p className="note trouble">Your leave has not taken effect yet. If it is still queued, you stay a member.</p>
       )}
     </FormDialog>

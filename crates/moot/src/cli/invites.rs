@@ -1,12 +1,14 @@
 //! Invites, and the queue of those who need approval.
 
+use std::future::pending;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use folkmoot_client::{Applicant, InviteInfo, InviteTerms, Member, Outcome, Setting, StaffCommand};
+use folkmoot_client::{Applicant, InviteInfo, InviteTerms, Member, Setting, StaffCommand};
 use folkmoot_protocol::control::Field;
 use folkmoot_protocol::ids::MemberKey;
+use folkmoot_runtime::NewInvite;
 use folkmoot_session::{names, staff};
 use serde_json::json;
 
@@ -105,13 +107,6 @@ impl Command {
                 no_history,
                 web_app,
             } => {
-                // Queued, it would be made when nobody is there to be given the link.
-                let online = session.until(session.patience(), |status| status.caught_up).await?;
-                ensure!(
-                    online.is_some(),
-                    "cannot make an invite: {}",
-                    session.queued().await?.reason
-                );
                 let valid_for_s =
                     expires.map(|time| time.as_secs()).or(InviteTerms::default().valid_for_s);
                 let max_uses = max_uses.map_or(InviteTerms::DEFAULT_USES, NonZeroU64::get);
@@ -121,12 +116,15 @@ impl Command {
                     needs_approval: approval,
                     withholds_history: no_history,
                 };
-                let Some(Outcome::Invite(invite)) =
-                    session.staff([StaffCommand::Invite(terms)]).await?.pop()
-                else {
-                    bail!("the client made no invite");
-                };
+                let give_up = session.wait(session.patience(), pending::<()>());
+                let NewInvite { invite, is_saved } =
+                    session.community.invite(terms, give_up).await?;
                 let link = web_app.map_or_else(|| invite.to_string(), |app| app.link(&invite));
+                if !is_saved {
+                    let mut queued = session.queued().await?;
+                    queued.reason += &format!(". Once it is saved, its link is <{link}>");
+                    bail!(queued);
+                }
                 session.options.show(json!({ "link": link, "id": invite.id() }), link);
                 note(
                     "Whoever gets this link can see for ever which keys are members, staff, banned or in a private \

@@ -9,6 +9,7 @@ mod incomplete;
 mod invites;
 mod links;
 mod names;
+mod pending;
 mod promises;
 mod proxies;
 mod queued;

@@ -48,9 +48,11 @@ pub enum AccountCall {
         name: String,
         relays: Vec<String>,
     },
-    /// Deletes a community's files from this home.
+    /// Deletes a community's files from this home, after taking back any request to join it.
     Forget {
         target: Id<CommunityId>,
+        /// Even if the relays cannot be told of that.
+        force: Option<bool>,
     },
 }
 

@@ -1,5 +1,7 @@
 //! Joining and leaving, and showing the stewards when we are stuck.
 
+mod retraction;
+
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -12,7 +14,9 @@ use folkmoot_protocol::ids::{InviteId, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Endorsement};
+use folkmoot_protocol::wire::NostrId;
 
+use self::retraction::Retraction;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::{invites, rules};
@@ -23,12 +27,18 @@ use crate::{Joining, Membership, Refusal};
 #[derive(Debug, Clone)]
 pub enum Wish {
     /// `at` is when the member asked, so that being declined once does not answer a later wish.
-    Join { invite: Box<SecretKey>, at: u64 },
+    Join {
+        invite: Box<SecretKey>,
+        at: u64,
+    },
     /// `round` is that of the membership to be left, so that the wish does not outlive it.
-    Leave { round: u32 },
+    Leave {
+        round: u32,
+    },
+    Retract(Retraction),
 }
 
-codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round } });
+codec_enum!(Wish { 0 => Join { invite, at }, 1 => Leave { round }, 2 => Retract(retraction) });
 
 #[derive(Debug)]
 pub struct Standing {
@@ -43,6 +53,10 @@ pub struct Standing {
     ask_at: Duration,
     /// The round that we last asked in.
     round: Option<u32>,
+    /// The envelope of the retraction that is on its way, and its date.
+    retracting: Option<(NostrId, u64)>,
+    /// Until then, a wish from the disk may have been read before our own last one was written.
+    disk_is_current_at: Duration,
     stuck: Option<(Duration, u32)>,
 }
 
@@ -57,6 +71,8 @@ impl Standing {
             asks: 0,
             ask_at: Duration::ZERO,
             round: None,
+            retracting: None,
+            disk_is_current_at: Duration::ZERO,
             stuck: None,
         }
     }
@@ -71,6 +87,17 @@ impl Standing {
         let at = match &self.wish {
             // Opening the same link again repeats the request, which may be older than the invite's expiry.
             Some(Wish::Join { invite: same, at }) if *same == invite && *at > declined => *at,
+            Some(Wish::Leave { round } | Wish::Retract(Retraction { stays: true, round, .. }))
+                if core.is_member() =>
+            {
+                let retraction =
+                    Retraction { stays: true, invite, round: *round, at: 0, saved_at: None };
+                self.set(core, Wish::Retract(retraction));
+                return Ok(());
+            }
+            Some(Wish::Retract(retraction)) => {
+                core.io.unix_s().max(declined.max(retraction.at).saturating_add(1))
+            }
             _ => core.io.unix_s().max(declined.saturating_add(1)),
         };
         self.set(core, Wish::Join { invite, at });
@@ -86,17 +113,15 @@ impl Standing {
         if core.address.owner == core.key() {
             return Err(Refusal::OwnerStays);
         }
-        // The relays have the request to join, and a steward will answer it whatever this device forgets.
-        let is_asking = match self.membership {
-            Membership::Joining(joining) => joining.is_waiting(),
-            Membership::Unknown => matches!(self.wish, Some(Wish::Join { .. })),
-            _ => false,
-        };
-        if is_asking {
-            let why = "a request to join cannot be taken back: leave once you have been let in";
-            return Err(Refusal::Invalid(why.into()));
+        let round = rules::round(&core.authority, core.key());
+        match self.wish.clone().filter(|_| self.is_asking(core)) {
+            Some(Wish::Join { invite, at }) => {
+                let retraction = Retraction { stays: false, invite, round, at, saved_at: None };
+                self.set(core, Wish::Retract(retraction));
+            }
+            Some(_) => {}
+            None => self.set(core, Wish::Leave { round }),
         }
-        self.set(core, Wish::Leave { round: rules::round(&core.authority, core.key()) });
         if let Some(name) = self.joined_by.take() {
             core.io.delete(Key::JoinedBy);
             withdrawals::withdraw(core, name);
@@ -104,16 +129,41 @@ impl Standing {
         Ok(())
     }
 
-    /// Takes up a wish to leave that another process has stored, and says whether it was new to this one.
+    /// Whether the relays may hold a request to join that a steward would grant.
+    pub fn is_asking(&self, core: &Core) -> bool {
+        match (&self.wish, self.membership) {
+            (Some(Wish::Join { .. }), Membership::Joining(joining)) => joining.is_waiting(),
+            (Some(Wish::Join { .. }), Membership::Unknown) => core.request_key().is_some(),
+            (Some(Wish::Retract(retraction)), _) => {
+                !retraction.stays && retraction.saved_at.is_none()
+            }
+            _ => false,
+        }
+    }
+
+    /// Takes up a change of mind that another process has stored, and says whether it was new to this one.
     pub fn hear_of(&mut self, core: &mut Core, wish: Wish) -> bool {
         let now = rules::round(&core.authority, core.key());
-        let is_new = self.wish.is_none()
-            && core.is_member()
-            && matches!(wish, Wish::Leave { round } if round == now);
-        if is_new {
-            self.set(core, wish);
+        let is_new = match (&self.wish, &wish) {
+            (None | Some(Wish::Retract(_)), Wish::Leave { round }) => {
+                core.is_member() && *round == now
+            }
+            (Some(Wish::Leave { .. }), Wish::Retract(theirs)) => theirs.stays,
+            (Some(Wish::Join { at, .. }), Wish::Retract(theirs)) => {
+                !theirs.stays && theirs.at >= *at
+            }
+            (Some(Wish::Retract(ours)), Wish::Join { at, .. }) => !ours.stays && *at > ours.at,
+            _ => false,
+        };
+        if !is_new || core.io.now < self.disk_is_current_at {
+            return false;
         }
-        is_new
+        self.take_up(core, wish);
+        // We may have repeated the request since.
+        if let Some(Wish::Retract(retraction @ Retraction { saved_at: Some(_), .. })) = &self.wish {
+            core.ask_as_of(retraction.date(core.io.unix_s()).min(core.io.unix_s()), Ask::Retract);
+        }
+        true
     }
 
     /// What the present wish to join would be withdrawn as.
@@ -133,8 +183,44 @@ impl Standing {
 
     fn set(&mut self, core: &mut Core, wish: Wish) {
         core.io.put(Key::Wish, &wish);
+        self.disk_is_current_at = core.io.now + WISH_REACHES_DISK;
+        self.take_up(core, wish);
+    }
+
+    fn take_up(&mut self, core: &mut Core, wish: Wish) {
+        self.stop_retracting(core);
         (self.wish, self.asks, self.round) = (Some(wish), 0, None);
         self.assess(core);
+    }
+
+    fn stop_retracting(&mut self, core: &mut Core) {
+        if let Some((envelope, _)) = self.retracting.take() {
+            core.net.withdraw(&envelope);
+        }
+    }
+
+    /// Ends the wish, which the log has answered.
+    fn conclude(&mut self, core: &mut Core) {
+        if let Some(name) = self.joining_name(core) {
+            self.joined_by = Some(name);
+            core.io.put(Key::JoinedBy, &name);
+        }
+        self.stop_retracting(core);
+        core.io.delete(Key::Wish);
+        let admitted =
+            core.authority.admissions(Scope::Community, core.key()).last().map(|event| event.at());
+        match self.wish.take() {
+            // She was in already, and may have asked to leave from a disk that is gone. A leave from now on must stand.
+            Some(Wish::Join { at, .. }) if core.is_member() && admitted < Some(at) => {
+                core.ask_as_of(at.min(core.io.unix_s()).saturating_sub(1), Ask::Retract)
+            }
+            Some(Wish::Retract(retraction)) => {
+                if let Some(remedy) = retraction.remedy(core) {
+                    self.set(core, remedy);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Why no message of ours will ever be sent, if that is so.
@@ -155,19 +241,17 @@ impl Standing {
         let answered = match self.wish {
             Some(Wish::Join { .. }) => inside || authority.is_banned(me),
             Some(Wish::Leave { round }) => !inside || rules::round(authority, me) > round,
+            Some(Wish::Retract(ref retraction)) => retraction.is_overtaken(core),
             None => false,
         };
         if answered && core.is_settled() {
-            if let Some(name) = self.joining_name(core) {
-                self.joined_by = Some(name);
-                core.io.put(Key::JoinedBy, &name);
-            }
-            self.wish = None;
-            core.io.delete(Key::Wish);
+            self.conclude(core);
         }
+        let authority = &core.authority;
         self.membership = match &self.wish {
             _ if self.link_is_forged => Membership::Joining(Joining::LinkForged),
             Some(Wish::Leave { .. }) if inside => Membership::Leaving,
+            Some(Wish::Retract(Retraction { saved_at: None, .. })) => Membership::Leaving,
             _ if inside => Membership::Member,
             Some(_) if !core.is_settled() => Membership::Unknown,
             _ if authority.is_banned(me) => Membership::Banned,
@@ -188,6 +272,7 @@ impl Standing {
 
     /// `unsendable` says that a rotation is all that we are waiting for, and `in_doubt` that a wish to join may have been withdrawn.
     pub fn drive(&mut self, core: &mut Core, unsendable: bool, in_doubt: bool) {
+        self.watch_retraction(core);
         // A request from before the first removal readmits nobody.
         if self.wish.is_some() && !(in_doubt && rules::round(&core.authority, core.key()) > 0) {
             self.ask(core);
@@ -209,6 +294,27 @@ impl Standing {
             ));
             show_newest(core);
         }
+    }
+
+    fn watch_retraction(&mut self, core: &mut Core) {
+        let (Some((envelope, date)), Some(Wish::Retract(retraction))) =
+            (self.retracting, &self.wish)
+        else {
+            return;
+        };
+        if core.net.acks(&envelope) < core.quorum.min(core.net.most_liars() + 1) {
+            return;
+        }
+        // Until its date has passed, it would end the member's next request too. Only a wrong clock dates it further ahead.
+        let wait = Duration::from_secs(date.saturating_add(1))
+            .saturating_sub(Duration::from_millis(core.io.unix_ms()));
+        if !wait.is_zero() && wait <= RETRACTION_AHEAD {
+            return core.io.wake_at(core.io.now + wait);
+        }
+        let saved = Retraction { saved_at: Some(core.io.unix_s()), ..retraction.clone() };
+        core.net.release(envelope, core.io.now + CONTROL_LIFETIME);
+        self.retracting = None;
+        self.set(core, Wish::Retract(saved));
     }
 
     fn ask(&mut self, core: &mut Core) {
@@ -233,10 +339,23 @@ impl Standing {
                 (*at, Ask::Join { invite, identity, name: core.name.clone() })
             }
             Some(Wish::Leave { .. }) if core.is_settled() => (core.io.unix_s(), Ask::Leave),
+            Some(Wish::Retract(retraction))
+                if retraction.saved_at.is_none() && core.is_settled() =>
+            {
+                core.invite_key = Some(SecretKey::clone(&retraction.invite));
+                (retraction.date(core.io.unix_s()), Ask::Retract)
+            }
             _ => return,
         };
         let patience = if ask == Ask::Leave { LEAVE_INTERVAL } else { ADMISSION_INTERVAL };
-        core.ask_as_of(at, ask);
+        if ask == Ask::Retract {
+            self.stop_retracting(core);
+            let envelope = core.request(at, ask);
+            self.retracting =
+                envelope.map(|envelope| (core.net.publish(Priority::Admission, envelope), at));
+        } else {
+            core.ask_as_of(at, ask);
+        }
         self.ask_at = core.io.now + patience + core.io.backoff(ASK_AGAIN, self.asks);
         core.io.wake_at(self.ask_at);
         (self.asks, self.round) = (self.asks + 1, Some(round));

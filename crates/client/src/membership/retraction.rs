@@ -1,0 +1,60 @@
+//! Taking back a request to join or to leave.
+//!
+//! The relays hold a request for the next steward who comes online, so forgetting it here would end nothing.
+
+use folkmoot_protocol::codec_struct;
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::Scope;
+
+use super::Wish;
+use crate::core::Core;
+use crate::limits::RESUME_SLACK_S;
+use crate::log::rules;
+
+#[derive(Debug, Clone)]
+pub struct Retraction {
+    /// Whether the request was to leave.
+    pub stays: bool,
+    /// The invite that she had asked to join by, or that she has opened in order to stay.
+    pub invite: Box<SecretKey>,
+    /// The round of the request, and its date if it was to join.
+    pub round: u32,
+    pub at: u64,
+    /// The Unix second by which an honest relay had the retraction.
+    pub saved_at: Option<u64>,
+}
+
+codec_struct!(Retraction { stays, invite, round, at, saved_at });
+
+impl Retraction {
+    /// Each repeat of a request to leave has a new date, by a clock whose correction may have been rounded the other way.
+    pub fn date(&self, now_s: u64) -> u64 {
+        if self.stays { now_s + 1 } else { self.at }
+    }
+
+    /// Whether the member has been removed or admitted since.
+    pub fn is_overtaken(&self, core: &Core) -> bool {
+        core.is_member() != self.stays || rules::round(&core.authority, core.key()) > self.round
+    }
+
+    /// What undoes that, if it was a steward's answer to the request, given before the retraction could arrive.
+    pub fn remedy(&self, core: &Core) -> Option<Wish> {
+        let (authority, me) = (&core.authority, core.key());
+        let crossed = |at: u64| self.saved_at.is_none_or(|saved| at <= saved + RESUME_SLACK_S);
+        let removals = authority.removals(Scope::Community, me);
+        match removals.get(self.round as usize..)? {
+            [removal] if self.stays && !core.is_member() => {
+                let join = Wish::Join { invite: self.invite.clone(), at: core.io.unix_s() };
+                (rules::is_leave(removal.event.action()) && crossed(removal.event.at()))
+                    .then_some(join)
+            }
+            [] if !self.stays => {
+                let admitted = authority.admissions(Scope::Community, me).last()?.at();
+                let is_answer =
+                    admitted.saturating_add(RESUME_SLACK_S) >= self.at && crossed(admitted);
+                is_answer.then_some(Wish::Leave { round: self.round })
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A member who changes her mind about leaving or joining ends up where she last wanted to be.
+
+use folkmoot_client::{Command, InviteTerms, Membership, Outcome, StaffCommand};
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::invite::Invite;
+
+use crate::moot::*;
+
+fn membership(moot: &Moot, member: usize) -> Membership {
+    moot.members[member].client.status().membership
+}
+
+fn join(moot: &mut Moot, member: usize, invite: &Invite) {
+    moot.command(member, Command::Join(Box::new(invite.clone())));
+}
+
+/// Meg asks to leave while no steward is online.
+fn leaving() -> (Moot, Invite) {
+    let mut moot = Moot::new();
+    let invite = moot.invite();
+    moot.members[OWNER].running = false;
+    moot.command(MEG, Command::Leave);
+    moot.wait(20);
+    (moot, invite)
+}
+
+#[test]
+fn joining_again_takes_back_a_leave_that_no_steward_has_seen() {
+    for keeps_her_disk in [true, false] {
+        let (mut moot, invite) = leaving();
+        if !keeps_her_disk {
+            moot.restart(MEG);
+        }
+        join(&mut moot, MEG, &invite);
+        moot.wait(4);
+        assert_eq!(membership(&moot, MEG), Membership::Member);
+        moot.members[MEG].running = false;
+        moot.restart_with_records(OWNER);
+        moot.wait(30);
+        assert!(moot.fold(OWNER).removals(Scope::Community, moot.key(MEG)).is_empty());
+
+        let phone = moot.second_device(MEG);
+        moot.restart_with_records(MEG);
+        moot.wait(5);
+        moot.command(phone, Command::Leave);
+        moot.wait(60);
+        assert_eq!(membership(&moot, MEG), Membership::Left, "a later leave must stand");
+    }
+}
+
+#[test]
+fn she_is_not_shown_as_in_until_the_relays_know_and_comes_back_if_that_was_too_late() {
+    let (mut moot, invite) = leaving();
+    moot.swallowing = vec![0, 1, 2];
+    join(&mut moot, MEG, &invite);
+    moot.wait(4);
+    assert_eq!(membership(&moot, MEG), Membership::Leaving);
+    (moot.members[MEG].running, moot.swallowing) = (false, Vec::new());
+    moot.restart_with_records(OWNER);
+    moot.wait(30);
+    assert!(!moot.fold(OWNER).is_member(Scope::Community, moot.key(MEG)));
+    moot.restart_with_records(MEG);
+    moot.wait(60);
+    assert_eq!(membership(&moot, MEG), Membership::Member);
+}
+
+#[test]
+fn a_request_to_join_that_is_taken_back_leaves_every_queue_and_can_be_made_again() {
+    let mut moot = Moot::new();
+    let terms = InviteTerms { needs_approval: true, ..InviteTerms::default() };
+    let Outcome::Invite(invite) = moot.order(OWNER, StaffCommand::Invite(terms)) else { panic!() };
+    let waiting =
+        |moot: &Moot| [OWNER, ANN].map(|staff| moot.members[staff].client.applicants().len());
+    let guest = moot.arrive(&invite);
+    moot.wait(3);
+    assert_eq!(waiting(&moot), [1, 1]);
+    moot.command(guest, Command::Leave);
+    moot.wait(1);
+    moot.restart_with_records(ANN);
+    moot.wait(20);
+    assert_eq!((waiting(&moot), membership(&moot, guest)), ([0, 0], Membership::Outside));
+    join(&mut moot, guest, &invite);
+    moot.wait(3);
+    assert_eq!(waiting(&moot), [1, 1]);
+}
+
+#[test]
+fn someone_who_is_admitted_just_as_she_takes_her_request_back_leaves() {
+    let mut moot = Moot::new();
+    let invite = moot.invite();
+    moot.members[OWNER].running = false;
+    let guest = moot.arrive(&invite);
+    moot.wait(3);
+    moot.members[guest].running = false;
+    moot.wake(OWNER);
+    moot.wait(10);
+    assert!(moot.fold(OWNER).is_member(Scope::Community, moot.key(guest)));
+    moot.wake(guest);
+    moot.command(guest, Command::Leave);
+    moot.wait(30);
+    assert_eq!(membership(&moot, guest), Membership::Left);
+}
+
+#[test]
+fn an_invite_that_an_earlier_run_queued_is_not_made_with_nobody_to_see_its_link() {
+    let mut moot = Moot::new();
+    let relays = Vec::from_iter((0..3).map(|relay| moot.stop_relay(relay)));
+    moot.command(OWNER, Command::Staff(StaffCommand::Invite(InviteTerms::default())));
+    moot.wait(1);
+    moot.relays = relays;
+    moot.restart_with_records(OWNER);
+    moot.wait(20);
+    let owner = &moot.members[OWNER].client;
+    assert_eq!((owner.view().invites().len(), owner.status().set_aside), (1, 1));
+}
