@@ -37,3 +37,32 @@ test("an invite that fails while the relays are down is not made later", async (
   expect(await ada.bot.call("queuedWork", {})).toEqual([]);
   expect(await ada.bot.call("invites", {})).toHaveLength(1);
 });
+
+test("after a change of all the relays, old invites and backups are called out of date, and do not hang", async ({
+  world,
+}) => {
+  const [ada, cole] = await Promise.all([world.newcomer(), world.newcomer()]);
+  const urls = world.relays.map(({ url }) => url);
+  await ada.bot.call("start", { name: "Ada" });
+  await ada.bot.call("create", { name: "Commons", relays: urls.slice(0, 1) });
+  await expect.poll(() => ada.bot.community?.hold).toBeNull();
+  const link = await invite(ada.bot);
+  await ada.bot.call("backup", { passphrase: "correct horse" });
+  await expect(ada.button("Save a new backup")).toBeHidden();
+
+  await ada.bot.call("setRelays", { relays: urls.slice(1, 2), anyway: false });
+  await expect(ada.text("your last backup cannot find it")).toBeVisible();
+  await ada.bot.call("backup", { passphrase: "correct horse" });
+  await expect(ada.button("Save a new backup")).toBeHidden();
+  await ada.menu("Invites");
+  await expect(ada.text("Relays replaced")).toBeVisible();
+
+  await world.relays[0]?.kill();
+  await cole.bot.call("start", { name: "Cole" });
+  await cole.bot.call("join", { link });
+  await expect(cole.text("the community has probably moved")).toBeVisible();
+  await cole.button("Try another invite").click();
+  await cole.page.getByLabel("Invite link").fill(await invite(ada.bot));
+  await cole.submit("Ask to join");
+  await expect(cole.box).toBeVisible();
+});

@@ -64,7 +64,11 @@ unopened: Array<string>,
 /**
  * The communities in the last backup that this home wrote, or was restored from.
  */
-backedUp: Array<string>, };
+backedUp: Array<string>, 
+/**
+ * The relays on which that backup will look for each community.
+ */
+backedUpRelays: { [key in string]: Array<string> }, };
 
 export type Backup = { name: string, 
 /**
@@ -350,7 +354,11 @@ channel: string | null,
  */
 remains: Array<string>, };
 
-export type Invite = { id: string, by: Person, expiresAt: number | null, maxUses: number | null, uses: number, needsApproval: boolean, withholdsHistory: boolean, revoked: boolean, };
+export type Invite = { id: string, by: Person, expiresAt: number | null, maxUses: number | null, uses: number, needsApproval: boolean, withholdsHistory: boolean, revoked: boolean, 
+/**
+ * Its link names only relays that the community has left, and works no longer than one of those runs.
+ */
+leftBehind: boolean, };
 
 export type Applicant = { person: Person, invite: string, askedAt: number, inviteExpired: boolean, wasKicked: boolean, 
 /**

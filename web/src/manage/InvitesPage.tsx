@@ -23,18 +23,20 @@ export function InvitesPage() {
 }
 
 /** Why an invite no longer lets anyone in. */
-function whyClosed({ revoked, expiresAt, maxUses, uses }: Invite, now: number): string | undefined {
+function whyClosed({ revoked, leftBehind, expiresAt, maxUses, uses }: Invite, now: number): string | undefined {
   if (revoked) return "Revoked";
   if (expiresAt !== null && expiresAt <= now) return "Expired";
   if (maxUses !== null && uses >= maxUses) return "Used up";
+  if (leftBehind) return "Relays replaced";
 }
 
-function terms({ expiresAt, maxUses, uses, needsApproval, withholdsHistory }: Invite): string {
+function terms({ expiresAt, maxUses, uses, needsApproval, withholdsHistory, leftBehind }: Invite): string {
   return [
     maxUses === null ? count(uses, "use") : `${number(uses)} of ${count(maxUses, "use")}`,
     expiresAt === null ? "never expires" : `until ${moment(expiresAt)}`,
     needsApproval && "needs approval",
     withholdsHistory && "no history",
+    leftBehind && "its link leads only to the old relays, so make a new one",
   ]
     .filter(Boolean)
     .join(" · ");

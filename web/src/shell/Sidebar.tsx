@@ -81,14 +81,20 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
   );
 }
 
-/** A key alone cannot find a community, so each one that is joined or started needs a new backup. */
+/** A key alone cannot find a community, so each one that is joined, started or moved needs a new backup. */
 function BackupOffer() {
-  const { id, membership } = useCommunity();
+  const { id, membership, relays } = useCommunity();
   const backedUp = useStore(({ account }) => account?.state === "ready" && account.backedUp.includes(id));
-  if (backedUp || membership !== "member") return null;
+  const named = useStore(({ account }) => (account?.state === "ready" ? account.backedUpRelays[id] : undefined));
+  const hasMoved = named?.every((url) => !relays.includes(url));
+  if ((backedUp && !hasMoved) || membership !== "member") return null;
   return (
     <div className="note waiting backup-offer">
-      <p>No backup holds this community yet. If this device is lost, you may need one to get back in.</p>
+      {hasMoved ? (
+        <p>This community has moved to other relays, where your last backup cannot find it.</p>
+      ) : (
+        <p>No backup holds this community yet. If this device is lost, you may need one to get back in.</p>
+      )}
       <Button className="link" onPress={() => openDialog(<BackupDialog />)}>
         Save a new backup
       </Button>

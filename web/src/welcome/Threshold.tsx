@@ -6,6 +6,7 @@ import { ForgetDialog } from "../shell/Leave";
 import { Topbar } from "../shell/Topbar";
 import { useCommunity } from "../state/community";
 import { messageOf, openDialog } from "../state/overlays";
+import { useSettled } from "../state/time";
 import { Button } from "../ui/Button";
 import { Dialog } from "../ui/Overlay";
 import { Seal } from "../ui/Person";
@@ -19,7 +20,10 @@ interface Step {
   failed?: boolean;
 }
 
-function steps({ relays, relaysReached, hold, caughtUp, joining, membership }: Community): Step[] {
+/** Most relays answer within a second, and a slow line takes a few. */
+const DEAD_AFTER_MS = 10_000;
+
+function steps({ relays, relaysReached, hold, caughtUp, joining, membership }: Community, isDead: boolean): Step[] {
   const admitted = membership === "member";
   const reached = hold?.kind !== "offline" && (relaysReached > 0 || caughtUp);
   const answer = (): Omit<Step, "done"> => {
@@ -41,8 +45,11 @@ function steps({ relays, relaysReached, hold, caughtUp, joining, membership }: C
   };
   return [
     {
-      title: "Reaching the relays",
-      detail: `${relaysReached} of ${relays.length} have answered. Folkmoot keeps trying.`,
+      title: isDead ? "None of the relays answers" : "Reaching the relays",
+      detail: isDead
+        ? "If you are online, the community has probably moved since your invite or backup was made. Ask a member for a new invite: if you are in already, it takes you straight back. Meanwhile Folkmoot keeps trying."
+        : `${relaysReached} of ${relays.length} have answered. Folkmoot keeps trying.`,
+      failed: isDead,
       done: reached,
     },
     {
@@ -57,7 +64,8 @@ function steps({ relays, relaysReached, hold, caughtUp, joining, membership }: C
 
 export function Threshold() {
   const community = useCommunity();
-  const all = steps(community);
+  const isSilent = community.relaysReached === 0;
+  const all = steps(community, useSettled(isSilent, DEAD_AFTER_MS, false) && isSilent);
   const current = all.findIndex((step) => !step.done);
   const failed = all[current]?.failed;
   const anotherInvite = (

@@ -209,7 +209,7 @@ fn json(invite: &InviteInfo) -> serde_json::Value {
     json!({
         "id": invite.id, "by": invite.by, "expires_at": invite.expires_at, "max_uses": invite.max_uses,
         "uses": invite.uses, "needs_approval": invite.needs_approval,
-        "withholds_history": invite.withholds_history, "revoked": invite.revoked,
+        "withholds_history": invite.withholds_history, "revoked": invite.revoked, "left_behind": invite.left_behind,
     })
 }
 
@@ -220,6 +220,7 @@ fn terms(invite: &InviteInfo) -> String {
     });
     remarks([
         (invite.revoked, "revoked".into()),
+        (invite.left_behind, "out of date: its relays have all been replaced".into()),
         (true, format!("used by {}{limit}", invite.uses)),
         (true, expiry),
         (invite.needs_approval, "needs approval".into()),

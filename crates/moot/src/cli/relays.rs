@@ -47,6 +47,7 @@ pub struct Urls {
 pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) -> Result<()> {
     let community = &session.community;
     let mut relays = community.latest_view().await?.relays();
+    let before = relays.clone();
     match change {
         Some(Change::Add(Urls { urls })) => set(session, [relays, urls].concat(), anyway).await?,
         Some(Change::Set(Urls { urls })) => set(session, urls, anyway).await?,
@@ -65,6 +66,12 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
     let view = community.latest_view().await?;
     for url in view.former_relays() {
         note(format_args!("{url} is a former relay, which is read until `moot relays retire`"));
+    }
+    if !before.is_empty() && view.relays().iter().all(|url| !before.contains(url)) {
+        note(
+            "Earlier invites, addresses and backups name only the old relays, and stop working when those do. \
+             Make new invites, and ask the members to save a new backup or `moot address`.",
+        );
     }
     session.answer(view.relays(), view.relays().join("\n"))
 }

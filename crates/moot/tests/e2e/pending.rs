@@ -55,3 +55,20 @@ fn a_dead_invite_does_not_shut_away_what_a_leaver_had_read() {
     ana.fails(["join", &link], "revoked");
     assert_eq!(ana.read(), ["hello"]);
 }
+
+#[test]
+fn an_invite_to_relays_that_have_all_been_replaced_is_listed_so_and_does_not_hang() {
+    let mut world = World::on(Kind::Ours, 1);
+    let (olive, ana, spare) =
+        (world.owner.clone(), world.home("ana").init(), world.spare_relay("spare"));
+    let link = olive.invite([]);
+    assert!(
+        olive.start(["relays", "set", spare.url()]).exits(0).errors().contains("Make new invites")
+    );
+    let new = olive.field(["invite"], "id");
+    for invite in olive.json(["invites"]).as_array().unwrap() {
+        assert_eq!(invite["left_behind"], invite["id"] != new);
+    }
+    world.only([]);
+    assert!(ana.start(["join", &link]).exits(3).errors().contains("has probably moved"));
+}

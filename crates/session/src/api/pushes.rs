@@ -70,6 +70,9 @@ pub enum Account {
         /// The communities in the last backup that this home wrote, or was restored from.
         #[serde(rename = "backedUp")]
         backed_up: Vec<Id<CommunityId>>,
+        /// The relays on which that backup will look for each community.
+        #[serde(rename = "backedUpRelays")]
+        backed_up_relays: std::collections::BTreeMap<String, Vec<String>>,
     },
 }
 

@@ -63,6 +63,8 @@ pub struct Invite {
     pub needs_approval: bool,
     pub withholds_history: bool,
     pub revoked: bool,
+    /// Its link names only relays that the community has left, and works no longer than one of those runs.
+    pub left_behind: bool,
 }
 
 #[derive(Debug, Serialize, TS)]

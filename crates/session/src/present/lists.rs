@@ -113,6 +113,7 @@ pub fn invites(now: &Describer) -> Vec<api::Invite> {
         needs_approval: invite.needs_approval,
         withholds_history: invite.withholds_history,
         revoked: invite.revoked,
+        left_behind: invite.left_behind,
     };
     now.view.invites().into_iter().map(describe).collect()
 }
