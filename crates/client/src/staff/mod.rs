@@ -1,7 +1,7 @@
 //! What staff ask for: checking it, signing it, and seeing it saved.
 
 mod actions;
-mod confirmation;
+pub mod confirmation;
 mod floods;
 mod overtaken;
 mod queue;

@@ -8,7 +8,6 @@ use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::MessageId;
 use folkmoot_protocol::message::Body;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::throttle::Throttle;
 
@@ -561,10 +560,8 @@ fn with_no_staff_online_a_post_under_a_lockdown_is_only_marked_until_one_of_them
 }
 
 #[test]
-fn a_post_under_a_lockdown_is_hidden_though_no_merge_follows() {
+fn a_post_under_a_lockdown_is_hidden_though_its_signer_is_gone_before_confirming_it() {
     let staff_only = Some(Hidden::StaffOnly);
     assert_eq!(read_of_a_post_under_a_lockdown(false), staff_only);
-    let hidden = read_of_a_post_under_a_lockdown(true);
-    assert_ne!(hidden, SHOWN);
-    known_bug("unconfirmed-lockdown-shows-posts", hidden == staff_only);
+    assert_eq!(read_of_a_post_under_a_lockdown(true), staff_only);
 }
