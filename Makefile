@@ -1,5 +1,7 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
+WASM_BINDGEN := $(abspath .tools/wasm/bin/wasm-bindgen)
+CADDY := $(or $(shell command -v caddy),$(abspath .tools/caddy/usr/bin/caddy))
 PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
 LINTERS := .tools/linters
@@ -9,7 +11,7 @@ export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
-.PHONY: page test-site lint-wasm
+.PHONY: page test-site test-wasm lint-wasm
 .PHONY: check lint-rust lint-web lint-python
 
 # Builds bin/moot, with the web app inside it.
@@ -21,7 +23,7 @@ build: tools page
 demo: build web
 	@exec bin/moot demo --site web/site
 
-test: lint test-rust test-nostr-tools test-nostr-rs-relay test-web test-site test-blackbox
+test: lint test-rust test-nostr-tools test-nostr-rs-relay test-web test-site test-wasm test-blackbox
 
 # The lints and the quick tests: about two minutes on a warm build.
 check: lint-rust lint-web lint-python
@@ -149,7 +151,8 @@ $(CARGO_FUZZ): | tools
 # Builds web/site: the whole client as static files, for any HTTPS host.
 web: tools web/node_modules/.package-lock.json
 	scripts/wasm-cargo build --profile browser -p folkmoot-browser
-	scripts/wasm-bindgen --target web --no-typescript --remove-name-section --remove-producers-section \
+	@scripts/need-wasm-bindgen
+	$(WASM_BINDGEN) --target web --no-typescript --remove-name-section --remove-producers-section \
 		--out-dir web/wasm $(TARGET)/wasm/wasm32-unknown-unknown/browser/folkmoot_browser.wasm
 	cd web && npm run build-site
 	@cd web/site && find * -type f ! -name SHA256SUMS | LC_ALL=C sort | xargs sha256sum >SHA256SUMS
@@ -170,8 +173,21 @@ test-web: browser
 	cd web && npm run check && MOOT=$(TARGET)/debug/moot npm test
 
 # Browsers run the site against real relays, beside native members.
-test-site: browser web
-	cd web && MOOT=$(TARGET)/debug/moot npm run test-site
+test-site: browser web $(CADDY)
+	@[ -n "$$FIREFOX" ] || scripts/need firefox-esr firefox-esr
+	cd web && MOOT=$(TARGET)/debug/moot CADDY=$(CADDY) npm run test-site
+
+# Unpacked and not installed, since Debian would start it as a public server.
+$(CADDY):
+	mkdir -p .tools/caddy && scripts/own-apt get update
+	cd .tools/caddy && ../../scripts/own-apt get download caddy && dpkg -x caddy_*.deb . && rm caddy_*.deb
+
+# The protocol's vectors, in WebAssembly under Node.
+test-wasm: tools
+	@scripts/need node nodejs
+	@scripts/need-wasm-bindgen
+	CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_RUNNER=$(WASM_BINDGEN)-test-runner \
+		scripts/wasm-cargo test --tests -p folkmoot-protocol -p folkmoot-hash
 
 # Frame times and waits in a community of 40,000, with a channel at 400 messages a second.
 bench-web: browser build

@@ -13,7 +13,7 @@ use crate::record::Key;
 use crate::{Event, Now, Output, Write};
 
 /// For tables that are only looked into. Whatever is iterated is ordered, so that a seed replays a run exactly.
-pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;
+pub type Map<K, V> = foldhash::HashMap<K, V>;
 
 #[derive(Debug)]
 pub struct Io {

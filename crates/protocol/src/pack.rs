@@ -3,9 +3,10 @@
 //! Most of a small event is names that another in the pack has already spelt out: its parents, signer and grant.
 //! A pack writes each name once. It vouches for nothing: its events come out unverified.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+
+use foldhash::HashMap;
 
 use crate::codec::{Codec, DecodeError, Reader};
 use crate::control::{Action, ControlEvent, Draft, Unverified};
@@ -26,7 +27,7 @@ pub struct Pack {
 #[derive(Debug)]
 struct Names<T> {
     list: Vec<T>,
-    positions: HashMap<T, usize, foldhash::fast::RandomState>,
+    positions: HashMap<T, usize>,
 }
 
 impl<T> Default for Names<T> {

@@ -3,8 +3,7 @@
 //! Nothing says that a cohort must have been in an epoch before it is reused. So the lower ones can be made and saved
 //! at leisure, and a ban that follows hours of churn costs little more than one that follows none.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use rand::CryptoRng;
 
 use super::deal::Deal;

@@ -49,6 +49,7 @@ fn signed_history() -> Log {
     log
 }
 
+#[cfg_attr(target_family = "wasm", wasm_bindgen_test::wasm_bindgen_test)]
 #[test]
 fn the_specification_holds_what_the_code_makes() {
     let (log, mut text) = (signed_history(), String::new());
@@ -64,6 +65,7 @@ fn the_specification_holds_what_the_code_makes() {
     assert!(SPECIFICATION.contains(&text), "docs/reference/protocol.md should hold:\n{text}");
 }
 
+#[cfg_attr(target_family = "wasm", wasm_bindgen_test::wasm_bindgen_test)]
 #[test]
 fn the_specification_names_the_failure_of_each_bad_event() {
     let log = signed_history();

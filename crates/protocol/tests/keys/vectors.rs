@@ -54,6 +54,7 @@ impl Roster for Pair {
     }
 }
 
+#[cfg_attr(target_family = "wasm", wasm_bindgen_test::wasm_bindgen_test)]
 #[test]
 fn the_specifications_vectors_are_what_the_code_computes() {
     let [maker, member] = [1, 2].map(|byte| SecretKey::from_secret(&Secret([byte; 32])).unwrap());

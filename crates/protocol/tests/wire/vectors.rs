@@ -5,6 +5,7 @@ use folkmoot_protocol::wire::Place;
 
 use crate::*;
 
+#[cfg_attr(target_family = "wasm", wasm_bindgen_test::wasm_bindgen_test)]
 #[test]
 fn the_specification_holds_what_the_code_makes() {
     let sent = sealing(Body::text("hello"));
