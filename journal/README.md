@@ -48,6 +48,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
 - [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)
+- [The client in a browser](the-client-in-a-browser.md), and [invites that open in one](invites-that-open-in-a-browser.md)
 - [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
 - [Clicks on rows that move](clicks-on-rows-that-move.md)
 

@@ -7,5 +7,19 @@ export default defineConfig({
   ...app,
   testDir: "tests/site",
   outputDir: "../target/site-tests",
-  projects: [{ name: "chromium" }],
+  projects: [
+    { name: "chromium" },
+    {
+      name: "firefox",
+      testMatch: "story.spec.ts",
+      // This channel drives a stock Firefox, by WebDriver BiDi. From 1.65 on, Playwright needs a newer one than ESR 153.
+      use: {
+        browserName: "firefox",
+        channel: "moz-firefox",
+        // To take one there, Playwright adds a style that the content security policy forbids.
+        screenshot: "off",
+        launchOptions: { executablePath: process.env.FIREFOX ?? "/usr/bin/firefox-esr" },
+      },
+    },
+  ],
 });

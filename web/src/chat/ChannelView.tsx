@@ -12,7 +12,7 @@ import { CommunityId, may, useAsk, useSeat } from "../state/community";
 import { complain, openDialog, setPanel, useOverlays } from "../state/overlays";
 import { useRoute } from "../state/route";
 import { useStore } from "../state/store";
-import { nowIn } from "../state/time";
+import { nowIn, useLongHidden } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { Composer } from "./Composer";
 import { amend, type Intent } from "./drafts";
@@ -24,10 +24,12 @@ function useFeed(channel: string): Feed {
   const community = use(CommunityId);
   const ask = useAsk();
   const [feed] = useState(() => new Feed(ask, channel, nowIn(community)));
-  const linked = useStore((store) => store.link === "open");
   const member = useSeat((seat) => seat.community.membership === "member");
   const held = useSeat((seat) => seat.community.hold !== null);
   const sought = useRoute((route) => route.post);
+  // Waking shows the newest posts afresh, so a reader who is elsewhere in the channel stays awake and keeps their place.
+  const asleep = useLongHidden() && feed.pinned && !sought;
+  const linked = useStore((store) => store.link === "open") && !asleep;
 
   useEffect(
     () => onPush((push) => "community" in push && push.community === community && feed.handle(push)),

@@ -1,6 +1,6 @@
 // Starts the static site, where the whole client runs in the browser.
 
-import { onPush } from "../api/connection";
+import { hasUnstoredWords, onPush } from "../api/connection";
 import { connect } from "../api/worker";
 import { notify } from "../state/notifications";
 import { applyPush, setLink, useStore } from "../state/store";
@@ -15,6 +15,8 @@ export function start() {
   onPush(applyPush);
   onPush(notify);
   keepStorage();
+  // Closing the tab may end the client too, so the browser asks first.
+  addEventListener("beforeunload", (event) => hasUnstoredWords() && event.preventDefault());
   connect({ onLink: setLink, onBreakdown });
 }
 

@@ -1,4 +1,4 @@
-import { useEffect, useState } from "react";
+import { useEffect, useState, useSyncExternalStore } from "react";
 import { useCommunity } from "./community";
 import { useStore } from "./store";
 
@@ -15,6 +15,20 @@ export function useSettled<T>(value: T, ms: number, initial: T = value): T {
     return () => clearTimeout(timer);
   }, [value, ms]);
   return settled;
+}
+
+/** A glance at another tab is not worth catching up after. */
+const LONG_HIDDEN_MS = 60_000;
+
+function onVisibilityChange(listener: () => void) {
+  document.addEventListener("visibilitychange", listener);
+  return () => document.removeEventListener("visibilitychange", listener);
+}
+
+/** Whether this tab has been out of sight for a while. */
+export function useLongHidden(): boolean {
+  const hidden = useSyncExternalStore(onVisibilityChange, () => document.hidden);
+  return useSettled(hidden, hidden ? LONG_HIDDEN_MS : 0, false) && hidden;
 }
 
 export function useNow(everyMs: number): number {

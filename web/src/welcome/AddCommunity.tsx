@@ -1,6 +1,7 @@
 import { useEffect, useState } from "react";
 import { call } from "../api/connection";
 import type { Preview } from "../api/types";
+import { isSite } from "../site/mode";
 import { closeDialog, messageOf } from "../state/overlays";
 import { go } from "../state/route";
 import { useStore } from "../state/store";
@@ -12,6 +13,8 @@ const WAYS = [
   ["join", "Join a community"],
   ["create", "Start your own"],
 ] as const;
+
+const IN_REACH_OF_A_PAGE = /^wss:|^ws:\/\/(127\.0\.0\.1|localhost)([:/]|$)/;
 
 export function AddCommunity() {
   const [way, setWay] = useState<"join" | "create">("join");
@@ -85,6 +88,9 @@ export function PreviewCard({ preview: { community, name, relays } }: { preview:
           Runs on {count(relays.length, "relay")}, which will see your network address but not your name or messages:{" "}
           {relays.map(host).join(", ")}.
         </p>
+        {isSite && !relays.every((relay) => IN_REACH_OF_A_PAGE.test(relay)) && (
+          <p className="help trouble">Some have no wss:// address, so a browser cannot reach them. Tell the owner.</p>
+        )}
       </div>
     </div>
   );

@@ -72,17 +72,9 @@ test("a damaged link makes no account, and escaped and plain links work", async 
 
 test("an owner in a browser makes a QR code and a link, which `moot app` takes", async ({ world, site }) => {
   const ada = await site.visitor(site.address, { deviceScaleFactor: 2 });
-  await ada.page.getByLabel("Your name").fill("Ada");
-  await ada.button("Continue").click();
-  await ada.button("Later").click();
-  await ada.text("Start your own").click();
-  await ada.page.getByLabel("Community name").fill("Tidewater Commons");
-  await ada.page.getByLabel("Relays").fill(world.relays.map(({ url }) => url).join("\n"));
-  await ada.button("Create community").click();
+  await ada.found(world.relays.map(({ url }) => url));
   await ada.say("Welcome, everyone");
-  await ada.menu("Invite people");
-  await ada.button("Create link").click();
-  const link = await ada.page.getByLabel("Invite link", { exact: true }).inputValue();
+  const link = await ada.invite();
   await ada.inspect("site-invite-link");
   expect(link).toContain(`${site.address}#folkmoot:invite/`);
   expect(await scan(ada.page.getByRole("img", { name: "The invite as a QR code" }))).toBe(link);

@@ -12,11 +12,35 @@ export { expect };
 export const PHONE = { viewport: { width: 390, height: 780 } };
 
 export class Tab extends Screen {
+  /** Key by key. In Firefox, Playwright's `fill` sets a value in a way that React does not see. */
+  async say(text: string) {
+    await this.box.pressSequentially(text);
+    await this.box.press("Enter");
+  }
+
   /** All that a newcomer does after the click. */
   async join(name: string) {
-    await this.page.getByLabel("Your name").fill(name);
+    await this.page.getByLabel("Your name").pressSequentially(name);
     await this.button("Join").click();
     await expect(this.box).toBeVisible();
+  }
+
+  async found(relays: string[]) {
+    await this.page.getByLabel("Your name").fill("Ada");
+    await this.button("Continue").click();
+    await this.button("Later").press("Enter");
+    await this.text("Start your own").click();
+    await this.page.getByLabel("Community name").fill("Tidewater Commons");
+    await this.page.getByLabel("Relays").fill(relays.join("\n"));
+    await this.button("Create community").click();
+    await expect(this.box).toBeVisible();
+  }
+
+  /** Leaves its dialog open. */
+  async invite(): Promise<string> {
+    await this.menu("Invite people");
+    await this.button("Create link").click();
+    return this.page.getByLabel("Invite link", { exact: true }).inputValue();
   }
 }
 
@@ -32,9 +56,10 @@ export class Owner {
   }
 }
 
-/** Runs a command, and gives what it prints. */
-export async function moot(home: string, ...args: string[]): Promise<string> {
-  return (await promisify(execFile)(MOOT, ["--home", home, "--timeout", "2m", ...args])).stdout.trim();
+/** Runs commands on one home, and gives what each prints. */
+export function terminal(home: string, env = {}) {
+  return async (...args: string[]) =>
+    (await promisify(execFile)(MOOT, ["--home", home, "--timeout", "2m", ...args], { env })).stdout.trim();
 }
 
 export class Site {
@@ -52,7 +77,7 @@ export class Site {
     await bot.call("create", { name: "Tidewater Commons", relays });
     await expect.poll(() => bot.community?.hold === null && bot.channel("general") !== "").toBe(true);
     await bot.call("follow", { channel: bot.channel("general") });
-    return [new Owner(app, bot), await moot(app.home, "invite", "--web-app", this.address)];
+    return [new Owner(app, bot), await terminal(app.home)("invite", "--web-app", this.address)];
   }
 
   /** The first tab of a new browser profile. */
@@ -62,7 +87,10 @@ export class Site {
 
   async tab(profile: BrowserContext, link = this.address): Promise<Tab> {
     const [page, { complaints }] = [await profile.newPage(), this.world];
-    page.on("pageerror", (error) => complaints.push(String(error)));
+    page.on("pageerror", (error) => {
+      // Firefox reports a relay that is down, or a socket that a reload cuts, as if a script had failed.
+      if (!/connection to (the server at )?ws:/.test(error.message)) complaints.push(String(error));
+    });
     page.on("console", (message) => {
       if (/Content.Security.Policy|Trusted|panicked/.test(message.text())) complaints.push(message.text());
     });

@@ -1,8 +1,8 @@
-// What a browser can do to the client: kill it, freeze it, and fill, clear or refuse its storage.
+// What a browser can do to the client: kill it, and fill, clear or refuse its storage.
 
 import { join } from "node:path";
 import { type BrowserContext, chromium } from "@playwright/test";
-import { expect, test } from "./site.ts";
+import { expect, type Tab, test } from "./site.ts";
 
 /** Runs `script` in each worker before the client. */
 async function beforeWorker(profile: BrowserContext, script: string) {
@@ -10,6 +10,14 @@ async function beforeWorker(profile: BrowserContext, script: string) {
     const response = await route.fetch();
     await route.fulfill({ response, body: `${script};${await response.text()}` });
   });
+}
+
+/** Fills in the open dialog, and gives the path of the download. */
+async function saveBackup(tab: Tab, secret: string) {
+  await tab.page.getByLabel("Passphrase", { exact: true }).fill(secret);
+  await tab.page.getByLabel("Passphrase again").fill(secret);
+  const [download] = await Promise.all([tab.page.waitForEvent("download"), tab.button("Save backup").click()]);
+  return download.path();
 }
 
 test("a queued message outlives a killed browser", async ({ world, site }) => {
@@ -39,30 +47,6 @@ test("a queued message outlives a killed browser", async ({ world, site }) => {
   await again.close();
 });
 
-test("a worker that crashes is replaced, and a frozen tab hands over", async ({ site }) => {
-  const [ada, link] = await site.community();
-  const first = await site.visitor(link);
-  await first.join("Bede");
-  const replaced = first.page.waitForEvent("worker");
-  await first.page.workers()[0]?.evaluate("void setTimeout(() => { throw new WebAssembly.RuntimeError('trap') }, 100)");
-  await replaced;
-  await ada.bot.say("After the crash");
-  await expect(first.post("After the crash")).toBeVisible();
-
-  const second = await site.tab(first.page.context());
-  await expect(second.post("After the crash")).toBeVisible();
-  // A headless browser shows every tab, and so freezes none by itself.
-  const tell = (event: string) => first.page.evaluate((name) => document.dispatchEvent(new Event(name)), event);
-  await tell("freeze");
-  await expect.poll(() => first.page.workers()).toHaveLength(0);
-  await ada.bot.say("While one slept");
-  await expect(second.post("While one slept")).toBeVisible();
-  await tell("resume");
-  await expect(first.post("While one slept")).toBeVisible();
-  await first.say("Awake again");
-  await ada.hears("Awake again");
-});
-
 test("full storage is reported, and nothing is missing once there is room", async ({ site }) => {
   const [ada, link] = await site.community();
   const bede = await site.visitor(link);
@@ -89,10 +73,7 @@ test("the app presses for a backup, which restores an account that the browser h
   await bede.say("Before the flood");
   await expect(bede.post("Before the flood")).toContainText("Saved on");
   await bede.button("Save a backup").click();
-  await bede.page.getByLabel("Passphrase", { exact: true }).fill(secret);
-  await bede.page.getByLabel("Passphrase again").fill(secret);
-  const [download] = await Promise.all([bede.page.waitForEvent("download"), bede.button("Save backup").click()]);
-  const backup = await download.path();
+  const backup = await saveBackup(bede, secret);
   await bede.inspect("site-backup");
   await bede.submit("Done");
   await expect(bede.text("Your account is only in this browser")).toBeHidden();
@@ -108,6 +89,33 @@ test("the app presses for a backup, which restores an account that the browser h
   await bede.page.getByLabel("The key’s passphrase").fill(secret);
   await bede.button("Continue").click();
   await expect(bede.post("Before the flood")).toBeVisible();
+});
+
+test("several communities and a passphrase outlast a reload, and a removed community stays gone", async ({ site }) => {
+  const links = (await Promise.all([site.community(), site.community(), site.community()])).map(([, link]) => link);
+  const [bede, secret] = [await site.visitor(links[0]), "ebb and flow and ebb"];
+  await bede.join("Bede");
+  for (const link of links.slice(1)) {
+    await bede.page.goto(link);
+    await bede.button("Join").press("Enter");
+    await expect(bede.box).toBeVisible();
+  }
+  await bede.menu("Leave");
+  await bede.submit("Leave");
+  await expect(bede.text("You left this community.")).toBeVisible();
+  await bede.menu("Remove from this device");
+  await bede.submit("Remove");
+  await bede.say("Still here");
+  await expect(bede.post("Still here")).toContainText("Saved on");
+  await bede.button("Save a backup").click();
+  await bede.text("Also ask for it when Folkmoot starts").click();
+  await saveBackup(bede, secret);
+
+  await bede.page.reload();
+  await bede.page.getByLabel("Passphrase").fill(secret);
+  await bede.button("Unlock").click();
+  await expect(bede.post("Still here")).toBeVisible();
+  await expect(bede.page.locator(".rail").getByRole("link")).toHaveCount(2);
 });
 
 test("a browser that refuses storage is told so before it asks to join", async ({ site, browser }) => {

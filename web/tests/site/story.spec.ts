@@ -1,13 +1,13 @@
 // The whole story for people who have only a browser, in a community whose owner runs `moot app`.
 
 import { join } from "node:path";
-import { expect, moot, PHONE, type Tab, test } from "./site.ts";
+import { expect, PHONE, type Tab, terminal, test } from "./site.ts";
 
 test("browsers and native members join, talk, promote, ban, go offline and return", async ({ world, site }) => {
   const [ada, link] = await site.community();
   await ada.bot.say("Welcome, everyone");
   const bede = await site.visitor(link);
-  const dot = join(world.folder, "dot");
+  const dot = terminal(join(world.folder, "dot"));
   let cole: Tab;
 
   await test.step("from the command line's link to the first message is a name and one button", async () => {
@@ -25,15 +25,13 @@ test("browsers and native members join, talk, promote, ban, go offline and retur
     await expect(bede.post("Hello from a browser")).toContainText("Moderator");
     await ada.app.kill();
 
-    await bede.menu("Invite people");
-    await bede.button("Create link").click();
-    const made = await bede.page.getByLabel("Invite link", { exact: true }).inputValue();
+    const made = await bede.invite();
     await bede.page.keyboard.press("Escape");
     cole = await site.visitor(made, PHONE);
     await cole.join("Cole");
-    await moot(dot, "init", "--name", "Dot");
-    await moot(dot, "join", made);
-    await moot(dot, "send", "general", "Hello from a terminal");
+    await dot("init", "--name", "Dot");
+    await dot("join", made);
+    await dot("send", "general", "Hello from a terminal");
     await expect(cole.post("Hello from a terminal")).toBeVisible();
   });
 
@@ -49,7 +47,7 @@ test("browsers and native members join, talk, promote, ban, go offline and retur
     await expect(bede.text("1 banned and locked out")).toBeVisible();
     await bede.text("Back to channels").click();
     await bede.say("Now that it is quiet");
-    await expect.poll(() => moot(dot, "read", "general")).toContain("Now that it is quiet");
+    await expect.poll(() => dot("read", "general")).toContain("Now that it is quiet");
     await cole.page.reload();
     await expect(cole.post("Hello from a terminal")).toBeVisible();
     await expect(cole.text("You were banned from this community.")).toBeVisible();
@@ -73,14 +71,14 @@ test("browsers and native members join, talk, promote, ban, go offline and retur
     await second.say("From the second tab");
     await expect(bede.post("From the second tab")).toContainText("Saved on");
     await bede.page.close();
-    await moot(dot, "send", "general", "Still there?");
+    await dot("send", "general", "Still there?");
     await expect(second.post("Still there?")).toBeVisible();
     await second.say("Alone now");
     await expect(second.post("Alone now")).toContainText("Saved on");
   });
 
   await test.step("the owner returns, and has each message once", async () => {
-    const read = await moot(ada.app.home, "read", "general");
+    const read = await terminal(ada.app.home)("read", "general");
     for (const text of ["Now that it is quiet", "Written in a tunnel", "From the second tab", "Alone now"])
       expect(read.split(text), text).toHaveLength(2);
     await expect(cole.post(/quiet|tunnel|Alone/)).toHaveCount(0);

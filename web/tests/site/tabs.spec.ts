@@ -1,0 +1,91 @@
+// Tabs that crash, freeze, hide, or hold another version.
+
+import { expect, type Tab, test } from "./site.ts";
+
+/** A headless browser shows every tab, and so freezes none by itself. */
+const tell = ({ page }: Tab, event: "freeze" | "resume") =>
+  page.evaluate((name) => document.dispatchEvent(new Event(name)), event);
+
+test("a worker that crashes is replaced, and a frozen tab hands over", async ({ site }) => {
+  const [ada, link] = await site.community();
+  const first = await site.visitor(link);
+  await first.join("Bede");
+  const replaced = first.page.waitForEvent("worker");
+  await first.page.workers()[0]?.evaluate("void setTimeout(() => { throw new WebAssembly.RuntimeError('trap') }, 100)");
+  await replaced;
+  await ada.bot.say("After the crash");
+  await expect(first.post("After the crash")).toBeVisible();
+
+  const second = await site.tab(first.page.context());
+  await expect(second.post("After the crash")).toBeVisible();
+  await tell(first, "freeze");
+  await expect.poll(() => first.page.workers()).toHaveLength(0);
+  await ada.bot.say("While one slept");
+  await expect(second.post("While one slept")).toBeVisible();
+  await tell(first, "resume");
+  await expect(first.post("While one slept")).toBeVisible();
+  await first.say("Awake again");
+  await ada.hears("Awake again");
+});
+
+test("a hidden tab stops following its channel, and has all of it on waking", async ({ site, browser }) => {
+  const [ada, link] = await site.community();
+  const profile = await browser.newContext();
+  await profile.clock.install();
+  const bede = await site.tab(profile, link);
+  await bede.join("Bede");
+  const calls = await bede.page.evaluateHandle(() => {
+    const [methods, post] = [[] as string[], BroadcastChannel.prototype.postMessage];
+    BroadcastChannel.prototype.postMessage = function (call) {
+      methods.push(JSON.parse(call).method);
+      post.call(this, call);
+    };
+    return methods;
+  });
+  const hide = (hidden: boolean) =>
+    bede.page.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, hidden);
+
+  await hide(true);
+  await expect.poll(() => profile.clock.fastForward("01:00").then(() => calls.jsonValue())).toContain("unfollow");
+  await ada.bot.say("Before the new key");
+  await ada.bot.call("rotate", {});
+  const mentions = (await ada.bot.call("select", {})).map(({ key }) => key);
+  await ada.bot.call("send", { channel: ada.bot.channel("general"), text: "Are you there?", mentions });
+  await expect(bede.page).toHaveTitle(/^\(1\)/);
+
+  await hide(false);
+  await expect(bede.post(/Before the new key|Are you there/)).toHaveCount(2);
+  await bede.say("Back now");
+  await ada.hears("Back now");
+});
+
+test("a tab asks before it closes on a message that is not stored yet", async ({ site }) => {
+  const [ada, link] = await site.community();
+  const bede = await site.visitor(link);
+  await bede.join("Bede");
+  await tell(bede, "freeze");
+  await bede.say("Last words");
+  const asked = bede.page.waitForEvent("dialog");
+  await bede.page.close({ runBeforeUnload: true });
+  await (await asked).dismiss();
+  await tell(bede, "resume");
+  await ada.hears("Last words");
+});
+
+test("a tab does not speak to the client of another version", async ({ site }) => {
+  const first = await site.visitor();
+  await expect(first.page.getByLabel("Your name")).toBeVisible();
+  const profile = first.page.context();
+  await profile.route("**/index-*.js", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: (await response.text()).replace(/worker-[\w-]+\.js/, "$&?newer") });
+  });
+  const second = await site.tab(profile);
+  await expect(second.text("Another version of Folkmoot is open")).toBeVisible();
+  await first.page.close();
+  await second.button("Reload").click();
+  await expect(second.page.getByLabel("Your name")).toBeVisible();
+});
