@@ -1,10 +1,17 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
+MOOT := $(TARGET)/under-test/moot
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 WASM_BINDGEN := $(abspath .tools/wasm/bin/wasm-bindgen)
 CADDY := $(or $(shell command -v caddy),$(abspath .tools/caddy/usr/bin/caddy))
 PLOTTER := .tools/plotter
 CARGO_FUZZ := .tools/bin/cargo-fuzz
 LINTERS := .tools/linters
+export SIMULATED_SUITES := hostile simulate
+# Longest first.
+STAGES := test-blackbox test-rust test-simulated test-web test-site test-wasm test-checker test-nostr-tools test-nostr-rs-relay
+PROGRAMS := test-programs browser web $(NOSTR_RS_RELAY)-dev $(CADDY)
+# One stage at a time for every eight cores.
+STAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 QUICK_SUITES := wire pool fold keys home hostile replay
 # The relays of tests and benchmarks are on this machine, whatever proxy its user has.
 export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
@@ -12,7 +19,7 @@ export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
 .PHONY: page test-site test-wasm lint-wasm
-.PHONY: check lint-rust lint-web lint-python
+.PHONY: test-programs test-simulated test-checker debug-moot check lint-rust lint-web lint-python
 
 # Builds bin/moot, with the web app inside it.
 build: tools page
@@ -23,7 +30,18 @@ build: tools page
 demo: build web
 	@exec bin/moot demo --site web/site
 
-test: lint test-rust test-nostr-tools test-nostr-rs-relay test-web test-site test-wasm test-blackbox
+# Everything. All is built first, so that no compiler competes with a test that has a deadline.
+test:
+	$(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync $(PROGRAMS) lint
+	$(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync --keep-going $(addprefix --assume-old ,$(PROGRAMS) debug-moot) $(STAGES)
+
+test-programs: debug-moot
+	cargo test --workspace --locked --no-run
+
+# A copy, since `cargo test` puts a build with its own features at the usual path.
+debug-moot: tools page
+	cargo build --locked -p moot
+	install -D $(TARGET)/debug/moot $(MOOT)
 
 # The lints and the quick tests: about two minutes on a warm build.
 check: lint-rust lint-web lint-python
@@ -56,19 +74,25 @@ lint-rust: tools
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
 test-rust: tools
-	cargo test --workspace --locked
+	cargo test --workspace --locked --no-fail-fast --config 'target."cfg(unix)".runner="$(abspath scripts/unless-simulated)"'
+
+# These run on a virtual clock, so they give way to the tests that do not.
+test-simulated: tools
+	nice -n 19 cargo test --workspace --locked --no-fail-fast $(addprefix --test ,$(SIMULATED_SUITES))
 
 # A stock Nostr client against our relay.
-test-nostr-tools: tools
-	cargo build --locked -p moot
-	cd crates/relay/tests/nostr-tools && npm ci --no-audit --no-fund && MOOT=$(TARGET)/debug/moot npm test
+test-nostr-tools: debug-moot
+	cd crates/relay/tests/nostr-tools && npm ci --no-audit --no-fund && MOOT=$(MOOT) npm test
 
 # Tests from outside, on real processes: each plot in blackbox/plots.py whose fault is fixed.
-test-blackbox: tools
+test-blackbox: debug-moot
 	@scripts/need python3 python3
-	cargo build --locked -p moot
-	python3 blackbox/under_load.py --self-test
-	python3 blackbox/suite.py --moot $(TARGET)/debug/moot --reports $(TARGET)/blackbox
+	python3 blackbox/suite.py --moot $(MOOT) --reports $(TARGET)/blackbox
+
+# Shows that each check of `make under-load` can fail.
+test-checker:
+	@scripts/need python3 python3
+	nice -n 19 python3 blackbox/under_load.py --self-test
 
 # Random faults from outside, for SEEDS=0..30 or SEEDS=4,9. Each takes about 90 s; AT_ONCE sets how many run together.
 blackbox: tools
@@ -170,12 +194,12 @@ web/node_modules/.package-lock.json: web/package-lock.json
 
 # Chromium drives the app against real relays. CHROMIUM names another browser binary.
 test-web: browser
-	cd web && npm run check && MOOT=$(TARGET)/debug/moot npm test
+	cd web && MOOT=$(MOOT) npm test
 
 # Browsers run the site against real relays, beside native members.
 test-site: browser web $(CADDY)
 	@[ -n "$$FIREFOX" ] || scripts/need firefox-esr firefox-esr
-	cd web && MOOT=$(TARGET)/debug/moot CADDY=$(CADDY) npm run test-site
+	cd web && MOOT=$(MOOT) CADDY=$(CADDY) npm run test-site
 
 # Unpacked and not installed, since Debian would start it as a public server.
 $(CADDY):
@@ -187,7 +211,7 @@ test-wasm: tools
 	@scripts/need node nodejs
 	@scripts/need-wasm-bindgen
 	CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_RUNNER=$(WASM_BINDGEN)-test-runner \
-		scripts/wasm-cargo test --tests -p folkmoot-protocol -p folkmoot-hash
+		nice -n 19 scripts/wasm-cargo test --tests -p folkmoot-protocol -p folkmoot-hash
 
 # Frame times and waits in a community of 40,000, with a channel at 400 messages a second.
 bench-web: browser build
@@ -197,13 +221,12 @@ bench-web: browser build
 # Retakes the pictures in docs/screenshots.
 screenshots: browser
 	@scripts/need pngquant pngquant
-	cd web && MOOT=$(TARGET)/debug/moot npx playwright test --project pictures
+	cd web && MOOT=$(MOOT) npx playwright test --project pictures
 	pngquant --force --ext .png docs/screenshots/*.png
 
-browser: tools page
+browser: debug-moot
 	@scripts/need ps procps
 	@[ -n "$$CHROMIUM" ] || scripts/need chromium chromium
-	cargo build --locked -p moot
 
 # SQLite, libsecp256k1 and ring are built from C.
 tools:
