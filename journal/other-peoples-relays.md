@@ -46,4 +46,4 @@ A stock relay can be asked only by date. With no `Date` header nothing corrects 
 
 **What is left.** A clock over 15 minutes slow can still be missed, in a busy channel or just after the follower began. Going further back
 would give a bot old commands as news, since a relay cannot say which arrived late. Telling them apart takes a stored list of all that the
-channel held before. Mentions in channels that are not followed get two minutes after a restart.
+channel held before. And `read --follow` prints nothing that is dated before the oldest post of a full first page.

@@ -46,15 +46,12 @@ impl Heard {
         self.until
     }
 
-    /// The relays that owe a channel from before its mark. If none tells the time, all do: slow clocks may have written since.
+    /// The relays that owe a channel from before its mark.
     pub fn lagging(&self, core: &Core, channel: ChannelId) -> BTreeMap<RelayId, u64> {
         let stored = self.lagging.get(&channel);
         let mut lagging = stored.map(|stored| by_number(core, stored)).unwrap_or_default();
-        if self.resumed.contains(&channel) && !core.net.tells_time() {
-            for relay in (core.net.all() | core.net.former()).iter() {
-                let from = lagging.entry(relay).or_insert(self.began[&channel]);
-                *from = from.saturating_sub(WRONG_CLOCK_S);
-            }
+        if self.resumed.contains(&channel) {
+            allow_for_slow_clocks(core, &mut lagging, self.began[&channel]);
         }
         lagging
     }
@@ -131,6 +128,16 @@ impl Heard {
             core.io.emit(Event::skipped(None, 0, core.io.unix_s()));
         }
         self.until = Some(until);
+    }
+}
+
+/// Unless the relays tell the time, all of them owe what is dated shortly before `mark`, since it may have been written after it.
+pub fn allow_for_slow_clocks(core: &Core, lagging: &mut BTreeMap<RelayId, u64>, mark: u64) {
+    if core.is_informed() && !core.net.tells_time() {
+        for relay in (core.net.all() | core.net.former()).iter() {
+            let from = lagging.entry(relay).or_insert(mark);
+            *from = from.saturating_sub(WRONG_CLOCK_S);
+        }
     }
 }
 

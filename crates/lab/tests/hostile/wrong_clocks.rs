@@ -1,6 +1,8 @@
 //! Following a channel on stock relays that do not tell the time, so that nothing corrects the members' clocks.
 
 use folkmoot_client::Command;
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::publish::Publisher;
 
 use crate::moot::*;
 
@@ -19,11 +21,20 @@ fn following() -> Moot {
     moot
 }
 
+/// The envelope has the wrong date too.
+fn post_with_clock(moot: &mut Moot, text: &str, error_s: i64) {
+    let date = moot.unix_s().saturating_add_signed(error_s);
+    let (mut content, sealed, address) = moot.seal(XAN, text, date * 1000);
+    if let Body::Post { mentions, .. } = &mut content.body {
+        mentions.extend((text == "@Yul").then(|| moot.key(YUL)));
+    }
+    moot.publish(XAN, |by, _| Publisher { date, ..by }.message(&content, &sealed, &address));
+}
+
 fn speak_while_she_is_away(moot: &mut Moot) {
     moot.sever(YUL);
     for error_s in ERRORS_S {
-        let sent_ms = moot.now().unix_ms.saturating_add_signed(error_s * 1000);
-        moot.post(XAN, &error_s.to_string(), sent_ms);
+        post_with_clock(moot, &error_s.to_string(), error_s);
     }
 }
 
@@ -52,4 +63,18 @@ fn so_is_one_who_restarts() {
     moot.restart_with_records(YUL);
     moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
     assert_all_are_shown(moot);
+}
+
+#[test]
+fn a_mention_from_a_slow_clock_reaches_a_member_who_was_away() {
+    let mut moot = following();
+    moot.wait(400);
+    moot.post(XAN, "second", moot.now().unix_ms);
+    moot.wait(320);
+    moot.sever(YUL);
+    post_with_clock(&mut moot, "@Yul", -800);
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Unfollow(moot.general()));
+    moot.wait(20);
+    assert!(moot.shown(YUL).contains(&"@Yul"));
 }
