@@ -41,5 +41,7 @@ found, and nor is a second address of a listed relay that takes over 8 s to answ
 
 **Old dates.** A copy of chat cannot be given a new date: its signature names its envelope's key, and history is paged by date. So a move
 first offers an event as old as the community. That also refuses a move whose old relays have expired all such chat, which then needs `--anyway`.
+After such a forced move a new device read one message of four, with exit 0. If most of the new relays were not filled and no old one stays,
+the old ones are now listed as lost, as in a rescue, so that reads say so.
 
 The check keeps mistakes out. It does not help a community that has lost half its relays later, and a relay can pass it and then lie.

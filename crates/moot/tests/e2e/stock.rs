@@ -133,3 +133,26 @@ fn a_wait_that_the_relays_cause_is_put_down_to_them() {
         joining.errors().contains("too late\"; check this device's clock")
     });
 }
+
+#[test]
+fn history_that_a_forced_move_leaves_behind_is_said_to_be_gone() {
+    let world = World::on(Kind::Ours, 3);
+    let olive = &world.owner;
+    let [ana] = world.admit(["ana"]);
+    ana.say("too old");
+    // Only chat, since the log can be given new dates.
+    let is_chat = |event: &String| event.contains(r#"["w","#);
+    let old = Vec::from_iter(world.relays[0].events().into_iter().filter(is_chat));
+    let new = world.spare_relay("new");
+    let front = Front::before(&new, move |frame| match frame[1]["id"].as_str() {
+        Some(id) if old.iter().any(|event| event.contains(id)) => {
+            Passage::Answered(vec![json!(["OK", id, false, "invalid: created_at too early"])])
+        }
+        _ => Passage::On(frame),
+    });
+    olive.ok(["relays", "set", &front.url, "--anyway"]);
+    olive.say("new");
+    let phone = ana.second_device("phone");
+    phone.ok(["recover", &olive.field(["address"], "address")]);
+    assert_eq!(phone.read_partly(), ["new"]);
+}
