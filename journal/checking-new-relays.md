@@ -33,6 +33,13 @@ that allowed only kind 4747, a nostr-rs-relay at ten requests a minute, and one 
 
 It costs a stock relay about 60 requests and 18 events, of which one has 62 KB. Ours gets four events, and keeps three.
 
+| Real relay, one run each | Verdict |
+| --- | --- |
+| strfry by default, with 20 subscriptions, and with pages of 50 | Pass. Founding on the three took 0.3 s, and a follower was shown six of six posts from wrong clocks |
+| nostr-rs-relay 0.8.12 by default, and at 5 events a second | Pass |
+| strfry with only kind 4747, with 10 subscriptions, or with reads that need `AUTH` | Refused, in the relay's own words |
+| nostr-rs-relay at 10 or 30 subscriptions a minute | Refused: no answer in 15 s |
+
 **One relay under two addresses.** Names and IP addresses prove nothing, since one host can run several relays and a proxy hides both. A
 store's id exists only on ours, and a copied folder shares it. So each relay, those that stay included, is given an event of its own, and two
 are one if each has the other's. A mirror has only one of them. A relay that is being dropped is not compared, so that a relay can change

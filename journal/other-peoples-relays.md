@@ -7,7 +7,7 @@ so they had shown none of this.
 
 | Habit | What happened | What the client does now |
 | --- | --- | --- |
-| nostr-rs-relay sends no `EOSE` for a limit of 0 | Nothing could be sent. It had been [fixed once](driving-the-client.md), and was lost in a rewrite | Each subscription also asks for an impossible id, which is 102 bytes. `make test` runs that relay |
+| nostr-rs-relay sends no `EOSE` for a limit of 0 | Nothing could be sent. It had been [fixed once](driving-the-client.md), and was lost in a rewrite | Each subscription also asks for an impossible id, which is about 100 bytes. `make test` runs that relay |
 | A relay gives fewer events than asked | 57 of 180 messages, and exit 0 | See below |
 | strfry sends no `Date` | A follower was shown two of six messages | See below |
 | strfry refuses a filter for one barred kind | A follower got nothing | Only requests to staff name kind 24747. A relay that refuses a stream is shown as behind |
@@ -43,6 +43,8 @@ A stock relay can be asked only by date. With no `Date` header nothing corrects 
 | Report a gap after every reconnection | Not built. It would nearly always be false, and it shows no message |
 | Raise the slack of 60 s everywhere | Not built. Every sync and poll would pay, on relays that do tell the time too |
 | List the absence with no latest date, and from 15 minutes before the last 100 to 200 envelopes | Chosen: six of six. It costs each such relay those envelopes again at a reconnection, and other relays nothing |
+
+A sender whose date strfry refuses is not corrected, but is told the relay's reason and to check the clock.
 
 **What is left.** A clock over 15 minutes slow can still be missed, in a busy channel or just after the follower began. Going further back
 would give a bot old commands as news, since a relay cannot say which arrived late. Telling them apart takes a stored list of all that the
