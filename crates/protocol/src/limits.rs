@@ -33,6 +33,21 @@ pub const MAX_REACTIONS_PER_MEMBER: usize = 20;
 /// Members that one message notifies. Each is a tag, and relays limit tags.
 pub const MAX_MENTIONS: usize = 16;
 
+/// Files of one post. Their records fit a payload beside the longest text.
+pub const MAX_ATTACHMENTS: usize = 10;
+
+/// One file: 100 MB by either reckoning, which is as much as common proxies and Blossom servers take.
+pub const MAX_FILE_BYTES: usize = 100 << 20;
+
+/// A thumbnail. Readers fetch it unasked, so it bounds what a post can make them download.
+pub const MAX_THUMBNAIL_BYTES: usize = 256 << 10;
+
+/// A file's name, as in common file systems.
+pub const MAX_FILE_NAME_BYTES: usize = 255;
+
+/// A file's media type. The longest in common use, of office documents, take 73 bytes.
+pub const MAX_MEDIA_TYPE_BYTES: usize = 100;
+
 /// Relays of one community. Clients connect to all of them.
 pub const MAX_RELAYS: usize = 16;
 

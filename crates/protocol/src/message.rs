@@ -97,6 +97,12 @@ pub struct OverLimit {
     unit: &'static str,
 }
 
+impl OverLimit {
+    pub(crate) fn bytes(what: &'static str, size: usize, most: usize) -> Result<(), Self> {
+        if size <= most { Ok(()) } else { Err(Self { what, size, most, unit: "bytes" }) }
+    }
+}
+
 /// The start of an epoch's id, by which an envelope names its key.
 pub type EpochRef = [u8; 12];
 

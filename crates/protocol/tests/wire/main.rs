@@ -1,5 +1,6 @@
 //! Envelopes, messages, requests and links: what they protect, and that no input makes them panic.
 
+mod files;
 mod fuzz;
 mod messages;
 mod requests;

@@ -1,0 +1,43 @@
+//! Blossom's tokens (BUD-11): a Nostr event that lets its bearer do one thing to one file on one server.
+
+use serde_json::json;
+use sha2::{Digest, Sha256};
+
+use super::FileHash;
+use crate::crypto::SecretKey;
+
+const KIND: u16 = 24_242;
+/// A token is dated this long ago and expires this far ahead, so that clocks need not agree.
+const SLACK_S: u64 = 3_600;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verb {
+    Upload,
+    Delete,
+}
+
+/// The value of an `Authorization` header. `host` is the server's name, without a port.
+pub fn authorization(
+    key: &SecretKey,
+    verb: Verb,
+    hash: FileHash,
+    host: &str,
+    now_s: u64,
+) -> String {
+    let (verb, content) = match verb {
+        Verb::Upload => ("upload", "Upload a file"),
+        Verb::Delete => ("delete", "Delete a file"),
+    };
+    // To the minute, so that a token does not show how its author's clock is set.
+    let now_s = now_s - now_s % 60;
+    let (author, date) = (key.public(), now_s.saturating_sub(SLACK_S));
+    let (expiry, host) = ((now_s + SLACK_S).to_string(), host.to_ascii_lowercase());
+    let tags = json!([["t", verb], ["x", hash], ["expiration", expiry], ["server", host]]);
+    let id: [u8; 32] =
+        Sha256::digest(json!([0, author, date, KIND, tags, content]).to_string()).into();
+    let event = json!({
+        "id": hex::encode(id), "pubkey": author, "created_at": date, "kind": KIND, "tags": tags,
+        "content": content, "sig": hex::encode(key.sign(&id)),
+    });
+    format!("Nostr {}", base64_simd::URL_SAFE_NO_PAD.encode_to_string(event.to_string()))
+}
