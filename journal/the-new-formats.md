@@ -1,0 +1,224 @@
+# The new formats
+
+Files, threads, pins, direct messages, roles, a recovery key and reports each need new bytes, and two leaks and one stall need some too. They are
+settled here together, so that no tag is used twice and each rule is checked against the others. The notation is that of
+[the protocol](../docs/reference/protocol.md#encoding). A format moves there when it is built. Until then it is only here.
+
+Nothing that is stored changes its bytes or its verdict. Tag 0 of a message's body keeps its encoding, since ids hash it and outboxes store it.
+
+## All the tags
+
+| Space | Tag | What | Section |
+| --- | --- | --- | --- |
+| Body | 4 | A post with a thread or files | [Posts](#posts-with-a-thread-or-files) |
+| Body, action | 128 to 255 | Framed, for later versions | [Unknown things](#what-a-client-does-not-know) |
+| Action | 11 | A genesis with a recovery key | [Successions](#the-recovery-key-and-successions) |
+| Action | 12 | A rotation that a member dealt | [Dealt rotations](#a-private-channel-without-its-staff) |
+| Action | 13 | A succession | [Successions](#the-recovery-key-and-successions) |
+| Field | 7, 8 | File servers, the app's URL | [The owner's fields](#the-owners-two-fields) |
+| Field | 37, 38, 23 | A role's fields, a channel's posters | [Roles](#roles) |
+| Field | 67, 68 | Pinned, report closed | [Pins](#pins), [Reports](#reports) |
+| Header | tail | A new request key | [The request key](#the-request-key) |
+| Ask | 5, 6, 7 | Sign my deal, report, give or take a role | |
+| Place | 35 | Successions | |
+
+These plain tags serve whatever is built before the next release. What is built after it keeps its fields but goes in a frame: action 128 for
+an edit with any field that the release lacks, and 129 and up for other actions.
+
+## What a client does not know
+
+Until now an unknown body was junk, and an unknown action or field made its event unreadable, so that everything after it waited for ever and
+the member was told nothing.
+
+    later body   = tag of 128 or more, bytes
+    later action = tag of 128 or more, bytes
+
+The length makes the rest of the message, and the next entry of a pack, readable. Any other unknown tag stays malformed for ever.
+
+- **A later body** is opened and its signature checked like any other. It is copied by refills and moves, and it is not shown, stored or counted as junk.
+- **A later action** is well formed whatever its bytes are, *in every later version too*. It needs a term with some permission, or the owner, and
+  is otherwise void like any other event. It changes nothing in the fold, so the fingerprint is the same with or without it.
+- A client **asks for an update** while it holds an authorised later action whose signer is the owner or still has a permission. It names the signer. So a
+  member, a badge, a stranger and former staff cannot cause it, and demoting a moderator who does it for fun ends it.
+- If the signer is **the owner**, the client also seals no message and does no steward's work. So a later format that changes who is in, or
+  which key is right, must be switched on by one action of the owner's. One that does not, such as pins, needs no switch.
+
+Considered: keeping any undecodable action as raw bytes, which needs no reserved tags. A moderator could then sign junk under a tag that is still free, have it cited, and
+leave the version that defines the tag with a malformed event in everybody's past. Also unknown *fields* inside an ordinary edit: two versions could then disagree
+on whether the edit is authorised, and so on the timeout beside the unknown field.
+
+## Posts with a thread or files
+
+    body = 04, text, reply_to[20]?, mentions: list of key[32], thread[20]?, files: list of attachment
+
+It is malformed unless it has a thread or a file, so each post has one spelling. At most 10 files. [Files](../docs/reference/files.md) gives the attachment
+and the cipher. In every rule it is a post. An edit changes only its text.
+
+`thread` is the id of the **root**, a post of the same channel that has no `thread` itself. The post also goes to `A.tag_16("address/thread", channel, root)`.
+That makes 18 addresses with 16 mentions, which is the most. Its edits and deletions go where any post's do. A reader cannot check a root that it lacks, so it
+shows the post in a thread whose root is missing.
+
+## The owner's two fields
+
+| Tag | Field | Value | Limits |
+| --- | --- | --- | --- |
+| 7 | file servers | Plain text, one `http` or `https` URL on each line. Unset or empty means those of the relays that serve files | 16 URLs, 2,000 bytes |
+| 8 | the app's URL | Plain text: what goes before the `#` of an invite | One `https` URL with no user, query or fragment, of at most 200 bytes. Empty means none |
+
+Only the owner sets them. They are plain because a newcomer needs the first before any key, and both are public anyway. A value that breaks its limits reads as unset.
+
+## The request key
+
+Requests were sealed to one key for ever, and every grant handed it on. So anyone who had once been a moderator could read each applicant's name and Nostr identity.
+
+Rule 8 already demands a rotation of the community after every ended term. So the new key rides on that rotation, in its opaque header, and the fold does not change.
+
+    header  = as before, and then nothing, or: renewal
+    renewal = K[32], E[32], wraps: list of (holder[32], wrap[32]), links: list of (earlier K[32], wrap[32])
+
+    k       = a fresh secret key, whose public key is K          e = a throwaway key, whose public key is E
+    wrap    = k XOR derive(ecdh(e, holder), "request-wrap", E, holder)
+    link    = an earlier key's secret XOR derive(k, "request-link", that key's K)
+
+The holders are the owner and everyone in a term with some permission, in the rotation's past: the 400 most senior at most, in the order of their keys. There are at most 8
+links, to the keys that the rotator knows and to which no known key links. A secret is used only if its public key is the K beside it.
+
+- The **current** request key is that of the first counting rotation of the community, in the order of rule 7, that has a renewal; or else the genesis's.
+- It is **stale** if one of its holders has no permission now, or if a term that had a permission or a key has ended and none of its endings is in that rotation's past.
+- A rotator adds a renewal if the key is stale, if it cannot open the key, or if someone with a permission has had it neither by a wrap nor by a later grant. Each of these is
+  a reason to rotate, so a stored community with former staff gets a new key when a steward next runs.
+- A grant's `request_key` is `seal_to(holder, "door-seal", the first key's secret, and then the current one's if that is another)`.
+- A request **to join** is sealed to the current key, only once the log of a quorum has been read, and not while the key is stale. It is repeated when the key changes. A retraction and a report
+  use the current key too. Under any key but the genesis's, `sealed` is preceded by the first 4 bytes of K.
+- Requests to leave, for keys or for help stay under the first key. They come from members whom the log names anyway, and must reach a steward who lacks the asker's newest rotation.
+- An admission names an identity by its tag under the **current** key. A steward looks an applicant up under every key that it knows, so a ban goes on binding, and former staff cannot test a
+  guess against later admissions.
+
+Costs: 64 bytes for each member of staff, once for each batch of ended terms. An applicant can no longer ask while it is still reading the log.
+
+Considered: an edition for the key. It needs its own duty, turns and repair, and an audit entry, and leaves a window after the rotation. Putting the key in the
+invite link: it is stale after the next demotion, and the applicant cannot tell.
+
+Limits: former staff keep what was sealed during their term, and see admissions in the log as any past invitee does. Requests made before the upgrade stay readable to them.
+
+## Private channels' names and topics
+
+The name, topic and category of a private channel are sealed texts under the text key of **that channel's** current epoch, with the same context as before. A sealed text
+already names its epoch, so no byte changes. They are sealed only under the conditions for sending there, so someone who has been removed cannot read a later name. A channel is made in the order: admit, rotate, name.
+
+So only its members can rename it. Staff who may edit channels and are not in it see `private-` and the start of its id, and can still add themselves, which the log shows. So does a member who has no key yet.
+
+A stored name stays under the community's key for ever, since the log cannot forget. Sealing it again would hide nothing. Each later change is sealed.
+
+**Rosters stay visible** to anyone who ever had an invite, and the role format cannot help that. Every client must reach the same verdict on a kick from a scope, which depends on
+the target's rank. A moderator outside the channel must be able to ban one of its members, and every member must then know that the channel's key is unfit. An admin outside it must be able to add and remove people. And key pieces list their members.
+Sealing the lists under the community's text key would shut out past invitees only, and would make verdicts depend on which keys a client holds, which is what
+keeps clients agreed. The names in the log are pseudonyms, and the names behind them are sealed.
+
+## A private channel without its staff
+
+After a removal a private channel waits for a rotation, which only its own staff could make. Now any of its members may **deal** the keys, and any steward signs for them.
+
+    action 12 = scope, keys: bytes, dealer[32], signature[64]       by dealer, of hash_32("deal", community, parents, scope, keys)
+    ask 05    = scope, parents: list of id[32], keys: bytes, signature[64], pieces: list of (prefix, bytes)
+
+It is a rotation in every rule, of a private channel only. It needs only the rotate permission, since its signer learns no key. A wrong dealer's signature makes it malformed. The dealer
+takes the signer's place in the header's commitment and proof. Rule 8 gains one clause: **an epoch is not sendable if its dealer is outside its audience.** So a moderator
+cannot deal to himself, and cannot move an old deal to newer parents, where it would seem to shut out someone who holds its key.
+
+A member deals once a message of theirs has waited a few seconds for the rotation. The steward publishes the pieces and then signs, if the dealer is on the roster, the parents cover every pending
+removal, and the channel needs a key. It also does so if the current epoch was dealt by another member and this one has not dealt since, which mends rubbish and is bounded. The request waits
+on the relays, so the two need not be online together. The pieces must fit one request.
+
+Considered:
+- *Members sign rotations themselves, under their admission.* It needs no steward at all. But a member can sign any number of rival rotations, each of them authorised, and the next ban cites them all. A
+  quota makes clients hold different sets, and then one seals under an epoch that another has turned away. "Only staff write the log" is what every bound on it rests on.
+- *The steward who bans makes a blind key, mixed with the old one.* It needs no member. But a moderator with one removed account in the channel then holds both halves.
+
+Limit: with no steward online at all the channel still waits, as joining does.
+
+## Pins
+
+Field 67 is followed by `channel[16]`, `message[20]`, and needs moderate. Its value is a number: the Unix second of the post, by which one page finds it, or 0 for not pinned. No text and no
+author goes in the log. A client shows the 50 pins of a channel with the greatest numbers, and only posts that it would show anyway. In a private channel the log thus shows that a post of that second was pinned.
+
+## Direct messages
+
+A conversation has no control event, trace or attestation. `lo` and `hi` are the two member keys in order.
+
+    S         = derive(ecdh(own member secret, the other's key), "direct", community, lo, hi)
+    channel   = hash_16("direct-id", community, lo, hi), with its highest bit set
+    chat key  = derive(S, "direct-chat", the community's chat key)
+    A         = derive(S, "direct-address")                       it never changes
+
+A message is an ordinary one with that `channel`. Its `key` is the community's epoch and 12 zeros, its write key is that epoch's, and its only address is `A.tag_16("address/channel", channel)`. A reader tells the
+conversation by the address, and drops a message whose `channel` is another or whose author is neither of the two. `mentions` and `thread` must be empty. The set bit makes any code that mistakes the id for a
+channel find an empty roster, and so show and send nothing.
+
+The duties of a sender apply as in a public channel. Both ends also require the other to be on the roster, so a removal ends the conversation. Timeouts, lockdowns and slow mode do not apply inside one.
+
+    note     = from[32], sent_ms: varint, signature[64]           of hash_32("direct-note", community, to, E, sent_ms)
+    envelope = (the community's epoch[12], 12 bytes of ff) XOR the key mask, seal_to(to, "direct-note", pad(note))
+
+The **opening note** goes to the recipient's mentions address under the epoch's write key, signed by a throwaway key E. The mask's nonce is the first 24 bytes after it. A note holds no text. It is dropped, and counts as junk,
+unless `from` is on the roster. It is dropped silently if `from` is blocked, or is timed out or locked down. The sender repeats it with a message, at most once a day, until the other has written. A client keeps 100 requests, and listens to 200 conversations.
+
+A member's own devices learn of conversations and blocks from records, `seal(M.derive("direct-list"), pad(peer[32], state: byte, at_ms: varint))`, at `M.tag_16("address/direct-list")`, under a throwaway key and the epoch's write key. M is the
+member's secret, and `state` is 0 for closed, 1 for open and 2 for blocked. The latest wins, and at one time the greatest. A second note, to oneself, would have shown the other members who talks to whom by its timing.
+
+Each end keeps its conversation's envelopes and records, and publishes them again after a wipe or a move. Members can see that someone has been sent a note, and not by whom. Relays see which connections share an address. There is no forward secrecy.
+
+## Roles
+
+A role is a scope. It reuses the actions and rules of a private channel, with a rank in its id. Stored ids are random, so there is no spare bit, and a fixed start marks the new kind: one stored id in 2^47 has it.
+
+    role    = ff 72 6f 6c 65 00, rank: byte, random[5], 00 00 00 00
+    channel = the first 12 bytes of its role, random[4] that are not all zero
+
+The scope of such a channel is its role, so it uses the role's roster and epochs, and an event whose scope is such a channel is malformed. Its addresses and messages still use its own id. Stored private channels stay
+their own scopes. A channel for named people is made as today.
+
+- The rank is 1 to 100. Admitting to, kicking from or rotating a role, and editing it or its channels, takes a term of at least that rank, which the event and its grant decide alone. Admitting and kicking need
+  the roles permission, and channels too, since a channel can be given to any role later. A dealt rotation needs no rank. A role confers no rank and no permission.
+- A role has no epoch until it has a channel. Rule 8 and a sender's fifth duty then apply, so whoever loses it is rotated out. A client that demotes also kicks from the roles, unless told not to.
+
+| Tag | Followed by | Field | Value | Needs |
+| --- | --- | --- | --- | --- |
+| 32, 35, 36 | `role[16]` | name, colour, deleted | As today, under the community's text key. Rank and permissions are ignored | roles |
+| 37 | `role[16]` | open | Flag: members may pick it | roles and channels |
+| 38 | `role[16]` | mentionable | Flag | roles |
+| 23 | `channel[16]` | posters | Plain: up to 16 role ids in hex, one on each line. Their holders are exempt from "announcement only" | channels |
+
+Ask 07 is `role[16]`, `on`: flag, and its `round` counts the member's removals from that role. A steward who may admits for an open role, and kicks with `left` for any. At most 250 roles are shown.
+
+A post mentions a role by the key `role[16], 16 zero bytes` in `mentions`, and everyone by 32 zero bytes. Holders listen at those mentions addresses. A reader is notified only if the role is mentionable or the author may moderate, and
+by everyone only if the author may moderate. That needs no new body and no new permission bit, which older stored grants would lack.
+
+## The recovery key and successions
+
+    action 11 = salt[16], request_key[32], keys: bytes, recovery[32], first_key: bytes      a genesis
+    action 13 = number: varint, heir[32], bans: list of key[32], request_key: bytes         a succession
+
+The paper holds 16 random bytes P and `hash_2("paper", P)`, in Crockford's base 32. The **recovery key** is `keypair(hash_32("recovery", P, salt))`. It is made at the founding, shown once, and can never be changed, so its holder has the last word.
+`first_key` is the first request key, sealed to it as to a holder, so that an heir can read requests though all the staff are gone. Under a genesis of tag 0 the founder's key stands in, which allows a hand-over and no recovery.
+
+A succession is signed by the recovery key with no `under`, and is void otherwise. `number` is at least 1. `bans` is ascending, has 0 to 400 keys, and leaves out the heir. Its parents are the last good events. It also goes to the addresses of removals and of successions (place 35),
+which clients read on every relay that the community has ever listed, since a thief can move it. Guardians would be one more genesis, with a list of keys and a threshold.
+
+The highest number wins, and then the lowest id. The **line** is the winner, preceded by the line in its own past, back to the genesis. Other successions are void. Each link of the line
+
+1. is a grant of rank 100 and every permission to its heir, who acts `under` it. The founder's events act under the genesis unless they name a succession to the founder;
+2. is the one ending of the link before, and no rotation makes anything outside its past survive;
+3. is a ban of rank 100 of each key in `bans`, which no term shields.
+
+Rules 1 to 8 do the rest, and lose their cases for the owner, except that no grant is given to the founder's key. Editions by the owner, such as the relays, fall with the thief's other acts. A link still names the founder, who is checked against the genesis. There is no timer, since relays control clocks.
+A number of 2^64 - 1 cannot be beaten except by id, but only the paper's holder can sign one.
+
+## Reports
+
+    ask 06 = key[24], E[32], sealing, signature[64], comment: text, files: list of attachment
+
+The first four are what the reported message's signature covers, so staff verify it with no chat key. It proves the author, words and channel, and not the date or the context. The comment has at most 2,000 bytes. `files` are the reporter's own uploads of the post's files,
+since the author can delete theirs. It is sealed to the current request key, and not while that is stale. A report about staff or from a private channel is sent as a direct message to one of the staff instead, as body 5 with the same fields.
+
+A steward keeps 1,000 reports, and 10 open ones for each reporter. Field 68 is followed by `hash_16("report", the sealed request's member, the message's id)` keyed by the request key that opened it, so the log does not show what was reported. It is a flag, needs moderate, and closes the report.
