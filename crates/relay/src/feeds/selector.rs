@@ -104,11 +104,15 @@ impl Selector {
         self.addresses.len() + self.conditions.values()
     }
 
+    /// The write keys, if they are so few that each has its posting lists read.
+    pub(super) fn indexed_keys(&self) -> impl Iterator<Item = &Key> {
+        self.conditions.write_keys().take_while(|_| self.conditions.write_keys.len() <= FEW_KEYS)
+    }
+
     /// Every match is in one of these.
     pub(super) fn posting_keys(&self) -> impl Iterator<Item = PostingKey> {
-        let by_key = (1..=FEW_KEYS).contains(&self.conditions.write_keys.len());
-        let keys = self.conditions.write_keys().map(Some).take_while(move |_| by_key);
-        let keys = keys.chain((!by_key).then_some(None));
+        let by_key = self.indexed_keys().next().is_some();
+        let keys = self.indexed_keys().map(Some).chain((!by_key).then_some(None));
         keys.flat_map(|key| {
             self.addresses.iter().map(move |&address| PostingKey::new(address, key))
         })
