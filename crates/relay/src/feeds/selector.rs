@@ -55,6 +55,10 @@ impl Conditions {
         self.write_keys.iter().filter_map(|(_, closing)| closing.as_ref())
     }
 
+    pub fn has_authors(&self) -> bool {
+        !self.authors.is_empty()
+    }
+
     pub fn write_keys(&self) -> impl ExactSizeIterator<Item = &Key> {
         self.write_keys.iter().map(|(key, _)| key)
     }
