@@ -1,11 +1,11 @@
 //! What a crowd's lists cost the disk.
 
-use folkmoot_feeds::{Filter, Form, Key, Range};
+use folkmoot_feeds::{Filter, Form, Key, Priority, Range, Reply, Request, WriteKey};
 use folkmoot_relay::Limits;
 
 use crate::Fixture;
 use crate::client::{now, wait_until};
-use crate::feed_client::{Draft, at, ids, json, keys, publish, whole};
+use crate::feed_client::{Draft, at, ids, json, keys, publish, under, whole};
 
 const BY_DATE: Range = Range::Dates { after: None };
 const VISITS: &str = "listing_visits_total";
@@ -72,4 +72,41 @@ fn addresses_that_have_nothing_are_not_looked_for_on_the_disk() {
         assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids([&only]));
         fixture.metric(VISITS) - before < 400
     });
+}
+
+#[test]
+fn a_list_under_a_new_write_key_does_not_go_through_the_chat_before_it() {
+    let fixture = Fixture::with(Limits { feed_memory_bytes: 50_000, ..Limits::UNTHROTTLED });
+    let chat: Vec<_> = Draft::at(0).under(1).times(2_000).iter().map(json).collect();
+    fixture.connect().publish_all(&chat);
+    let new = [2, 1].map(|age| Draft { created_at: now() - age, ..Draft::at(0).under(2) }.sign());
+    publish(&fixture.url(), &new);
+    let filter = under(2, WriteKey::Open, at(0));
+    assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids(new.iter().rev()));
+    assert!(fixture.metric(VISITS) < 100, "{}", fixture.metric(VISITS));
+
+    // Once they have left memory, the disk still has them.
+    let chat: Vec<_> = Draft::at(0).under(1).times(500).iter().map(json).collect();
+    fixture.connect().publish_all(&chat);
+    let filter = Filter { since: 1, ..filter };
+    assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids(new.iter().rev()));
+}
+
+#[test]
+fn those_who_ask_about_one_author_at_the_same_moment_do_not_each_go_through_the_log() {
+    let fixture = Fixture::with(Limits::UNTHROTTLED);
+    let demoted = [Draft { author: 1, created_at: now() - 30, ..Draft::at(0) }.sign()];
+    publish(&fixture.url(), &demoted);
+    let others: Vec<_> = Draft::at(0).times(1_000).iter().map(json).collect();
+    fixture.connect().publish_all(&others);
+
+    let filter = Filter { authors: [Key::from(&keys(1))].into(), ..at(0) };
+    let (priority, form, limit, range) = (Priority::Control, Form::IDS, 16, BY_DATE);
+    let list =
+        |request| Request::List { request, priority, form, limit, range, filter: filter.clone() };
+    let mut reader = fixture.reader();
+    reader.send(&Vec::from_iter((0..16).map(list)));
+    (0..16).for_each(|_| reader.until(|reply| matches!(reply, Reply::End { .. }).then_some(())));
+    (0..16).for_each(|request| assert_eq!(reader.take(request), ids(&demoted)));
+    assert!(fixture.metric(VISITS) < 4_000, "{}", fixture.metric(VISITS));
 }
