@@ -45,7 +45,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Slow mode on two devices](slow-mode-on-two-devices.md)
 - [Listing a post after what its author had seen](order-follows-causes.md)
 - [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)
-- [What a returning member is shown](catching-up-on-chat.md)
+- [What a returning member is shown](catching-up-on-chat.md), and [traces in private channels](private-traces.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)
 - [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)

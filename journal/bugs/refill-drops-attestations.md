@@ -10,4 +10,6 @@
 
 **The cost.** One envelope for each epoch, copier and refilled relay, which shows whoever has had an invite that this member holds that key.
 
-**Not covered, by reading.** A copier who lacks the epoch's secret cannot attest. That includes the owner, when she copies a private channel by lent keys. A relay that takes no old dates refuses the attestation of a rotation that is dated far back, though that holds up no copy.
+**A copier who lacks the key** cannot attest, and nor can the owner when she copies by lent keys. They copy the members' own attestations of such epochs instead, in one search for each comparison that finds chat lacking.
+
+**Not covered, by reading.** A relay that takes no old dates refuses the attestation of a rotation that is dated far back, though that holds up no copy.

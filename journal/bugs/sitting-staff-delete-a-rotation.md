@@ -20,8 +20,17 @@ and a change of relays all that there are. If the keys are deleted too, the mess
 
 - Under a key that is not the owner's, each sender gives those relays one more envelope for each channel and epoch, and again every 10 minutes. In slow talk that is nearly one for each message. No send waits for it.
 - In a community that has had staff, each page takes one more round trip, and downloads the traces of its span and of the 10 minutes before. A change of relays reads them all before it copies.
-- Whoever has had an invite can see who sent in which channel at those times, private channels included. A stock relay can link a channel's addresses across rotations.
+- Whoever has had an invite can see who sent in which public channel at those times. Private channels [now have keys of their own](../private-traces.md). A stock relay can link a channel's addresses across rotations.
 - A member who floods a channel's traces with more than can be read in 10 s has those pages marked, until a purge. Among over 14,400 members, anyone who has had an invite can.
 - A new record on the disk, which older programs refuse.
 
-**Not covered, by reading.** A refill does not copy traces, so they are gone if every stock relay loses its disk while nothing cites the rotation. An attestation has room for 45,000 bytes of events, so two padded grants do not fit.
+**Refills.** At first they did not copy traces, which were gone once every stock relay had lost its disk. Now a stock relay that lacks chat from some page of a comparison is first given all the traces of that page's time, and the copier folds the rotations in them.
+That costs one search for each such page, and nothing while no chat is lacking. The tests are `hostile::traces::a_trace_outlives` and `so_does_a_private_one`.
+
+| Considered | Why not |
+| --- | --- |
+| List traces with the chat | That filter names write keys, and the traces on relays have none |
+| Compare them as a subject of their own | It doubles every audit in slow talk, though nothing is lacking |
+| Let the copier leave traces of its own | It cannot, for the one rotation that matters: the one that it has not heard of |
+
+**Not covered, by reading.** An attestation has room for 45,000 bytes of events, so two padded grants do not fit.

@@ -116,6 +116,7 @@ struct Epoch {
     scope: Scope,
     address: Secret,
     write_key: PublicKey,
+    text_key: TextKey,
 }
 
 /// The owner's side. The keys stay out of her keyring and off her disk, and serve only for copying.
@@ -143,7 +144,7 @@ impl Borrowed {
                 let (address, write_key) =
                     (text_key.address(&header), text_key.write_key().public());
                 write_keys.insert(write_key);
-                Epoch { scope, address, write_key }
+                Epoch { scope, address, write_key, text_key }
             });
         }
     }
@@ -156,6 +157,10 @@ impl Borrowed {
     pub fn is_withheld(core: &Core, scope: Scope, epoch: EventId) -> bool {
         !core.scopes.contains(&scope)
             && core.relays_from.is_some_and(|list| core.authority.in_past(list, epoch))
+    }
+
+    pub fn text_key(&self, epoch: EventId) -> Option<&TextKey> {
+        self.epochs.get(&epoch).map(|epoch| &epoch.text_key)
     }
 
     pub fn has_write_key(&self, key: PublicKey) -> bool {

@@ -8,14 +8,16 @@ use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::ids::{ChannelId, Scope};
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
-use folkmoot_protocol::wire::{Payload, Place, Received};
+use folkmoot_protocol::wire::{ControlKey, Payload, Place, Received};
 use moot_lab::simulate::{Relay, RelayPlot};
 
 use crate::attestations::{bury_rotations, flood, grow, say};
+use crate::flooder::Flooder;
 use crate::held_messages::gaps;
 use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, stop, with_a_private_channel};
+use crate::refills::wipe;
 use crate::traffic::*;
 use crate::whole_copies::visit;
 use crate::whole_pages::{is_doubted, read_afresh, whole};
@@ -248,8 +250,7 @@ fn a_former_admins_junk_does_not_hide_the_rotation_of_her_void_appointee() {
         let mut moot = talk_under_an_appointee(true, before);
         let address = moot.address.control.address(Place::Control);
         let key = moot.secret_key(ANN);
-        let flooder =
-            crate::flooder::Flooder { key, write_key: None, addresses: vec![address], bytes: 100 };
+        let flooder = Flooder { key, write_key: None, addresses: vec![address], bytes: 100 };
         moot.wait(1);
         (0..100).for_each(|_| flooder.strike(&mut moot));
         bury_rotations(&mut moot, ANN);
@@ -459,15 +460,182 @@ fn nor_can_a_strangers_junk_hide_the_rotation_from_him() {
     assert_eq!(told, (0, 1));
 }
 
-#[test]
-fn nor_can_accomplices_who_attest_to_a_real_rotation() {
+/// Whether Yul is told of a gap, after twenty members have attested again and again to an earlier rotation of Meg's.
+fn sees_through_accomplices(is_large: bool) -> bool {
     let mut moot = Moot::on(8, false);
     let accomplices = admit_accomplices(&mut moot);
+    if is_large {
+        grow(&mut moot);
+    }
     moot.order(MEG, StaffCommand::Rotate(Scope::Community));
     let real = Unverified::clone(moot.fold(OWNER).event(moot.epoch()).unwrap());
     let (_, gaps) = mentioned(moot, false, |moot| {
         delete_after(moot, mention_yul);
         attest_for_a_minute(moot, &accomplices, &real, None);
     });
-    known_bug("follower-misses-a-deleted-rotation", gaps > 0);
+    gaps > 0
+}
+
+#[test]
+fn nor_can_accomplices_who_attest_to_a_real_rotation() {
+    assert!(sees_through_accomplices(false));
+}
+
+#[test]
+fn nor_can_they_in_a_large_community() {
+    known_bug("follower-misses-a-deleted-rotation", sees_through_accomplices(true));
+}
+
+/// Xan has joined Ann's private channel, and the owner and Yul are offline. Gives a Unix second after all that Ann has published,
+/// and the key of the channel's traces.
+fn with_xan_in_the_vault() -> (Moot, u64, ControlKey) {
+    let mut moot = with_a_private_channel(false);
+    let members = vec![moot.key(XAN)];
+    moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
+    moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+    let key = cite_the_vaults_epoch(&mut moot);
+    moot.wait(30);
+    stop(&mut moot, [OWNER, MEG, YUL]);
+    let since = moot.unix_s();
+    (moot, since, key)
+}
+
+fn say_in_the_vault(moot: &mut Moot) {
+    moot.command(XAN, Command::Send { channel: VAULT, body: Body::text("private") });
+    moot.wait(2);
+}
+
+fn stored(moot: &Moot) -> Vec<Received> {
+    moot.relays[0].as_ref().unwrap().events().map(|json| Received::parse(json).unwrap()).collect()
+}
+
+/// The owner signs something. Gives the key that the vault's traces are under from then on.
+fn cite_the_vaults_epoch(moot: &mut Moot) -> ControlKey {
+    moot.invite();
+    let view = moot.members[ANN].client.view();
+    view.keyring().text_key(view.authority().epoch(VAULT.scope()).unwrap()).unwrap().trace_key()
+}
+
+fn traces_under(moot: &Moot, key: &ControlKey) -> usize {
+    stored(moot).iter().filter(|envelope| key.open(&envelope.content).is_ok()).count()
+}
+
+fn doubts_the_vault(moot: &mut Moot) -> bool {
+    moot.members[YUL].log.clear();
+    moot.restart(YUL);
+    moot.wait(5);
+    still_doubts_the_vault(moot)
+}
+
+fn still_doubts_the_vault(moot: &mut Moot) -> bool {
+    moot.members[YUL].events.clear();
+    moot.command(YUL, Command::History { channel: VAULT, until: None, count: 50 });
+    moot.wait(40);
+    is_doubted(moot)
+}
+
+#[test]
+fn a_post_in_a_private_channel_adds_nothing_that_an_invite_opens_or_ties_to_its_sender() {
+    let (mut moot, _, key) = with_xan_in_the_vault();
+    stop(&mut moot, [ANN]);
+    let before = Vec::from_iter(stored(&moot).iter().map(|envelope| envelope.id));
+    say_in_the_vault(&mut moot);
+    let (control, xan) = (&moot.address.control, moot.key(XAN));
+    let his = [xan, xan.tweaked(&control.attestation_tweak(xan)).unwrap()];
+    let mut added = stored(&moot);
+    added.retain(|envelope| !before.contains(&envelope.id));
+    for envelope in &added {
+        assert!(control.open(&envelope.content).is_err() && !his.contains(&envelope.pubkey));
+        assert!(!envelope.addresses.contains(&control.address(Place::Traces(VAULT))));
+    }
+    assert_eq!(traces_under(&moot, &key), 1);
+}
+
+#[test]
+fn a_former_members_keys_open_no_trace_once_the_owner_has_cited_a_later_epoch() {
+    let (mut moot, since, old_key) = with_xan_in_the_vault();
+    moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+    moot.members[OWNER].is_steward = false;
+    moot.restart_with_records(OWNER);
+    let new_key = cite_the_vaults_epoch(&mut moot);
+    stop(&mut moot, [OWNER]);
+    say_in_the_vault(&mut moot);
+    assert_eq!([old_key, new_key].map(|key| traces_under(&moot, &key)), [0, 1]);
+
+    // No reader who lacks that epoch finds the trace, so the owner's event must tell him instead.
+    stop(&mut moot, [ANN, XAN]);
+    delete_since(&mut moot, ANN, since);
+    assert!(doubts_the_vault(&mut moot));
+    moot.wait(1_200);
+    assert!(still_doubts_the_vault(&mut moot));
+}
+
+#[test]
+fn a_strangers_junk_neither_hides_a_private_trace_nor_marks_a_page() {
+    for is_deleted in [false, true] {
+        let (mut moot, since, key) = with_xan_in_the_vault();
+        moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+        say_in_the_vault(&mut moot);
+        stop(&mut moot, [ANN, XAN]);
+        if is_deleted {
+            delete_since(&mut moot, ANN, since);
+        }
+        let address = key.address(Place::Traces(VAULT));
+        let (flooder, date) = (Flooder::at(&mut moot, vec![address], None), moot.unix_s());
+        (0..1_500).for_each(|number| flooder.strike_as_of(&mut moot, date + 1 + number / 150));
+        moot.wait(20);
+        assert_eq!(doubts_the_vault(&mut moot), is_deleted);
+    }
+}
+
+#[test]
+fn a_private_trace_of_the_first_release_still_marks_its_page() {
+    for is_traced in [false, true] {
+        let (mut moot, since, _) = with_xan_in_the_vault();
+        stop(&mut moot, [XAN]);
+        moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+        let fold = moot.fold(ANN);
+        let rotation = fold.event(fold.epoch(VAULT.scope()).unwrap()).unwrap();
+        stop(&mut moot, [ANN]);
+        delete_since(&mut moot, ANN, since);
+        if is_traced {
+            attest_for_a_minute(&mut moot, &[XAN], rotation, Some(VAULT));
+        }
+        assert_eq!(doubts_the_vault(&mut moot), is_traced);
+    }
+}
+
+/// While only this member is online.
+pub fn wipe_each_relay(moot: &mut Moot, member: usize) {
+    moot.restart_with_records(member);
+    for relay in 0..moot.relays.len() {
+        wipe(moot, relay);
+        moot.wait(120);
+    }
+    stop(moot, [member]);
+}
+
+#[test]
+fn a_trace_outlives_the_loss_of_every_disk_in_turn() {
+    for has_other_chat in [true, false] {
+        let mut moot = Moot::on(3, false);
+        if has_other_chat {
+            say(&mut moot, XAN, "earlier");
+        }
+        delete_after(&mut moot, |moot| say(moot, XAN, "said"));
+        wipe_each_relay(&mut moot, OWNER);
+        assert_eq!(traces(&moot), 1, "other chat: {has_other_chat}");
+        assert!(read_afresh(&mut moot).1);
+    }
+}
+
+#[test]
+fn so_does_a_private_one_if_a_member_of_its_channel_is_online() {
+    let (mut moot, since, _) = with_xan_in_the_vault();
+    moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+    say_in_the_vault(&mut moot);
+    stop(&mut moot, [ANN, XAN]);
+    delete_since(&mut moot, ANN, since);
+    wipe_each_relay(&mut moot, YUL);
+    assert!(doubts_the_vault(&mut moot));
 }

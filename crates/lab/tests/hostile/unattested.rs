@@ -13,6 +13,7 @@ use crate::attestations::{
 use crate::moot::*;
 use crate::moves::{Move, stop};
 use crate::refills::wipe;
+use crate::traces::wipe_each_relay;
 use crate::traffic::*;
 use crate::whole_pages::{drop_envelopes_at, made_up_rotation, read_afresh, whole};
 
@@ -240,4 +241,21 @@ fn an_older_programs_message_marks_no_page_if_its_rotator_is_purged_or_older_too
     let mut moot = Moot::on(3, true);
     post_with_older_programs_alone(&mut moot);
     assert_eq!(read_afresh(&mut moot), LEFT_OUT);
+}
+
+#[test]
+fn a_page_is_still_marked_once_a_copier_who_lacks_the_key_has_refilled_every_relay() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let epoch = talk_with_no_other_staff_online(&mut moot);
+        withhold_keys(&mut moot, epoch);
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+        // Her own attestation is copied with the log.
+        purge(&mut moot, MEG);
+        assert_eq!(read_afresh(&mut moot), MARKED);
+        stop(&mut moot, [YUL]);
+        wipe_each_relay(&mut moot, OWNER);
+        assert_eq!(read_afresh(&mut moot), MARKED, "feeds: {feeds}");
+    }
 }

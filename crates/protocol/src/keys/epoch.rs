@@ -5,6 +5,7 @@ use super::{Header, Link, Wrap};
 use crate::codec::{Codec, DecodeError, Reader};
 use crate::crypto::{Secret, SecretKey};
 use crate::ids::{EventId, MemberKey, Scope};
+use crate::wire::ControlKey;
 
 /// What a rotation gives to its audience.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -90,6 +91,11 @@ impl TextKey {
     /// Shows a relay that an envelope is from someone who holds this epoch.
     pub fn write_key(&self) -> SecretKey {
         SecretKey::from_seed(&self.0.derive("folkmoot/1/write", &[]))
+    }
+
+    /// Takes the control key's place for the traces of a private channel.
+    pub fn trace_key(&self) -> ControlKey {
+        ControlKey(self.0.derive("folkmoot/1/traces", &[]))
     }
 
     fn address_pad(&self) -> Secret {

@@ -55,6 +55,12 @@ impl Page {
         common.map(|(&id, _)| id).choose(rng)
     }
 
+    /// Those of `targets` that lack something which one of `sources` holds.
+    pub fn lacking(&self, sources: RelaySet, targets: RelaySet) -> RelaySet {
+        let held = self.holders.values().filter(|&&holders| !(holders & sources).is_empty());
+        held.fold(RelaySet::default(), |lacking, &holders| lacking | (targets - holders))
+    }
+
     /// Takes out up to `count` ids that one of `sources` holds and one of `targets` lacks, each with all its holders.
     /// `sample` counts as lacking.
     pub fn take_lacking(

@@ -1,0 +1,113 @@
+//! Copying the traces and attestations that tell a reader of messages which it cannot find or open.
+//!
+//! They carry no write key, so they are not listed with the chat. A relay that lacks chat from some span of time is instead given all
+//! the traces of that span. They go ahead of the chat, so a refill that is interrupted still finds that span lacking.
+
+use std::time::Duration;
+
+use folkmoot_protocol::ids::Scope;
+use folkmoot_protocol::wire::Place;
+
+use crate::core::Core;
+use crate::keys::attestations::is_owners;
+use crate::keys::traces::TraceSearch;
+use crate::limits::COMPARISON_SEARCH;
+use crate::log::rules;
+use crate::net::{Incoming, RelaySet};
+use crate::replication::refill_chat::post;
+
+#[derive(Debug)]
+pub struct EvidenceCopy {
+    search: TraceSearch,
+    sources: RelaySet,
+    targets: RelaySet,
+    began: Duration,
+}
+
+impl EvidenceCopy {
+    /// For the chat of `scope` from the Unix second `since` to `until`, some of which `targets` lack. `None` if no traces can be lacking.
+    pub fn of_traces(
+        core: &mut Core,
+        scope: Scope,
+        (since, until): (u64, Option<u64>),
+        (sources, targets): (RelaySet, RelaySet),
+    ) -> Option<Self> {
+        let targets = targets - core.net.with_feeds();
+        let sources = best_sources(sources - core.net.with_feeds(), targets)?;
+        let channels = rules::channels_ever(&core.authority, scope);
+        let search = TraceSearch::begin(core, channels, since, until, sources)?;
+        Some(Self { search, sources, targets, began: core.io.now })
+    }
+
+    /// For the epochs of `scope` that we cannot open, and so cannot attest to ourselves.
+    pub fn of_attestations(
+        core: &mut Core,
+        scope: Scope,
+        since: u64,
+        (sources, targets): (RelaySet, RelaySet),
+    ) -> Option<Self> {
+        let sources = best_sources(sources, targets)?;
+        let mut unopened = Vec::from_iter(core.authority.rotation_ids(scope));
+        unopened.retain(|&epoch| core.keyring.text_key(epoch).is_none() && !is_owners(core, epoch));
+        unopened.first()?;
+        let search = TraceSearch::of_attestations(
+            core,
+            unopened.into_iter().map(Place::Attestations),
+            since,
+            sources,
+        );
+        Some(Self { search, sources, targets, began: core.io.now })
+    }
+
+    /// Takes a member's own trace or attestation, which any search may have brought. Only `targets` are still being filled.
+    pub fn receive(&self, core: &mut Core, incoming: &Incoming, targets: RelaySet) {
+        if self.search.has_brought(core, incoming)
+            && let Ok(envelope) = incoming.event.authenticate()
+        {
+            post(core, &envelope, (self.targets & targets) - incoming.receipt.relay.into());
+        }
+    }
+
+    /// It waits as a page of history would, and on a slow line until one source has answered.
+    pub fn is_awaited(&mut self, core: &mut Core) -> bool {
+        self.search.is_awaited(core, RelaySet::default(), self.began, self.began)
+            || (self.search.is_running(core)
+                && self.search.unread(core) == self.sources
+                && !core.io.due(self.began + COMPARISON_SEARCH))
+    }
+
+    pub fn end(self, core: &mut Core) {
+        self.search.end(core);
+    }
+}
+
+/// Those that lack nothing, or else all. `None` if no target could gain anything.
+fn best_sources(sources: RelaySet, targets: RelaySet) -> Option<RelaySet> {
+    let whole = sources - targets;
+    let best = if whole.is_empty() { sources } else { whole };
+    (!targets.is_empty() && !best.is_empty() && (best | targets).len() > 1).then_some(best)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    fn relays(numbers: Range<usize>) -> RelaySet {
+        RelaySet::ALL.iter().filter(|relay| numbers.contains(&relay.index())).collect()
+    }
+
+    #[test]
+    fn relays_that_lack_chat_are_sources_only_if_all_do() {
+        assert_eq!(best_sources(relays(0..8), relays(6..8)), Some(relays(0..6)));
+        assert_eq!(best_sources(relays(0..2), relays(0..2)), Some(relays(0..2)));
+    }
+
+    #[test]
+    fn nothing_is_asked_unless_one_relay_can_give_to_another() {
+        for (sources, targets) in [(0..8, 0..0), (0..0, 0..8), (0..1, 0..1)] {
+            assert_eq!(best_sources(relays(sources), relays(targets)), None);
+        }
+    }
+}
