@@ -191,3 +191,26 @@ fn a_post_on_three_relays_is_marked_when_one_of_them_is_back() {
     moot.wait(180);
     assert!(is_marked(&moot, channels[0]));
 }
+
+#[test]
+fn a_mark_for_more_edits_than_are_read_through_goes_for_good_once_the_channel_was_opened() {
+    let (mut moot, channels) = with_channels(true, 1);
+    let (channel, of) = (channels[0], say(&mut moot, OWNER, channels[0]));
+    let read_ms = moot.now().unix_ms;
+    for _ in 0..80 {
+        send(&mut moot, OWNER, channel, Body::Edit { of, text: "long".repeat(2_000) });
+        (0..5).for_each(|_| moot.tick());
+    }
+    watch(&mut moot, &channels, read_ms);
+    moot.wait(10);
+    assert!(is_marked(&moot, channel));
+    moot.command(YUL, Command::Follow { channel, since_ms: None });
+    moot.wait(2);
+    moot.command(YUL, Command::Unfollow(channel));
+    for _ in 0..2 {
+        watch(&mut moot, &channels, read_ms);
+        moot.wait(400);
+        assert!(!is_marked(&moot, channel));
+        moot.restart_with_records(YUL);
+    }
+}

@@ -48,6 +48,9 @@ struct Asking {
 pub struct Unread {
     /// The Unix millisecond up to which each channel has been read.
     watched: BTreeMap<ChannelId, u64>,
+    /// The same for the news last reported in each, and for what has since been passed on to a follower.
+    reported: BTreeMap<ChannelId, u64>,
+    passed_on: BTreeMap<ChannelId, u64>,
     /// By the relays' URLs, as is the time at which each is next stored.
     quiet: BTreeMap<String, Quiet>,
     next_record: BTreeMap<String, Duration>,
@@ -75,6 +78,12 @@ impl Unread {
         }
     }
 
+    /// The member has been given whatever was reported there. If that was no new post after all, but a second sealing of an old
+    /// one or a heap of reactions, no read mark will ever pass it.
+    pub fn note_followed(&mut self, channel: ChannelId) {
+        self.passed_on.extend(self.reported.remove_entry(&channel));
+    }
+
     pub fn receive(&mut self, core: &Core, event: Received) {
         if let Some(asking) = &mut self.asking {
             asking.look.receive(core, event);
@@ -92,6 +101,7 @@ impl Unread {
         for (channel, sent_ms) in look.take_news() {
             if self.watched.get(&channel).is_some_and(|&read_ms| read_ms < sent_ms) {
                 self.watched.remove(&channel);
+                self.reported.insert(channel, sent_ms.min(core.io.unix_ms()));
                 core.io.emit(Event::Unread(channel));
             }
         }
@@ -121,6 +131,7 @@ impl Unread {
         });
         let watches = BTreeMap::from_iter(located.map(|(&channel, &read_ms)| {
             let quiet = earlier.filter(|quiet| quiet.channels.binary_search(&channel).is_ok());
+            let read_ms = read_ms.max(self.passed_on.get(&channel).copied().unwrap_or_default());
             (channel, Watch { read_ms, quiet_before: quiet.map(|quiet| quiet.before) })
         }));
         let slack = if core.net.tells_time() { RESUME_SLACK_S } else { UNCORRECTED_SLACK_S };
