@@ -9,7 +9,16 @@ The copy that she had asked for waited behind those, until its sources seemed st
 **Fix.** Comparisons that nobody asked for begin no page while one that was asked for is downloading, or while a move waits for the former relays' first answers.
 The worst runs then took 9 to 13 minutes and left nothing owed. Nearly seven of those minutes are the relays' limit on events.
 
-**Test.** `hostile::slow_moves::the_owners_own_comparisons`, at 1 Mbit/s and two events a second. At half of each it passed on one commit, and on another ended with the copy unfinished, for a reason that was not traced. That case is `nor_from_a_line`, and passes now.
+**Test.** `hostile::slow_moves::the_owners_own_comparisons`, at 1 Mbit/s and two events a second. At half of each it passed on one commit, and on another ended with the copy unfinished, and that case is `nor_from_a_line`.
+
+**The second cause.** It failed again when refills began to copy traces. A page that had already begun went on filling the line for minutes, so the former relays seemed silent. Such a page is now dropped, and asked for again afterwards.
+The same move was played on eight lines, from 55 to 80 KB/s:
+
+| | Moves that left nothing owed | Their seconds |
+| --- | --- | --- |
+| Before traces were copied | 4 of 8 | 555 to 685 |
+| With traces | 6 of 8 | 550 to 821 |
+| With traces, and dropping the page | 8 of 8 | 587 to 896 |
 
 **Cost.** A device that is copying for a move puts off its other refills meanwhile. A silent relay can prolong that for as long as the copy waits for it, usually a minute.
-Ten or more stock relays can still fill such a line so that the command ends early, saying that the copy is unfinished or that old relays are owed. It can be run again.
+Ten or more stock relays may still fill such a line so that the command ends early, saying that the copy is unfinished or that old relays are owed. It can be run again.
