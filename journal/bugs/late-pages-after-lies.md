@@ -31,9 +31,16 @@ Once that request has brought nothing for a second, a relay with feeds is now as
 
 **The cost.** No more requests are sent, but some go sooner. They use the room that a connection has for unanswered requests. So a client with four pages under way reconnects to a relay that answers none after 16 s, where it took about a minute.
 
+## The same on a stock relay
+
+Those send envelopes whole, so several answers at once could fill a slow line. But if most relays have answered a page, the line has carried it, so a stock relay that is still silent is now asked in the same way.
+Asking stock relays so brought the six pages to 19 s, of which one is the wait for traces. Asking after half a second of silence, and not a whole one, brought them within the app's patience.
+`hostile::whole_pages::pages_that_take_turns_at_a_late_stock_relay` shows it.
+
+Leaving the late relay to be read as a [gap](../stored-gaps.md) was rejected: the page would have called itself whole without an honest relay that was answering.
+
 **What is left.**
 
-- Pages still take turns at a late stock relay for up to 30 s, since those send envelopes whole and several answers at once would fill a slow line. `hostile::whole_pages::pages_that_take_turns_at_a_late_stock_relay` is expected to fail.
-  More pages or a longer delay do the same on a relay with feeds. Giving a call 36 s broke `no_hang`, which allows 20 s.
+- More pages or a longer delay still outlast a call. The app then shows what has come, and drops its warning when the page ends. Giving a call 36 s broke `no_hang`, which allows 20 s.
 - In two of three runs of seed 6091, with two relays down and three that had just stopped lying, two pages of one app called themselves incomplete after 5 s. That is the wait for a sync or for a gap in the log, so the cause is another, and is not known.
 - In one run of seed 7041 on a busy machine, a new device's `moot read` ran out of time under junk and beside a liar. Its cause is not known either.

@@ -16,3 +16,5 @@ A new connection and one key for each member and epoch [do not fit the time](man
 **Test.** `hostile::whole_pages::one_liar_that_drips_junk` is expected to fail. The owner can end it by dropping that relay.
 
 **Cost.** None, since no fix was kept.
+
+**Since gaps are stored.** The app shows what the other relays have sent after a second. Ending the page then, with the dripping relay as a harmless [gap](../stored-gaps.md), was rejected for the reason above: `moot read` would exit with 0 while an honest relay was sending it a saved message.

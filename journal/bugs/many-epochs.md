@@ -23,3 +23,6 @@ A cure needs someone whom readers trust to list the late messages once for every
 **Tests.** `hostile::late_writes::a_late_message_is_read_…`, `a_page_is_whole_however_many_…` and the story `history/late_message_many_epochs_ago`. `hostile::late_writes::a_page_is_whole_though_…` shows what is left, and is expected to fail.
 
 **The cost.** While junk narrows history, a page of a large community may download 16 MB of it, send half a megabyte of keys to each relay for each batch, and take 15 s more.
+
+**Since gaps are stored.** Such a page leaves a [gap](../stored-gaps.md), and the fill may read through junk for ten minutes. In that test the message then comes after about 110 s, and the gap closes after 240 s and 2.1 MB.
+The page itself is still incomplete, and more than 16 MB of junk still defeats the fill.

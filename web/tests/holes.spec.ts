@@ -99,6 +99,18 @@ test("a page that too few relays answered is marked, wherever in the channel it 
   await expect(warning).toBeHidden();
 });
 
+test("a relay that did not answer is mentioned until it has been read", async ({ world }) => {
+  const { ada, bede } = await withLog(world);
+  await writeSlowly(ada, 0, 30);
+  await world.relays[7]?.kill();
+  await bede.channel("log").click();
+  const note = bede.text("1 relay did not answer. Anything held only there will appear later.");
+  await expect(note).toBeVisible();
+  await bede.inspect("unread-relay");
+  await world.relays[7]?.start();
+  await expect(note).toBeHidden({ timeout: 60_000 });
+});
+
 test("an old page and the quotes of a new one lack text that was deleted or edited in between", async ({ world }) => {
   const { ada, bede } = await withLog(world);
   const channel = ada.bot.layout?.channels.find(({ name }) => name === "log")?.id ?? "";

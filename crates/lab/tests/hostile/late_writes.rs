@@ -200,8 +200,13 @@ fn a_late_message_is_read_under_junk_in_a_large_community() {
 
 #[test]
 fn a_page_is_incomplete_if_there_are_too_many_envelope_keys_to_ask_for() {
-    let moot = read_on_a_slow_line(bury_a_message_in_every_epoch());
+    let mut moot = read_on_a_slow_line(bury_a_message_in_every_epoch());
     assert_eq!(most_unanswered(&moot), Some(3));
+
+    // Its gap is filled without that hurry.
+    moot.wait(400);
+    assert_eq!(moot.shown(YUL), ["late"]);
+    assert_eq!(crate::filled_gaps::stored_causes(&moot, YUL), []);
 }
 
 #[test]

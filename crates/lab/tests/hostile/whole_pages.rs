@@ -690,7 +690,8 @@ fn pages_that_take_turns_at_a_late_relay_say_that_they_wait_only_for_it() {
 
 #[test]
 fn pages_that_take_turns_at_a_late_stock_relay_end_in_time() {
-    known_bug("late-pages-after-lies", six_pages_at_a_late_relay(false) < 19);
+    let seconds = six_pages_at_a_late_relay(false);
+    assert!(seconds < 19, "{seconds} s");
 }
 
 /// As in seeds 7041 and 7045.

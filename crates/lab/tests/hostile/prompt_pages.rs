@@ -1,0 +1,66 @@
+//! Beside relays that are late or silent, a page that lacks nothing does not call itself incomplete.
+
+use std::time::Duration;
+
+use folkmoot_client::{Command, Event, Outcome, StaffCommand};
+use folkmoot_protocol::control::Draft;
+use folkmoot_protocol::ids::EventId;
+
+use crate::flooder::read_history;
+use crate::moot::*;
+use crate::traffic::*;
+use crate::whole_pages::{is_doubted, made_up_rotation};
+
+/// Yul starts and reads, after a former moderator has made up two rotations. One liar ends no answer. Another, and an honest
+/// relay, are so many milliseconds late, from the start or from when she has caught up. Gives the seconds that it all took.
+fn read_beside_two_liars([liar_ms, honest_ms]: [u64; 2], from_the_start: bool) -> u64 {
+    let mut moot = Moot::on(8, true);
+    moot.post(XAN, "said", moot.now().unix_ms);
+    let made_up = made_up_rotation(&moot);
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    (OWNER..=YUL).for_each(|member| moot.members[member].running = false);
+    moot.forge(MEG, Draft { parents: vec![EventId([9; 32])], ..made_up.clone() });
+    moot.forge(MEG, made_up);
+    let lies = withhold(&mut moot, |p| p.relay == 0 && p.frame.is_end());
+    let lags = [(1, liar_ms), (2, honest_ms)].map(|(relay, ms)| (relay, Duration::from_millis(ms)));
+    if from_the_start {
+        moot.relay_lag = lags.into();
+    }
+    moot.restart(YUL);
+    let began = moot.now().elapsed;
+    while !moot.members[YUL].client.status().caught_up {
+        moot.tick();
+    }
+    moot.relay_lag = lags.into();
+    moot.members[YUL].events.clear();
+    read_history(&mut moot);
+    lies.assert_told();
+    assert_eq!((moot.shown(YUL), is_doubted(&moot)), (vec!["said"], false), "{lags:?}");
+    (moot.now().elapsed - began).as_secs()
+}
+
+/// As in seed 8273 of the check under load. The app gives a page 19 s.
+#[test]
+fn made_up_rotations_leave_a_page_whole_and_in_time_beside_two_liars() {
+    for lags in [[0, 0], [900, 0], [2_000, 0], [6_000, 0], [6_000, 1_500], [60_000, 1_500]] {
+        for from_the_start in [true, false] {
+            let seconds = read_beside_two_liars(lags, from_the_start);
+            assert!(seconds < 19, "{lags:?}: {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn edits_and_deletions_are_found_with_two_relays_down_and_a_third_suddenly_slow() {
+    let mut moot = Moot::on(8, true);
+    (0..2).for_each(|relay| _ = moot.stop_relay(relay));
+    moot.relay_lag = [(2, Duration::from_secs(3))].into();
+    moot.command(
+        YUL,
+        Command::FindAmendments { channels: vec![moot.general()], since: 1, until: None },
+    );
+    moot.wait(5);
+    assert!(moot.members[YUL].events.iter().any(|event| {
+        matches!(event, Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. })
+    }));
+}
