@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use serde_json::json;
 use tungstenite::handshake::derive_accept_key;
 
-use crate::config::Config;
+use crate::event::to_hex;
 use crate::limits::{MAX_EVENT_TAGS, MAX_FILTERS, MAX_HTTP_BYTES, MAX_SUBSCRIPTION_ID_CHARS};
 use crate::listener::Seat;
 use crate::relay::Shared;
@@ -68,7 +68,7 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         (Some("GET" | "HEAD"), _)
             if header("accept").is_some_and(|types| types.contains(NOSTR_JSON)) =>
         {
-            respond("200 OK", NOSTR_JSON, &information(&shared.config))
+            respond("200 OK", NOSTR_JSON, &information(shared))
         }
         (Some("GET" | "HEAD"), _) => {
             plain("200 OK", "This is a Nostr relay. Connect with a Nostr client.\n")
@@ -112,8 +112,8 @@ fn respond(status: &str, content_type: &str, body: &str) -> Answer {
 }
 
 /// The NIP-11 document.
-fn information(config: &Config) -> String {
-    let limits = &config.limits;
+fn information(shared: &Shared) -> String {
+    let (config, limits) = (&shared.config, &shared.config.limits);
     let mut document = json!({
         "name": config.name,
         "software": "folkmoot",
@@ -139,6 +139,10 @@ fn information(config: &Config) -> String {
         if let Some(text) = text {
             document[name] = json!(text);
         }
+    }
+    if let Some(created_at) = shared.created_at {
+        let id = shared.incarnations.present().incarnation.store();
+        document["store"] = json!({ "id": to_hex(&id.0), "created_at": created_at });
     }
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);

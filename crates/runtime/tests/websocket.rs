@@ -133,6 +133,14 @@ async fn the_relays_limits_and_clock_come_with_the_connection() {
     assert_eq!(connect("not HTTP at all\r\n\r\n", drop).await.1, RelayInfo::default());
 }
 
+#[tokio::test]
+async fn so_does_the_date_of_our_relays_store() {
+    let data = tempfile::tempdir().unwrap();
+    let relay = folkmoot_relay::Relay::start(folkmoot_relay::Config::new(data.path())).unwrap();
+    let (_, info) = WebSockets::default().connect(&relay.url()).await.unwrap();
+    assert!(info.features.store.unwrap().created_at.abs_diff(info.unix_ms.unwrap() / 1000) < 60);
+}
+
 /// Without feeds a relay has to send everything whole, which is the last thing that an overloaded one needs.
 #[tokio::test]
 async fn a_relay_that_is_slow_to_connect_is_not_taken_for_one_without_feeds() {

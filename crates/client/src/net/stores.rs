@@ -1,7 +1,8 @@
 //! Noticing that a relay with feeds has restarted or been wiped, whatever has been published on it since.
 //!
 //! Such a relay names its run on every connection. The name begins with that of its store, which only a wipe changes. We keep
-//! the last one on disk.
+//! the last one on disk. A device that has none goes by the store's date: one that is younger than the relay's place on the
+//! owner's list has replaced another.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tracing::debug;
 
 use super::{Net, Relay, RelayId, RelaySet};
 use crate::io::Io;
+use crate::limits::CLOCK_SPREAD_MS;
 use crate::record::Key;
 
 /// How the store that a relay has named on this connection compares with the one on our disk.
@@ -19,7 +21,7 @@ pub enum Store {
     /// Or it has named none.
     #[default]
     Same,
-    /// We have none on disk yet.
+    /// We have none on disk yet, and have not compared its date with the log.
     First,
     /// It may have lost something that we do not know of. The connection began then.
     Replaced(Duration),
@@ -32,7 +34,7 @@ pub enum Store {
 pub enum Trust {
     /// It has replaced another, and we have since heard from enough witnesses to know whatever that one held.
     MadeUpFor,
-    /// It is the first that we have seen at its URL, so we cannot tell whether it has replaced another.
+    /// It is the first that we have seen at its URL, and nothing says that it has replaced another.
     FirstSeen,
 }
 
@@ -71,6 +73,26 @@ impl Net {
         self.keep_store(relay, Store::Same, io);
     }
 
+    /// Decides on the stores that we see for the first time. `listed_at` gives the Unix second since which the owner lists a URL.
+    pub fn judge_first_stores(&mut self, listed_at: impl Fn(&str) -> Option<u64>, io: &mut Io) {
+        for id in (self.select(|relay| relay.store == Store::First) & self.listed).iter() {
+            let url = self.urls_of(id.into()).pop();
+            let Some(listed_at) = url.and_then(|url| listed_at(&url)) else { continue };
+            match (self.relays[&id].has_store_younger_than(listed_at), self.is_founding) {
+                (false, true) => self.keep_store(id, Store::Same, io),
+                (false, false) => self.keep_store(id, Store::Unvouched(Trust::FirstSeen), io),
+                // It started late, or its clock or ours is wrong. It has lost nothing, but others will want a voucher.
+                (true, true) => self.keep_store(id, Store::Unvouched(Trust::MadeUpFor), io),
+                (true, false) => {
+                    debug!(relay = ?id, "a relay's store is younger than its place on the list");
+                    let doubt = |relay: &mut Relay| relay.store = Store::Replaced(relay.dialled);
+                    self.relays.entry(id).and_modify(doubt);
+                    self.stirred = true;
+                }
+            }
+        }
+    }
+
     /// The relays that have been down since we were last caught up, as far as they say.
     pub fn restarted(&self) -> RelaySet {
         self.select(|relay| relay.has_restarted)
@@ -85,6 +107,10 @@ impl Net {
 
     pub(super) fn replaced(&self) -> RelaySet {
         self.select(|relay| matches!(relay.store, Store::Replaced(_)))
+    }
+
+    pub(super) fn with_trusted_stores(&self) -> RelaySet {
+        self.select(|relay| matches!(relay.store, Store::Same | Store::Unvouched(_)))
     }
 
     pub(super) fn introduced(&mut self, id: RelayId, incarnation: Incarnation) {
@@ -117,16 +143,10 @@ impl Net {
     }
 
     pub(super) fn watch_stores(&mut self, io: &mut Io) {
-        for id in
-            self.select(|relay| matches!(relay.store, Store::First | Store::Replaced(_))).iter()
-        {
-            match self.relays[&id].store {
-                Store::First if self.is_founding => self.keep_store(id, Store::Same, io),
-                Store::First => self.keep_store(id, Store::Unvouched(Trust::FirstSeen), io),
-                Store::Replaced(at) if self.has_witnesses_since(at) => {
-                    self.keep_store(id, Store::Unvouched(Trust::MadeUpFor), io)
-                }
-                Store::Replaced(_) | Store::Unvouched(_) | Store::Same => {}
+        for id in self.replaced().iter() {
+            if matches!(self.relays[&id].store, Store::Replaced(at) if self.has_witnesses_since(at))
+            {
+                self.keep_store(id, Store::Unvouched(Trust::MadeUpFor), io);
             }
         }
         // Where many were wiped it takes every relay's answer, which is to be had now and may not be later.
@@ -138,5 +158,15 @@ impl Net {
         {
             self.sync(io);
         }
+    }
+}
+
+impl Relay {
+    fn has_store_younger_than(&self, unix_s: u64) -> bool {
+        self.store_date.zip(self.incarnation).is_some_and(|(date, run)| {
+            // The date may come from a cached document, and be that of the store before.
+            date.id != run.store()
+                || date.created_at > unix_s.saturating_add(CLOCK_SPREAD_MS / 1000)
+        })
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use folkmoot_client::{Features, RelayInfo};
+use folkmoot_client::{Features, RelayInfo, StoreDate};
 use folkmoot_feeds::{Envelope, Incarnation, Reply, Request, StoreId, model};
 use folkmoot_protocol::ids::PublicKey;
 use folkmoot_protocol::wire::{EPHEMERAL_KIND, NostrId};
@@ -88,6 +88,9 @@ pub struct Relay {
     incarnation: Incarnation,
     /// Shared with its backups, so that no two of them come back as the same incarnation.
     starts: Arc<AtomicU64>,
+    /// When it was last given an event. It has no clock, so a wipe takes that for its date.
+    last_published: Duration,
+    created_at: Duration,
 }
 
 impl Relay {
@@ -100,12 +103,19 @@ impl Relay {
             feeds: plot.feeds.then(|| model::Relay::new(incarnation)),
             incarnation,
             starts: Arc::new(AtomicU64::new(1)),
+            last_published: Duration::ZERO,
+            created_at: Duration::ZERO,
         }
     }
 
     pub fn info(&self, unix_s: u64) -> RelayInfo {
-        let features =
-            Features { feeds: self.feeds.is_some(), negentropy: false, max_limit: Some(self.page) };
+        let created_at = self.created_at.as_secs();
+        let features = Features {
+            feeds: self.feeds.is_some(),
+            negentropy: false,
+            max_limit: Some(self.page),
+            store: self.incarnation().map(|run| StoreDate { id: run.store(), created_at }),
+        };
         RelayInfo { features, unix_ms: Some(unix_s * 1000) }
     }
 
@@ -135,6 +145,7 @@ impl Relay {
 
     pub fn wipe(&mut self) {
         self.events.clear();
+        self.created_at = self.last_published;
         let incarnation = self.next_incarnation(None);
         if let Some(feeds) = &mut self.feeds {
             *feeds = model::Relay::new(incarnation);
@@ -212,6 +223,7 @@ impl Relay {
     }
 
     fn publish(&mut self, now: Duration, link: usize, event: Event) -> Vec<Outgoing> {
+        self.last_published = now;
         let (id, key) = (event.id, (Reverse(event.created_at), event.id));
         let answer = |verdict| Outgoing { link, frame: format!(r#"["OK","{id}",{verdict}]"#) };
         if event.created_at > now.as_secs() + FUTURE_S {

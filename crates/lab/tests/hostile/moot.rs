@@ -157,9 +157,14 @@ impl Moot {
 
     /// The same on so many relays, with or without feeds.
     pub fn on(relays: usize, feeds: bool) -> Self {
+        Self::unstarted(relays, feeds).with_the_cast()
+    }
+
+    /// Only the owner, who has yet to connect.
+    pub fn unstarted(relays: usize, feeds: bool) -> Self {
         let urls = (0..relays).map(|relay| format!("ws://{relay}")).collect();
         let owner = Client::found(clocks(Duration::ZERO), setup(OWNER), "Moot", urls).unwrap();
-        Self::founded_by(owner, relays, feeds).with_the_cast()
+        Self::founded_by(owner, relays, feeds)
     }
 
     /// The same with the genesis that programs made before there were attestations.
@@ -219,7 +224,7 @@ impl Moot {
         moot
     }
 
-    fn with_the_cast(self) -> Self {
+    pub fn with_the_cast(self) -> Self {
         let mut moot = self;
         let invite = moot.invite();
         (ANN..=YUL).for_each(|_| _ = moot.arrive(&invite));

@@ -1,8 +1,12 @@
 //! A relay that has lost its disk cannot say that nothing is newer, whatever it has been given since.
 
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
+use folkmoot_feeds::Incarnation;
 use folkmoot_protocol::control::{Permissions, Rank, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
 use folkmoot_protocol::message::Body;
@@ -254,12 +258,91 @@ fn a_full_replay_on_wiped_stock_relays_hides_a_rotation_until_a_holder_is_back()
 
 #[test]
 fn a_device_that_knew_no_store_sees_through_a_full_replay_on_wiped_relays_with_feeds() {
+    for is_document_stale in [false, true] {
+        let mut moot = Moot::on(8, true);
+        let old = moot.relays[3].as_ref().unwrap().info(0).features;
+        let holders = lose_a_rotation_and_replay(&mut moot);
+        let epoch = moot.epoch();
+        if is_document_stale {
+            moot.boast = Box::new(move |_, info| info.features = old);
+        }
+        moot.restart(YUL);
+        moot.wait(10);
+        moot.restart_with_records(YUL);
+        assert_yul_waits_for(&mut moot, holders, epoch);
+    }
+}
+
+#[test]
+fn nor_does_a_replay_fool_the_owner_on_a_device_with_no_log() {
     let mut moot = Moot::on(8, true);
-    lose_a_rotation_and_replay(&mut moot);
-    moot.restart(YUL);
-    say(&mut moot, YUL);
+    let holders = lose_a_rotation_and_replay(&mut moot);
+    let (epoch, device) = (moot.epoch(), moot.second_device(OWNER));
     moot.wait(60);
-    known_bug("replayed-relay-vouches", sealed_under(&moot, YUL).is_empty());
+    say(&mut moot, device);
+    moot.restart(YUL);
+    assert_yul_waits_for(&mut moot, holders, epoch);
+    moot.wait(30);
+    assert_eq!(sealed_under(&moot, device), [epoch]);
+}
+
+/// In ticks.
+const ROUND_TRIP: u32 = 10;
+
+/// How many ticks a new device of Yul's takes to be ready to send, and whether it asked for any voucher.
+fn first_start(moot: &mut Moot) -> (Option<usize>, bool) {
+    let stores = moot.relays.iter().flatten().filter_map(Relay::incarnation);
+    let place = |run: Incarnation| moot.address.control.address(Place::Refilled(run.store().0));
+    let (vouchers, has_asked) = (Vec::from_iter(stores.map(place)), Rc::new(Cell::new(false)));
+    let seen = has_asked.clone();
+    moot.tamper = Box::new(move |passing| {
+        seen.update(|seen| seen || vouchers.iter().any(|&at| passing.cause.reads(at)));
+        vec![passing.frame]
+    });
+    let device = moot.second_device(YUL);
+    moot.members[device].lag = TICK * ROUND_TRIP;
+    let ticks = (0..1_000).find(|_| {
+        moot.tick();
+        moot.members[device].client.status().hold.is_none()
+    });
+    (ticks, has_asked.get())
+}
+
+/// The relays in `wiped` are refilled by the owner, who then goes offline with everyone else. So do the first `down` relays.
+fn left_alone(wiped: Range<usize>, down: usize) -> Moot {
+    let mut moot = Moot::on(8, true);
+    wipe(&mut moot, wiped);
+    moot.wait(60);
+    stop_everyone(&mut moot);
+    stop(&mut moot, 0..down);
+    moot
+}
+
+#[test]
+fn dates_of_stores_cost_a_first_start_nothing_unless_it_needs_vouchers_and_then_a_round_trip() {
+    for (wiped, down) in [(0..0, 0), (0..0, 3), (3..5, 0), (3..5, 3), (3..8, 0), (3..8, 3)] {
+        let mut undated = left_alone(wiped.clone(), down);
+        undated.boast = Box::new(|_, info| info.features.store = None);
+        let (Some(before), false) = first_start(&mut undated) else { panic!("{wiped:?}, {down}") };
+        let (ticks, has_asked) = first_start(&mut left_alone(wiped.clone(), down));
+        let lacks_witnesses = !wiped.is_empty() && down > 0;
+        assert_eq!(has_asked, lacks_witnesses, "{wiped:?}, {down}");
+        let most = before + if lacks_witnesses { ROUND_TRIP as usize } else { 0 };
+        assert!(ticks.is_some_and(|ticks| ticks <= most), "{wiped:?}, {down}: {ticks:?}");
+    }
+}
+
+#[test]
+fn a_founder_vouches_for_stores_that_a_wrong_clock_makes_look_young() {
+    let mut moot = Moot::unstarted(8, true);
+    let in_an_hour = moot.unix_s() + 3_600;
+    moot.boast = Box::new(move |_, info| {
+        info.features.store.as_mut().unwrap().created_at = in_an_hour;
+    });
+    stop(&mut moot, 0..3);
+    let mut moot = moot.with_the_cast();
+    stop_everyone(&mut moot);
+    assert!(matches!(first_start(&mut moot), (Some(_), true)));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use folkmoot_relay::Limits;
 use tempfile::TempDir;
 
 use crate::Fixture;
-use crate::client::{now, wait_until};
+use crate::client::{http, now, wait_until};
 use crate::feed_client::{Draft, EVERYTHING, Got, at, ids, open, publish};
 
 fn start(data: TempDir) -> Fixture {
@@ -96,6 +96,35 @@ fn a_wiped_relay_starts_readers_from_the_beginning() {
     let (fixture, new) = (Fixture::new(), Draft::at(0).times(3));
     publish(&fixture.url(), &new);
     assert_eq!(resume(&fixture, position), (0, ids(&new)));
+}
+
+/// What the relay's NIP-11 document says of its store.
+fn store(fixture: &Fixture) -> serde_json::Value {
+    let request = "GET / HTTP/1.1\r\nAccept: application/nostr+json\r\n\r\n";
+    let response = http(&fixture.url(), request);
+    let (_, body) = response.split_once("\r\n\r\n").unwrap();
+    serde_json::from_str::<serde_json::Value>(body).unwrap()["store"].take()
+}
+
+#[test]
+fn a_store_keeps_the_date_at_which_it_began_empty() {
+    let (before, fixture) = (now(), Fixture::new());
+    let first = store(&fixture);
+    let created_at = first["created_at"].as_u64().unwrap();
+    assert!((before..=now()).contains(&created_at));
+    let id = u32::from_be_bytes(present(&fixture).incarnation.store().0);
+    assert_eq!(first["id"], format!("{id:08x}"));
+
+    wait_until("a second has passed", || now() > created_at);
+    assert_eq!(store(&start(fixture.stop())), first);
+}
+
+#[test]
+fn a_store_that_was_made_by_an_import_has_no_date() {
+    let data = tempfile::tempdir().unwrap();
+    let line = Draft::at(0).sign().to_json().unwrap();
+    folkmoot_relay::import(data.path(), line.as_bytes()).unwrap();
+    assert!(store(&start(data)).is_null());
 }
 
 #[test]
