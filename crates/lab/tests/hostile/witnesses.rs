@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand};
+use folkmoot_client::{Command, Event, Hold, Progress, StaffCommand, Witnessing};
 use folkmoot_feeds::Incarnation;
 use folkmoot_protocol::control::{Permissions, Rank, Unverified};
 use folkmoot_protocol::ids::{EventId, Scope};
@@ -13,7 +13,6 @@ use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::{Payload, Place};
 use moot_lab::simulate::Relay;
 
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::traffic::withhold;
 
@@ -398,21 +397,73 @@ fn relays_that_a_steward_has_refilled_are_witnesses_again() {
 /// The steward has heard from all eight since they were wiped, and two go down before she has refilled any.
 #[test]
 fn a_refill_ends_though_two_relays_go_down_during_it() {
-    let mut moot = Moot::on(8, true);
-    wipe(&mut moot, 0..8);
-    say(&mut moot, OWNER);
+    for mut moot in [Moot::on(8, true)].into_iter().chain(communities()) {
+        wipe(&mut moot, 0..8);
+        wait_until_the_owner_can_send(&mut moot);
+        let down = stop(&mut moot, 0..2);
+        moot.wait(60);
+        say(&mut moot, YUL);
+        moot.wait(15);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+        start(&mut moot, down);
+        moot.wait(60);
+        assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+    }
+}
+
+fn wait_until_the_owner_can_send(moot: &mut Moot) {
+    say(moot, OWNER);
     assert!((0..1_000).any(|_| {
         moot.tick();
-        !sealed_under(&moot, OWNER).is_empty()
+        !sealed_under(moot, OWNER).is_empty()
     }));
-    let down = stop(&mut moot, 0..2);
-    moot.wait(60);
-    say(&mut moot, YUL);
-    moot.wait(15);
-    known_bug("outage-during-a-refill", !sealed_under(&moot, YUL).is_empty());
-    start(&mut moot, down);
-    moot.wait(60);
-    assert_eq!(sealed_under(&moot, YUL), [moot.epoch()]);
+}
+
+/// The steward learns of the lost ban just before its holders go down again. The relays that she can still copy from lack it.
+#[test]
+fn such_a_refill_has_what_the_absent_relays_showed_the_steward() {
+    for mut moot in communities() {
+        let (log, records) = (moot.members[OWNER].log.clone(), moot.members[OWNER].records.clone());
+        let holders = lose_a_rotation(&mut moot);
+        let epoch = moot.epoch();
+        (moot.members[OWNER].log, moot.members[OWNER].records) = (log, records);
+        start(&mut moot, holders);
+        moot.restart_with_records(OWNER);
+        wait_until_the_owner_can_send(&mut moot);
+        stop(&mut moot, 0..3);
+        moot.wait(120);
+        stop_everyone(&mut moot);
+        moot.restart_with_records(YUL);
+        say(&mut moot, YUL);
+        moot.wait(30);
+        assert!(moot.fold(YUL).is_banned(moot.key(XAN)));
+        assert_eq!(moot.members[YUL].client.status().witnesses, Witnessing::Enough);
+        assert!(sealed_under(&moot, YUL).iter().all(|&used| used == epoch));
+    }
+}
+
+/// What she heard does not cover a ban that is saved and lost while she is cut off.
+#[test]
+fn nor_does_it_end_on_relays_that_have_been_wiped_again_since() {
+    for mut moot in communities() {
+        wipe(&mut moot, [3, 4]);
+        moot.restart_with_records(OWNER);
+        wait_until_the_owner_can_send(&mut moot);
+        stop_everyone(&mut moot);
+        moot.swallowing = vec![5, 6, 7];
+        moot.restart_with_records(ANN);
+        moot.ban(ANN, moot.key(XAN));
+        moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+        let epoch = moot.fold(ANN).epoch(Scope::Community).unwrap();
+        stop_everyone(&mut moot);
+        moot.swallowing.clear();
+        wipe(&mut moot, [3, 4]);
+        let holders = stop(&mut moot, 0..3);
+        moot.wake(OWNER);
+        moot.wait(120);
+        moot.restart_with_records(YUL);
+        assert_yul_waits_for(&mut moot, holders, epoch);
+    }
 }
 
 /// Three liars and three honest relays saved a rotation, and two were down. Those three now answer `lag` later than the rest.
