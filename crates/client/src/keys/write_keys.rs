@@ -56,3 +56,8 @@ pub fn of(core: &Core, scope: Scope) -> impl Iterator<Item = EpochKey> {
         Some(EpochKey { key, epoch: rotation.id(), closing, replaced_at })
     })
 }
+
+/// The same keys, and those of the rotations that we have opened without their past.
+pub fn with_unplaced(core: &Core, scope: Scope) -> impl Iterator<Item = Key> {
+    of(core, scope).map(|key| key.key).chain(core.unplaced.write_keys(scope).map(Into::into))
+}

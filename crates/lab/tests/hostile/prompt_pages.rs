@@ -5,8 +5,10 @@ use std::time::Duration;
 use folkmoot_client::{Command, Event, Outcome, StaffCommand};
 use folkmoot_protocol::control::Draft;
 use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::message::Body;
+use folkmoot_protocol::wire::Tag;
 
-use crate::flooder::read_history;
+use crate::flooder::{Flooder, read_history};
 use crate::moot::*;
 use crate::traffic::*;
 use crate::whole_pages::{is_doubted, made_up_rotation};
@@ -63,4 +65,36 @@ fn edits_and_deletions_are_found_with_two_relays_down_and_a_third_suddenly_slow(
     assert!(moot.members[YUL].events.iter().any(|event| {
         matches!(event, Event::Finished { result: Ok(Outcome::Amendments { whole: Some(_) }), .. })
     }));
+}
+
+#[test]
+fn a_deletion_under_a_strangers_junk_is_found_with_the_second_request() {
+    let mut moot = Moot::on(3, true);
+    let channel = moot.general();
+    moot.command(YUL, Command::Unfollow(channel));
+    let (post, _, destination) = moot.seal(XAN, "regretted", 0);
+    moot.command(XAN, Command::Send { channel, body: Body::Delete { of: post.id() } });
+    moot.wait(5);
+    (OWNER..YUL).for_each(|member| moot.members[member].running = false);
+    let address = Tag::amendments(&destination.address_secret, channel);
+    let flooder = Flooder { bytes: 20, ..Flooder::at(&mut moot, vec![address], None) };
+    for _ in 0..20 {
+        (0..100).for_each(|_| flooder.strike(&mut moot));
+        moot.wait(1);
+    }
+    moot.wait(30);
+    let mut whole_from = |until| {
+        moot.members[YUL].events.clear();
+        moot.command(YUL, Command::FindAmendments { channels: vec![channel], since: 1, until });
+        moot.wait(10);
+        moot.members[YUL].events.iter().find_map(|event| match event {
+            Event::Finished { result: Ok(Outcome::Amendments { whole }), .. } => {
+                Some(*whole.as_ref()?.start())
+            }
+            _ => None,
+        })
+    };
+    let first = whole_from(None).unwrap();
+    assert_eq!(whole_from(Some(first - 1)), Some(1));
+    assert!(moot.members[YUL].events.iter().any(|event| matches!(event, Event::Message(_))));
 }
