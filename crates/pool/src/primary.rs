@@ -5,6 +5,7 @@
 //! that the relay had for us. So the primary is asked for one when chat is late, and what it has not sent by then counts
 //! for far more. Otherwise a few stalls would make honest relays look as bad as liars, and readers would go back to those.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use folkmoot_feeds::ShortId;
@@ -27,6 +28,14 @@ const PROMPT_PER_LATE: u32 = 128;
 /// Late envelopes that may wait to be asked about.
 const MAX_DOUBTS: usize = 128;
 
+/// Lateness that lasts this long, with no pause as long, is more than a stall.
+const LASTING: Duration = Duration::from_secs(1);
+/// It is taken to be over this long after its last sign. Each change of pace opens the feeds of chat again.
+const OVER_AFTER: Duration = Duration::from_secs(5);
+
+/// So many envelopes that were fetched elsewhere are watched for the primary's own copy, each for [`LASTING`].
+const WATCHED: usize = 16;
+
 #[derive(Debug)]
 pub struct Primary {
     current: Option<RelayId>,
@@ -46,6 +55,12 @@ pub struct Primary {
     eviction: Retry,
     /// Counts the envelopes that primaries have sent in time.
     prompt: u32,
+    /// With when each came from another relay.
+    watched: Vec<(ShortId, Duration)>,
+    /// The first and the last of the latest run of envelopes that primaries have sent late. What they never send is no sign of load.
+    spell: Range<Duration>,
+    /// Until when the last such run that was more than a stall counts.
+    slow_until: Duration,
 }
 
 /// The lowest is the best.
@@ -70,6 +85,9 @@ impl Primary {
             is_convicted: false,
             eviction: Retry::default(),
             prompt: 0,
+            watched: Vec::new(),
+            spell: Range::default(),
+            slow_until: Duration::ZERO,
         }
     }
 
@@ -140,10 +158,36 @@ impl Primary {
         self.scores[relay.index()].late = self.scores[relay.index()].late.saturating_sub(1);
     }
 
-    /// Whether more primaries have lately been replaced for being late than there can be liars among so many relays.
+    /// Another relay has delivered what the primary owed.
+    pub fn note_overtaken(&mut self, id: ShortId, now: Duration) {
+        self.watched.retain(|&(_, at)| now < at + LASTING);
+        self.watched.extend((self.watched.len() < WATCHED).then_some((id, now)));
+    }
+
+    /// A feed has sent an envelope that we had.
+    pub fn note_copy(&mut self, id: ShortId, relay: RelayId, now: Duration) {
+        if self.current == Some(relay) && self.watched.iter().any(|&(each, _)| each == id) {
+            self.note_slow(now);
+        }
+    }
+
+    /// The primary has sent an envelope later than it may at the usual pace.
+    pub fn note_slow(&mut self, now: Duration) {
+        let began = if now < self.spell.end + LASTING { self.spell.start } else { now };
+        self.spell = began..now;
+        if began + LASTING <= now {
+            self.slow_until = now + OVER_AFTER;
+        }
+    }
+
+    /// Whether more primaries have lately been replaced for being late than there can be liars among so many relays, and
+    /// the present one is late too.
     pub fn are_all_late(&self, relays: usize, context: &Context) -> bool {
-        self.change.failures as usize > relays.saturating_sub(1) / 2
-            && !has_calmed(&self.change, context)
+        let are_many = |change: &Retry| {
+            change.failures as usize > relays.saturating_sub(1) / 2 && !has_calmed(change, context)
+        };
+        // A relay that is slow to take envelopes in is convicted too.
+        (are_many(&self.change) || are_many(&self.eviction)) && context.now < self.slow_until
     }
 
     /// `candidates` are the connected relays that have feeds.

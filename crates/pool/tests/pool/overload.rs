@@ -197,6 +197,32 @@ fn when_every_primary_is_slow_a_reader_stops_downloading_twice_until_they_recove
     }
 }
 
+/// Three of eight relays drop a third of 400 messages a second. The primary stalls for 300 ms in each of the first `stalls`
+/// rounds of three seconds. Gives the delays of each round.
+fn stalls_among_liars(stalls: usize, rounds: usize) -> Vec<Vec<Duration>> {
+    let mut world = World::chatting(8);
+    let round = |round| {
+        let (primary, mut said) = (world.primary(), Vec::new());
+        for tick in 0..600 {
+            world.relays[primary].bytes_per_second = (round < stalls && tick < 60).then_some(0);
+            let first_holder = if tick % 3 == 0 { 3 } else { 0 };
+            said.extend([(); 2].map(|()| (world.say_on(first_holder..8), world.now)));
+            world.run(TICK);
+        }
+        said
+    };
+    let said = Vec::from_iter((0..rounds).map(round));
+    world.run(secs(2));
+    let delay = |(id, at): &(NostrId, Duration)| world.reader().delivered[id] - *at;
+    said.iter().map(|round| round.iter().map(delay).collect()).collect()
+}
+
+#[test]
+fn after_a_few_stalls_a_reader_is_neither_with_a_liar_nor_at_the_slower_pace() {
+    let after = stalls_among_liars(9, 11).pop().unwrap();
+    assert!(after.iter().max() < Some(&ms(50)), "{:?}", after.iter().max());
+}
+
 #[test]
 fn a_primary_that_is_behind_is_kept_while_no_other_relay_delivers_sooner() {
     let mut world = World::chatting(4);
