@@ -164,6 +164,13 @@ impl Primary {
         self.watched.extend((self.watched.len() < WATCHED).then_some((id, now)));
     }
 
+    /// Holds more than its lateness against a relay.
+    pub fn penalise(&mut self, relay: RelayId, points: u32) {
+        for count in [&mut self.scores[relay.index()].late, &mut self.penalties[relay.index()]] {
+            *count = count.saturating_add(points);
+        }
+    }
+
     /// A feed has sent an envelope that we had.
     pub fn note_copy(&mut self, id: ShortId, relay: RelayId, now: Duration) {
         if self.current == Some(relay) && self.watched.iter().any(|&(each, _)| each == id) {
@@ -195,9 +202,7 @@ impl Primary {
         let margin = context.config.primary_margin;
         if let Some(lost) = self.current.take_if(|current| !candidates.contains(*current)) {
             // Otherwise a relay could stay the favourite by hanging up before it is found out.
-            for count in [&mut self.scores[lost.index()].late, &mut self.penalties[lost.index()]] {
-                *count = count.saturating_add(margin);
-            }
+            self.penalise(lost, margin);
             self.doubts.clear();
         }
         let score = |relay: RelayId| self.scores[relay.index()];
