@@ -17,6 +17,8 @@ pub struct Tally {
     pub insiders: BTreeMap<usize, u64>,
     /// The bytes that they downloaded.
     pub strangers: BTreeMap<usize, u64>,
+    /// The threads that lost cores.
+    pub shortage: u64,
 }
 
 impl Tally {
@@ -39,6 +41,7 @@ impl Tally {
                     add(&mut sum.relay_faults, part.relay_faults);
                     add(&mut sum.insiders, part.insiders);
                     add(&mut sum.strangers, part.strangers);
+                    sum.shortage += part.shortage;
                 }
             }
         }
@@ -65,7 +68,9 @@ impl Tally {
         });
         let strangers = (0..scenario.strangers.len()).filter(|&index| idle(&self.strangers, index));
         let strangers = strangers.map(|index| format!("strangers {index} never got to attack"));
-        faults.chain(insiders).chain(strangers).collect()
+        let shortage = (scenario.shortage.is_some() && self.shortage == 0)
+            .then(|| "the shortage, which needs `moot-lab run` and several cores".to_owned());
+        faults.chain(insiders).chain(strangers).chain(shortage).collect()
     }
 }
 

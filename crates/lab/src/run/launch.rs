@@ -11,10 +11,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::process::{raise_open_files, subcommand};
 use super::program::{RelayProgram, private_address, publish};
 use super::setting::{PlanArgs, RunArgs};
+use super::shortage;
 use crate::history::{Folder, Past};
 use crate::network::relay_lines;
 use crate::plan::{OWNER, Origin, Plan};
-use crate::time::{seconds, unix_micros};
+use crate::time::{RunClock, seconds, unix_micros};
 
 /// Beside its sockets, an unshared member has two databases and a thread's own poller.
 const FILES_OF_AN_UNSHARED_MEMBER: usize = 16;
@@ -185,7 +186,11 @@ async fn play(
         seconds(plan.duration()),
         plan.scenario.settle_s,
     );
-    finish(children).await?;
+    let shortage = async {
+        let Some(shortage) = &plan.scenario.shortage else { return Ok(()) };
+        shortage::play(shortage, RunClock::starting_at(run.start), &run.out).await
+    };
+    tokio::try_join!(finish(children), shortage)?;
 
     let mut merge = subcommand("merge")?;
     merge

@@ -8,6 +8,7 @@ pub mod process;
 mod program;
 pub(crate) mod script;
 pub mod setting;
+mod shortage;
 pub(crate) mod sync;
 pub(crate) mod usage;
 

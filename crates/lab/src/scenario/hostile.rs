@@ -1,4 +1,4 @@
-//! `[[relay_fault]]`, `[[insider]]` and `[[strangers]]`.
+//! `[[relay_fault]]`, `[[insider]]`, `[[strangers]]` and `[shortage]`.
 
 use serde::Deserialize;
 
@@ -141,4 +141,12 @@ pub struct Strangers {
 #[serde(rename_all = "kebab-case")]
 pub enum StrangerBehaviour {
     Download,
+}
+
+/// The time in which the run has only half of its cores.
+#[derive(Debug, Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shortage {
+    pub from_s: f64,
+    pub to_s: f64,
 }

@@ -14,7 +14,8 @@ use indexmap::IndexMap;
 use serde::Deserialize;
 
 pub use hostile::{
-    Insider, InsiderBehaviour, RelayBehaviour, RelayFault, Relays, StrangerBehaviour, Strangers,
+    Insider, InsiderBehaviour, RelayBehaviour, RelayFault, Relays, Shortage, StrangerBehaviour,
+    Strangers,
 };
 pub use pass::Pass;
 pub use step::{Channel, Side, StaffRank, State, Step, Verb, When};
@@ -56,6 +57,7 @@ pub struct Scenario {
     pub insiders: Vec<Insider>,
     #[serde(default)]
     pub strangers: Vec<Strangers>,
+    pub shortage: Option<Shortage>,
     #[serde(default)]
     pub pass: Pass,
     #[serde(default)]

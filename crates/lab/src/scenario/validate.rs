@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use folkmoot_check::{FIGURES, Limit};
 use folkmoot_protocol::limits::MAX_RELAYS;
 
-use super::{Channel, Relays, Scenario, Step};
+use super::{Channel, Relays, Scenario, Shortage, Step};
 
 fn share(name: &str, value: f64) -> anyhow::Result<()> {
     ensure!((0.0..=1.0).contains(&value), "`{name}` must be from 0 to 1");
@@ -42,6 +42,11 @@ impl Scenario {
             times([Some(strangers.from_s), strangers.to_s])?;
             let most = crate::network::source::MOST_STRANGERS;
             ensure!(strangers.addresses <= most, "strangers can have at most {most} addresses");
+        }
+        if let Some(Shortage { from_s, to_s }) = self.shortage {
+            times([Some(from_s), Some(to_s)])?;
+            ensure!(from_s < to_s, "the shortage must end after it begins");
+            ensure!(to_s <= self.duration_s, "the shortage must end before the load does");
         }
         self.validate_pass().context("in [pass]")
     }
