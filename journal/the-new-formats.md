@@ -62,7 +62,7 @@ shows the post in a thread whose root is missing.
 
 | Tag | Field | Value | Limits |
 | --- | --- | --- | --- |
-| 7 | file servers | Plain text, one `http` or `https` URL on each line. Unset or empty means those of the relays that serve files | 16 URLs, 2,000 bytes |
+| 7 | file servers | Plain text, one `http` or `https` URL on each line. Unset or empty means those of the relays that serve files | 16 URLs of 200 bytes |
 | 8 | the app's URL | Plain text: what goes before the `#` of an invite | One `https` URL with no user, query or fragment, of at most 200 bytes. Empty means none |
 
 Only the owner sets them. They are plain because a newcomer needs the first before any key, and both are public anyway. A value that breaks its limits reads as unset.

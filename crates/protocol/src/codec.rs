@@ -218,6 +218,40 @@ impl Codec for String {
     }
 }
 
+/// A variant that a later version has defined. Its length lets this one read past it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Unknown {
+    tag: u8,
+    bytes: Box<[u8]>,
+}
+
+impl Unknown {
+    const FIRST_TAG: u8 = 128;
+
+    /// Nothing unless `tag` is one of those kept for later versions.
+    pub fn new(tag: u8, bytes: Box<[u8]>) -> Option<Self> {
+        Self::has_tag(tag).then_some(Self { tag, bytes })
+    }
+
+    pub fn has_tag(tag: u8) -> bool {
+        tag >= Self::FIRST_TAG
+    }
+
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.tag);
+        self.bytes.encode(out);
+    }
+
+    /// Reads what follows `tag`.
+    pub fn decode(tag: u8, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Self::new(tag, input.read()?).ok_or(DecodeError::Invalid("the tag of a later variant"))
+    }
+}
+
 /// Encodes a struct as its fields in the order given.
 #[macro_export]
 macro_rules! codec_struct {
@@ -234,10 +268,10 @@ macro_rules! codec_struct {
     };
 }
 
-/// Encodes an enum as a tag byte and then the variant's fields in the order given.
+/// Encodes an enum as a tag byte and then the variant's fields in the order given. `else Variant` names one that holds an [`Unknown`].
 #[macro_export]
 macro_rules! codec_enum {
-    ($name:ident { $($tag:literal => $variant:ident $(($($item:ident),*))? $({ $($field:ident),* })?),* $(,)? }) => {
+    ($name:ident { $($tag:literal => $variant:ident $(($($item:ident),*))? $({ $($field:ident),* })?),* $(,)? } $(else $unknown:ident)?) => {
         impl $crate::codec::Codec for $name {
             fn encode(&self, out: &mut Vec<u8>) {
                 match self {
@@ -246,6 +280,7 @@ macro_rules! codec_enum {
                         $($($crate::codec::Codec::encode($item, out);)*)?
                         $($($crate::codec::Codec::encode($field, out);)*)?
                     })*
+                    $(Self::$unknown(unknown) => unknown.encode(out),)?
                 }
             }
 
@@ -256,6 +291,9 @@ macro_rules! codec_enum {
                         $($(let $field = input.read()?;)*)?
                         Ok(Self::$variant $(($($item),*))? $({ $($field),* })?)
                     })*
+                    $(tag if $crate::codec::Unknown::has_tag(tag) => {
+                        $crate::codec::Unknown::decode(tag, input).map(Self::$unknown)
+                    })?
                     tag => Err($crate::codec::DecodeError::Unknown { what: stringify!($name), tag }),
                 }
             }

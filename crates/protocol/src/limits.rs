@@ -51,6 +51,12 @@ pub const MAX_MEDIA_TYPE_BYTES: usize = 100;
 /// Relays of one community. Clients connect to all of them.
 pub const MAX_RELAYS: usize = 16;
 
+/// Servers of one community's files. A reader may have to try them all.
+pub const MAX_FILE_SERVERS: usize = 16;
+
+/// The URL of a server of files, or of the app, which goes into every invite and its QR code.
+pub const MAX_URL_BYTES: usize = 200;
+
 /// Epochs that one request may ask for.
 pub const MAX_EPOCHS_ASKED: usize = 256;
 

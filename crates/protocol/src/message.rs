@@ -2,20 +2,46 @@
 
 use rand::CryptoRng;
 
-use crate::codec::{Codec, DecodeError, Reader};
+use crate::codec::{Codec, DecodeError, Reader, Unknown};
 use crate::crypto::{self, CryptoError, Secret, SecretKey, Signature};
+use crate::file::Attachment;
 use crate::ids::{ChannelId, CommunityId, EventId, MemberKey, MessageId, PublicKey};
-use crate::limits::{MAX_MENTIONS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_REACTION_BYTES};
+use crate::limits::{
+    MAX_ATTACHMENTS, MAX_MENTIONS, MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_REACTION_BYTES,
+};
 use crate::wire::{ControlKey, EnvelopeError, pad, unpad};
 use crate::{codec_enum, codec_struct};
 
 /// An edit or a deletion has effect only on a message by the same author in the same channel.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Body {
-    Post { text: String, reply_to: Option<MessageId>, mentions: Vec<MemberKey> },
-    React { to: MessageId, emoji: String, on: bool },
-    Edit { of: MessageId, text: String },
-    Delete { of: MessageId },
+    Post {
+        text: String,
+        reply_to: Option<MessageId>,
+        mentions: Vec<MemberKey>,
+    },
+    React {
+        to: MessageId,
+        emoji: String,
+        on: bool,
+    },
+    Edit {
+        of: MessageId,
+        text: String,
+    },
+    Delete {
+        of: MessageId,
+    },
+    /// A post with a thread or files, which it must have. `thread` is the post of the same channel that began it.
+    RichPost {
+        text: String,
+        reply_to: Option<MessageId>,
+        mentions: Vec<MemberKey>,
+        thread: Option<MessageId>,
+        files: Vec<Attachment>,
+    },
+    /// Of a later version. A reader skips it, so it never reaches a screen or a bot.
+    Unknown(Unknown),
 }
 
 codec_enum!(Body {
@@ -23,26 +49,75 @@ codec_enum!(Body {
     1 => React { to, emoji, on },
     2 => Edit { of, text },
     3 => Delete { of },
-});
+    4 => RichPost { text, reply_to, mentions, thread, files },
+} else Unknown);
+
+/// What a post of either kind says.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PostParts<'a> {
+    pub text: &'a str,
+    pub reply_to: Option<MessageId>,
+    pub mentions: &'a [MemberKey],
+    pub thread: Option<MessageId>,
+    pub files: &'a [Attachment],
+}
+
+impl From<PostParts<'_>> for Body {
+    /// The one body that spells this post.
+    fn from(PostParts { text, reply_to, mentions, thread, files }: PostParts<'_>) -> Self {
+        let (text, mentions) = (text.to_owned(), mentions.to_vec());
+        match (thread, files) {
+            (None, []) => Self::Post { text, reply_to, mentions },
+            _ => Self::RichPost { text, reply_to, mentions, thread, files: files.to_vec() },
+        }
+    }
+}
 
 impl Body {
     pub fn text(text: impl Into<String>) -> Self {
         Self::Post { text: text.into(), reply_to: None, mentions: Vec::new() }
     }
 
+    pub fn post(&self) -> Option<PostParts<'_>> {
+        match *self {
+            Self::Post { ref text, reply_to, ref mentions } => {
+                Some(PostParts { text, reply_to, mentions, thread: None, files: &[] })
+            }
+            Self::RichPost { ref text, reply_to, ref mentions, thread, ref files } => {
+                Some(PostParts { text, reply_to, mentions, thread, files })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn is_post(&self) -> bool {
+        self.post().is_some()
+    }
+
+    /// About the bytes of it that can be many.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Post { text, .. } | Self::Edit { text, .. } => text.len(),
+            Self::RichPost { text, files, .. } => text.len() + files.to_bytes().len(),
+            Self::Unknown(unknown) => unknown.size(),
+            Self::React { .. } | Self::Delete { .. } => 0,
+        }
+    }
+
     /// The post that this edits or deletes.
     pub fn amends(&self) -> Option<MessageId> {
         match *self {
             Self::Edit { of, .. } | Self::Delete { of } => Some(of),
-            Self::Post { .. } | Self::React { .. } => None,
+            _ => None,
         }
     }
 
     pub fn mentions(&self) -> &[MemberKey] {
-        match self {
-            Self::Post { mentions, .. } => mentions,
-            _ => &[],
-        }
+        self.post().map_or(&[], |post| post.mentions)
+    }
+
+    pub fn files(&self) -> &[Attachment] {
+        self.post().map_or(&[], |post| post.files)
     }
 }
 
@@ -72,11 +147,11 @@ impl Content {
 
     pub fn check(&self) -> Result<(), OverLimit> {
         let (what, size, most) = match &self.body {
-            Body::Post { text, .. } | Body::Edit { text, .. } => {
+            Body::Post { text, .. } | Body::RichPost { text, .. } | Body::Edit { text, .. } => {
                 ("the message", text.len(), MAX_MESSAGE_BYTES)
             }
             Body::React { emoji, .. } => ("the reaction", emoji.len(), MAX_REACTION_BYTES),
-            Body::Delete { .. } => ("", 0, 0),
+            Body::Delete { .. } | Body::Unknown(_) => ("", 0, 0),
         };
         let within = |what, size, most, unit| match size <= most {
             true => Ok(()),
@@ -84,7 +159,14 @@ impl Content {
         };
         within(what, size, most, "bytes")?;
         within("the name", self.name.len(), MAX_NAME_BYTES, "bytes")?;
-        within("the message", self.body.mentions().len(), MAX_MENTIONS, "mentions")
+        within("the message", self.body.mentions().len(), MAX_MENTIONS, "mentions")?;
+        within("the message", self.body.files().len(), MAX_ATTACHMENTS, "files")?;
+        self.body.files().iter().try_for_each(Attachment::check)
+    }
+
+    /// Whether it is spelt in the only way allowed.
+    pub fn is_canonical(&self) -> bool {
+        !matches!(&self.body, Body::RichPost { thread: None, files, .. } if files.is_empty())
     }
 }
 
@@ -206,6 +288,9 @@ impl Decrypted {
             secret.open(content.get(KeyRef::BYTES..).ok_or(DecodeError::Truncated)?, &[])?;
         let (sealing, signature): (Sealing, Signature) = Codec::from_bytes(unpad(&plaintext)?)?;
         sealing.content.check().map_err(|over| DecodeError::TooLarge(over.what))?;
+        if !sealing.content.is_canonical() {
+            return Err(DecodeError::NotCanonical("a post").into());
+        }
         Ok(Self { sealing, key, signature })
     }
 

@@ -145,12 +145,26 @@ pub fn still_owed(view: &View, status: &Status, owed: &[Owed]) -> String {
     lines.join("\n")
 }
 
+/// Why the member should update the program, if there is a reason.
+pub fn update_advice(view: &View, status: &Status) -> Option<String> {
+    let who = names::describe(view, *status.newer_version_used_by.first()?);
+    Some(format!(
+        "{who} has done something that only a newer version of Folkmoot understands, so update it"
+    ))
+}
+
 /// Why the roster, roles and channels that this device knows may not be the ones that everyone else knows.
 pub fn out_of_date(status: &Status) -> Option<String> {
     (!status.caught_up
         || matches!(
             status.hold,
-            Some(Hold::NoKey | Hold::CatchingUp | Hold::BehindLink | Hold::RelaysEmptied { .. })
+            Some(
+                Hold::NoKey
+                    | Hold::CatchingUp
+                    | Hold::BehindLink
+                    | Hold::Outdated
+                    | Hold::RelaysEmptied { .. }
+            )
         ))
     .then(|| obstacle(status))
     .or_else(|| match status.witnesses {

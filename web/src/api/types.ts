@@ -104,6 +104,10 @@ awaitingLockout: number,
  */
 keyUnconfirmed: KeyReach | null, heldUpBy: Array<Person>, 
 /**
+ * Staff who have done something that only a later version understands. If there are any, the app should be updated.
+ */
+newerVersionUsedBy: Array<Person>, 
+/**
  * A link that the member has opened names a key that has not been found.
  */
 behindLink: boolean, 
@@ -150,7 +154,7 @@ waiting: boolean, needsApproval: boolean, };
 
 export type Hold = { kind: HoldKind, reason: string, };
 
-export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "slowMode" | "earlierMessages";
+export type HoldKind = "offline" | "relaysEmptied" | "catchingUp" | "notAdmitted" | "noKey" | "awaitingRotation" | "behindLink" | "outdated" | "slowMode" | "earlierMessages";
 
 export type Permission = "admit" | "kick" | "ban" | "unban" | "grant" | "demote" | "rotate" | "channels" | "roles" | "invites" | "settings" | "moderate";
 

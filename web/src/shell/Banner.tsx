@@ -110,6 +110,14 @@ function holding({ hold, relays, relaysReached, heldUpBy }: Community): Notice |
   }
 }
 
+function outdated({ newerVersionUsedBy: [signer], hold }: Community): Notice | undefined {
+  if (!signer) return;
+  const cause = `${signer.name} (${short(signer.key)}) has done something that only a newer version understands.`;
+  return hold?.kind === "outdated"
+    ? trouble(RefreshCw, "Update Folkmoot to go on.", `${cause} ${KEPT}`)
+    : waiting(RefreshCw, "Please update Folkmoot.", `${cause} Until you do, you will not see it.`);
+}
+
 function behindLink({ behindLink }: Community): Notice | undefined {
   if (behindLink)
     return waiting(
@@ -179,6 +187,7 @@ export function Banner() {
       (held ? holding(community) : undefined) ??
       behindLink(community) ??
       flooded(community) ??
+      outdated(community) ??
       setAside(community) ??
       (community.lockedDown
         ? waiting(ShieldAlert, "Locked down.", "For now only staff can post, and newcomers need approval.")

@@ -81,6 +81,7 @@ impl<'a> Fold<'a> {
     fn permits(&self, term: Term, action: &Action) -> bool {
         let has = |permissions| term.permissions.contains(permissions);
         match action {
+            Action::Unknown(_) => !term.permissions.is_empty(),
             Action::Genesis { .. } | Action::Resign | Action::Merge { .. } => true,
             Action::Grant { to, rank, permissions, .. } => {
                 has(Permissions::GRANT | *permissions)

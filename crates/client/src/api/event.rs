@@ -138,6 +138,8 @@ pub enum Hold {
         "the relays have not shown the key that your link names; if this lasts, open a newer link"
     )]
     BehindLink,
+    #[error("the community now needs a newer version of Folkmoot, so update it")]
+    Outdated,
     #[error("waiting for slow mode")]
     SlowMode,
     #[error("waiting for earlier messages")]

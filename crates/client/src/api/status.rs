@@ -30,6 +30,8 @@ pub struct Status {
     pub rotation_reach: BTreeMap<Scope, Reach>,
     /// Staff whose events are holding sends up.
     pub held_up_by: Vec<MemberKey>,
+    /// Staff who have done something that only a later version understands. If there are any, ask the member to update.
+    pub newer_version_used_by: Vec<MemberKey>,
     /// Catching up has gone on for so long that a growing log is no sign that it will end.
     pub endless_log: bool,
     /// A link that the member has opened names a rotation that has not been found. It holds nothing up.

@@ -46,6 +46,8 @@ pub struct Readiness {
     /// We hold such a list of relays, and it keeps no quorum of ours. So rotations may be saved where we do not look.
     pub(super) may_have_moved: bool,
     pub(super) is_member: bool,
+    /// The owner has switched on something of a later version, which may change who is in.
+    pub(super) is_outdated: bool,
     /// We lack the rotation that our invite link names.
     pub(super) is_behind_link: bool,
 }
@@ -86,12 +88,14 @@ impl Readiness {
 
     /// The same for a steward's own work. A rotation made ahead of a gap could hand the key to someone who is banned in it.
     pub fn may_sign_unasked(&self) -> bool {
-        self.may_sign() && !self.gives_way && !self.is_digging
+        self.may_sign() && !self.gives_way && !self.is_digging && !self.is_outdated
     }
 
     /// Why nothing may be sealed in any channel, short of asking the relays once more. `keys` says the same of a scope's keys.
     pub fn hold(&self, keys: impl FnOnce(Scope) -> Option<Hold>) -> Option<Hold> {
-        if self.reached < self.quorum {
+        if self.is_outdated {
+            Some(Hold::Outdated)
+        } else if self.reached < self.quorum {
             Some(Hold::Offline { reached: self.reached, needed: self.quorum })
         } else if let Some(emptied) = self.emptied.filter(|_| self.log == LogState::Settled) {
             Some(Hold::RelaysEmptied { emptied })
@@ -154,6 +158,7 @@ mod tests {
         has_unjudged_rotation: false,
         may_have_moved: false,
         is_member: true,
+        is_outdated: false,
         is_behind_link: false,
     };
 
@@ -182,6 +187,7 @@ mod tests {
             (Readiness { is_digging: true, ..READY }, Hold::CatchingUp),
             (Readiness { has_unjudged_rotation: true, ..READY }, Hold::CatchingUp),
             (Readiness { may_have_moved: true, ..READY }, Hold::CatchingUp),
+            (Readiness { is_outdated: true, ..READY }, Hold::Outdated),
             (Readiness { is_member: false, ..READY }, Hold::NotAdmitted),
             (Readiness { is_behind_link: true, ..READY }, Hold::BehindLink),
         ] {

@@ -192,7 +192,9 @@ impl Tape {
             Action::Unban { targets } => format!("unban {:?}", all(targets)),
             Action::Rotate { scope, .. } => format!("rotate {scope:?}"),
             Action::Edit { .. } => "edit".into(),
-            other @ (Action::Resign | Action::Merge { .. }) => format!("{other:?}"),
+            other @ (Action::Resign | Action::Merge { .. } | Action::Unknown(_)) => {
+                format!("{other:?}")
+            }
         };
         let parents: Vec<_> = event.parents().iter().map(|parent| format!("{parent:.8}")).collect();
         format!(

@@ -54,9 +54,11 @@ impl Args {
             };
             let text = match &content.body {
                 Body::Post { text, .. }
+                | Body::RichPost { text, .. }
                 | Body::Edit { text, .. }
                 | Body::React { emoji: text, .. } => text.clone(),
                 Body::Delete { of } => format!("(deleting {of:.8})"),
+                Body::Unknown(_) => "(written by a newer version)".into(),
             };
             json.push(json!({
                 "kind": "message", "id": content.id(), "channel": content.channel, "text": text,

@@ -120,6 +120,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         "epoch": epoch, "rotations": rotations, "fingerprint": fingerprint,
         "members": log.member_count(Scope::Community), "bans": log.banned_count(),
         "awaiting_lockout": status.awaiting_lockout, "held_up_by": status.held_up_by, "queued": queued,
+        "newer_version_used_by": status.newer_version_used_by,
         "given_up": status.given_up, "at_risk": status.at_risk,
         "relays": Vec::from_iter(status.relays.iter().map(relay)),
         "former_relays": Vec::from_iter(status.former_relays.iter().map(|relay| &relay.url)),

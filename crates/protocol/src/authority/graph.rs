@@ -99,6 +99,8 @@ pub(super) struct Graph {
     /// The community's rotations.
     pub rotations: EventSet,
     pub merges: EventSet,
+    /// The actions of later versions, by signer.
+    pub unknown: OrdMap<MemberKey, EventSet>,
     /// The events that can bear on a term: those rotations, and whatever names the holder of a grant.
     pub staffing: EventSet,
     mentions: Trie<Slots>,
@@ -231,6 +233,9 @@ impl Graph {
             }
             if let Action::Merge { .. } = node.event.action() {
                 self.merges.insert(slot);
+            }
+            if let Action::Unknown(_) = node.event.action() {
+                self.unknown.entry(node.event.signer()).or_default().insert(slot);
             }
         }
         self.nodes.push_back(Arc::new(node));

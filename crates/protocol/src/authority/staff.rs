@@ -112,6 +112,27 @@ impl Authority {
         Err(refusal.unwrap_or(Forbidden::NoTerm))
     }
 
+    /// Whether `key` is the owner, or in a term with some permission.
+    pub fn has_powers(&self, key: MemberKey) -> bool {
+        let has_some = |&grant: &Slot| {
+            self.terms.is_sitting(grant) && !self.graph.term(grant).1.permissions.is_empty()
+        };
+        self.owner() == Some(key) || self.graph.grants(key).iter().any(has_some)
+    }
+
+    /// Those who have signed an authorised action of a later version and still have powers, in the order of their keys.
+    pub fn ahead_of_this_version(&self) -> impl Iterator<Item = MemberKey> {
+        let sitting = self.graph.unknown.iter().filter(|(signer, _)| self.has_powers(**signer));
+        sitting
+            .filter(|(_, signed)| signed.iter().any(|slot| self.view().is_authorised(slot)))
+            .map(|(signer, _)| *signer)
+    }
+
+    /// Whether the owner is one of them. The rosters and keys may then be other than this version makes them.
+    pub fn is_outdated(&self) -> bool {
+        self.owner().is_some_and(|owner| self.graph.unknown.contains_key(&owner))
+    }
+
     /// Those who resigned from a term that is still sitting, in the order of their keys.
     pub fn pending_resignations(&self) -> Vec<MemberKey> {
         let graph = &self.graph;

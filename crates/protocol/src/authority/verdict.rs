@@ -106,7 +106,8 @@ impl Power {
                 .iter()
                 .map(|edit| edit.field.permission().ok_or(Forbidden::OwnerOnly))
                 .collect::<Result<_, _>>()?,
-            Action::Resign | Action::Merge { .. } => return Ok(()),
+            Action::Unknown(_) if self.permissions.is_empty() => return Err(Forbidden::NoTerm),
+            Action::Resign | Action::Merge { .. } | Action::Unknown(_) => return Ok(()),
         };
         let lacking = needed - self.permissions;
         if lacking.is_empty() { Ok(()) } else { Err(Forbidden::Lacks(lacking)) }

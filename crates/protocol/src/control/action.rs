@@ -1,4 +1,5 @@
 use super::{Edit, Permissions, Rank};
+use crate::codec::Unknown;
 use crate::ids::{IdentityTag, InviteId, MemberKey, PublicKey, RoleId, Scope};
 use crate::{codec_enum, codec_struct};
 
@@ -74,6 +75,8 @@ pub enum Action {
     Merge {
         packed: bool,
     },
+    /// Of a later version. It changes nothing here.
+    Unknown(Unknown),
 }
 
 impl Action {
@@ -95,4 +98,4 @@ codec_enum!(Action {
     8 => Resign,
     9 => Edit { edits },
     10 => Merge { packed },
-});
+} else Unknown);

@@ -21,6 +21,10 @@ pub enum Field {
     Lockdown,
     /// Text: the owner's name. Other members' names come with their admission.
     OwnerName,
+    /// Plain: the URLs of the Blossom servers, one a line. Only the owner may set it.
+    FileServers,
+    /// Plain: the URL of the web app that invites open. Only the owner may set it.
+    AppUrl,
     /// Text. A channel exists once it has a name.
     ChannelName(ChannelId),
     /// Text.
@@ -73,6 +77,8 @@ codec_enum!(Field {
     4 => WithholdHistory,
     5 => Lockdown,
     6 => OwnerName,
+    7 => FileServers,
+    8 => AppUrl,
     16 => ChannelName(channel),
     17 => ChannelTopic(channel),
     18 => ChannelCategory(channel),
@@ -97,11 +103,16 @@ codec_enum!(Field {
 });
 
 impl Field {
+    /// Whether its text is left unsealed, because it is needed before any key is.
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Self::Relays | Self::FileServers | Self::AppUrl | Self::InviteKey(_))
+    }
+
     /// What a term needs to set this field, or `None` if only the owner may.
     pub fn permission(&self) -> Option<Permissions> {
         use Field::*;
         Some(match self {
-            Relays | OwnerName => return None,
+            Relays | OwnerName | FileServers | AppUrl => return None,
             Name | Description | SendQuorum | WithholdHistory => Permissions::SETTINGS,
             Lockdown | ChannelSlowMode(_) | Timeout(_) | MessageRemoved(..) => {
                 Permissions::MODERATE

@@ -1,4 +1,4 @@
-use folkmoot_protocol::codec::DecodeError;
+use folkmoot_protocol::codec::{DecodeError, Unknown};
 use folkmoot_protocol::crypto::CryptoError;
 use folkmoot_protocol::ids::{MemberKey, MessageId, PublicKey};
 use folkmoot_protocol::limits::*;
@@ -91,4 +91,20 @@ fn the_largest_things_fit_a_nostr_event() {
     let piece = Payload::Piece(vec![1; MAX_PAYLOAD_BYTES].into());
     let payload = control().seal(&piece, &[Place::Archive; 3], &key(1), u64::MAX, &mut rng());
     assert!(message.frame.len().max(payload.frame.len()) <= MAX_NOSTR_EVENT_BYTES);
+}
+
+#[test]
+fn a_post_has_one_spelling_and_a_later_body_can_be_read_past() {
+    let rich = |thread| Body::RichPost {
+        text: "hi".into(),
+        reply_to: None,
+        mentions: Vec::new(),
+        thread,
+        files: Vec::new(),
+    };
+    let opened = |body| open(&seal(&sealing(body), &key(1))).map(drop);
+    assert_eq!(opened(rich(None)), Err(DecodeError::NotCanonical("a post").into()));
+    assert_eq!(Body::from(rich(None).post().unwrap()), Body::text("hi"));
+    assert_eq!(opened(rich(Some(MessageId([1; 20])))), Ok(()));
+    assert_eq!(opened(Body::Unknown(Unknown::new(255, [1; 300].into()).unwrap())), Ok(()));
 }

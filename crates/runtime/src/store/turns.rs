@@ -4,7 +4,6 @@
 
 use folkmoot_client::Arrival;
 use folkmoot_protocol::ids::MessageId;
-use folkmoot_protocol::message::Body;
 use folkmoot_session::timeline::Post;
 use rusqlite::{OptionalExtension, params};
 
@@ -74,7 +73,9 @@ impl Reader {
 impl Archive {
     /// Brings a displaced post back, at the date of this copy. Says whether it was one.
     pub(super) fn reinstate(&self, Arrival { message, at_ms, .. }: &Arrival) -> Result<bool> {
-        let Body::Post { text, .. } = &message.content.body else { return Ok(false) };
+        let Some(text) = message.content.body.post().map(|post| post.text) else {
+            return Ok(false);
+        };
         let sql = "UPDATE posts SET deleted = 0, text = ?3, at_ms = ?4
             WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND deleted = ?2";
         let is_back = self.run(sql, params![message.id.0, DISPLACED, text, time(*at_ms)])?;

@@ -46,7 +46,7 @@ impl Archive {
         }
         let (author, channel) = (content.author.0, content.channel.0);
         match &content.body {
-            Body::Post { mentions, .. } => {
+            Body::Post { mentions, .. } | Body::RichPost { mentions, .. } => {
                 // History that is fetched from under the mark is not news.
                 let sql = "INSERT OR IGNORE INTO unseen SELECT id, author, channel, at_ms, ?4, NULL FROM posts
                     WHERE iif(?3 > ifnull((SELECT read_ms FROM marks WHERE channel = ?2), 0), ?4, ?5)
@@ -70,7 +70,7 @@ impl Archive {
             Body::Delete { of } => {
                 self.run("DELETE FROM unseen WHERE (id, author) = (?, ?)", params![of.0, author])?;
             }
-            Body::Edit { .. } | Body::React { .. } => {}
+            Body::Edit { .. } | Body::React { .. } | Body::Unknown(_) => {}
         }
         Ok(())
     }

@@ -123,7 +123,7 @@ pub enum Change {
 impl Change {
     pub(crate) fn of(body: &Body) -> Option<Self> {
         match *body {
-            Body::Post { .. } => None,
+            Body::Post { .. } | Body::RichPost { .. } | Body::Unknown(_) => None,
             Body::Edit { of, ref text } => Some(Self::Edit { post: Id(of), text: text.clone() }),
             Body::React { to, ref emoji, on } => {
                 Some(Self::React { post: Id(to), emoji: emoji.clone(), on })

@@ -30,6 +30,8 @@ pub struct Community {
     /// Set for staff while too few relays have confirmed the current key for a lockout to be certain.
     pub key_unconfirmed: Option<KeyReach>,
     pub held_up_by: Vec<Person>,
+    /// Staff who have done something that only a later version understands. If there are any, the app should be updated.
+    pub newer_version_used_by: Vec<Person>,
     /// A link that the member has opened names a key that has not been found.
     pub behind_link: bool,
     /// Set while a member floods a followed channel with junk. It lists those who have signed any, which may be nobody.
@@ -108,6 +110,7 @@ pub enum HoldKind {
     NoKey,
     AwaitingRotation,
     BehindLink,
+    Outdated,
     SlowMode,
     EarlierMessages,
 }

@@ -64,6 +64,7 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
         Action::Rotate { scope, .. } => {
             ("rotate", format!("rotated the key{}", place("of", scope)))
         }
+        Action::Unknown(_) => ("unknown", "did something that needs a newer version".into()),
         Action::Resign => ("resign", "resigned".into()),
         Action::Merge { packed: true } => ("merge", "packed the log for newcomers".into()),
         Action::Merge { .. } => ("merge", "joined branches of the log".into()),
@@ -158,6 +159,8 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         SendQuorum => "made sending need a majority of the relays".into(),
         WithholdHistory => either("closed", "opened", "earlier history to newcomers".into()),
         Lockdown => either("began", "ended", "a lockdown".into()),
+        FileServers => "set the servers of files".into(),
+        AppUrl => "set the app that invites open".into(),
         OwnerName => "set the owner's name".into(),
         ChannelName(id) => format!("named {}", channel(view, *id)),
         ChannelTopic(id) => format!("set the topic of {}", channel(view, *id)),

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use folkmoot_client::{Hold, Member, Progress, Refusal, Role, View};
 use folkmoot_protocol::control::{Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
-use folkmoot_protocol::message::{Body, Content};
+use folkmoot_protocol::message::Content;
 
 use super::Roster;
 use crate::api::{self, Id, Permission, Person, to_ms};
@@ -134,10 +134,7 @@ pub fn delivery(
     content: Option<&Content>,
     progress: Progress,
 ) -> api::Delivery {
-    let text = match content.map(|content| &content.body) {
-        Some(Body::Post { text, .. }) => Some(text.clone()),
-        _ => None,
-    };
+    let text = content.and_then(|content| content.body.post()).map(|post| post.text.to_owned());
     let progress = match progress {
         Progress::Queued(hold) => api::Progress::Queued { reason: hold.to_string() },
         Progress::Sending { .. } => api::Progress::Sending,
@@ -159,6 +156,7 @@ pub fn hold(hold: Hold) -> api::Hold {
         Hold::NoKey => api::HoldKind::NoKey,
         Hold::AwaitingRotation => api::HoldKind::AwaitingRotation,
         Hold::BehindLink => api::HoldKind::BehindLink,
+        Hold::Outdated => api::HoldKind::Outdated,
         Hold::SlowMode => api::HoldKind::SlowMode,
         Hold::EarlierMessages => api::HoldKind::EarlierMessages,
     };

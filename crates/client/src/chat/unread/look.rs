@@ -115,9 +115,11 @@ impl Look {
         let (id, sent_ms, author) = (message.id, message.sent_ms, message.content.author);
         let seen = match message.content.body {
             _ if message.content.channel != channel => return,
-            Body::Post { .. } if is_news(core, message) => Seen::Post { author, id, sent_ms },
+            ref body if body.is_post() && is_news(core, message) => {
+                Seen::Post { author, id, sent_ms }
+            }
             Body::Delete { of } => Seen::Deletion { author, of },
-            Body::Post { .. } | Body::React { .. } | Body::Edit { .. } => return,
+            _ => return,
         };
         self.tally.note(channel, seen);
     }
