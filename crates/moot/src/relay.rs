@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use folkmoot_relay::{Config, Limits, MirrorError, Relay};
+use folkmoot_relay::{Config, FileLimits, Limits, MirrorError, Relay};
 use serde_json::json;
 
 use crate::cli::Options;
@@ -51,6 +51,8 @@ pub struct Args {
     contact: Option<String>,
     #[command(flatten)]
     limits: LimitArgs,
+    #[command(flatten)]
+    files: FileArgs,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -134,6 +136,35 @@ struct LimitArgs {
     min_free_bytes: Option<u64>,
 }
 
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Files")]
+struct FileArgs {
+    /// Refuse files beyond this much in all (0: take no files)
+    #[arg(long, value_name = "BYTES", default_value_t = FileLimits::DEFAULT.storage_bytes)]
+    file_storage_bytes: u64,
+    /// The largest file, once it is encrypted
+    #[arg(long, value_name = "BYTES", default_value_t = FileLimits::DEFAULT.max_file_bytes)]
+    max_file_bytes: u64,
+    /// What one address may upload in a day (0: no limit)
+    #[arg(long, value_name = "BYTES")]
+    #[arg(default_value_t = FileLimits::DEFAULT.bytes_per_client_day.unwrap_or_default())]
+    file_bytes_per_client_day: u64,
+    /// Delete files this long after they were uploaded (0: keep them) [default: --retention-days]
+    #[arg(long, value_name = "DAYS", value_parser = days)]
+    file_retention_days: Option<Duration>,
+}
+
+impl FileArgs {
+    fn limits(&self, retention: Duration) -> FileLimits {
+        FileLimits {
+            storage_bytes: self.file_storage_bytes,
+            max_file_bytes: self.max_file_bytes,
+            bytes_per_client_day: unless_zero(self.file_bytes_per_client_day),
+            retention: unless_zero(self.file_retention_days.unwrap_or(retention)),
+        }
+    }
+}
+
 fn seconds(text: &str) -> anyhow::Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
@@ -211,6 +242,7 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
         name: args.name,
         description: args.description,
         contact: args.contact,
+        files: args.files.limits(args.limits.retention_days),
         limits: args.limits.into(),
     };
     for url in &args.mirror {

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::files::FileLimits;
 use crate::filter::Asker;
 use crate::limits::Limits;
 
@@ -27,6 +28,7 @@ pub struct Config {
     pub description: Option<String>,
     pub contact: Option<String>,
     pub limits: Limits,
+    pub files: FileLimits,
 }
 
 impl Config {
@@ -51,6 +53,7 @@ impl Config {
             description: None,
             contact: None,
             limits: Limits::DEFAULT,
+            files: FileLimits::DEFAULT,
         }
     }
 }

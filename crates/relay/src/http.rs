@@ -1,4 +1,4 @@
-//! The first request on a connection: a WebSocket upgrade, the NIP-11 document or the metrics.
+//! The first request on a connection: a WebSocket upgrade, the NIP-11 document, the metrics or a file.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::SystemTime;
@@ -7,6 +7,7 @@ use serde_json::json;
 use tungstenite::handshake::derive_accept_key;
 
 use crate::event::to_hex;
+use crate::files::{self, Target};
 use crate::limits::{MAX_EVENT_TAGS, MAX_FILTERS, MAX_HTTP_BYTES, MAX_SUBSCRIPTION_ID_CHARS};
 use crate::listener::Seat;
 use crate::relay::Shared;
@@ -17,6 +18,8 @@ pub enum Answer {
     Wait,
     /// Send `response`. What follows the request's `length` bytes is WebSocket frames.
     Upgrade { response: String, length: usize, client: IpAddr, seat: Seat },
+    /// Hand the connection to the server of files.
+    File(files::Ticket),
     /// Send this and close.
     Final(String),
 }
@@ -34,6 +37,8 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         found.and_then(|header| str::from_utf8(header.value).ok())
     };
 
+    let forwarded = shared.config.client_address_header.as_deref().and_then(header);
+    let client = forwarded.and_then(forwarded_address).unwrap_or(peer);
     if request.method == Some("GET")
         && header("upgrade").is_some_and(|to| to.eq_ignore_ascii_case("websocket"))
     {
@@ -42,8 +47,6 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         else {
             return plain("400 Bad Request", "This relay speaks version 13 of WebSocket.\n");
         };
-        let forwarded = shared.config.client_address_header.as_deref().and_then(header);
-        let client = forwarded.and_then(forwarded_address).unwrap_or(peer);
         let limit = shared.config.limits.connections_per_client;
         let Some(seat) = shared.clients.seat(client, limit) else {
             return plain("429 Too Many Requests", "Too many connections from your address.\n");
@@ -59,9 +62,9 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
 
     let path = request.path.and_then(|target| target.split('?').next());
     let mut answer = match (request.method, path) {
-        (Some("OPTIONS"), _) => plain("200 OK", ""),
         (Some("GET" | "HEAD"), Some("/metrics")) => {
             shared.metrics.stored_bytes.set(shared.pending.stored_bytes() as usize);
+            shared.metrics.file_bytes.set(shared.files.stored_bytes() as usize);
             shared.metrics.refusing_events.set(shared.storage_trouble.read().is_some().into());
             respond("200 OK", "text/plain; version=0.0.4", &shared.metrics.render())
         }
@@ -70,6 +73,11 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
         {
             respond("200 OK", NOSTR_JSON, &information(shared))
         }
+        _ if path.and_then(Target::of).is_some() => match shared.files.ticket(client) {
+            Some(ticket) => Answer::File(ticket),
+            None => plain("503 Service Unavailable", "Too many transfers are under way.\n"),
+        },
+        (Some("OPTIONS"), _) => plain("200 OK", ""),
         (Some("GET" | "HEAD"), _) => {
             plain("200 OK", "This is a Nostr relay. Connect with a Nostr client.\n")
         }
@@ -114,12 +122,15 @@ fn respond(status: &str, content_type: &str, body: &str) -> Answer {
 /// The NIP-11 document.
 fn information(shared: &Shared) -> String {
     let (config, limits) = (&shared.config, &shared.config.limits);
+    let takes_files = config.files.storage_bytes > 0;
+    let extensions =
+        [folkmoot_feeds::EXTENSION].into_iter().chain(takes_files.then_some(files::EXTENSION));
     let mut document = json!({
         "name": config.name,
         "software": "folkmoot",
         "version": env!("CARGO_PKG_VERSION"),
         "supported_nips": [1, 9, 11, 77],
-        "supported_extensions": [folkmoot_feeds::EXTENSION],
+        "supported_extensions": Vec::from_iter(extensions),
         "limitation": {
             "max_message_length": limits.max_message_bytes(),
             "max_event_bytes": limits.max_event_bytes,

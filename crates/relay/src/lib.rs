@@ -5,6 +5,7 @@
 //! `writer` commits it to the `store` and only then has it acknowledged. A `reader` answers each
 //! `query` from the store, a slice at a time, unless the shard finds the answer in `memory`.
 //! Envelopes also go into the log of `feeds`, from which shards serve the extension of that name.
+//! A connection that asks for a file is handed to `files`, a Blossom server with a thread of its own.
 //!
 //! ```
 //! use folkmoot_relay::{Config, Relay};
@@ -21,6 +22,7 @@ mod config;
 mod error;
 mod event;
 mod feeds;
+mod files;
 mod filter;
 mod http;
 mod intake;
@@ -49,6 +51,7 @@ mod writer;
 
 pub use config::Config;
 pub use error::Error;
+pub use files::FileLimits;
 pub use limits::Limits;
 pub use mirror::{MirrorError, mirror};
 pub use relay::Relay;

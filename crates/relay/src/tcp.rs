@@ -1,6 +1,7 @@
 //! What the kernel holds for a connection, and what it knows of the path. Only Linux tells.
 
 use std::io::{self, IoSlice, Write};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use mio::net::TcpStream;
@@ -33,7 +34,7 @@ impl Window {
 }
 
 /// A failure leaves the buffer as it was, which changes only how fast the client can send.
-pub fn set_receive_buffer(stream: &TcpStream, bytes: usize) {
+pub fn set_receive_buffer(stream: &impl AsFd, bytes: usize) {
     let resized = SockRef::from(stream).set_recv_buffer_size(bytes / 2);
     if let Err(error) = resized.and_then(|()| system::clamp_receive_window(stream, bytes)) {
         tracing::debug!(%error, "cannot resize a receive buffer");
@@ -81,7 +82,7 @@ mod system {
     use nix::sys::socket::{getsockopt, setsockopt};
     use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
 
-    use super::{Buffered, Duration, Progress, TcpStream, io};
+    use super::{AsFd, Buffered, Duration, Progress, TcpStream, io};
 
     pub const SEND_FLAGS: i32 = libc::MSG_EOR | libc::MSG_NOSIGNAL;
 
@@ -114,7 +115,7 @@ mod system {
     sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, usize);
 
     /// Older kernels keep the limit on the window that they chose at the handshake, whatever becomes of the buffer.
-    pub fn clamp_receive_window(stream: &TcpStream, bytes: usize) -> io::Result<()> {
+    pub fn clamp_receive_window(stream: &impl AsFd, bytes: usize) -> io::Result<()> {
         Ok(setsockopt(stream, WindowClamp, &bytes)?)
     }
 
@@ -139,11 +140,11 @@ mod system {
 
 #[cfg(not(target_os = "linux"))]
 mod system {
-    use super::{Buffered, Progress, TcpStream, io};
+    use super::{AsFd, Buffered, Progress, TcpStream, io};
 
     pub const SEND_FLAGS: i32 = 0;
 
-    pub fn clamp_receive_window(_: &TcpStream, _: usize) -> io::Result<()> {
+    pub fn clamp_receive_window(_: &impl AsFd, _: usize) -> io::Result<()> {
         Ok(())
     }
 

@@ -52,19 +52,44 @@ impl Line {
         let Some(rate) = self.rate() else {
             return Some((self.queue.next(shard, usize::MAX)?, usize::MAX));
         };
-        let at_ceiling = Some(rate) == self.ceiling;
-        let burst = if at_ceiling { BURST_AT_CEILING } else { BURST_AT_FOUND_SPEED };
-        let earned = now.saturating_duration_since(self.filled_at).as_secs_f64() * rate;
-        self.allowance = (self.allowance + earned).min(burst.as_secs_f64() * rate);
-        self.filled_at = self.filled_at.max(now);
+        self.fill(rate, now);
         if self.allowance <= 0.0 {
-            if !at_ceiling && self.queue.has_waiting(shard) {
+            if Some(rate) != self.ceiling && self.queue.has_waiting(shard) {
                 self.speed.held_back();
             }
             return None;
         }
         let bytes = ((TURN_TIME.as_secs_f64() * rate) as usize).max(LEAST_TURN_BYTES);
         Some((self.queue.next(shard, 2 * bytes)?, bytes))
+    }
+
+    /// Returns the most that may be saved up.
+    fn fill(&mut self, rate: f64, now: Instant) -> f64 {
+        let burst =
+            if Some(rate) == self.ceiling { BURST_AT_CEILING } else { BURST_AT_FOUND_SPEED };
+        let earned = now.saturating_duration_since(self.filled_at).as_secs_f64() * rate;
+        self.allowance = (self.allowance + earned).min(burst.as_secs_f64() * rate);
+        self.filled_at = self.filled_at.max(now);
+        burst.as_secs_f64() * rate
+    }
+
+    /// The bytes that a file may write now: only what events have left saved up for a while, so that none waits for a file.
+    pub fn spare(&mut self, now: Instant) -> usize {
+        let Some(rate) = self.rate() else { return usize::MAX };
+        let kept = self.fill(rate, now) / 2.0;
+        if self.allowance < kept + 1.0 && Some(rate) != self.ceiling {
+            self.speed.held_back();
+        }
+        match (self.allowance - kept) as usize {
+            0 => 0,
+            spare => spare.max(LEAST_TURN_BYTES),
+        }
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        if self.rate().is_some() {
+            self.allowance -= bytes as f64;
+        }
     }
 
     /// Ends a turn in which `bytes` were written. `again` puts the connection back in the queue.
@@ -75,9 +100,7 @@ impl Line {
         took: Duration,
         again: bool,
     ) -> u64 {
-        if self.rate().is_some() {
-            self.allowance -= bytes as f64;
-        }
+        self.spend(bytes);
         // Or a search that finds nothing would be free, and would always be next.
         let searching = if took < BURST_TIME { 0 } else { LEAST_TURN_BYTES };
         self.queue.end_turn(turn, bytes.max(searching), again)

@@ -12,6 +12,7 @@ use tungstenite::protocol::frame::coding::CloseCode;
 use super::feeds::Agenda;
 use super::output::Output;
 use super::{ConnectionKey, Shard, SubscriptionKey, SyncKey};
+use crate::files::{Ticket, Visit};
 use crate::limits::Limits;
 use crate::listener::Seat;
 use crate::query::Reconciliation;
@@ -152,6 +153,20 @@ impl Shard<'_> {
             tracing::debug!(%error, "cannot reset a connection");
         }
         self.shared.metrics.connections.subtract(1);
+    }
+
+    /// Gives the server of files a connection that has sent only its first request. It still counts as open.
+    pub(super) fn hand_over(&mut self, key: ConnectionKey, ticket: Ticket) {
+        let Some(Connection {
+            mut stream, phase: Phase::Http(received), _socket_seat: seat, ..
+        }) = self.connections.remove(key)
+        else {
+            unreachable!("only a first request asks for a file");
+        };
+        if let Err(error) = self.poll.registry().deregister(&mut stream) {
+            tracing::debug!(%error, "cannot stop watching a connection");
+        }
+        self.shared.files.take(Visit { stream: stream.into(), received, ticket, seat });
     }
 
     fn end_subscriptions(&mut self, key: ConnectionKey) {

@@ -233,7 +233,8 @@ impl<'a> Shard<'a> {
         let (unsent, memory) = (connection.output.unsent(), connection.output.queue.own_memory());
         self.note_read(key, length);
         self.receive(key, &buffer[..length]);
-        let replies = self.connections[key].output.queue.own_memory().saturating_sub(memory);
+        let Some(connection) = self.connections.get(key) else { return };
+        let replies = connection.output.queue.own_memory().saturating_sub(memory);
         self.budget.add(2 * length + replies);
         self.keep_to_budget();
         if self.connections[key].output.unsent() > unsent {
@@ -267,6 +268,7 @@ impl<'a> Shard<'a> {
         received.extend_from_slice(input);
         match http::answer(received, connection.address, self.shared) {
             Answer::Wait => {}
+            Answer::File(ticket) => self.hand_over(key, ticket),
             Answer::Final(response) => {
                 connection.output.queue.frames.0 = response.into();
                 self.begin_closing(key);

@@ -1,6 +1,7 @@
 // A stock Nostr client against the real `moot relay` process. MOOT names the binary.
 import assert from 'node:assert/strict'
 import { spawn } from 'node:child_process'
+import { randomBytes } from 'node:crypto'
 import { once } from 'node:events'
 import { mkdtempSync, rmSync } from 'node:fs'
 import { tmpdir } from 'node:os'
@@ -10,8 +11,10 @@ import { after, before, test } from 'node:test'
 
 import { nip77 } from 'nostr-tools'
 import { fetchRelayInformation } from 'nostr-tools/nip11'
+import * as blossom from 'nostr-tools/nipb7'
 import { finalizeEvent, generateSecretKey, getPublicKey } from 'nostr-tools/pure'
 import { Relay, useWebSocketImplementation } from 'nostr-tools/relay'
+import { PlainKeySigner } from 'nostr-tools/signer'
 import WebSocket from 'ws'
 
 useWebSocketImplementation(WebSocket)
@@ -104,4 +107,31 @@ test('reads the NIP-11 document', async () => {
   const information = await fetchRelayInformation(relay.url)
   assert.deepEqual(information.supported_nips, [1, 9, 11, 77])
   assert.equal(information.limitation.max_limit, 500)
+})
+
+const fileServer = () => relay.url.replace(/^ws/, 'http')
+
+test('uploads, checks, downloads and deletes a file by Blossom', async () => {
+  const [author, stranger] = [0, 1].map(() => new blossom.BlossomClient(fileServer(), new PlainKeySigner(generateSecretKey())))
+  const bytes = randomBytes(5_000_000)
+  const { sha256, size, url } = await author.uploadBlob(new Blob([bytes]), 'text/html')
+  assert.deepEqual([sha256, size], [await blossom.computeBlobSha256(bytes), bytes.length])
+  await stranger.check(sha256)
+  assert.ok(bytes.equals(Buffer.from(await stranger.download(sha256))))
+  assert.equal((await fetch(url, { method: 'HEAD' })).headers.get('content-type'), 'application/octet-stream')
+  await assert.rejects(stranger.delete(sha256), /403.*only the uploader/)
+  await author.delete(sha256)
+  await assert.rejects(stranger.check(sha256), /404/)
+})
+
+test('takes a token that names this server, and refuses one that names another', async () => {
+  const key = generateSecretKey()
+  const naming = servers => ({
+    auth: true,
+    onAuth: (_, hash) => blossom.createUploadAuth(async draft => finalizeEvent(draft, key), hash, { servers }),
+  })
+  const file = new Blob(['hello'])
+  await assert.rejects(blossom.uploadBlob(fileServer(), file, naming('https://files.example')), /401/)
+  const { sha256 } = await blossom.uploadBlob(fileServer(), file, naming(fileServer()))
+  assert.equal(await (await blossom.downloadBlob(fileServer(), sha256)).text(), 'hello')
 })

@@ -4,6 +4,7 @@ mod client;
 mod feed_client;
 mod feeds;
 mod feeds_fuzz;
+mod files;
 mod fuzz;
 mod limits;
 mod line;

@@ -1,0 +1,183 @@
+//! Files on the disk, as `ab/HASH/UPLOADER`. Each uploader has a copy of their own, so none can delete another's.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use tempfile::NamedTempFile;
+
+use super::Denial;
+use super::limits::{FILE_OVERHEAD_BYTES, FREE_FOR_EVENTS_BYTES};
+use crate::event::{Author, to_hex};
+use crate::limits::USUAL_FREE_BYTES;
+
+pub type Hash = [u8; 32];
+
+const INCOMING: &str = "incoming";
+
+#[derive(Debug)]
+pub struct Shelf {
+    root: PathBuf,
+    stored_bytes: AtomicU64,
+    /// What uploads under way have said that they will bring.
+    reserved_bytes: AtomicU64,
+    /// Held while a file's folder is made, filled or emptied.
+    changing: Mutex<()>,
+}
+
+/// An upload under way. Dropping it frees its place on the disk and in the quota.
+#[derive(Debug)]
+pub struct Incoming {
+    file: NamedTempFile,
+    hasher: Sha256,
+    room: Room,
+}
+
+#[derive(Debug)]
+pub struct Room(Arc<Shelf>, u64);
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.0.reserved_bytes.fetch_sub(self.1, Ordering::Relaxed);
+    }
+}
+
+impl Shelf {
+    /// It is not counted until the first [`Self::sweep`].
+    pub fn open(root: PathBuf) -> io::Result<Self> {
+        for unfinished in entries(&root.join(INCOMING))? {
+            fs::remove_file(unfinished)?;
+        }
+        let (stored_bytes, reserved_bytes, changing) = Default::default();
+        Ok(Self { root, stored_bytes, reserved_bytes, changing })
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes.load(Ordering::Relaxed)
+    }
+
+    fn folder(&self, hash: &Hash) -> PathBuf {
+        self.root.join(to_hex(&hash[..1])).join(to_hex(hash))
+    }
+
+    /// The newest copy, and its size. Uploading a file again thus mends one that the disk has damaged.
+    pub fn find(&self, hash: &Hash) -> io::Result<Option<(PathBuf, u64)>> {
+        let copies = entries(&self.folder(hash))?.into_iter();
+        let copies = copies.filter_map(|path| Some((path.metadata().ok()?, path)));
+        let newest = copies.max_by_key(|(about, _)| about.modified().ok());
+        Ok(newest.map(|(about, path)| (path, about.len())))
+    }
+
+    pub fn reserve(
+        self: &Arc<Self>,
+        size: u64,
+        quota: u64,
+        min_free_bytes: Option<u64>,
+    ) -> Result<Room, Denial> {
+        let cost = size + FILE_OVERHEAD_BYTES;
+        let reserved = self.reserved_bytes.fetch_add(cost, Ordering::Relaxed) + cost;
+        let room = Room(self.clone(), cost);
+        let data = self.root.parent().unwrap_or(&self.root);
+        let disk = rustix::fs::statvfs(data).map_err(io::Error::from)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        let tenth = bytes(disk.f_blocks) / 10;
+        let for_events = min_free_bytes.unwrap_or(USUAL_FREE_BYTES.min(tenth));
+        let kept_free = for_events.saturating_add(FREE_FOR_EVENTS_BYTES.min(tenth));
+        let fits = self.stored_bytes() + reserved <= quota
+            && kept_free.saturating_add(reserved) <= bytes(disk.f_bavail);
+        fits.then_some(room).ok_or(Denial::Full)
+    }
+
+    /// Deletes one uploader's copy, and says whether there was one.
+    pub fn delete(&self, hash: &Hash, uploader: &Author) -> io::Result<bool> {
+        self.remove(&self.folder(hash).join(to_hex(uploader)))
+    }
+
+    fn remove(&self, copy: &Path) -> io::Result<bool> {
+        let _changing = self.changing.lock();
+        let Some(cost) = cost(copy) else { return Ok(false) };
+        fs::remove_file(copy)?;
+        self.uncount(cost);
+        match copy.parent().map(fs::remove_dir) {
+            Some(Err(error)) if error.kind() != io::ErrorKind::DirectoryNotEmpty => Err(error),
+            _ => Ok(true),
+        }
+    }
+
+    fn uncount(&self, cost: u64) {
+        let less = |stored: u64| Some(stored.saturating_sub(cost));
+        _ = self.stored_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, less);
+    }
+
+    /// Deletes what is older than `retention`, and counts the rest afresh, since an operator may delete files by hand.
+    pub fn sweep(&self, retention: Option<Duration>) -> io::Result<()> {
+        let (mut found, mut expired, before) = (0, Vec::new(), self.stored_bytes());
+        for group in entries(&self.root)?.into_iter().filter(|group| !group.ends_with(INCOMING)) {
+            for folder in entries(&group)? {
+                for copy in entries(&folder)? {
+                    let Ok(about) = copy.metadata() else { continue };
+                    found += about.len() + FILE_OVERHEAD_BYTES;
+                    let age = about.modified()?.elapsed().unwrap_or_default();
+                    expired.extend(retention.is_some_and(|kept| age > kept).then_some(copy));
+                }
+            }
+        }
+        // What came meanwhile may be counted twice until the next sweep, but never left out.
+        self.stored_bytes.fetch_add(found, Ordering::Relaxed);
+        self.uncount(before);
+        expired.iter().try_for_each(|copy| self.remove(copy).map(drop))
+    }
+}
+
+impl Incoming {
+    pub fn begin(room: Room) -> io::Result<Self> {
+        let folder = room.0.root.join(INCOMING);
+        fs::create_dir_all(&folder)?;
+        Ok(Self { file: NamedTempFile::new_in(folder)?, hasher: Sha256::new(), room })
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.hasher.update(bytes);
+        self.file.write_all(bytes)
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hasher.clone().finalize().into()
+    }
+
+    /// Returns once the file would survive a power cut, and says whether the relay lacked it.
+    pub fn keep(self, uploader: &Author) -> io::Result<bool> {
+        let shelf = &self.room.0;
+        let folder = shelf.folder(&self.hash());
+        let copy = folder.join(to_hex(uploader));
+        self.file.as_file().sync_data()?;
+        let changing = shelf.changing.lock();
+        let (is_new, replaced) = (entries(&folder)?.is_empty(), cost(&copy));
+        fs::create_dir_all(&folder)?;
+        self.file.persist(&copy)?;
+        shelf.stored_bytes.fetch_add(cost(&copy).unwrap_or(0), Ordering::Relaxed);
+        shelf.uncount(replaced.unwrap_or(0));
+        drop(changing);
+        // Up to the data folder: any of these may be new.
+        folder.ancestors().take(4).try_for_each(|folder| File::open(folder)?.sync_all())?;
+        Ok(is_new)
+    }
+}
+
+fn cost(copy: &Path) -> Option<u64> {
+    Some(copy.metadata().ok()?.len() + FILE_OVERHEAD_BYTES)
+}
+
+/// Nothing, if there is no such folder.
+fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match fs::read_dir(folder) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        listed => listed?.map(|entry| Ok(entry?.path())).collect(),
+    }
+}
