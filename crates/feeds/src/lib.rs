@@ -19,12 +19,14 @@ mod json;
 pub mod limits;
 #[cfg(feature = "model")]
 pub mod model;
+mod pass;
 mod record;
 
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};
 pub use filter::{Filter, WriteKey};
 pub use ids::{Address, Incarnation, Key, NostrId, ShortId, Signature, StoreId};
 pub use json::{NotAnEnvelope, signed};
+pub use pass::{Listing, PASSES_EXTENSION, Pass};
 pub use record::{
     Cursor, DateCursor, Form, Malformed, Position, Priority, Range, Reply, Request, Start, decode,
     encode, encode_event,

@@ -1,5 +1,6 @@
 //! `moot relay`: runs a relay, or moves events in and out of its data directory.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
@@ -8,7 +9,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use folkmoot_relay::{Config, FileLimits, Limits, MirrorError, Relay};
+use folkmoot_protocol::invite::check_relays;
+use folkmoot_relay::{Carried, Config, FileLimits, Limits, MirrorError, Relay};
 use serde_json::json;
 
 use crate::cli::Options;
@@ -49,6 +51,12 @@ pub struct Args {
     /// How to reach the operator, such as a mailto: address
     #[arg(long)]
     contact: Option<String>,
+    /// Give the community with this owner a share of its own, and all others only the common share. May be repeated
+    #[arg(long, value_name = "KEY[,STAFF…]=SIZE", conflicts_with = "max_storage_bytes")]
+    carry: Vec<Carried>,
+    /// The relay's public URL, which --carry needs unless clients dial the --listen address. May be repeated
+    #[arg(long, value_name = "URL")]
+    url: Vec<String>,
     #[command(flatten)]
     limits: LimitArgs,
     #[command(flatten)]
@@ -125,12 +133,20 @@ struct LimitArgs {
     /// Refuse events that are dated further ahead
     #[arg(long, value_name = "SECONDS", default_value_t = Limits::DEFAULT.max_future.as_secs())]
     max_future_s: u64,
-    /// Delete and refuse events that are dated further back (0: keep everything)
+    /// Delete and refuse older chat and files. Roles, bans and keys are kept (0: keep everything)
     #[arg(long, value_name = "DAYS", default_value = "0", value_parser = days)]
     retention_days: Duration,
-    /// Refuse events beyond this much stored JSON (0: no quota)
-    #[arg(long, value_name = "BYTES", default_value_t = 0)]
+    /// Refuse events beyond this much stored JSON, such as 20GB (0: no quota)
+    #[arg(long, value_name = "SIZE", default_value_t = 0, value_parser = size)]
     max_storage_bytes: u64,
+    /// The part of the free room that one address may fill (0: no limit)
+    #[arg(long, value_name = "PART", value_parser = part)]
+    #[arg(default_value_t = Limits::DEFAULT.storage_per_client.unwrap_or_default())]
+    storage_per_client: f64,
+    /// With --carry, what everyone else may store together
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    #[arg(default_value_t = Limits::DEFAULT.common_share_bytes)]
+    common_share: u64,
     /// Refuse events while the disk has less than this free [default: 256 MB, or a tenth of a small disk]
     #[arg(long, value_name = "BYTES")]
     min_free_bytes: Option<u64>,
@@ -173,6 +189,16 @@ fn days(text: &str) -> anyhow::Result<Duration> {
     seconds(text)?.checked_mul(24 * 60 * 60).context("that is too long")
 }
 
+fn size(text: &str) -> Result<u64, String> {
+    Ok(text.parse::<bytesize::ByteSize>()?.as_u64())
+}
+
+fn part(text: &str) -> anyhow::Result<f64> {
+    Some(text.parse()?)
+        .filter(|part| (0.0..=1.0).contains(part))
+        .context("give a number from 0 to 1")
+}
+
 fn unless_zero<T: Default + PartialOrd>(limit: T) -> Option<T> {
     (limit > T::default()).then_some(limit)
 }
@@ -199,6 +225,8 @@ impl From<LimitArgs> for Limits {
             max_future: Duration::from_secs(args.max_future_s),
             retention: unless_zero(args.retention_days),
             max_storage_bytes: unless_zero(args.max_storage_bytes),
+            storage_per_client: unless_zero(args.storage_per_client),
+            common_share_bytes: args.common_share,
             min_free_bytes: args.min_free_bytes,
         }
     }
@@ -230,6 +258,20 @@ pub async fn run(args: Args, options: &Options) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
+    let is_dialled_directly =
+        args.client_address_header.is_none() && !args.listen.ip().is_unspecified();
+    ensure!(
+        args.carry.is_empty() || is_dialled_directly || !args.url.is_empty(),
+        "--carry needs the relay's public address, as in --url wss://relay.example.org"
+    );
+    if !args.url.is_empty() {
+        check_relays(&args.url).context("--url")?;
+    }
+    let mut owners = BTreeSet::new();
+    ensure!(
+        args.carry.iter().all(|each| owners.insert(each.owner)),
+        "--carry names one community twice"
+    );
     let most = NonZeroUsize::new(4).expect("4 is not 0");
     let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
     let config = Config {
@@ -243,6 +285,8 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
         description: args.description,
         contact: args.contact,
         files: args.files.limits(args.limits.retention_days),
+        carried: args.carry,
+        urls: args.url,
         limits: args.limits.into(),
     };
     for url in &args.mirror {

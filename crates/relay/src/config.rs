@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::files::FileLimits;
 use crate::filter::Asker;
 use crate::limits::Limits;
+use crate::quota::Carried;
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -27,6 +28,10 @@ pub struct Config {
     pub name: String,
     pub description: Option<String>,
     pub contact: Option<String>,
+    /// The communities that get a share of their own. If there are any, everyone else gets only the common share.
+    pub carried: Vec<Carried>,
+    /// The URLs that clients dial, if they are not the address that the relay listens on. A pass for any other is refused.
+    pub urls: Vec<String>,
     pub limits: Limits,
     pub files: FileLimits,
 }
@@ -52,6 +57,8 @@ impl Config {
             name: Self::NAME.into(),
             description: None,
             contact: None,
+            carried: vec![],
+            urls: vec![],
             limits: Limits::DEFAULT,
             files: FileLimits::DEFAULT,
         }

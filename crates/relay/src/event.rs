@@ -134,6 +134,8 @@ pub struct Event {
     pub author: Author,
     pub kind: u16,
     pub class: Class,
+    /// Retention applies to it. It does to all but the stored envelopes with no write key, which hold a community's log and keys.
+    pub expires: bool,
     /// Sorted and distinct.
     pub terms: Vec<Term>,
     /// What is stored, and sent to every subscriber.
@@ -253,7 +255,16 @@ impl Fields<'_> {
         terms.sort_unstable();
         terms.dedup();
         let position = Position::new(self.created_at, id);
-        Ok(Event { position, author, kind: self.kind, class: self.class(&author), terms, json })
+        let expires = self.kind != folkmoot_feeds::KIND || self.tags().any(|(name, _)| name == "w");
+        Ok(Event {
+            position,
+            author,
+            kind: self.kind,
+            class: self.class(&author),
+            expires,
+            terms,
+            json,
+        })
     }
 
     fn tags(&self) -> impl Iterator<Item = (&str, &str)> {

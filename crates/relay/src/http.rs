@@ -1,4 +1,4 @@
-//! The first request on a connection: a WebSocket upgrade, the NIP-11 document, the metrics or a file.
+//! The first request on a connection: a WebSocket upgrade, the NIP-11 document, the health, the metrics or a file.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::SystemTime;
@@ -10,6 +10,7 @@ use crate::event::to_hex;
 use crate::files::{self, Target};
 use crate::limits::{MAX_EVENT_TAGS, MAX_FILTERS, MAX_HTTP_BYTES, MAX_SUBSCRIPTION_ID_CHARS};
 use crate::listener::Seat;
+use crate::monitor;
 use crate::relay::Shared;
 
 #[derive(Debug)]
@@ -63,11 +64,12 @@ pub fn answer(received: &[u8], peer: IpAddr, shared: &Shared) -> Answer {
     let path = request.path.and_then(|target| target.split('?').next());
     let mut answer = match (request.method, path) {
         (Some("GET" | "HEAD"), Some("/metrics")) => {
-            shared.metrics.stored_bytes.set(shared.pending.stored_bytes() as usize);
-            shared.metrics.file_bytes.set(shared.files.stored_bytes() as usize);
-            shared.metrics.refusing_events.set(shared.storage_trouble.read().is_some().into());
-            respond("200 OK", "text/plain; version=0.0.4", &shared.metrics.render())
+            respond("200 OK", "text/plain; version=0.0.4", &monitor::metrics(shared))
         }
+        (Some("GET" | "HEAD"), Some("/health")) => match monitor::trouble(shared) {
+            None => plain("200 OK", "ok\n"),
+            Some(trouble) => plain("503 Service Unavailable", &(trouble + "\n")),
+        },
         (Some("GET" | "HEAD"), _)
             if header("accept").is_some_and(|types| types.contains(NOSTR_JSON)) =>
         {
@@ -143,7 +145,7 @@ fn information(shared: &Shared) -> String {
             "created_at_upper_limit": limits.max_future.as_secs(),
             "auth_required": false,
             "payment_required": false,
-            "restricted_writes": false,
+            "restricted_writes": !config.carried.is_empty(),
         },
     });
     for (name, text) in [("description", &config.description), ("contact", &config.contact)] {
@@ -157,7 +159,9 @@ fn information(shared: &Shared) -> String {
     }
     if let Some(retention) = limits.retention {
         document["retention"] = json!([{ "time": retention.as_secs() }]);
-        document["limitation"]["created_at_lower_limit"] = json!(retention.as_secs());
+    }
+    if let Some(extensions) = document["supported_extensions"].as_array_mut() {
+        extensions.extend(config.carried.first().map(|_| json!(folkmoot_feeds::PASSES_EXTENSION)));
     }
     document.to_string()
 }

@@ -12,6 +12,7 @@ use crate::feeds::Arrival;
 use crate::filter::Filter;
 use crate::limits::{MAX_QUEUED_BYTES, PENDING_PER_LOOK};
 use crate::mailbox::ReturnAddress;
+use crate::quota::{Charge, Payer};
 use crate::relay::Shared;
 use crate::writer::Submission;
 
@@ -30,12 +31,18 @@ pub fn admit(
     shared: &Shared,
     event: &Arc<Verified>,
     from: ReturnAddress,
+    payer: Payer<'_>,
     to_writer: &Sender<Submission>,
 ) -> Result<Admission, Refusal> {
     let limits = &shared.config.limits;
-    limits.check_date(event.position.created_at(), unix_now())?;
-    if shared.mailboxes.iter().any(|mailbox| mailbox.event_bytes() > MAX_QUEUED_BYTES)
-        || shared.log.read().excess_bytes() > MAX_QUEUED_BYTES
+    let now = unix_now();
+    limits.check_date(event, now)?;
+    // No crowd may get a ban refused. Anyone can replay one, but only its first copy is new.
+    let may_wait =
+        || !(shared.quotas.is_by_listed_staff(event) && shared.memory.seen.is_new(event));
+    if (shared.mailboxes.iter().any(|mailbox| mailbox.event_bytes() > MAX_QUEUED_BYTES)
+        || shared.log.read().excess_bytes() > MAX_QUEUED_BYTES)
+        && may_wait()
     {
         return Err(Refusal::Overloaded);
     }
@@ -53,11 +60,20 @@ pub fn admit(
     let trouble = shared.storage_trouble.read().clone();
     let mut pending = shared.pending.lock();
     let wanted = pending.bytes + event.json.len();
-    if wanted > MAX_QUEUED_BYTES {
+    if wanted > MAX_QUEUED_BYTES && (wanted > 2 * MAX_QUEUED_BYTES || may_wait()) {
         return Err(Refusal::Overloaded);
     }
-    let full = limits.max_storage_bytes.is_some_and(|quota| pending.stored + wanted as u64 > quota);
-    let room = trouble.or(full.then_some(Refusal::QuotaFull)).map_or(Ok(()), Err);
+    let taken = pending.stored + pending.bytes as u64;
+    let quota_left = limits.max_storage_bytes.map_or(u64::MAX, |quota| quota.saturating_sub(taken));
+    let charge =
+        match trouble.or((quota_left < event.json.len() as u64).then_some(Refusal::QuotaFull)) {
+            Some(refusal) => Err(refusal),
+            None => shared.quotas.charge(payer, event, quota_left, now),
+        };
+    let (room, charge) = match charge {
+        Ok(charge) => (Ok(()), charge),
+        Err(refusal) => (Err(refusal), Charge::default()),
+    };
     let is_new = shared.memory.seen.is_new(event);
     if is_new {
         room.clone()?;
@@ -68,7 +84,8 @@ pub fn admit(
     shared.memory.expect(event);
     let admission =
         if is_new { pending.accept(shared, event) } else { Admission::Doubtful { room } };
-    let submission = Submission { from, event: event.clone(), admission: admission.clone() };
+    let submission =
+        Submission { from, event: event.clone(), admission: admission.clone(), charge };
     to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
     Ok(admission)
 }

@@ -151,6 +151,11 @@ impl Exchange<'_> {
     ) -> Result<Response, Denial> {
         let (files, (head, body)) = (&self.shared.files, request.into_parts());
         let token = Token::check(&head.headers, "upload")?;
+        self.shared
+            .quotas
+            .admits_upload(token.write_key)
+            .then_some(())
+            .ok_or(Denial::NotCarried)?;
         let claimed = match target {
             Target::File(hash) => Some(hash),
             Target::Upload => text(&head.headers, "x-sha-256").and_then(|hash| from_hex(hash).ok()),

@@ -66,6 +66,8 @@ enum Denial {
     NotYours,
     #[error("this relay takes no files")]
     Off,
+    #[error("this relay takes files only from the communities that its operator has listed")]
+    NotCarried,
     #[error("that method does not apply here")]
     Method,
     #[error("the upload broke off")]
@@ -91,7 +93,7 @@ impl Denial {
         match self {
             Self::Missing => StatusCode::NOT_FOUND,
             Self::Token(_) => StatusCode::UNAUTHORIZED,
-            Self::NotYours | Self::Off => StatusCode::FORBIDDEN,
+            Self::NotYours | Self::Off | Self::NotCarried => StatusCode::FORBIDDEN,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
             Self::Broken => StatusCode::BAD_REQUEST,
             Self::WrongHash => StatusCode::CONFLICT,

@@ -1,5 +1,6 @@
-//! Blossom's tokens (BUD-11). Any key may upload. A token only says whose copy it is.
+//! Blossom's tokens (BUD-11). A token says whose copy it is, and may show that its author holds a write key.
 
+use folkmoot_feeds::{Key, Signature, WriteProof};
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, HOST};
 use serde::Deserialize;
@@ -16,6 +17,8 @@ const MAX_FUTURE_S: u64 = 60;
 #[derive(Debug)]
 pub struct Token {
     pub author: Author,
+    /// From `w` and `proof` tags like an envelope's, if the proof is right.
+    pub write_key: Option<Key>,
     hashes: Vec<Hash>,
 }
 
@@ -47,7 +50,10 @@ impl Token {
             "is for another server"
         } else {
             let hashes = values("x").filter_map(|hash| from_hex(hash).ok()).collect();
-            return Ok(Self { author: event.author, hashes });
+            let proof = values("w").zip(values("proof")).next().and_then(write_proof);
+            let write_key =
+                proof.filter(|proof| proof.allows(Key(event.author))).and_then(|it| it.key);
+            return Ok(Self { author: event.author, write_key, hashes });
         };
         Err(Denial::Token(fault))
     }
@@ -55,6 +61,12 @@ impl Token {
     pub fn covers(&self, hash: &Hash) -> Result<(), Denial> {
         self.hashes.contains(hash).then_some(()).ok_or(Denial::Token("is for another file"))
     }
+}
+
+fn write_proof((key, proof): (&String, &String)) -> Option<WriteProof> {
+    let bytes = |text: &String| base64_simd::URL_SAFE_NO_PAD.decode_to_vec(text).ok();
+    let key = Some(Key(bytes(key)?.try_into().ok()?));
+    Some(WriteProof { key, signature: Signature::new(bytes(proof)?.try_into().ok()?) })
 }
 
 /// Clients use both alphabets of base64, with and without padding.

@@ -16,6 +16,7 @@ use crate::files::{Ticket, Visit};
 use crate::limits::Limits;
 use crate::listener::Seat;
 use crate::query::Reconciliation;
+use crate::quota::Passes;
 use crate::rate::Bucket;
 use crate::reader::Task;
 use crate::request::Name;
@@ -62,6 +63,7 @@ pub struct Connection {
     pub paused: bool,
     pub hung_up: bool,
     pub event_allowance: Option<Bucket>,
+    pub passes: Passes,
     /// Bytes of its events that are with the writer.
     pub unacknowledged: usize,
     pub subscriptions: Vec<SubscriptionKey>,
@@ -94,6 +96,7 @@ impl Connection {
             paused: false,
             hung_up: false,
             event_allowance: limits.events_per_connection_s.map(allowance),
+            passes: Passes::default(),
             unacknowledged: 0,
             subscriptions: vec![],
             syncs: None,

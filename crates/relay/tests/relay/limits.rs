@@ -159,11 +159,13 @@ fn a_catch_up_goes_at_the_readers_pace_and_lets_live_events_pass() {
 
 #[test]
 fn a_full_quota_refuses_events_until_retention_makes_room() {
-    let size = envelope("a", now(), 1_000).to_string().len() as u64;
-    let limits = Limits { max_storage_bytes: Some(2 * size), ..Limits::DEFAULT };
+    let note = |at| sign(&Keys::generate(), 1, at, &[["z", "a"]], &"x".repeat(1_000));
+    let size = note(now()).to_string().len() as u64;
+    let limits =
+        Limits { max_storage_bytes: Some(2 * size), storage_per_client: None, ..Limits::DEFAULT };
     let fixture = Fixture::with(limits.clone());
     let mut client = fixture.connect();
-    let [old, kept, refused] = [7_200, 1, 0].map(|age| envelope("a", now() - age, 1_000));
+    let [old, kept, refused] = [7_200, 1, 0].map(|age| note(now() - age));
     client.publish_all(&[old.clone(), kept.clone()]);
     assert_eq!(client.publish(&refused), Err("error: the relay's storage quota is full".into()));
     assert!(client.publish(&kept).unwrap().starts_with("duplicate:"));

@@ -10,12 +10,12 @@ mod limits;
 mod line;
 mod listing_cost;
 mod live;
-mod many_addresses;
 mod memory;
 mod nips;
 mod one_address;
 mod positions;
 mod proxied;
+mod shares;
 mod transfer;
 mod unlisted;
 
