@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::limits::*;
-use crate::net::{RelayId, RelaySet};
+use crate::net::{Listed, RelayId, RelaySet};
 
 #[derive(Debug, Default)]
 pub struct Page {
@@ -19,6 +19,14 @@ pub struct Page {
     /// The relays that have listed more than a page has room for.
     pub overflowed: RelaySet,
     taken: BTreeMap<RelayId, Taken>,
+    slices: BTreeMap<usize, Slice>,
+}
+
+/// What the relays with feeds have listed of one slice of the addresses.
+#[derive(Debug, Default)]
+struct Slice {
+    holders: BTreeMap<ShortId, RelaySet>,
+    rests: BTreeMap<RelayId, Option<u64>>,
 }
 
 #[derive(Debug, Default)]
@@ -39,6 +47,23 @@ impl Page {
             self.overflowed.insert(relay);
         }
         has_room
+    }
+
+    pub fn list_slice(&mut self, Listed { relay, mut ids, slice, rest, .. }: Listed) {
+        ids.retain(|&id| self.list(relay, id, 0));
+        let slice = self.slices.entry(slice).or_default();
+        ids.into_iter().for_each(|id| _ = slice.holders.entry(id).or_default().insert(relay));
+        slice.rests.insert(relay, rest);
+    }
+
+    /// The slices in which all of `relays` have listed the same, each with the newest second that one of them has yet to list in
+    /// full. A liar can only make that later.
+    pub fn agreed(&self, relays: RelaySet) -> impl Iterator<Item = (usize, Option<u64>)> {
+        let agreed = self.slices.iter().filter(move |(_, slice)| {
+            relays.iter().all(|relay| slice.rests.contains_key(&relay))
+                && slice.holders.values().all(|&holders| (relays - holders).is_empty())
+        });
+        agreed.map(|(&number, slice)| (number, slice.rests.values().copied().max().flatten()))
     }
 
     /// How many ids each relay has listed, if any.
