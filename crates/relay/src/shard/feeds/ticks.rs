@@ -19,6 +19,9 @@ const CROWD_WRITES_PER_MS: u64 = 32;
 /// How long a rotation or a control event may wait in a crowd. Anything else waits no longer than for its feed's next tick.
 const LONGEST_CROWD_MS: Millis = 500;
 
+/// A feed that asks for an interval this long is in no hurry, and waits for its tick even if it has been quiet.
+const UNHURRIED_MS: Millis = 5_000;
+
 #[derive(Debug, Default)]
 pub struct Ticks {
     alarms: BTreeMap<Millis, Vec<ConnectionKey>>,
@@ -53,7 +56,7 @@ impl Ticks {
     pub fn timing(&mut self, feed: FeedMode, phase: Millis, now: Millis) -> Timing {
         let tick =
             now + (now + phase).checked_rem(feed.interval).map_or(0, |past| feed.interval - past);
-        if now < feed.last_sent_at + feed.interval {
+        if now < feed.last_sent_at + feed.interval || feed.interval >= UNHURRIED_MS {
             return Timing { due: tick, alarm: tick };
         }
         self.roused += 1;
@@ -110,6 +113,12 @@ mod tests {
             (0..6_500)
                 .all(|phase| ticks.timing(quiet(Priority::Chat, 20), phase, NOW).alarm <= NOW + 20)
         );
+    }
+
+    #[test]
+    fn a_feed_that_is_in_no_hurry_waits_for_its_tick_even_if_it_has_been_quiet() {
+        let due = |interval| Ticks::default().timing(quiet(Priority::Rotation, interval), 1, NOW).due;
+        assert_eq!([4_000, 5_000].map(due), [NOW, NOW + 4_999]);
     }
 
     #[test]
