@@ -86,6 +86,7 @@ impl Signature {
     }
 
     pub fn is_by(&self, key: Key, digest: [u8; 32]) -> bool {
+        crate::checks::count_one();
         let verify = || {
             let signature = secp256k1::schnorr::Signature::from_slice(self.as_bytes())?;
             let key = secp256k1::XOnlyPublicKey::from_slice(&key.0)?;

@@ -12,6 +12,7 @@
 //! assert_eq!(decode::<Request>(&message).collect::<Vec<_>>(), [Ok(request)]);
 //! ```
 
+pub mod checks;
 mod envelope;
 mod filter;
 mod ids;

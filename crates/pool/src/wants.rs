@@ -175,6 +175,12 @@ impl Wants {
         (!self.asked.is_empty()).then(|| self.asked.iter().map(|want| want.id).collect())
     }
 
+    /// Whether the first id in line was listed from a gap which begins at a position.
+    pub fn begins_after_a_position(&self) -> bool {
+        let first = self.asked.first().or(self.new.front()).or(self.asked_elsewhere.front());
+        first.is_some_and(|want| want.offsets.start > 0 && want.offsets.end < u64::MAX)
+    }
+
     /// The fetch was answered with so many bytes. Returns how many ids the relay named and then did not serve.
     ///
     /// A relay that served a full fetch of small envelopes promptly is asked for twice as many next time. A slow answer

@@ -253,6 +253,7 @@ impl PublicKey {
     }
 
     pub fn verify(&self, hash: &[u8; 32], signature: &Signature) -> Result<(), CryptoError> {
+        folkmoot_feeds::checks::count_one();
         let signature =
             schnorr::Signature::from_slice(signature).map_err(|_| CryptoError::BadSignature)?;
         let checked =

@@ -87,3 +87,41 @@ fn under_events_that_claim_to_be_older_than_the_last_pack() {
         moot.wait(100);
     });
 }
+
+/// Yul has dug once in this run. While she is cut off, Ann's uncited ban arrives, and then so many that do not lead to it.
+fn is_found_after_a_reconnection(later: usize) -> bool {
+    let mut moot = Moot::on(3, true);
+    only_run(&mut moot, &[OWNER, YUL]);
+    moot.members[OWNER].is_steward = false;
+    moot.restart_with_records(OWNER);
+    moot.wait(100);
+    let (key, xan) = (moot.secret_key(ANN), moot.key(XAN));
+    let ban = moot.draft(ANN, ban_of(xan)).sign(&key).unwrap();
+    let mut events = vec![(ban, u64::MAX / 2)];
+    let mut draft = moot.draft(ANN, ban_of(xan));
+    for _ in 0..later {
+        draft.action = ban_of(SecretKey::random(&mut moot.rng).public());
+        let event = draft.clone().sign(&key).unwrap();
+        draft.parents = vec![event.id()];
+        events.push((event, moot.fold(YUL).frontier()));
+    }
+    only_run(&mut moot, &[]);
+    moot.sever(YUL);
+    for (event, offset) in events {
+        moot.publish(ANN, |publisher, rng| publisher.control(&event, offset, rng));
+        (0..5).for_each(|_| moot.tick());
+    }
+    moot.wait(5);
+    (0..3).for_each(|relay| moot.reconnect(YUL, relay));
+    moot.members[YUL].running = true;
+    let has_gone_on = (0..1_500).any(|_| {
+        moot.tick();
+        moot.members[YUL].client.status().hold.is_none() || moot.fold(YUL).is_banned(xan)
+    });
+    has_gone_on && moot.fold(YUL).is_banned(xan)
+}
+
+#[test]
+fn after_a_reconnection_whether_or_not_the_feeds_make_up_for_all_of_it() {
+    assert_eq!([30, 700].map(is_found_after_a_reconnection), [true; 2]);
+}

@@ -25,8 +25,10 @@ use moot_lab::simulate::{Relay, RelayPlot};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use crate::costs::Cost;
 pub use crate::passing::{Asked, Passing, Said};
 use crate::throttle::Throttle;
+use crate::trace;
 
 pub const OWNER: usize = 0;
 pub const ANN: usize = 1;
@@ -56,6 +58,7 @@ pub struct Member {
     /// Whether it does a steward's work once it has been restarted.
     pub is_steward: bool,
     pub received_bytes: usize,
+    pub cost: Cost,
     /// How long frames take to reach it.
     pub lag: Duration,
     /// How far its clock is ahead.
@@ -254,6 +257,7 @@ impl Moot {
             running: true,
             is_steward: self.members.len() == OWNER,
             received_bytes: 0,
+            cost: Cost::default(),
             lag: Duration::ZERO,
             fast_ms: 0,
             line: None,
@@ -600,8 +604,10 @@ impl Moot {
 
     fn deliver_frame(&mut self, link: usize, frame: Frame) {
         let Link { member, connection, relay, .. } = self.links[link];
+        trace::received(self.elapsed, member, relay, &frame);
         let (now, member) = (self.now_for(member), &mut self.members[member]);
         member.received_bytes += frame.size();
+        member.cost.note_received(&frame);
         let queued = member.line.map_or(Duration::ZERO, |rate| {
             let free_at = member.on_the_way.back().map_or(now.elapsed, |(due, ..)| *due);
             free_at.saturating_sub(now.elapsed) + Duration::from_secs(frame.size() as u64) / rate
@@ -734,7 +740,9 @@ impl Moot {
         self.links_where(|_| true).into_iter().for_each(|link| self.serve_feeds(link));
         for member in 0..self.members.len() {
             if self.members[member].running {
+                let before = folkmoot_feeds::checks::made();
                 self.run(member);
+                self.members[member].cost.checks += folkmoot_feeds::checks::made() - before;
             }
         }
     }
@@ -799,6 +807,8 @@ impl Moot {
                 }
                 Output::Send { connection, frame } => {
                     let link = self.numbers[&(member, connection)];
+                    self.members[member].cost.note_sent(&frame);
+                    trace::sent(self.elapsed, member, self.links[link].relay, &frame);
                     match frame {
                         _ if !self.links[link].open => {}
                         Frame::Text(text) => self.send_text(self.links[link].relay, link, &text),

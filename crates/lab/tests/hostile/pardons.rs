@@ -35,7 +35,7 @@ fn a_message_is_not_refused_for_a_ban_that_the_slower_relays_know_to_be_lifted()
 }
 
 /// An account with no client of its own asks to join.
-fn ask_to_join(moot: &mut Moot, invite: &Invite, key: &SecretKey, round: u32) {
+pub fn ask_to_join(moot: &mut Moot, invite: &Invite, key: &SecretKey, round: u32) {
     let (community, member) = (invite.address.community, key.public());
     let endorse = |by| Box::new(Endorsement::new(by, community, member));
     let ask =

@@ -28,6 +28,8 @@ pub struct List {
     pub span: Span,
     /// Some page was answered by less than a majority.
     pub is_unsure: bool,
+    /// The relays that left some page unanswered.
+    pub unanswered: RelaySet,
     page: Option<Page>,
     /// How many of the events that we held at first are in later pages. Going by later ones would let staff add pages for ever.
     held_left: Option<usize>,
@@ -62,8 +64,8 @@ struct Sent {
 
 impl List {
     pub fn new(span: Span) -> Self {
-        let (spent, late) = Default::default();
-        Self { span, is_unsure: false, page: None, held_left: None, spent, late }
+        let (spent, late, unanswered) = Default::default();
+        Self { span, is_unsure: false, unanswered, page: None, held_left: None, spent, late }
     }
 
     /// Asks for the first page before the relays' first answers are in.
@@ -154,8 +156,10 @@ impl List {
     /// Moves past a page that has been answered. Returns whether any of the span is left.
     fn turn(&mut self, core: &Core, page: &Page, found: &Found) -> bool {
         self.is_unsure |= found.answered.len() < core.net.majority();
+        let unanswered = RelaySet::ALL - found.answered - found.former_answered;
+        self.unanswered = self.unanswered | unanswered;
         if found.answered.len() >= core.quorum {
-            self.late = RelaySet::ALL - found.answered - found.former_answered;
+            self.late = unanswered;
         }
         // A relay that ran out of room has sent at least this many, so none has stopped before this one's date.
         if let Some(&(Reverse(date), _)) = page.envelopes.keys().nth(UNKNOWN_REMOVALS - 1) {
@@ -255,7 +259,7 @@ fn cut_to_page<T>(held: &mut Vec<(u64, T)>, size: usize, now: u64) -> Option<u64
     held.last().map(|&(at, _)| at).filter(|_| has_older)
 }
 
-fn has_stock_relays(core: &Core) -> bool {
+pub fn has_stock_relays(core: &Core) -> bool {
     !(core.net.reachable() - core.net.with_feeds()).is_empty()
 }
 

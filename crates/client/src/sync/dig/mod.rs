@@ -4,6 +4,8 @@
 //! the same moment, or in a partition, do not cite each other, so a ban can lie under later events that do not lead to it.
 //! Removals and rotations have addresses of their own. After each start or reconnection we [list](list) them, over the
 //! [spans](spans) of time in which one could be hidden. Messages wait until that is done.
+//!
+//! Nothing is listed again after a reconnection on which the relays' feeds have made up for the whole absence.
 
 mod bursts;
 mod list;
@@ -11,6 +13,7 @@ mod spans;
 mod stragglers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey};
@@ -23,7 +26,7 @@ use crate::core::Core;
 use crate::limits::*;
 use crate::log::payload::DecodedPayload;
 use crate::log::rules;
-use crate::net::{Incoming, Topic};
+use crate::net::{Incoming, RelaySet, Topic};
 use crate::record::Key;
 
 #[derive(Debug, Default)]
@@ -42,6 +45,12 @@ pub struct Dig {
     /// can cost us those.
     left_out: BTreeSet<MemberKey>,
     bursts: RotationBursts,
+    /// The last dig went to its end. Since then, something can have been buried only on the `incomplete` relays.
+    has_dug: bool,
+    /// Those whose streams have left control events unread, and that have not answered a dig which began after that.
+    incomplete: RelaySet,
+    /// Those of them for which the present dig is late.
+    incomplete_since: RelaySet,
 }
 
 /// Since we last connected.
@@ -66,6 +75,8 @@ struct Job {
     rounds: u32,
     /// Too few relays answered, or someone was appointed too late to be taken up.
     is_unsure: bool,
+    /// The relays that left some page unanswered.
+    unanswered: RelaySet,
 }
 
 /// Signs that something has been pushed out of the relays' newest envelopes.
@@ -106,12 +117,23 @@ impl Dig {
 
     /// `has_answers` says that the relays in reach have been read since we last connected.
     pub fn drive(&mut self, core: &mut Core, has_answers: bool) {
+        let incomplete = core.net.take_control_incomplete();
+        self.incomplete = self.incomplete | incomplete;
+        self.incomplete_since = self.incomplete_since | incomplete;
         if !has_answers {
             self.ask_early(core);
         } else if self.stage != Stage::Done {
             self.list(core);
         }
         self.bursts.drive(core, has_answers);
+    }
+
+    /// Whether every relay that has been read has shown all the control events since the last dig.
+    fn is_unbroken(&self, core: &Core) -> bool {
+        self.has_dug
+            && !self.crowding.among_rotations
+            && (self.incomplete & core.net.answered_since(Duration::ZERO)).is_empty()
+            && !list::has_stock_relays(core)
     }
 
     fn ask_early(&mut self, core: &mut Core) {
@@ -125,7 +147,7 @@ impl Dig {
             self.older.pause(core);
             self.stage = Stage::Offline;
         }
-        if stage > self.stage {
+        if stage > self.stage && !self.is_unbroken(core) {
             self.stage = stage;
             let marks = Marks::of(&core.authority, core.io.unix_s());
             let span = self.recent_span(core, &marks, marks.last());
@@ -148,7 +170,13 @@ impl Dig {
 
     fn list(&mut self, core: &mut Core) {
         if self.stage != Stage::Listing {
-            self.stage = Stage::Listing;
+            self.crowding.judge(core);
+            if self.is_unbroken(core) {
+                std::mem::take(&mut self.recent).pause(core);
+                return self.stage = Stage::Done;
+            }
+            (self.stage, self.has_dug) = (Stage::Listing, false);
+            self.incomplete_since = RelaySet::default();
             if !self.begin(core) {
                 return self.finish(core);
             }
@@ -170,7 +198,6 @@ impl Dig {
         if std::mem::replace(&mut self.mark, marks.last()) != marks.last() {
             std::mem::take(&mut self.older).pause(core);
         }
-        self.crowding.judge(core);
         let early = self.take_early_list(core, self.recent_span(core, &marks, self.mark).as_ref());
         let has_lists = self.take_up(core, &marks);
         if let Some(early) = early {
@@ -205,6 +232,9 @@ impl Dig {
             self.checked_until = self.mark;
             core.io.put(Key::PacksChecked, &self.checked_until);
         }
+        self.has_dug = !older.is_unsure && !self.recent.is_unsure;
+        let unanswered = older.unanswered | self.recent.unanswered;
+        self.incomplete = self.incomplete_since | (self.incomplete & unanswered);
         if self.recent.rounds > 0 {
             self.crowding.among_control = 0;
         }
@@ -236,6 +266,7 @@ impl Job {
     fn drive(&mut self, core: &mut Core, left_out: &mut BTreeSet<MemberKey>) -> bool {
         for ended in self.lists.extract_if(.., |list| !list.drive(core, left_out)) {
             self.is_unsure |= ended.is_unsure;
+            self.unanswered = self.unanswered | ended.unanswered;
         }
         !self.lists.is_empty()
     }

@@ -117,7 +117,8 @@ mod tests {
 
     #[test]
     fn a_feed_that_is_in_no_hurry_waits_for_its_tick_even_if_it_has_been_quiet() {
-        let due = |interval| Ticks::default().timing(quiet(Priority::Rotation, interval), 1, NOW).due;
+        let due =
+            |interval| Ticks::default().timing(quiet(Priority::Rotation, interval), 1, NOW).due;
         assert_eq!([4_000, 5_000].map(due), [NOW, NOW + 4_999]);
     }
 

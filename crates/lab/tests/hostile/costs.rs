@@ -1,0 +1,277 @@
+//! What the control plane costs a member, in bytes, requests and signature checks. The runs are deterministic, and each bound
+//! is a little above what was measured, so that a later fix cannot raise a cost unseen. `--nocapture` prints the figures.
+
+use std::collections::BTreeSet;
+
+use folkmoot_client::{Command, Frame, Setting, StaffCommand};
+use folkmoot_feeds::{Request, decode};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::crypto::{self, SecretKey};
+use folkmoot_protocol::ids::{ChannelId, PublicKey, Scope};
+use folkmoot_protocol::message::Body;
+use rand::Rng;
+
+use crate::hidden_pasts::only_run;
+use crate::moot::*;
+
+#[derive(Debug, Default, Clone, Copy)]
+pub struct Cost {
+    bytes_in: usize,
+    bytes_out: usize,
+    frames_in: usize,
+    opens: usize,
+    lists: usize,
+    fetches: usize,
+    syncs: usize,
+    /// Of signatures. They are right only for a member with some lag, whose frames are all handled in its own turn.
+    pub checks: u64,
+}
+
+impl Cost {
+    pub fn note_received(&mut self, frame: &Frame) {
+        (self.frames_in, self.bytes_in) = (self.frames_in + 1, self.bytes_in + frame.size());
+    }
+
+    pub fn note_sent(&mut self, frame: &Frame) {
+        self.bytes_out += frame.size();
+        let Frame::Binary(message) = frame else { return };
+        for request in decode::<Request>(message).flatten() {
+            self.opens += usize::from(matches!(request, Request::Open { .. }));
+            self.lists += usize::from(matches!(request, Request::List { .. }));
+            self.fetches += usize::from(matches!(request, Request::Fetch { .. }));
+            self.syncs += usize::from(matches!(request, Request::Sync { .. }));
+        }
+    }
+
+    fn requests(&self) -> usize {
+        self.opens + self.lists + self.fetches + self.syncs
+    }
+}
+
+fn cost_of(name: &str, moot: &mut Moot, member: usize, play: impl FnOnce(&mut Moot)) -> Cost {
+    moot.members[member].cost = Cost::default();
+    play(moot);
+    let cost = moot.members[member].cost;
+    println!("{name}: {cost:?}");
+    cost
+}
+
+const ADMINS: std::ops::Range<usize> = 20..49;
+const MODERATORS: std::ops::Range<usize> = 49..248;
+
+/// Eight relays and Tidewater's 231 staff, in the middle of a ban wave. Only the owner runs, and Yul, who is idle.
+fn in_a_wave() -> Moot {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[OWNER]);
+    for member in ADMINS.chain(MODERATORS) {
+        let (rank, permissions) = match ADMINS.contains(&member) {
+            true => (Rank::ADMIN, Permissions::ADMIN),
+            false => (Rank::MODERATOR, Permissions::MODERATOR),
+        };
+        let grant = StaffCommand::Grant { to: moot.key(member), rank, permissions, role: None };
+        moot.command(OWNER, Command::Staff(grant));
+    }
+    moot.wait(60);
+    moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+    assert_eq!(moot.fold(OWNER).staff().len(), 231);
+    moot.members[YUL].lag = TICK;
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Idle(true));
+    wave(&mut moot, 20);
+    moot
+}
+
+/// Ten bans a second, by 60 of the moderators.
+fn wave(moot: &mut Moot, seconds: u64) {
+    for _ in 0..10 * seconds {
+        let by = MODERATORS.start + moot.rng.random_range(0..60);
+        let targets = strangers(moot, 1);
+        sign(moot, by, Action::Ban { targets, purge: false, reason: None });
+        (0..5).for_each(|_| moot.tick());
+    }
+}
+
+fn strangers(moot: &mut Moot, count: usize) -> Vec<PublicKey> {
+    let keys = (0..count).map(|_| PublicKey(crypto::random(&mut moot.rng)));
+    Vec::from_iter(BTreeSet::from_iter(keys))
+}
+
+fn sign(moot: &mut Moot, by: usize, action: Action) {
+    let event = moot.draft(by, action).sign(&moot.secret_key(by)).unwrap();
+    let offset = moot.fold(OWNER).frontier() + event.size() as u64;
+    moot.publish(by, |publisher, rng| publisher.control(&event, offset, rng));
+}
+
+#[track_caller]
+fn assert_caught_up(moot: &mut Moot, member: usize) {
+    moot.wait(7);
+    assert_eq!(moot.members[member].client.status().hold, None);
+    assert_eq!(moot.fold(member).fingerprint(), moot.fold(OWNER).fingerprint());
+}
+
+fn go_offline(moot: &mut Moot) {
+    moot.members[YUL].running = false;
+    moot.sever(YUL);
+}
+
+fn come_back(moot: &mut Moot) {
+    (0..8).for_each(|relay| moot.reconnect(YUL, relay));
+    moot.members[YUL].running = true;
+}
+
+#[test]
+fn a_minute_of_a_wave_for_an_idle_member() {
+    let mut moot = in_a_wave();
+    let cost = cost_of("idle", &mut moot, YUL, |moot| wave(moot, 60));
+    assert_caught_up(&mut moot, YUL);
+    assert!(cost.requests() <= 80 && cost.bytes_in < 420_000 && cost.checks < 640);
+}
+
+#[test]
+fn a_rotation_and_a_demotion_for_an_idle_member() {
+    let mut moot = in_a_wave();
+    assert_caught_up(&mut moot, YUL);
+    let demoted = moot.key(MODERATORS.start);
+    let mut order = |name, command| {
+        cost_of(name, &mut moot, YUL, |moot| {
+            moot.order(OWNER, command);
+            assert_caught_up(moot, YUL);
+        })
+    };
+    let rotation = order("rotation", StaffCommand::Rotate(Scope::Community));
+    let demotion = order("demotion", StaffCommand::Demote(demoted));
+    assert!(rotation.requests() <= 32 && demotion.requests() <= 48);
+}
+
+#[test]
+fn a_reconnection_after_five_seconds_of_a_wave() {
+    let mut moot = in_a_wave();
+    go_offline(&mut moot);
+    wave(&mut moot, 5);
+    let cost = cost_of("reconnection", &mut moot, YUL, |moot| {
+        come_back(moot);
+        assert_caught_up(moot, YUL);
+    });
+    assert!(cost.requests() <= 108 && cost.bytes_in + cost.bytes_out < 180_000);
+}
+
+#[test]
+fn a_restart_after_five_seconds_of_a_wave() {
+    let mut moot = in_a_wave();
+    go_offline(&mut moot);
+    wave(&mut moot, 5);
+    let cost = cost_of("restart", &mut moot, YUL, |moot| {
+        moot.restart_with_records(YUL);
+        assert_caught_up(moot, YUL);
+    });
+    assert!(cost.requests() <= 220 && cost.bytes_in + cost.bytes_out < 720_000);
+}
+
+#[test]
+fn a_first_join_after_two_thousand_events() {
+    let mut moot = in_a_wave();
+    go_offline(&mut moot);
+    wave(&mut moot, 160);
+    let invite = moot.invite();
+    let newcomer = moot.arrive(&invite);
+    moot.members[newcomer].lag = TICK;
+    let cost = cost_of("join", &mut moot, newcomer, |moot| assert_caught_up(moot, newcomer));
+    assert!(cost.requests() <= 210 && cost.bytes_in + cost.bytes_out < 800_000);
+}
+
+/// Meg leaves events that are as large as they can be, and that nothing cites.
+#[test]
+fn a_reconnection_after_a_flood_by_staff() {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[YUL]);
+    moot.members[YUL].lag = TICK;
+    go_offline(&mut moot);
+    for _ in 0..400 {
+        let targets = strangers(&mut moot, 400);
+        sign(&mut moot, MEG, Action::Unban { targets });
+        (0..10).for_each(|_| moot.tick());
+    }
+    let cost = cost_of("flood", &mut moot, YUL, |moot| {
+        come_back(moot);
+        moot.wait(5);
+    });
+    assert!(cost.bytes_in < 1_400_000, "of a flood of 5 MB");
+}
+
+/// Five stewards are ahead of Meg, while ten people a second ask to join.
+#[test]
+fn ten_seconds_of_joins_for_a_steward_in_reserve() {
+    let mut moot = Moot::on(8, true);
+    let invite = moot.invite();
+    let others = [(); 3].map(|()| moot.arrive(&invite));
+    moot.wait(10);
+    for member in others {
+        let (to, rank, permissions) = (moot.key(member), Rank::ADMIN, Permissions::ADMIN);
+        moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    }
+    let stewards = [OWNER, ANN, MEG, others[0], others[1], others[2]];
+    only_run(&mut moot, &stewards);
+    for member in stewards {
+        (moot.members[member].is_steward, moot.members[member].lag) = (true, TICK);
+        moot.restart_with_records(member);
+    }
+    moot.wait(30);
+    let ask = |moot: &mut Moot| {
+        let key = SecretKey::random(&mut moot.rng);
+        crate::pardons::ask_to_join(moot, &invite, &key, 0);
+        (0..5).for_each(|_| moot.tick());
+        key.public()
+    };
+    let mut asked = Vec::new();
+    let cost = cost_of("reserve", &mut moot, MEG, |moot| {
+        asked.extend((0..80).map(|_| ask(moot)));
+        moot.wait(2);
+    });
+    let are_in = |moot: &Moot, asked: &[PublicKey]| {
+        asked.iter().all(|&key| moot.fold(MEG).is_member(Scope::Community, key))
+    };
+    assert!(are_in(&moot, &asked));
+    assert!(cost.frames_in < 160 && cost.checks < 280);
+
+    // She still takes her turn when all the others stop without a word.
+    only_run(&mut moot, &[MEG]);
+    let late = ask(&mut moot);
+    moot.wait(11);
+    assert!(are_in(&moot, &[late]));
+}
+
+/// Nearly all of the chat is in one of 1,200 channels. One relay lacks some of it, and the only message of a quiet channel.
+#[test]
+fn comparing_the_relays_among_many_channels() {
+    const POSTS: usize = 6_000;
+    let mut moot = Moot::on(3, true);
+    let channels = Vec::from_iter((0..1_200).map(|_| ChannelId::random(false, &mut moot.rng)));
+    for some in channels.chunks(200) {
+        let name = |&id| (Field::ChannelName(id), Setting::Text(format!("c{id}")));
+        moot.order(OWNER, StaffCommand::Edit(some.iter().map(name).collect()));
+    }
+    only_run(&mut moot, &[XAN]);
+    moot.swallowing = vec![2];
+    for &channel in channels.iter().step_by(100) {
+        moot.command(XAN, Command::Send { channel, body: Body::text("quiet") });
+    }
+    moot.wait(5);
+    assert_eq!(moot.members[XAN].client.status().unsaved, 0);
+    only_run(&mut moot, &[]);
+    for number in 0..POSTS {
+        moot.swallowing = Vec::from_iter((number % 1_000 == 0).then_some(2));
+        moot.post(XAN, "hello", moot.now().unix_ms);
+        moot.tick();
+    }
+    moot.swallowing.clear();
+    let cost = cost_of("comparison", &mut moot, OWNER, |moot| {
+        moot.restart_with_records(OWNER);
+        moot.wait(60);
+    });
+    let chat_on = |relay: usize| {
+        let stored = moot.relays[relay].as_ref().unwrap().events();
+        BTreeSet::from_iter(stored.filter(|json| json.contains(r#"["w","#)))
+    };
+    assert!(chat_on(0).len() > POSTS && chat_on(0) == chat_on(2));
+    assert!(cost.lists < 230 && cost.bytes_out < 1_050_000);
+}
