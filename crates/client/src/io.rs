@@ -10,6 +10,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::limits::{ABSENCE, CLOCK_JUMP_MS};
 use crate::record::Key;
+use crate::wake::{Agenda, Change};
 use crate::{Event, Now, Output, Write};
 
 /// For tables that are only looked into. Whatever is iterated is ordered, so that a seed replays a run exactly.
@@ -25,8 +26,8 @@ pub struct Io {
     pub correction_ms: i64,
     /// When the client last ran again after being suspended, or starved of processor time.
     pub resumed: Option<Duration>,
+    pub agenda: Agenda,
     local_ms: u64,
-    wake: Duration,
     paused: bool,
 }
 
@@ -39,7 +40,7 @@ impl Io {
             correction_ms: 0,
             resumed: None,
             local_ms: now.unix_ms,
-            wake: now.elapsed,
+            agenda: Agenda::new(now.elapsed),
             paused: false,
         }
     }
@@ -72,35 +73,54 @@ impl Io {
         self.unix_ms() / 1000
     }
 
-    /// Whether `time` has come. If not, the client will wake for it.
+    /// Whether `time` has come. If not, the part that is running will be woken for it.
     pub fn due(&mut self, time: Duration) -> bool {
         if time > self.now {
-            self.wake = self.wake.min(time);
+            self.agenda.set(time);
         }
         time <= self.now
     }
 
+    /// The same for work that is not worth waking the client for. The part runs the first time that any does after `time`.
+    pub fn due_lazily(&mut self, time: Duration) -> bool {
+        if time > self.now {
+            self.agenda.set_lazily(time);
+        }
+        time <= self.now
+    }
+
+    /// For a part that waits for something of which no [`Change`] tells. It runs whenever any part does.
+    pub fn look_again(&mut self) {
+        self.agenda.set_lazily(self.now);
+    }
+
+    /// Wakes the parts that must act on this.
+    pub fn raise(&mut self, change: Change) {
+        self.agenda.wake(change.wakes());
+    }
+
+    pub fn expire_timers(&mut self) {
+        if self.timeout() <= self.now {
+            self.agenda.expire(self.now);
+        }
+    }
+
     pub fn wake_at(&mut self, time: Duration) {
-        self.wake = self.wake.min(time);
+        self.agenda.set(time);
     }
 
     /// Does nothing more until the driver has carried out what is queued, because long work is about to start.
     pub fn pause(&mut self) {
         self.paused = true;
-        self.wake = self.wake.min(self.now + Duration::from_millis(1));
+        self.wake_at(self.now + Duration::from_millis(1));
     }
 
     pub fn is_paused(&self) -> bool {
         self.paused
     }
 
-    /// Forgets the time to wake. Each part then says again what it is waiting for.
-    pub fn reset_wake(&mut self) {
-        self.wake = self.now + Duration::from_secs(3600);
-    }
-
     pub fn timeout(&self) -> Duration {
-        self.wake
+        self.agenda.earliest()
     }
 
     /// A wait that doubles with each attempt between two bounds, less a random part so that clients spread out.

@@ -10,6 +10,7 @@ use folkmoot_protocol::keys::{Piece, PieceCache, PieceName, Pieces};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Purpose, RelaySet, Search, SearchId};
+use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
 struct Need {
@@ -73,8 +74,11 @@ impl PieceStore {
         let needed = self.needs.remove(&piece.name()).is_some();
         self.cache.insert(Some(pusher).filter(|_| !needed), piece);
         self.last_used = Some(core.io.now);
+        core.io.agenda.set_for(Part::Pieces, core.io.now + PIECES_LINGER);
         self.version += 1;
-        core.net.stirred |= needed;
+        if needed {
+            core.io.raise(Change::Keys);
+        }
     }
 
     pub fn has(&self, name: &PieceName) -> bool {
@@ -94,7 +98,7 @@ impl PieceStore {
     pub fn need(&mut self, core: &mut Core, name: PieceName) -> bool {
         self.last_used = Some(core.io.now);
         let need = self.needs.entry(name).or_insert_with(|| {
-            core.net.stirred = true;
+            core.io.raise(Change::Keys);
             Need::default()
         });
         need.renewed = true;
@@ -122,7 +126,7 @@ impl PieceStore {
                     denied: need.denied | answered,
                 };
                 self.version += 1;
-                core.net.stirred = true;
+                core.io.raise(Change::Keys);
             }
         }
         if self.last_used.take_if(|used| core.io.due(*used + PIECES_LINGER)).is_some() {
@@ -130,7 +134,7 @@ impl PieceStore {
             self.needs.clear();
             self.cache.shrink_to(PIECES_KEPT);
             self.version += 1;
-            core.net.stirred = true;
+            core.io.raise(Change::Keys);
         }
         if self.needs.is_empty() || core.net.open().is_empty() {
             return;

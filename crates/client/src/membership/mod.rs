@@ -22,6 +22,7 @@ use crate::limits::*;
 use crate::log::{invites, rules};
 use crate::outbox::withdrawals::{self, Name, Picks};
 use crate::record::Key;
+use crate::wake::{Change, Part};
 use crate::{Joining, Membership, Refusal};
 
 #[derive(Debug, Clone)]
@@ -105,7 +106,8 @@ impl Standing {
     }
 
     pub fn reject_link(&mut self, core: &mut Core) {
-        (self.link_is_forged, core.net.stirred) = (true, true);
+        self.link_is_forged = true;
+        core.io.raise(Change::Progress(Part::Membership));
         self.assess(core);
     }
 

@@ -18,6 +18,7 @@ use crate::core::Core;
 use crate::limits::{FRESH, SLOWER_RELAYS_WAIT};
 use crate::net::RelaySet;
 use crate::sync::LogState;
+use crate::wake::Change;
 use crate::{Client, Event, Now, Outcome, Refusal, Task};
 
 /// How long we stay for the old relays to take what we are still publishing.
@@ -176,7 +177,8 @@ impl Client {
             None => self.opened_link = epoch,
         }
         epoch.into_iter().for_each(|epoch| self.catch_up.hear_of(&mut self.core, epoch));
-        (self.reported, self.core.net.stirred) = (None, true);
+        self.reported = None;
+        self.core.io.raise(Change::Relays);
     }
 
     /// Takes in the log of another client of this community, which has caught up with the relays that this log lists.
@@ -197,6 +199,8 @@ impl Client {
         if edit == core.relays_from {
             return;
         }
+        // Any part's envelopes may be the last to go.
+        core.io.look_again();
         // After a rescue the old relays may never answer again. If they do, they are still read.
         let is_stranded = core.net.reachable().is_empty()
             && RelayList::of(&core.authority).is_some_and(|list| !list.former.is_empty())
@@ -215,12 +219,12 @@ impl Client {
     fn move_to_listed_relays(&mut self) {
         (self.core.relays_from, self.core.relays_changed) = (self.core.relay_list_edit(), None);
         let core = &mut self.core;
+        core.io.raise(Change::Relays);
         let is_new = |list: &RelayList| {
             list.listed != core.address.relays || list.former != core.net.former_urls()
         };
         if let Some(list) = RelayList::of(&core.authority).filter(is_new) {
             core.net.set_relays(&list, &mut core.io);
-            core.net.stirred = true;
             core.address.relays = list.listed;
             core.update_quorum();
             core.short_lists.forget_marks();

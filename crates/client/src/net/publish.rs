@@ -11,6 +11,7 @@ use tracing::warn;
 
 use super::Net;
 use crate::io::Io;
+use crate::wake::{Change, Part, Parts};
 
 /// The expiry of an envelope that is on offer only as part of a refill.
 const NEVER: Duration = Duration::MAX;
@@ -98,7 +99,29 @@ impl Publication {
     }
 }
 
+/// The parts that follow what is published at this priority.
+fn owners(priority: Priority) -> Parts {
+    use Part::*;
+    Parts::of(match priority {
+        Priority::Chat => &[Outbox],
+        Priority::Refill => &[Steward, Signer, Replication, Moving],
+        _ => &Part::ALL,
+    })
+}
+
 impl Publications {
+    /// A relay's answer also concerns whoever waits for it to take a copy, or for nothing to be on its way.
+    pub fn owners(&self, id: &feeds::NostrId) -> Parts {
+        let is_copy = self.copies.values().any(|copies| copies.contains(id));
+        let publication =
+            self.all.get(id).filter(|_| !is_copy || self.all[id].priority == Priority::Refill);
+        publication.map_or(Parts::ALL, |each| owners(each.priority))
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn copies(&self, copier: Copier, relay: RelayId) -> usize {
         self.copies.get(&relay).map_or(0, |copies| copies.ids[copier as usize].len())
     }
@@ -286,7 +309,7 @@ impl Net {
         }
         publication.lacking = publication.lacking | (relays & self.pool.relays());
         publication.offer(&mut self.pool, relays);
-        self.stirred = true;
+        self.raise(Change::Publication(owners(priority)));
         id
     }
 
@@ -350,6 +373,7 @@ impl Net {
     /// Goes on offering an envelope to the relays that lack it until `expires`, and then forgets it.
     pub fn release(&mut self, id: NostrId, expires: Duration) {
         self.publications.set_expiry(id.into(), expires);
+        self.raise(Change::Progress(Part::Net));
     }
 
     /// The same, but behind everything else.

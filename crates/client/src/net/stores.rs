@@ -14,6 +14,7 @@ use super::{Net, Relay, RelayId, RelaySet};
 use crate::io::Io;
 use crate::limits::CLOCK_SPREAD_MS;
 use crate::record::Key;
+use crate::wake::Change;
 
 /// How the store that a relay has named on this connection compares with the one on our disk.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -87,7 +88,7 @@ impl Net {
                     debug!(relay = ?id, "a relay's store is younger than its place on the list");
                     let doubt = |relay: &mut Relay| relay.store = Store::Replaced(relay.dialled);
                     self.relays.entry(id).and_modify(doubt);
-                    self.stirred = true;
+                    self.raise(Change::Relays);
                 }
             }
         }
@@ -139,7 +140,7 @@ impl Net {
         self.relays
             .entry(id)
             .and_modify(|relay| (relay.store, relay.has_restarted) = (store, false));
-        self.stirred = true;
+        self.raise(Change::Relays);
     }
 
     pub(super) fn watch_stores(&mut self, io: &mut Io) {

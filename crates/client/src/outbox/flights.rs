@@ -18,6 +18,7 @@ use crate::limits::*;
 use crate::log::rules;
 use crate::moving::relay_list;
 use crate::record::Key;
+use crate::wake::{Change, Part};
 use crate::{Arrival, Event, Progress};
 
 #[derive(Debug)]
@@ -226,9 +227,12 @@ impl Outbox {
         let scope = flight.intent.content.channel.scope();
         self.recall |= current_key(core, scope) != Some(flight.message.key)
             || epochs.hold(core, Scope::Community).is_some();
-        core.net.stirred |= self.recall;
+        if self.recall {
+            core.io.raise(Change::Progress(Part::Outbox));
+        }
         let is_everywhere = core.net.acks(&flight.envelope) == core.net.count();
         if !is_everywhere && !stale && self.lingering.len() < OUTBOX_IN_FLIGHT {
+            core.io.wake_at(flight.sealed + CHAT_LIFETIME);
             self.lingering.push(flight);
         } else {
             core.net.withdraw(&flight.envelope);

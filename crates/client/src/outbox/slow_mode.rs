@@ -22,6 +22,7 @@ use crate::limits::*;
 use crate::log::rules;
 use crate::net::{Purpose, Search, SearchId};
 use crate::record::Key;
+use crate::wake::{Change, Part};
 
 /// The question to the relays: what has this member posted from the Unix second `from` on?
 #[derive(Debug, Default, Clone, Copy)]
@@ -69,7 +70,8 @@ impl Channel {
     fn look_again(&mut self, core: &mut Core, seconds: u64) {
         if matches!(self.look, Look::None | Look::Done { .. }) {
             let from = core.io.unix_s().saturating_sub(seconds.saturating_add(RESUME_SLACK_S));
-            (self.look, core.net.stirred) = (Look::Wanted { began: core.io.now, from }, true);
+            self.look = Look::Wanted { began: core.io.now, from };
+            core.io.raise(Change::Progress(Part::Outbox));
         }
     }
 }

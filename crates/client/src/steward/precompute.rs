@@ -11,6 +11,7 @@ use folkmoot_protocol::wire::NostrId;
 use super::Tools;
 use crate::core::Core;
 use crate::limits::*;
+use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
 pub struct Precomputer {
@@ -105,7 +106,7 @@ impl Precomputer {
             None => self.rest_until = began + LEAVE_ROTATION,
         }
         self.since.get_or_insert(began);
-        core.net.stirred = true;
+        core.io.raise(Change::Progress(Part::Steward));
     }
 
     /// What to rotate from. The rotation must then be given to [`Self::publish_with`].

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use crate::core::Core;
 use crate::limits::{SLOW_HOLDERS_WAIT, SLOWER_RELAYS_WAIT};
+use crate::wake::Change;
 
 /// An answer counts if the client asked for it at `since` or later.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,7 +74,7 @@ impl FirstAnswers {
         {
             let deadline = deadline - SLOWER_RELAYS_WAIT + SLOW_HOLDERS_WAIT;
             *self = Self::AwaitingHolders { since, deadline };
-            core.net.stirred = true;
+            core.io.raise(Change::Readiness);
         }
         if let Self::AwaitingHolders { deadline, .. } = *self
             && (!may_all_lack_it(core, since)
@@ -81,7 +82,7 @@ impl FirstAnswers {
                 || core.io.due(deadline))
         {
             *self = Self::Complete;
-            core.net.stirred = true;
+            core.io.raise(Change::Readiness);
         }
         if *self == Self::Complete {
             core.net.forget_restarts(&mut core.io);

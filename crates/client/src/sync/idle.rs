@@ -9,6 +9,7 @@ use tracing::debug;
 use crate::core::Core;
 use crate::limits::{IDLE_SYNC_GAP, SLOWER_RELAYS_WAIT};
 use crate::net::Incoming;
+use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
 pub struct Idle {
@@ -23,7 +24,9 @@ pub struct Idle {
 
 impl Idle {
     pub fn hold(&mut self, core: &mut Core, chat: Incoming) {
-        core.net.stirred |= self.waiting.is_empty();
+        if self.waiting.is_empty() {
+            core.io.raise(Change::Progress(Part::Intake));
+        }
         self.waiting.push(chat);
     }
 

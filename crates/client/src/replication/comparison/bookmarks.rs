@@ -35,7 +35,9 @@ impl Bookmarks {
     pub(super) fn note(&mut self, io: &mut Io, subject: Subject, until_s: u64, began: Duration) {
         let last = self.0.get(&subject);
         let stored_at = last.map_or(began, |last| last.stored_at.max(began));
-        if last.is_none_or(|last| until_s < last.until_s) && io.now >= stored_at + BOOKMARK_EVERY {
+        if last.is_none_or(|last| until_s < last.until_s)
+            && io.due_lazily(stored_at + BOOKMARK_EVERY)
+        {
             self.0.insert(subject, Bookmark { until_s, stored_at: io.now });
             io.put(key(subject), &until_s);
         }

@@ -17,6 +17,7 @@ use crate::limits::*;
 use crate::log::payload::DecodedPayload;
 use crate::log::{self, rules};
 use crate::net::{Incoming, Purpose, Search, SearchId};
+use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
 pub struct RotationBursts {
@@ -84,7 +85,7 @@ impl RotationBursts {
                 signer.left_out_until = core.io.now + BURST_LEFT_OUT;
             }
             signer.credit = signer.credit.saturating_sub(envelope.size());
-            core.net.stirred = true;
+            core.io.raise(Change::Progress(Part::Sync));
         } else if incoming.topic.is_some() {
             signer.count(core, incoming);
         }
@@ -134,7 +135,7 @@ impl Signer {
             let list_at = core.io.now + Duration::from_secs(ends_in);
             let since = first.saturating_sub(BURST_S);
             self.add(Burst { since, list_at, is_late: !incoming.live });
-            core.net.stirred = true;
+            core.io.raise(Change::Progress(Part::Sync));
         }
     }
 
@@ -153,7 +154,7 @@ impl Signer {
         };
         if let Some(list) = self.list.take_if(has_ended) {
             core.net.cancel(list.search);
-            core.net.stirred = true;
+            core.io.raise(Change::Progress(Part::Sync));
         }
         if self.list.is_none()
             && let Some(burst) = self.unlisted.take_if(|burst| core.io.due(burst.list_at))

@@ -18,6 +18,7 @@ use super::stragglers::Stragglers;
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Found, Incoming, Purpose, RelaySet, Search, SearchId};
+use crate::wake::{Change, Part};
 
 /// The bytes that have come from each publisher, under each allowance.
 type Spent = BTreeMap<(MemberKey, usize), usize>;
@@ -119,7 +120,7 @@ impl List {
             let (publisher, event) = (envelope.pubkey, event.map(Unverified::id));
             let sent = Sent { publisher, event, bytes: envelope.size() };
             page.envelopes.insert((Reverse(envelope.created_at), envelope.id), sent);
-            core.net.stirred = true;
+            core.io.raise(Change::Progress(Part::Sync));
         }
     }
 

@@ -28,6 +28,7 @@ use crate::log::payload::DecodedPayload;
 use crate::log::rules;
 use crate::net::{Incoming, RelaySet, Topic};
 use crate::record::Key;
+use crate::wake::{Change, Part};
 
 #[derive(Debug, Default)]
 pub struct Dig {
@@ -186,7 +187,7 @@ impl Dig {
             | self.older.drive(core, &mut self.left_out))
         {
             if !self.take_up(core, &Marks::of(&core.authority, core.io.unix_s())) {
-                core.net.stirred = true;
+                core.io.raise(Change::Progress(Part::Sync));
                 return self.finish(core);
             }
         }

@@ -1,0 +1,242 @@
+//! One pass over the parts of the client, in which each that is woken takes its turn.
+
+use crate::chat::marks::{self, Unshown};
+use crate::history::page::LogSearches;
+use crate::keys::unplaced::Unplaced;
+use crate::outbox::withdrawals;
+use crate::steward::Tools;
+use crate::sync::Readiness;
+use crate::wake::{Change, Part, Parts};
+use crate::{Client, Command, Hold};
+
+/// What is worked out once in a pass.
+#[derive(Debug, Default)]
+pub struct Pass {
+    has_settled_or_ceased_to: bool,
+    readiness: Option<(Readiness, Option<Hold>)>,
+}
+
+impl Command {
+    pub(crate) fn change(&self) -> Change {
+        match self {
+            Self::Send { .. } | Self::Amend { .. } => Change::Progress(Part::Outbox),
+            Self::Typing => Change::Progress(Part::Net),
+            _ => Change::Command,
+        }
+    }
+}
+
+impl Client {
+    pub(crate) fn has_work(&mut self) -> bool {
+        self.core.io.agenda.wake(self.core.net.take_woken());
+        !self.core.io.agenda.woken().is_empty()
+    }
+
+    /// Whatever a part does that an earlier one must see calls for another pass.
+    pub(crate) fn drive(&mut self) {
+        self.receive();
+        self.signer.log.fold_early(&mut self.core);
+        let (mut pass, now) = (Pass::default(), self.core.io.now);
+        self.core.io.agenda.expire(now);
+        for part in Part::ALL {
+            let core = &mut self.core;
+            core.io.agenda.wake(core.net.take_woken());
+            // News is there for one pass, so no part may sleep through it.
+            if core.news.in_fold() || core.news.keys {
+                core.io.agenda.wake(Parts::of(&[part]));
+            }
+            let is_woken = core.io.agenda.begin(part, now);
+            if is_woken {
+                let before = self.core.net.activity();
+                self.take_turn(part, &mut pass);
+                if self.core.net.activity() != before {
+                    self.core.io.agenda.follow_up(part);
+                }
+            }
+            #[cfg(feature = "lab")]
+            self.audit(part, is_woken);
+        }
+        self.core.io.agenda.end_pass();
+    }
+
+    pub(crate) fn take_turn(&mut self, part: Part, pass: &mut Pass) {
+        let core = &mut self.core;
+        match part {
+            Part::Intake => {
+                self.idle.release(core).into_iter().for_each(|chat| self.dispatch(chat));
+                self.take_in_news();
+            }
+            Part::Net => core.net.drive(&mut core.io),
+            Part::Sync => self.drive_sync(pass),
+            Part::Epochs => {
+                self.epochs.drive(core, &mut self.pieces);
+                if core.news.in_fold()
+                    || pass.has_settled_or_ceased_to
+                    || self.standing.wish.is_some()
+                {
+                    self.standing.assess(core);
+                }
+            }
+            Part::Following => self.following.drive(core, &mut self.epochs),
+            Part::Reader => {
+                self.reader.drive(core, &mut self.catch_up, &mut self.epochs);
+                self.reader.live_guard.drive(core, &self.following);
+            }
+            Part::VoidSearch => self.drive_void_search(),
+            Part::History => {
+                let log = LogSearches { catch_up: &self.catch_up, void: &self.void_search };
+                self.history.drive(core, log, &mut self.reader, &mut self.epochs);
+            }
+            Part::Unread => self.unread.drive(core, &mut self.epochs),
+            Part::Marks => self.drive_marks(),
+            Part::Amendments => {
+                if self.amendments.is_wanted() {
+                    let now_s = core.io.unix_s().min(marks::confirmed_time(core, &self.reader, 0));
+                    self.amendments.drive(core, &self.reader, now_s);
+                }
+            }
+            Part::Withdrawals => self.drive_withdrawals(),
+            Part::Outbox => self.drive_outbox(pass),
+            Part::Membership => {
+                let awaits_rotation = self.readiness(pass).1 == Some(Hold::AwaitingRotation);
+                let in_doubt = self.withdrawals.is_in_doubt();
+                self.standing.drive(&mut self.core, awaits_rotation, in_doubt);
+            }
+            Part::Steward => self.drive_steward(pass),
+            Part::Staff => self.drive_staff(pass),
+            Part::Signer => self.signer.drive(core),
+            Part::Pieces => self.pieces.drive(core),
+            Part::Replication => self.drive_replication(pass),
+            Part::Moving => {
+                self.follow_relay_list();
+                self.moving.drive(&mut self.core, &mut self.replication, &self.void_search);
+            }
+            Part::Status if core.io.is_paused() && !core.news.in_fold() => {
+                core.net.flush(&mut core.io)
+            }
+            Part::Status => {
+                if !self.has_work() {
+                    let &(_, hold) = self.readiness(pass);
+                    self.report(hold);
+                }
+            }
+        }
+    }
+
+    /// With why nothing may be sealed in public channels, short of asking the relays once more.
+    fn readiness<'a>(&self, pass: &'a mut Pass) -> &'a (Readiness, Option<Hold>) {
+        pass.readiness.get_or_insert_with(|| {
+            let readiness = self.catch_up.readiness(&self.core);
+            let hold = readiness.hold(|scope| self.epochs.hold(&self.core, scope));
+            (readiness, hold)
+        })
+    }
+
+    fn drive_sync(&mut self, pass: &mut Pass) {
+        let was_settled = self.core.is_settled();
+        if let Some(epoch) = self.core.awaited_epoch().filter(|_| was_settled) {
+            self.catch_up.hear_of(&mut self.core, epoch);
+        }
+        let ends_a_term = self.staff.ends_a_term(&self.core);
+        for (author, bytes) in self.core.net.take_odd_events() {
+            self.staff.floods.count_signed(&self.core, author, bytes, true);
+        }
+        let mut ignored = self.staff.floods.ignored(&mut self.core, ends_a_term);
+        ignored.extend(self.catch_up.outgoing_flooders(&self.core));
+        self.catch_up.drive(&mut self.core, &mut self.signer.log, &ignored, ends_a_term);
+        self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
+        self.epochs.is_resuming = self.catch_up.is_resuming(&self.core);
+        self.listen_to_staff(&ignored);
+        self.staff.floods.clear_line(&mut self.core);
+        self.busy_staff.drive(&mut self.core);
+        let is_caught_up = self.catch_up.readiness(&self.core).has_heard_all();
+        self.backdated.drive(&mut self.core, is_caught_up);
+        pass.has_settled_or_ceased_to = self.core.is_settled() != was_settled;
+    }
+
+    fn drive_void_search(&mut self) {
+        let core = &mut self.core;
+        let wants_history = self.history.is_wanted() || self.moving.wants_history();
+        let since = if wants_history { 0 } else { self.following.earliest() };
+        self.void_search.drive(core, since);
+        let is_comparing =
+            self.replication.upkeep.is_looking() || self.replication.comparisons.awaits_addresses();
+        if (wants_history || is_comparing) && core.is_informed() {
+            Unplaced::open(core, &mut self.pieces, &self.void_search);
+        }
+    }
+
+    fn drive_marks(&mut self) {
+        let (following, reader, void_search) = (&self.following, &self.reader, &self.void_search);
+        self.marks.drive(&mut self.core, Unshown { following, reader, void_search });
+        self.watch_backlog();
+        if self.following.has_heard_mentions(&mut self.core)
+            && self.marks.covers_mentions()
+            && let Some(until) = self.passed_on_until()
+        {
+            let confirmed = marks::confirmed_time(&self.core, &self.reader, 0);
+            let until = until.min(self.core.io.unix_s()).min(confirmed);
+            self.following.record_mentions(&mut self.core, until);
+        }
+    }
+
+    fn drive_withdrawals(&mut self) {
+        // A snapshot can hold a running process too, which then reads nothing back from its disk.
+        if self.staff.len() > 0 && self.core.net.open().len() < self.core.quorum {
+            self.withdrawals.doubt(&mut self.core);
+        }
+        if self.withdrawals.drive(&mut self.core) {
+            self.give_up_work(&withdrawals::refusal(), |core, name| core.withdrawn.contains(name));
+        }
+    }
+
+    fn drive_outbox(&mut self, pass: &mut Pass) {
+        let (core, slow_mode) = (&mut self.core, &mut self.outbox.slow_mode);
+        self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(core, post));
+        for post in
+            slow_mode.drive(core, &mut self.epochs, &self.following, !self.idle.holds_chat())
+        {
+            self.outbox.yield_turn(core, &post);
+        }
+        let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
+        let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
+        self.outbox.drive(&mut self.core, &self.epochs, readiness, in_doubt, outside);
+    }
+
+    fn drive_steward(&mut self, pass: &mut Pass) {
+        let ready = self.readiness(pass).0.may_sign_unasked();
+        let (signer, epochs, pieces, junk) =
+            (&mut self.signer, &mut self.epochs, &mut self.pieces, &mut self.reader.junk);
+        let (withholding, ends_a_flood) =
+            (&self.catch_up.withholding, self.catch_up.ignores_anyone());
+        let tools = Tools { signer, epochs, pieces, junk, ready, ends_a_flood, withholding };
+        self.steward.drive(&mut self.core, tools);
+        // What is signed from here on is news for the next pass.
+        self.core.news = std::mem::take(&mut self.core.signed);
+    }
+
+    fn drive_staff(&mut self, pass: &mut Pass) {
+        if !self.core.news.in_fold() {
+            let ready = self.readiness(pass).0.may_sign() && !self.withdrawals.is_in_doubt();
+            self.staff.drive(&mut self.core, &mut self.signer, &mut self.steward, ready);
+            self.core.news = std::mem::take(&mut self.core.signed);
+        }
+        if !self.core.news.in_fold() {
+            self.drive_rescue();
+            self.core.news = std::mem::take(&mut self.core.signed);
+        }
+        if self.core.news.in_fold() {
+            self.core.io.raise(Change::Folded);
+        }
+    }
+
+    fn drive_replication(&mut self, pass: &mut Pass) {
+        self.replication.upkeep.spares_log = self.busy_staff.has_any();
+        self.replication.comparisons.expects_request = self.moving.is_preparing();
+        if self.steward.is_staff() {
+            let ready = self.readiness(pass).0.may_sign_unasked();
+            self.replication.refills.note_readiness(&mut self.core, ready);
+        }
+        self.replication.drive(&mut self.core, &mut self.epochs, &self.steward);
+    }
+}
