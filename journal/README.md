@@ -37,7 +37,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 ## The relay
 
-- [Its side of feeds](the-relays-side-of-feeds.md), [fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), and [the storage engine](relay-storage-engine.md)
+- [Its side of feeds](the-relays-side-of-feeds.md), [fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), [the storage engine](relay-storage-engine.md), and [envelopes in a log](envelopes-in-a-log.md)
 
 ## The client, the command line and the app
 

@@ -46,6 +46,20 @@ impl Condition {
         Self { breadth: (breadth, terms.len()), terms: terms.into() }
     }
 
+    fn field(&self) -> Option<Field> {
+        self.terms.first().map(|term| term.field())
+    }
+
+    /// Whether a stored envelope could meet it.
+    fn allows_envelopes(&self) -> bool {
+        match self.field() {
+            Some(Field::KIND) => self.terms.contains(&Term::kind(ENVELOPE_KINDS[0])),
+            Some(Field::SHORT_ID | Field::AUTHOR) => true,
+            Some(Field::ADDRESS | Field::WRITE_KEY | Field::BUCKET) => true,
+            _ => false,
+        }
+    }
+
     /// An event's `terms` are sorted too. Either list may have thousands, so the shorter is the one walked.
     fn is_met(&self, terms: &[Term]) -> bool {
         let (Some(first), Some(last)) = (self.terms.first(), self.terms.last()) else {
@@ -150,6 +164,17 @@ impl Residue {
         Ok(())
     }
 
+    /// The narrowest condition under which the store lists every match. It lists envelopes only by id and by address.
+    fn take_lookup(&mut self) -> Option<Condition> {
+        if !self.conditions.iter().all(Condition::allows_envelopes) {
+            return self.conditions.pop();
+        }
+        let is_listed =
+            |each: &Condition| matches!(each.field(), Some(Field::SHORT_ID | Field::ADDRESS));
+        let place = self.conditions.iter().rposition(is_listed)?;
+        Some(self.conditions.remove(place))
+    }
+
     fn require(&mut self, breadth: Breadth, terms: impl IntoIterator<Item = Term>) {
         self.conditions.push(Condition::new(breadth, terms));
     }
@@ -182,11 +207,11 @@ impl Filter {
             residue.keep_envelopes_unlisted()?;
         }
         residue.conditions.sort_by_key(|condition| Reverse(condition.breadth));
-        let lookup = residue.conditions.pop();
+        let lookup = residue.take_lookup();
         Ok(Self { lookup, residue: residue.finish(), since, until, limit })
     }
 
-    /// Every match has one of these terms. `None` if the filter asks only about dates.
+    /// Every match has one of these terms. `None` if every event has to be looked at.
     pub fn lookup(&self) -> Option<&[Term]> {
         self.lookup.as_ref().map(|condition| &*condition.terms)
     }

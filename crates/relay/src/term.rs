@@ -17,6 +17,10 @@ impl Field {
     pub const AUTHOR: Self = Self(1);
     pub const KIND: Self = Self(2);
     const LISTABLE: Self = Self(3);
+    /// The tags of an envelope.
+    pub const ADDRESS: Self = Self(b'z');
+    pub const WRITE_KEY: Self = Self(b'w');
+    pub const BUCKET: Self = Self(b'y');
 
     /// NIP-01 indexes the tags that are named by one letter.
     pub fn of_tag(name: &str) -> Option<Self> {
@@ -55,7 +59,7 @@ impl Term {
 
     /// The term of an envelope's address tag.
     pub fn address(address: Address) -> Self {
-        Self::new(Field(b'z'), address.to_tag().as_bytes())
+        Self::new(Field::ADDRESS, address.to_tag().as_bytes())
     }
 
     pub fn short_id(id: &ShortId) -> Self {

@@ -98,7 +98,7 @@ pub fn export(data: &Path, output: impl Write) -> Result<u64, Error> {
     let store = Store::open_existing(data)?;
     let mut output = io::BufWriter::with_capacity(1 << 20, output);
     let mut count = 0;
-    for entry in store.tables()?.events(all_positions()).rev() {
+    for entry in store.tables()?.oldest_first(all_positions()) {
         output.write_all(&entry?.1)?;
         output.write_all(b"\n")?;
         count += 1;

@@ -6,7 +6,7 @@ use std::vec::Drain;
 
 use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
 use folkmoot_feeds::{
-    Address, Envelope, Form, Key, NostrId, Reply, ShortId, Signature, WriteProof, encode,
+    Address, Envelope, Form, Key, NostrId, Reply, ShortId, Signature, WriteProof, decode, encode,
     encode_event,
 };
 use quick_cache::sync::Cache;
@@ -19,6 +19,9 @@ use crate::limits::LARGE_EVENT_BYTES;
 
 /// About 4 MB.
 const KEPT_PROOFS: usize = 16_384;
+
+/// More than all but the content of an encoded envelope, unless it has many addresses.
+const USUAL_OVERHEAD_BYTES: usize = 320;
 
 /// An optional field that is left out.
 const ABSENT: u8 = 0;
@@ -34,13 +37,14 @@ pub struct Arrival {
 }
 
 /// All that a filter or a form asks of an envelope, apart from its addresses.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy)]
 pub struct Summary {
     pub id: NostrId,
     pub author: Key,
     pub created_at: u64,
     pub write_key: Option<Key>,
     pub content_bytes: usize,
+    pub bucket: u8,
 }
 
 impl Summary {
@@ -83,14 +87,10 @@ impl Compact {
         Ok(Some(Self::new(id, envelope)))
     }
 
-    /// Reads an event back from the store, which only ever took admitted ones.
-    pub fn from_stored(json: &[u8]) -> Option<Self> {
-        parse(json).map(|(id, envelope)| Self::new(id, envelope))
-    }
-
-    fn new(id: NostrId, envelope: Envelope) -> Self {
-        let Envelope { ephemeral, author, created_at, .. } = envelope;
-        let mut encoded = vec![];
+    /// For an envelope that has been admitted.
+    pub fn new(id: NostrId, envelope: Envelope) -> Self {
+        let Envelope { ephemeral, author, created_at, bucket, .. } = envelope;
+        let mut encoded = Vec::with_capacity(envelope.content.len() + USUAL_OVERHEAD_BYTES);
         // The key comes after these fields and the flag that says that there is a proof.
         encode(&(ephemeral, author, created_at, &envelope.addresses, true), &mut encoded);
         let key_at = envelope.write.map(|_| encoded.len());
@@ -102,12 +102,21 @@ impl Compact {
         addresses.sort_unstable();
         addresses.dedup();
         Self {
-            summary: Summary { id, author, created_at, write_key, content_bytes },
+            summary: Summary { id, author, created_at, write_key, content_bytes, bucket },
             ephemeral,
             addresses: addresses.into(),
             encoded: encoded.as_slice().into(),
             key_at,
         }
+    }
+
+    pub fn encoded(&self) -> &[u8] {
+        &self.encoded
+    }
+
+    /// The event as it was published, in the relay's one spelling.
+    pub fn to_json(&self) -> Option<String> {
+        decode::<Envelope>(&self.encoded).next()?.ok()?.to_json()
     }
 
     pub fn memory(&self) -> usize {

@@ -14,7 +14,7 @@ mod selector;
 pub use self::compact::{Arrival, Compact, Excerpt, Records, Summary};
 pub use self::job::{ByMemory, Job, Loaded, Needs};
 pub use self::log::{Clock, Direction, Entry, Log, Millis};
-pub use self::page::{Page, SortKey};
+pub use self::page::{Found, Page, SortKey};
 pub use self::pages::{Pages, Question};
 pub use self::past::{Past, Topic};
 pub use self::selector::{Conditions, Selector};

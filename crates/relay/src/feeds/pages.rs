@@ -9,9 +9,9 @@ use folkmoot_feeds::{Filter, Range, encode};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
-use super::{Millis, SortKey, Summary};
+use super::{Found, Millis, SortKey};
 
-/// With full pages, 16 MB.
+/// With full pages, 7 MB.
 const SLOTS: usize = 256;
 
 /// An envelope that has expired, or could not be stored, may be listed for this long.
@@ -36,7 +36,7 @@ pub struct KeptPage {
     pub read_at: Millis,
     /// It takes account of every envelope below this offset.
     pub as_of: u64,
-    pub found: Box<[(SortKey, Summary)]>,
+    pub found: Box<[(SortKey, Found)]>,
     /// Its last place, if more may remain after that.
     pub cut: Option<SortKey>,
 }

@@ -76,8 +76,9 @@ impl Past {
             return Ok(());
         }
         shared.metrics.feed_lookups.add(1);
-        let span = shared.store.tables()?.first_and_last(self.topic, self.watched_from)?;
-        if let Some((first, last)) = span {
+        let span =
+            shared.store.tables()?.envelopes.first_and_last(self.topic, self.watched_from)?;
+        if let Some([first, last]) = span {
             self.note_arrival(first.at);
             self.note_dropped(last.offset);
         }

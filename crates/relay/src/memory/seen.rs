@@ -25,8 +25,8 @@ pub struct Seen {
 impl Seen {
     pub fn load(tables: &Tables) -> Result<Self, Error> {
         let mut seen = Self { cells: (0..CELLS).map(|_| AtomicU32::new(0)).collect(), floor: 0 };
-        for (index, entry) in tables.events(all_positions()).enumerate() {
-            let (position, _) = entry?;
+        for (index, position) in tables.positions(all_positions()).enumerate() {
+            let position = position?;
             if index == NEWEST_STORED {
                 seen.floor = position.created_at().saturating_add(1);
                 break;

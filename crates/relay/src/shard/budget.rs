@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 
+use super::gate::Gate;
 use super::{ConnectionKey, Shard};
 use crate::line::{Account, Class};
 use crate::tcp;
@@ -112,7 +113,8 @@ impl Shard<'_> {
         }
 
         let Census { held, buffers, added_before, .. } = census;
-        let away = self.task_gate.bytes() + self.errand_gate.bytes();
+        let away =
+            self.task_gate.bytes() + self.errand_gates.iter().map(Gate::bytes).sum::<usize>();
         let total = away + self.drop_largest(held, self.budget.target().saturating_sub(away));
         let budget = &mut self.budget;
         self.shared.metrics.client_memory_bytes.add(total);

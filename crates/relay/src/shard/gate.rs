@@ -11,6 +11,7 @@ use foldhash::{HashMap, HashSet};
 use super::ConnectionKey;
 use super::rota::Rota;
 use crate::limits::Limits;
+use crate::line::Class;
 use crate::listener::client_at;
 use crate::reader::Ticket;
 
@@ -19,27 +20,34 @@ const MOST_OUT: usize = 32;
 const MOST_BYTES_OUT: usize = 8 << 20;
 /// The readers serve in order, so this is how much of one address's work another can find before it.
 const MOST_OUT_FOR_A_CLIENT: usize = 4;
+/// And this is how much of a shard's bulk work a more urgent request can find before it.
+const MOST_BULK_OUT: usize = 6;
+const MOST_BULK_OUT_FOR_A_CLIENT: usize = 2;
 
 #[derive(Debug)]
 pub struct Gate {
     out: usize,
     bytes: usize,
     out_by_client: HashMap<IpAddr, usize>,
+    most: usize,
     most_for_a_client: usize,
     order: Rota,
     waiting: HashSet<ConnectionKey>,
 }
 
 impl Gate {
-    pub fn new(limits: &Limits) -> Self {
-        let most_for_a_client =
-            limits.connections_per_client.map_or(MOST_OUT, |_| MOST_OUT_FOR_A_CLIENT);
+    pub fn new(class: Class, limits: &Limits) -> Self {
+        let (most, most_for_a_client) = match class {
+            Class::Urgent => (MOST_OUT, MOST_OUT_FOR_A_CLIENT),
+            Class::Bulk => (MOST_BULK_OUT, MOST_BULK_OUT_FOR_A_CLIENT),
+        };
+        let most_for_a_client = limits.connections_per_client.map_or(most, |_| most_for_a_client);
         let (out, bytes, out_by_client, order, waiting) = Default::default();
-        Self { out, bytes, out_by_client, most_for_a_client, order, waiting }
+        Self { out, bytes, out_by_client, most, most_for_a_client, order, waiting }
     }
 
     fn is_open(&self) -> bool {
-        self.out < MOST_OUT && self.bytes < MOST_BYTES_OUT
+        self.out < self.most && self.bytes < MOST_BYTES_OUT
     }
 
     /// Whether the connection may send work now. If not, `next` gives it when it may.
@@ -91,7 +99,8 @@ mod tests {
 
     #[test]
     fn one_address_cannot_fill_the_readers_queue_and_all_its_work_still_goes() {
-        let (mut keys, mut gate) = (SlotMap::with_key(), Gate::new(&Limits::DEFAULT));
+        let (mut keys, mut gate) =
+            (SlotMap::with_key(), Gate::new(Class::Urgent, &Limits::DEFAULT));
         let (stranger, member) = ([192, 0, 2, 1].into(), [192, 0, 2, 2].into());
         let from = ReturnAddress { shard: 0, connection: keys.insert(()) };
         let ticket = Ticket { from, address: stranger, bytes: 1 };

@@ -43,6 +43,7 @@ use crate::http::{self, Answer};
 use crate::limits::{
     HANDSHAKE_TIMEOUT, Limits, MAX_UNACKNOWLEDGED_BYTES, READ_BYTES, SHUTDOWN_GRACE,
 };
+use crate::line::Class;
 use crate::listener::Seat;
 use crate::mailbox::Letter;
 use crate::reader::{Order, Ticket};
@@ -85,7 +86,8 @@ pub struct Shard<'a> {
     uploaders: Uploaders,
     /// Apart, so that feeds do not wait behind every query of NIP-01.
     task_gate: Gate,
-    errand_gate: Gate,
+    /// One for each class, so that a rotation does not wait behind everyone's history.
+    errand_gates: [Gate; Class::ALL.len()],
     now: Instant,
     next_sweep: Instant,
     stop_by: Option<Instant>,
@@ -118,8 +120,8 @@ impl<'a> Shard<'a> {
                 now,
             ),
             uploaders: Uploaders::default(),
-            task_gate: Gate::new(&shared.config.limits),
-            errand_gate: Gate::new(&shared.config.limits),
+            task_gate: Gate::new(Class::Urgent, &shared.config.limits),
+            errand_gates: Class::ALL.map(|class| Gate::new(class, &shared.config.limits)),
             now,
             next_sweep: now,
             stop_by: None,

@@ -234,10 +234,9 @@ fn a_list_gets_past_more_junk_than_one_page_may_look_at() {
     let fixture = Fixture::new();
     let wanted = Draft { author: 1, created_at: now() - 1, ..Draft::at(0) }.times(1);
     publish(&fixture.url(), &wanted);
-    publish_fast(&fixture, &Draft::at(0).times(300));
+    publish_fast(&fixture, &Draft::at(0).times(33_000));
     let fixture = Fixture::open(fixture.stop(), Limits::UNTHROTTLED);
-    // The many addresses share the page's work.
-    let mut filter = many_addresses(2_000);
+    let mut filter = at(0);
     filter.authors.insert(wanted[0].author);
     for range in [EVERYTHING, BY_DATE] {
         let pages = fixture.reader().pages(WHOLE, 10, range, &filter);

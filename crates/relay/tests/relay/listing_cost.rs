@@ -1,11 +1,13 @@
 //! What a crowd's lists cost the disk.
 
-use folkmoot_feeds::{Filter, Form, Key, Priority, Range, Reply, Request, WriteKey};
+use std::cmp::Reverse;
+
+use folkmoot_feeds::{Envelope, Filter, Form, Key, Priority, Range, Reply, Request, WriteKey};
 use folkmoot_relay::Limits;
 
 use crate::Fixture;
 use crate::client::{now, wait_until};
-use crate::feed_client::{Draft, at, ids, json, keys, publish, under, whole};
+use crate::feed_client::{Draft, EVERYTHING, address, at, ids, json, keys, publish, under, whole};
 
 const BY_DATE: Range = Range::Dates { after: None };
 const VISITS: &str = "listing_visits_total";
@@ -67,7 +69,7 @@ fn addresses_that_have_nothing_are_not_looked_for_on_the_disk() {
     let mut since = 0;
     wait_until("a list of empty addresses is cheap", || {
         since += 1;
-        let filter = Filter { since, ..Filter::at((0..200).map(crate::feed_client::address)) };
+        let filter = Filter { since, ..Filter::at((0..200).map(address)) };
         let before = fixture.metric(VISITS);
         assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids([&only]));
         fixture.metric(VISITS) - before < 400
@@ -109,4 +111,56 @@ fn those_who_ask_about_one_author_at_the_same_moment_do_not_each_go_through_the_
     (0..16).for_each(|_| reader.until(|reply| matches!(reply, Reply::End { .. }).then_some(())));
     (0..16).for_each(|request| assert_eq!(reader.take(request), ids(&demoted)));
     assert!(fixture.metric(VISITS) < 4_000, "{}", fixture.metric(VISITS));
+}
+
+/// A relay that has these on its disk, and nothing in memory.
+fn holding(envelopes: &[Envelope]) -> Fixture {
+    let data = tempfile::tempdir().unwrap();
+    let lines = Vec::from_iter(envelopes.iter().map(|envelope| envelope.to_json().unwrap()));
+    folkmoot_relay::import(data.path(), lines.join("\n").as_bytes()).unwrap();
+    Fixture::open(data, Limits::UNTHROTTLED)
+}
+
+fn by_date(envelopes: impl IntoIterator<Item = Envelope>) -> Vec<Envelope> {
+    let mut all = Vec::from_iter(envelopes);
+    all.sort_by_cached_key(|envelope| (Reverse(envelope.created_at), envelope.id()));
+    all
+}
+
+#[test]
+fn a_list_under_one_write_key_costs_the_same_however_much_the_disk_has_under_others() {
+    let wanted = Draft::at(0).under(2).times(3);
+    let [before, after] = [1, 3].map(|key| Draft::at(0).under(key).times(1_000));
+    let fixture = holding(&[before, wanted.clone(), after].concat());
+    let filter = under(2, WriteKey::Open, at(0));
+    assert_eq!(fixture.reader().list(Form::IDS, EVERYTHING, &filter), ids(wanted.iter().rev()));
+    assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids(&by_date(wanted)));
+    assert!(fixture.metric(VISITS) <= 3 * 32 + 6, "{}", fixture.metric(VISITS));
+}
+
+#[test]
+fn pages_by_date_at_many_addresses_do_not_start_on_each_of_them() {
+    let draft = |number: usize| Draft {
+        addresses: (0..1 + number % 7 / 3).map(|more| ((number + 50 * more) % 250) as u8).collect(),
+        created_at: now() - (number / 100) as u64,
+        ..Draft::at(0)
+    };
+    let all = Vec::from_iter((0..1_000).map(|number| draft(number).sign()));
+    let (fixture, filter) = (holding(&all), Filter::at((0..200).map(address)));
+    let pages = fixture.reader().pages(Form::IDS, 50, BY_DATE, &filter);
+    assert_eq!(pages.concat(), ids(&by_date(all.into_iter().filter(|each| filter.matches(each)))));
+    // Each envelope is visited once, and loaded if it has three addresses. Starting on every address would take 100,000.
+    assert!(fixture.metric(VISITS) < 8_000, "{}", fixture.metric(VISITS));
+}
+
+#[test]
+fn a_list_at_many_quiet_addresses_does_not_go_through_the_busy_ones() {
+    let draft = |address: u8, age: u64| Draft { created_at: now() - age, ..Draft::at(address) };
+    let quiet = Vec::from_iter(
+        (0..80).map(|number| draft(number % 40, 20 * u64::from(number / 40)).sign()),
+    );
+    let fixture = holding(&[quiet.clone(), draft(99, 10).times(5_000)].concat());
+    let filter = Filter::at((0..40).map(address));
+    assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids(&by_date(quiet)));
+    assert!(fixture.metric(VISITS) < 2_500, "{}", fixture.metric(VISITS));
 }

@@ -7,6 +7,7 @@ use folkmoot_feeds::Priority;
 use super::agenda::{Away, Turn, Waiting, Work};
 use crate::error::{Error, Refusal};
 use crate::feeds::{Job, Past};
+use crate::line::Class;
 use crate::mailbox::ReturnAddress;
 use crate::reader::{Order, Ticket};
 use crate::relay::Shared;
@@ -17,14 +18,19 @@ const PASTS_PER_ERRAND: usize = 256;
 
 #[derive(Debug)]
 pub enum Errand {
-    Pasts(Vec<Arc<Past>>),
+    Pasts(Priority, Vec<Arc<Past>>),
     Request(u32, Priority, Box<Job>),
 }
 
 impl Errand {
+    fn class(&self) -> Class {
+        let (Self::Pasts(priority, _) | Self::Request(_, priority, _)) = *self;
+        Class::of(priority)
+    }
+
     fn memory(&self) -> usize {
         match self {
-            Self::Pasts(pasts) => size_of_val(&pasts[..]),
+            Self::Pasts(_, pasts) => size_of_val(&pasts[..]),
             Self::Request(_, _, job) => job.memory(),
         }
     }
@@ -32,7 +38,7 @@ impl Errand {
     /// Runs on a reader thread.
     pub fn run(&mut self, shared: &Shared) -> Result<(), Error> {
         match self {
-            Self::Pasts(pasts) => pasts.iter().try_for_each(|past| past.look_up(shared)),
+            Self::Pasts(_, pasts) => pasts.iter().try_for_each(|past| past.look_up(shared)),
             Self::Request(_, _, job) => job.read_disk(shared),
         }
     }
@@ -49,7 +55,8 @@ impl Shard<'_> {
         let Some((place, first)) = waiting.clone().min_by_key(|(_, turn)| turn.priority) else {
             return;
         };
-        if !self.errand_gate.admits(address, key) {
+        let gate = &mut self.errand_gates[Class::of(first.priority) as usize];
+        if !gate.admits(address, key) {
             return;
         }
         let errand = if let Work::Feed(_) = first.work {
@@ -59,7 +66,7 @@ impl Shard<'_> {
             });
             let pasts = feeds.flat_map(|feed| feed.unknown_pasts()).take(PASTS_PER_ERRAND);
             agenda.away = Some(Away::Pasts);
-            Errand::Pasts(pasts.cloned().collect())
+            Errand::Pasts(first.priority, pasts.cloned().collect())
         } else {
             let Turn { priority, work: Work::Request(number, job), .. } =
                 agenda.turns.remove(place)
@@ -71,7 +78,7 @@ impl Shard<'_> {
         };
         let from = ReturnAddress { shard: self.index, connection: key };
         let ticket = Ticket { from, address, bytes: errand.memory() };
-        self.errand_gate.sent(&ticket);
+        gate.sent(&ticket);
         if self.to_readers.send((ticket, Order::Errand(errand))).is_err() {
             tracing::error!("the reader threads have stopped");
         }
@@ -83,8 +90,9 @@ impl Shard<'_> {
         errand: Errand,
         outcome: Result<(), Refusal>,
     ) {
-        self.errand_gate.returned(&ticket);
-        while let Some(waiting) = self.errand_gate.next() {
+        let class = errand.class() as usize;
+        self.errand_gates[class].returned(&ticket);
+        while let Some(waiting) = self.errand_gates[class].next() {
             if self.connections.contains_key(waiting) {
                 self.send_errand(waiting);
             }
@@ -103,7 +111,7 @@ impl Shard<'_> {
                 let work = Work::Request(number, job);
                 agenda.turns.push(Turn { priority, waiting: Waiting::Until(0), work });
             }
-            Errand::Pasts(_) => {
+            Errand::Pasts(..) => {
                 for turn in agenda.turns.iter_mut().filter(|turn| turn.waiting == Waiting::ForDisk)
                 {
                     let Work::Feed(feed) = turn.work else { continue };

@@ -1,0 +1,106 @@
+//! Random commits, removals, crashes and stops, against a model that is only a map.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeBounds};
+
+use folkmoot_feeds::{Address, Envelope, Key, Signature, WriteProof};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{ListKey, Posting, complete_below};
+use crate::feeds::{Arrival, Compact, Direction};
+use crate::store::Store;
+
+fn random_envelope(rng: &mut StdRng, now: u64) -> Envelope {
+    let signature = Signature::new([0; _]);
+    let key = Some(Key([rng.random_range(0..3); _]));
+    Envelope {
+        ephemeral: false,
+        author: Key(rng.random()),
+        created_at: now - if rng.random_bool(0.9) { 0 } else { rng.random_range(0..=now) },
+        addresses: (0..rng.random_range(0..4))
+            .map(|_| Address([rng.random_range(0..4); _]))
+            .collect(),
+        write: rng.random_bool(0.7).then_some(WriteProof { key, signature }),
+        bucket: rng.random(),
+        content: vec![0; if rng.random_bool(0.02) { 5_000 } else { 10 }],
+        signature: Some(signature),
+    }
+}
+
+fn compact(envelope: &Envelope) -> Compact {
+    Compact::new(envelope.id(), envelope.clone())
+}
+
+fn check(store: &Store, model: &BTreeMap<u64, Envelope>, rng: &mut StdRng) {
+    let mut lists = BTreeMap::<ListKey, BTreeMap<_, u64>>::new();
+    for (&offset, envelope) in model {
+        let envelope = compact(envelope);
+        let posting = Posting::new(&envelope, Arrival { offset, at: 0 });
+        for list in ListKey::all_of(&envelope) {
+            lists.entry(list).or_default().insert(list.place_of(&posting), offset);
+        }
+    }
+    let tables = store.tables().unwrap();
+    for (list, all) in lists {
+        let [first, last] = [all.keys().next(), all.keys().last()].map(|place| *place.unwrap());
+        let [start, end] = [(); 2].map(|()| *all.keys().choose(rng).unwrap());
+        for (start, end) in [(Bound::Included(first), last), (Bound::Excluded(start), end)] {
+            let is_within = |place| (start, Bound::Included(end)).contains(place);
+            let within = all.iter().filter(|(place, _)| is_within(*place));
+            let mut expected = Vec::from_iter(within.map(|(_, &offset)| offset));
+            for direction in [Direction::NewestFirst, Direction::OldestFirst] {
+                let read = tables.envelopes.index.read(list, (start, end), direction);
+                assert_eq!(Vec::from_iter(read.map(|each| each.unwrap().arrival.offset)), expected);
+                expected.reverse();
+            }
+        }
+    }
+}
+
+#[test]
+fn posting_lists_agree_with_a_model_through_removals_and_crashes() {
+    for (seed, keep) in [(0, 0), (1, 300), (2, 2_000), (3, usize::MAX)] {
+        let (data, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        let (mut store, mut model, mut end) =
+            (Store::open(data.path()).unwrap(), BTreeMap::new(), 0);
+        for step in 0..60 {
+            let new = Vec::from_iter((0..rng.random_range(0..60)).map(|_| {
+                end += rng.random_range(1..3);
+                (end, random_envelope(&mut rng, step / 3))
+            }));
+            let count = if rng.random_bool(0.3) { rng.random_range(0..50) } else { 0 };
+            let gone = model.keys().copied().choose_multiple(&mut rng, count);
+            let stored =
+                |offset, envelope: &Envelope| (compact(envelope), Arrival { offset, at: 0 });
+            let removed =
+                Vec::from_iter(gone.iter().map(|at| stored(*at, &model.remove(at).unwrap())));
+            let added = Vec::from_iter(new.iter().map(|(offset, each)| stored(*offset, each)));
+            let added =
+                Vec::from_iter(added.iter().map(|(envelope, arrival)| (envelope, *arrival)));
+            model.extend(new);
+
+            let tables = store.tables().unwrap();
+            tables.commit_envelopes(tables.database.batch(), &added, &removed, keep).unwrap();
+            for (envelope, _) in &removed {
+                assert!(!tables.contains(&envelope.summary.position()).unwrap());
+            }
+            if keep < usize::MAX {
+                let unindexed = model.range(complete_below(&tables.marks).unwrap()..).count();
+                assert!(
+                    unindexed <= added.len() + keep / 3,
+                    "a start would read {unindexed} envelopes"
+                );
+            }
+            drop(tables);
+            if step % 20 == 9 {
+                drop(store);
+                store = Store::open(data.path()).unwrap();
+            }
+            if step % 3 == 0 {
+                check(&store, &model, &mut rng);
+            }
+        }
+    }
+}
