@@ -14,4 +14,12 @@ So it never asked for the rest of that second, and nothing need cite those.
 
 **The cost.** No more requests, but a member downloads her last second from each relay, within 32 KB a second and a burst of 512 KB. One answer can overshoot that, by up to 3 MB. A hostile stream of rotations fills a slow line again, as it did before the earlier fix.
 
-**Not covered, by reading.** Of more than 64 events in one second, the last may be missed until something cites it, or for five minutes.
+**More than 64 in one second.** A moderator's client signed 300 edits and then a ban, and a polling member missed the ban. With 100 or 200 the search for the others' pasts came upon it.
+
+| Option | Verdict |
+| --- | --- |
+| Read the whole second | Not built. A stock relay answers with up to 500 events, so a hostile heap would put 30 MB on the line that polling is there to protect |
+| Date the excess ahead | Not built. A reader then asks from a second in the future, and misses what her other device signs meanwhile |
+| The signer keeps her last event for a second that has room | Built. It leads to all the others. It costs that one event up to a second, only after 16 in one second, and only on stock relays |
+
+An altered client can still bury its own last event, which is no more than not publishing it. The test is `nor_because_hundreds_were`.

@@ -120,3 +120,27 @@ fn nor_because_she_has_rotated_one_scope_very_quickly() {
     assert!(is_heard_after_quick_rotations(30));
     assert!(is_heard_after_quick_rotations(80));
 }
+
+#[test]
+fn nor_because_hundreds_were() {
+    for earlier in [100, 200, 300, 400] {
+        let mut moot = after_a_raid();
+        three_relays_hide_everything(&mut moot);
+        for number in 0..earlier {
+            let edit = (Field::Declined(moot.key(XAN)), Setting::Number(number));
+            moot.command(MEG, Command::Staff(StaffCommand::Edit(vec![edit])));
+        }
+        let (to, reason) = (moot.key(XAN), String::new());
+        // So large that a search for the others' pasts does not come upon it.
+        let raiders = (1..400).map(|_| SecretKey::random(&mut moot.rng).public());
+        let ban =
+            StaffCommand::Ban { targets: raiders.chain([to]).collect(), purge: false, reason };
+        moot.command(MEG, Command::Staff(ban));
+        while moot.members[MEG].client.status().unsaved > 0 {
+            moot.tick();
+        }
+        only_run(&mut moot, &[YUL]);
+        moot.wait(30);
+        assert!(moot.fold(YUL).is_banned(to), "after {earlier}");
+    }
+}
