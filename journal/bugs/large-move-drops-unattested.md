@@ -12,4 +12,8 @@ And readers went by the number of members now, not when the message was sent.
 
 **The cost.** Former staff who make up a rotation can have such a move download strangers' junk, and copy their own. A small community that has had over 1,000 members in all can be [marked with junk](former-staff-junk-marks-pages.md) as a large one can.
 
-**Not covered, by reading.** A rotation that the copier can neither open nor place, and a private channel of over 1,000 that the owner copies by lent keys.
+**Two more cases** had been noted by reading, and both lost the message when they were played: a rotation whose past the owner lacks, and a private channel of over 1,000 that she copies by lent keys.
+The copier had judged an envelope by trying to open it, which needs a placed rotation of one of her own scopes. She now goes by the epochs that it names, which the control key shows.
+The tests are `it_does_so_too_if_the_owner_lacks` and `and_in_a_large_private_channel`. The second passed at first, because the lender stayed long enough to copy the channel himself.
+
+**What is left.** A refill does not copy such envelopes unless its copier has the key. If it did, one made-up rotation would have every comparison download strangers' junk for good.

@@ -1,8 +1,8 @@
 //! A real message under an epoch that the reader cannot open is not taken for made up, and a move does not leave it behind.
 
 use folkmoot_client::{Arrival, Command, Event, Hidden, StaffCommand};
-use folkmoot_protocol::control::Action;
-use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::SignedHeader;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::wire::Place;
@@ -11,7 +11,7 @@ use crate::attestations::{
     attestations_by_xan, flood, grow, purge, talk_with_no_other_staff_online,
 };
 use crate::moot::*;
-use crate::moves::{Move, stop};
+use crate::moves::{Move, VAULT, stop, with_a_private_channel};
 use crate::refills::wipe;
 use crate::traces::wipe_each_relay;
 use crate::traffic::*;
@@ -76,6 +76,13 @@ fn crowd(moot: &Moot) -> Vec<MemberKey> {
 /// In a large community Meg's ban of someone brings a rotation that moves no channel, so Xan speaks without attesting.
 /// Meg, whose word would count, is then purged by an owner who has seen none of that, and cannot open it.
 fn talk_without_attesting(feeds: bool) -> Moot {
+    let mut moot = talk_after_a_ban(feeds, |_, _| {});
+    assert_eq!(read_afresh(&mut moot), MARKED);
+    moot
+}
+
+/// `meddle` is given Meg's ban, before the owner returns.
+fn talk_after_a_ban(feeds: bool, meddle: impl Fn(&mut Moot, EventId)) -> Moot {
     let mut moot = Moot::on(3, feeds);
     grow(&mut moot);
     moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
@@ -85,7 +92,7 @@ fn talk_without_attesting(feeds: bool) -> Moot {
     moot.members[MEG].is_steward = true;
     moot.restart_with_records(MEG);
     moot.wait(20);
-    moot.ban(MEG, crowd(&moot)[0]);
+    let megs_ban = moot.ban(MEG, crowd(&moot)[0]);
     moot.wait(60);
     moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("meanwhile") });
     moot.wait(3);
@@ -97,10 +104,10 @@ fn talk_without_attesting(feeds: bool) -> Moot {
     stop(&mut moot, [MEG, XAN]);
     moot.forge(OWNER, ban);
     let epoch = moot.fold(XAN).epoch(Scope::Community).unwrap();
+    meddle(&mut moot, megs_ban);
     withhold_keys(&mut moot, epoch);
     moot.restart_with_records(OWNER);
     moot.wait(60);
-    assert_eq!(read_afresh(&mut moot), MARKED);
     moot
 }
 
@@ -113,6 +120,74 @@ fn a_move_of_a_large_community_copies_what_nobody_has_attested_to() {
         give_keys(&mut moot);
         assert_eq!(read_afresh(&mut moot), whole("meanwhile"));
     }
+}
+
+/// Xan has the key, so he reads whatever the new relays were given.
+fn assert_xan_reads_it(moot: &mut Moot, channel: ChannelId) {
+    moot.restart_with_records(XAN);
+    moot.wait(30);
+    moot.members[XAN].events.clear();
+    moot.command(XAN, Command::History { channel, until: None, count: 50 });
+    moot.wait(40);
+    assert!(moot.shown(XAN).contains(&"meanwhile"));
+}
+
+#[test]
+fn it_does_so_too_if_the_owner_lacks_that_rotations_past() {
+    for feeds in BOTH_KINDS {
+        let mut moot = talk_after_a_ban(feeds, |moot, ban| {
+            drop_envelopes_at(moot, Place::Event(ban));
+        });
+        let epoch = moot.fold(XAN).epoch(Scope::Community).unwrap();
+        Move::new(&mut moot).in_full();
+        assert!(!moot.fold(OWNER).is_placed(epoch));
+        let channel = moot.general();
+        assert_xan_reads_it(&mut moot, channel);
+    }
+}
+
+#[test]
+fn and_in_a_large_private_channel_that_she_copies_by_lent_keys() {
+    let mut moot = with_a_private_channel(true);
+    grow(&mut moot);
+    let members = crowd(&moot).into_iter().chain([moot.key(XAN)]).collect();
+    moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
+    // To let someone back in takes a rotation that moves nothing.
+    let (scope, members) = (VAULT.scope(), vec![crowd(&moot)[0]]);
+    moot.order(ANN, StaffCommand::Kick { scope, targets: members.clone(), reason: String::new() });
+    moot.wait(30);
+    let ban = Action::Ban { targets: vec![moot.key(ANN)], purge: true, reason: None };
+    let ban = moot.draft(OWNER, ban);
+    stop(&mut moot, [OWNER, MEG, YUL]);
+    moot.members[ANN].is_steward = true;
+    moot.restart_with_records(ANN);
+    moot.wait(20);
+    moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
+    moot.wait(60);
+    moot.command(XAN, Command::Send { channel: VAULT, body: Body::text("meanwhile") });
+    moot.wait(3);
+    assert!(moot.shown(XAN).contains(&"meanwhile"));
+    stop(&mut moot, [ANN, XAN]);
+    moot.forge(OWNER, ban);
+    let epoch = moot.fold(XAN).epoch(VAULT.scope()).unwrap();
+    withhold_keys(&mut moot, epoch);
+    moot.restart_with_records(OWNER);
+    moot.wait(60);
+    Move::new(&mut moot).begin();
+    // Yul lends the keys that he has, and goes before he has copied anything.
+    let (_, list) = moot.fold(OWNER).edition(Field::Relays).unwrap();
+    let loans = moot.address.control.address(Place::Loans(list, scope)).to_string();
+    stop(&mut moot, [OWNER]);
+    moot.restart_with_records(YUL);
+    let has_lent = |_| {
+        moot.wait(1);
+        moot.relays.iter().flatten().any(|relay| relay.events().any(|json| json.contains(&loans)))
+    };
+    assert!((0..400).any(has_lent));
+    stop(&mut moot, [YUL]);
+    moot.restart_with_records(OWNER);
+    assert_eq!(Move::new(&mut moot).retire(), []);
+    assert_xan_reads_it(&mut moot, VAULT);
 }
 
 #[test]
