@@ -18,4 +18,7 @@ on all four tries, where it had taken 22 s. Any finite limit is one that she can
 So a limit stays, and passing it is no longer silent. A move copies 512, which is one more filter for each address secret. With more, the community stays owed, and the owner is told to issue again those that matter. They then count, and are copied.
 Copying another 32 on each run was considered and not built: 8,000 would take 250 runs and a stored cursor. The tests are `so_is_the_last_of_many_void` and `more_void_channels_than_a_move_copies`.
 
-**What is left.** By reading, the copier must also hold the void event, which a restart forgets if nothing cites it and it is no longer among the newest.
+**A copier who never had the void event.** A restart forgets it once it is no longer among the former staff's newest. When that was played, the message was lost. Stewards now cite it, as they do a void rotation and within the same bounds.
+They take only an event that makes one channel, as the real program's do, so that made-up ones do not enter everyone's log by the thousand. The test is `so_is_one_that_the_owners_next_device`.
+
+**What is left.** A void channel that no steward ever saw.

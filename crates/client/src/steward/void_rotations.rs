@@ -1,24 +1,29 @@
-//! Citing the void rotations that members may have sent under.
+//! Citing the void rotations that members may have sent under, and the void channels that they may have sent in.
 //!
 //! Only its signer's envelopes hold a void rotation, and a stock relay deletes those if asked. Once it is cited, it is part of
-//! the log: it is packed and copied, and the next rotation links to its key. It stays void.
+//! the log: it is packed and copied, and the next rotation links to its key. It stays void. A copier who has not heard of a channel
+//! leaves its messages behind.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::EventId;
 
 use crate::core::Core;
+use crate::keys::void_epochs::ended_term;
 use crate::limits::{CITED_VOID_BYTES, CITED_VOID_ROTATIONS};
 
-/// One that we have opened, and that nothing cites. Former staff can make any number, so only a few of each are taken.
+/// One that nothing cites: a rotation that we have opened, or the making of a channel. Former staff can make any number, so only a few of each are taken.
 pub fn uncited(core: &Core) -> Option<EventId> {
     let authority = &*core.authority;
     let rotations = core.scopes.iter().flat_map(|&scope| authority.rotations(scope));
     let void = rotations.filter(|each| !each.verdict.counts()).map(|each| each.event);
     let opened = void.filter(|event| core.keyring.secret(event.id()).is_some());
+    // The newest has its signer's others in its past.
+    let channels = authority.events().rev().filter(|event| makes_a_channel(authority, event));
     let (cited, uncited): (Vec<_>, Vec<_>) =
-        opened.partition(|event| is_cited(authority, event.id()));
+        opened.chain(channels).partition(|event| is_cited(authority, event.id()));
     let mut taken = BTreeMap::<_, usize>::new();
     cited.iter().for_each(|event| *taken.entry(event.signer()).or_default() += 1);
     let found = uncited.into_iter().find(|event| {
@@ -26,6 +31,15 @@ pub fn uncited(core: &Core) -> Option<EventId> {
             && has_small_past(authority, event.id())
     });
     found.map(|event| event.id())
+}
+
+/// Whether it made one channel, and is void only because a term had ended.
+pub fn makes_a_channel(authority: &Authority, event: &ControlEvent) -> bool {
+    let Action::Edit { edits } = event.action() else { return false };
+    let made = edits.iter().filter(|edit| {
+        matches!(edit.field, Field::ChannelName(_)) && authority.edition(edit.field).is_none()
+    });
+    made.count() == 1 && ended_term(authority, event).is_some()
 }
 
 fn is_cited(authority: &Authority, id: EventId) -> bool {

@@ -696,6 +696,31 @@ fn a_channel_that_is_void_during_a_move_is_whole_once_it_is_issued_again() {
 }
 
 #[test]
+fn so_is_one_that_the_owners_next_device_would_not_hear_of() {
+    let (mut moot, channel) = (Moot::on(OLD.end, true), ChannelId([0x7f; 16]));
+    let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
+    let name = |moot: &mut Moot, by| {
+        moot.set(by, Field::ChannelName(channel), Setting::Text("raced".into()))
+    };
+    name(&mut moot, ANN);
+    moot.command(XAN, Command::Send { channel, body: Body::text("meanwhile") });
+    moot.wait(2);
+    moot.forge(OWNER, demotion);
+    moot.wait(60);
+    // Hers are now the newest events by former staff.
+    (0..20).for_each(|at| moot.set(MEG, Field::Declined(moot.key(XAN)), Setting::Number(at)));
+    moot.order(OWNER, StaffCommand::Demote(moot.key(MEG)));
+    moot.wait(60);
+    stop(&mut moot, ANN..=YUL);
+    moot.members[OWNER].log.clear();
+    moot.restart(OWNER);
+    moot.wait(15);
+    Move::new(&mut moot).in_full();
+    name(&mut moot, OWNER);
+    assert!(read_afresh(&mut moot, channel).0.contains("meanwhile"));
+}
+
+#[test]
 fn so_is_the_last_of_many_void_channels() {
     assert!(is_void_channel_whole_again(32, false));
     assert!(is_void_channel_whole_again(31, true));
