@@ -41,6 +41,18 @@ default invite: all were admitted before, and 100 are now.
 
 Approvals used to pass that limit: three applicants gave "3 of 1 use". Admitting the first to ask would let a claimed date decide, so the client refuses the whole approval, and staff choose.
 
+Two of the staff could still pass it together, by approving within a round trip of each other. Each has then signed an admission that counts.
+
+| Option | Verdict |
+| --- | --- |
+| The fold voids the surplus | Not built. It changes the verdicts on stored logs, and the keys have gone out by then |
+| Any steward kicks the surplus, chosen by id | Not built. The loser may have had all history before anyone saw the winner. It would also throw out those whom release 0.1.0 let in past a limit |
+| Take a lock in the log first | Not built. It adds an event to each admission, and needs a timeout |
+| Save, read a quorum, and only then hand out keys. Whoever sees a rival takes her own back | Chosen. Two quorums meet, so one at least sees the other |
+
+If both simply gave way, nobody would get in. So the one with the lower id first waits 5 s for the other's kick. A newcomer by an invite with a limit now gets the keys two round trips later.
+The test is `hostile::invites::nor_do_two_approvals`.
+
 ## Other invites that the banned may have
 
 Holding only the invite that a banned member came by left every other link that he had seen in the chat. Now a standing ban of a former member holds every earlier invite with a limit.

@@ -8,6 +8,6 @@ mod queue;
 mod removals;
 mod signer;
 
-pub use actions::{check, editions, seal_text};
+pub use actions::{actions, check, editions, seal_text};
 pub use queue::StaffQueue;
 pub use signer::Signer;

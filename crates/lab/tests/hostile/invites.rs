@@ -1,5 +1,7 @@
 //! Who gets in by an invite after its maker's removal, a lockdown, or its expiry.
 
+use std::time::Duration;
+
 use folkmoot_client::{
     Command, Event, InviteTerms, Joining, Membership, Outcome, Refusal, Setting, StaffCommand,
 };
@@ -233,6 +235,40 @@ fn approvals_do_not_take_an_invite_past_its_limit() {
         [first, second, third].map(|each| membership(&moot, each)),
         [Membership::Member, used_up, Membership::Member]
     );
+}
+
+#[test]
+fn nor_do_two_approvals_at_the_same_moment() {
+    for (feeds, meg_lag_ms, later_ticks) in
+        [(true, 100, 0), (false, 100, 0), (true, 100, 3), (true, 900, 0), (true, 900, 30)]
+    {
+        let mut moot = Moot::on(8, feeds);
+        let terms = InviteTerms { max_uses: Some(1), needs_approval: true, ..Default::default() };
+        let invite = invite_by(&mut moot, OWNER, terms);
+        let applicants = [(); 2].map(|()| moot.arrive(&invite));
+        moot.members[ANN].lag = Duration::from_millis(100);
+        moot.members[MEG].lag = Duration::from_millis(meg_lag_ms);
+        for staff in [ANN, MEG] {
+            moot.command(staff, Command::Typing);
+            moot.members[staff].events.clear();
+        }
+        moot.wait(10);
+        for (staff, applicant) in [ANN, MEG].into_iter().zip(applicants) {
+            moot.command(staff, Command::Staff(StaffCommand::Approve(vec![moot.key(applicant)])));
+            (0..later_ticks).for_each(|_| moot.tick());
+        }
+        moot.wait(60);
+        let is_in = applicants.map(|each| membership(&moot, each) == Membership::Member);
+        let has_keys =
+            applicants.map(|each| moot.members[each].client.view().keyring().known_epochs() > 0);
+        let is_reported = [ANN, MEG].map(|staff| {
+            let mut events = moot.members[staff].events.iter();
+            events.any(|event| matches!(event, Event::Finished { result: Ok(_), .. }))
+        });
+        let case = (feeds, meg_lag_ms, later_ticks);
+        assert_ne!(is_in[0], is_in[1], "{case:?}: {is_in:?}");
+        assert_eq!((has_keys, is_reported), (is_in, is_in), "{case:?}");
+    }
 }
 
 #[test]
