@@ -39,8 +39,26 @@ One member starts on eight relays with 100 ms of lag, on the virtual clock. Each
 
 The last two rows are paid once on each device. Its next start costs 25 KB, or 423 KB on stock relays, as before. The last cell is the price of a whole answer from relays that cannot list ids. NIP-77 could lower it, and was not tried.
 
+## What a start does without
+
+Three cases were left open at first. Each failed when it was played, in the last four tests of `hostile::buried_bans`.
+
+| Where the ban lay | Why a start cannot wait for it |
+| --- | --- |
+| Only on three relays that were late or down. The time before a mark was never listed again | Three relays may be dead |
+| Under 4 MB of its own signer's real bans | Hostile staff could hold every send with real events |
+| A junior's, under the mark of a sitting senior | Every new device would list every ban |
+
+All three are now listed afterwards, by `dig/backlog.rs`, which keeps on disk what each relay still owes. Nothing waits for that, so it needs no bound on real events.
+
+| Option | Verdict |
+| --- | --- |
+| Store the mark as checked only once seven relays have answered | Not built. With two dead relays every start would list the older span again, on all the others |
+| Every member checks under every mark | Not built. At Tidewater that is thousands of ids from eight relays for each new device, and megabytes on stock relays |
+| The first two stewards do, and cite what they find | Chosen |
+
 ## What can still hide
 
-- A ban whose own signer has put 16 KiB of junk, or 2 MiB of real events, in one page.
-- A junior's ban under the mark of a sitting senior, who could lift it anyway.
-- One that only relays have which are out of reach or over 2 s late. The time before a mark is not listed again once a majority has answered.
+- A ban whose own signer has put 16 KiB of junk in one page. Only an altered client does that, and it could as well not publish the ban.
+- A junior's ban under the mark of a sitting senior, until one of the first two stewards next connects. The senior could lift it anyway.
+- For the seconds between a start and the end of the backlog, any of the three above.

@@ -1,5 +1,7 @@
 //! One pass over the parts of the client, in which each that is woken takes its turn.
 
+use folkmoot_protocol::ids::Scope;
+
 use crate::chat::marks::{self, Unshown};
 use crate::history::page::LogSearches;
 use crate::keys::unplaced::Unplaced;
@@ -236,6 +238,10 @@ impl Client {
         if self.steward.is_staff() {
             let ready = self.readiness(pass).0.may_sign_unasked();
             self.replication.refills.note_readiness(&mut self.core, ready);
+        }
+        let place = self.steward.place_in_line(&self.core, Scope::Community);
+        if place.is_some_and(|place| place < 2) {
+            self.catch_up.dig.audit(&mut self.core);
         }
         self.replication.drive(&mut self.core, &mut self.epochs, &self.steward);
     }

@@ -23,14 +23,27 @@ use crate::wake::{Change, Part};
 /// The bytes that have come from each publisher, under each allowance.
 type Spent = BTreeMap<(MemberKey, usize), usize>;
 
+/// Those whose envelopes are in the way, and why. That hides only their own events.
+pub type LeftOut = BTreeMap<MemberKey, Excess>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Excess {
+    Junk,
+    /// More real events than a message can wait for.
+    Events,
+}
+
 #[derive(Debug)]
 pub struct List {
-    /// What is left of it.
+    /// All of it, and what is left.
+    pub whole: Span,
     pub span: Span,
     /// Some page was answered by less than a majority.
     pub is_unsure: bool,
     /// The relays that left some page unanswered.
     pub unanswered: RelaySet,
+    /// Nothing waits for it. So it waits for each relay that has answered so far, and takes any number of real events.
+    is_at_leisure: bool,
     page: Option<Page>,
     /// How many of the events that we held at first are in later pages. Going by later ones would let staff add pages for ever.
     held_left: Option<usize>,
@@ -66,11 +79,17 @@ struct Sent {
 impl List {
     pub fn new(span: Span) -> Self {
         let (spent, late, unanswered) = Default::default();
-        Self { span, is_unsure: false, unanswered, page: None, held_left: None, spent, late }
+        let (whole, is_unsure, is_at_leisure) = (span.clone(), false, false);
+        let (page, held_left) = (None, None);
+        Self { whole, span, is_unsure, unanswered, is_at_leisure, page, held_left, spent, late }
+    }
+
+    pub fn at_leisure(span: Span, relays: RelaySet) -> Self {
+        Self { unanswered: RelaySet::ALL - relays, is_at_leisure: true, ..Self::new(span) }
     }
 
     /// Asks for the first page before the relays' first answers are in.
-    pub fn early(core: &mut Core, span: Span, left_out: &BTreeSet<MemberKey>) -> Option<Self> {
+    pub fn early(core: &mut Core, span: Span, left_out: &LeftOut) -> Option<Self> {
         let mut list = Self::new(span);
         list.page = Some(Page { is_early: true, ..list.ask(core, left_out)? });
         // Much of the log may be yet to come.
@@ -79,7 +98,7 @@ impl List {
     }
 
     /// Returns whether an early list is still worth having.
-    pub fn watch_early(&mut self, core: &mut Core, left_out: &mut BTreeSet<MemberKey>) -> bool {
+    pub fn watch_early(&mut self, core: &mut Core, left_out: &mut LeftOut) -> bool {
         if core.is_settled() {
             self.leave_out_flooders(core, left_out);
         }
@@ -97,7 +116,7 @@ impl List {
             && span.staff.iter().all(|key| self.span.staff.contains(key))
             && (core.net.is_running(page.search) || (core.net.read() - found.answered).is_empty())
             && (!page.is_short || found.continuing.is_empty());
-        self.span.clone_from(span);
+        (self.whole, self.span) = (span.clone(), span.clone());
         will_do
     }
 
@@ -125,10 +144,14 @@ impl List {
     }
 
     /// Returns whether there is more to wait for.
-    pub fn drive(&mut self, core: &mut Core, left_out: &mut BTreeSet<MemberKey>) -> bool {
+    pub fn drive(&mut self, core: &mut Core, left_out: &mut LeftOut) -> bool {
         self.leave_out_flooders(core, left_out);
         if let Some(page) = &mut self.page {
-            let Some(found) = page.answer(core) else { return true };
+            let found = match self.is_at_leisure {
+                true => core.net.finished(page.search),
+                false => page.answer(core),
+            };
+            let Some(found) = found else { return true };
             let whole =
                 self.close_page(core).filter(|page| !page.is_short || found.continuing.is_empty());
             if whole.is_some_and(|page| !self.turn(core, &page, &found)) {
@@ -143,13 +166,20 @@ impl List {
         self.page.is_some()
     }
 
-    fn leave_out_flooders(&mut self, core: &mut Core, left_out: &mut BTreeSet<MemberKey>) {
+    fn leave_out_flooders(&mut self, core: &mut Core, left_out: &mut LeftOut) {
         let Some(page) = &self.page else { return };
-        let mut spent = page.add_to(self.spent.clone(), &core.authority);
+        let mut spent = page.add_to(self.spent.clone(), &core.authority, self.is_at_leisure);
         spent.retain(|&(_, allowance), bytes| *bytes > allowance);
         if !spent.is_empty() {
-            left_out.extend(spent.into_keys().map(|(publisher, _)| publisher));
-            self.spent.retain(|(publisher, _), _| !left_out.contains(publisher));
+            for (publisher, allowance) in spent.into_keys() {
+                let is_real = allowance == REMOVALS_OF_ONE_BYTES;
+                left_out.entry(publisher).or_insert(if is_real {
+                    Excess::Events
+                } else {
+                    Excess::Junk
+                });
+            }
+            self.spent.retain(|(publisher, _), _| !left_out.contains_key(publisher));
             self.close_page(core);
         }
     }
@@ -164,20 +194,22 @@ impl List {
         }
         // A relay that ran out of room has sent at least this many, so none has stopped before this one's date.
         if let Some(&(Reverse(date), _)) = page.envelopes.keys().nth(UNKNOWN_REMOVALS - 1) {
-            self.spent = page.add_to(std::mem::take(&mut self.spent), &core.authority);
+            let is_free = self.is_at_leisure && self.span.until != Some(date);
+            self.spent = page.add_to(std::mem::take(&mut self.spent), &core.authority, is_free);
             self.span.until = Some(date);
             return true;
         }
         self.spent.clear();
         self.held_left = self.held_left.map(|left| left.saturating_sub(page.held));
         self.span.until = page.since.checked_sub(1);
-        page.since > self.span.since
+        page.since > self.span.since && !(self.is_at_leisure && self.unanswered == RelaySet::ALL)
     }
 
-    fn ask(&mut self, core: &mut Core, left_out: &BTreeSet<MemberKey>) -> Option<Page> {
+    fn ask(&mut self, core: &mut Core, left_out: &LeftOut) -> Option<Page> {
         let Span { since, until, .. } = self.span;
-        let staff =
-            Vec::from_iter(self.span.staff.iter().copied().filter(|key| !left_out.contains(key)));
+        let staff = Vec::from_iter(
+            self.span.staff.iter().copied().filter(|key| !left_out.contains_key(key)),
+        );
         let signers = Some(BTreeSet::from_iter(&staff)).filter(|signers| !signers.is_empty())?;
         let dates = since..=until.unwrap_or(u64::MAX);
         let held = held(&core.authority)
@@ -199,6 +231,9 @@ impl List {
         let epoch = core.authority.epoch(Scope::Community);
         let has_key = epoch.is_some_and(|epoch| core.keyring.secret(epoch).is_some());
         let search = match until {
+            _ if self.is_at_leisure => {
+                search.on(RelaySet::ALL - self.unanswered).at(Priority::Refill).patient(true)
+            }
             Some(_) => search.on(core.net.answered_since(Duration::ZERO) - self.late),
             // A connection takes one request of each priority. The slower relays are still listing control events, so the newest
             // page goes beside those, unless it would hold up the search for our key.
@@ -237,10 +272,12 @@ impl Page {
         is_over.then_some(so_far).or_else(|| core.net.finished(self.search))
     }
 
-    /// Honest staff can have many envelopes of one real event, so those are no junk.
-    fn add_to(&self, mut spent: Spent, authority: &Authority) -> Spent {
+    /// Honest staff can have many envelopes of one real event, so those are no junk. The first of each may even be free.
+    fn add_to(&self, mut spent: Spent, authority: &Authority, is_first_free: bool) -> Spent {
+        let mut seen = BTreeSet::new();
         for &Sent { publisher, event, bytes } in self.envelopes.values() {
             let allowance = match event {
+                Some(id) if is_first_free && counts(authority, id) && seen.insert(id) => continue,
                 Some(id) if counts(authority, id) => REMOVALS_OF_ONE_BYTES,
                 Some(id) if authority.holds(id) && !authority.is_placed(id) => WAITING_FLOOD,
                 _ => REMOVALS_JUNK_BYTES,

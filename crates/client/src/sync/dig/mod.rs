@@ -3,10 +3,11 @@
 //! After an absence a relay sends only the newest events of each rank, and their parents lead to the rest. But staff who sign at
 //! the same moment, or in a partition, do not cite each other, so a ban can lie under later events that do not lead to it.
 //! Removals and rotations have addresses of their own. After each start or reconnection we [list](list) them, over the
-//! [spans](spans) of time in which one could be hidden. Messages wait until that is done.
+//! [spans](spans) of time in which one could be hidden. Messages wait until that is done, but for a [backlog].
 //!
 //! Nothing is listed again after a reconnection on which the relays' feeds have made up for the whole absence.
 
+mod backlog;
 mod bursts;
 mod list;
 mod spans;
@@ -19,8 +20,9 @@ use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey};
 use folkmoot_protocol::wire::Place;
 
+use self::backlog::Backlog;
 use self::bursts::RotationBursts;
-use self::list::List;
+use self::list::{Excess, LeftOut, List};
 use self::spans::{Marks, Span};
 use crate::core::Core;
 use crate::limits::*;
@@ -42,9 +44,9 @@ pub struct Dig {
     /// The time before it, which is listed once. It can be long, so a new connection goes on from where the last one stopped.
     older: Job,
     crowding: Crowding,
-    /// Those whose junk is in the way. That hides only their own events. It outlasts connections, since junk that is on its way
-    /// can cost us those.
-    left_out: BTreeSet<MemberKey>,
+    /// It outlasts connections, since junk that is on its way can cost us those.
+    left_out: LeftOut,
+    pub backlog: Backlog,
     bursts: RotationBursts,
     /// The last dig went to its end. Since then, something can have been buried only on the `incomplete` relays.
     has_dug: bool,
@@ -71,6 +73,8 @@ enum Stage {
 #[derive(Debug, Default)]
 struct Job {
     lists: Vec<List>,
+    /// The spans that have been listed, each with the relays that left some page unanswered.
+    listed: Vec<(Span, RelaySet)>,
     /// The staff who have been taken up, each with the Unix second from which.
     taken: BTreeMap<MemberKey, u64>,
     rounds: u32,
@@ -111,7 +115,8 @@ impl Dig {
         if incoming.topic.is_some() {
             return self.crowding.note(core, incoming, event);
         }
-        for list in self.recent.lists.iter_mut().chain(&mut self.older.lists) {
+        let lists = self.recent.lists.iter_mut().chain(&mut self.older.lists);
+        for list in lists.chain(&mut self.backlog.list) {
             list.note(core, incoming, event);
         }
     }
@@ -126,7 +131,19 @@ impl Dig {
         } else if self.stage != Stage::Done {
             self.list(core);
         }
+        match self.stage {
+            Stage::Done => self.backlog.drive(core),
+            _ => self.backlog.pause(core),
+        }
         self.bursts.drive(core, has_answers);
+    }
+
+    /// For the first stewards. Once on a connection, it takes up what the marks would have everyone pass over.
+    pub fn audit(&mut self, core: &mut Core) {
+        if self.stage == Stage::Done {
+            let (authority, now) = (core.authority.clone(), core.io.unix_s());
+            self.backlog.audit(core, |from| Marks::of(&authority, now).recent(from), self.mark);
+        }
     }
 
     /// Whether every relay that has been read has shown all the control events since the last dig.
@@ -228,7 +245,15 @@ impl Dig {
     }
 
     fn finish(&mut self, core: &mut Core) {
-        let older = std::mem::take(&mut self.older);
+        let mut older = std::mem::take(&mut self.older);
+        for (span, unanswered) in self.recent.listed.drain(..).chain(older.listed.drain(..)) {
+            let mut busy = span.clone();
+            busy.staff.retain(|key| self.left_out.get(key) == Some(&Excess::Events));
+            let mut rest = span;
+            rest.staff.retain(|key| !self.left_out.contains_key(key));
+            self.backlog.owe(core, busy, core.net.all());
+            self.backlog.owe(core, rest, core.net.all() & unanswered);
+        }
         if older.rounds > 0 && !older.is_unsure && self.mark > self.checked_until {
             self.checked_until = self.mark;
             core.io.put(Key::PacksChecked, &self.checked_until);
@@ -264,10 +289,11 @@ impl Job {
     }
 
     /// Returns whether there is more to wait for.
-    fn drive(&mut self, core: &mut Core, left_out: &mut BTreeSet<MemberKey>) -> bool {
+    fn drive(&mut self, core: &mut Core, left_out: &mut LeftOut) -> bool {
         for ended in self.lists.extract_if(.., |list| !list.drive(core, left_out)) {
             self.is_unsure |= ended.is_unsure;
             self.unanswered = self.unanswered | ended.unanswered;
+            self.listed.push((ended.whole, ended.unanswered));
         }
         !self.lists.is_empty()
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::control::{Action, ControlEvent, Rank};
 use folkmoot_protocol::ids::MemberKey;
 
@@ -19,6 +20,8 @@ pub struct Span {
     pub since: u64,
     pub until: Option<u64>,
 }
+
+codec_struct!(Span { staff, since, until });
 
 /// Each of the staff, with the Unix second up to which some mark speaks for them.
 #[derive(Debug)]
