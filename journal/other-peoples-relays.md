@@ -39,13 +39,17 @@ A stock relay can be asked only by date. With no `Date` header nothing corrects 
 
 | Option | Result |
 | --- | --- |
-| Find strfry's time by offering ephemeral events until it refuses one | Not built. It relies on one program's defaults, and adds round trips to every start |
+| Find strfry's time by offering ephemeral events until it refuses one | Put off at first: it relies on one program's defaults, and seemed to add round trips to every start. See below |
 | Report a gap after every reconnection | Not built. It would nearly always be false, and it shows no message |
 | Raise the slack of 60 s everywhere | Not built. Every sync and poll would pay, on relays that do tell the time too |
 | List the absence with no latest date, and from 15 minutes before the last 100 to 200 envelopes | Chosen: six of six. It costs each such relay those envelopes again at a reconnection, and other relays nothing |
 
-A sender whose date strfry refuses is not corrected, but is told the relay's reason and to check the clock.
+That left a clock over 15 minutes slow, as a wrong time zone makes it. So the first option was built after all, as `net/clock_gauge.rs`. It adds no round trip for a good clock: one offer goes out beside the first sync, and strfry takes it from 60 s slow to 900 s fast.
+Only a refusal starts the bisection, which takes 14 offers for an hour and at most 42. Half of the relays must agree, as with `Date`. If an operator has changed the 60 s, the result is off by as much, but is still a date that the relay takes.
+It was tested on the simulated relay, with the refusal's words from other projects' reports, and not on a real strfry.
 
-**What is left.** A clock over 15 minutes slow can still be missed, in a busy channel or just after the follower began. Going further back
+Setting the clock by other members' dates was rejected: one moderator could then date an event a year ahead, and have every relay refuse everyone.
+
+**What is left.** On relays that neither show a `Date` nor refuse old ephemeral events, as nostr-rs-relay is to a browser, a clock over 15 minutes slow can still be missed, in a busy channel or just after the follower began. Going further back
 would give a bot old commands as news, since a relay cannot say which arrived late. Telling them apart takes a stored list of all that the
 channel held before. And `read --follow` prints nothing that is dated before the oldest post of a full first page.

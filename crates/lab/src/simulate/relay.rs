@@ -91,6 +91,8 @@ pub struct Relay {
     /// When it was last given an event. It has no clock, so a wipe takes that for its date.
     last_published: Duration,
     created_at: Duration,
+    /// How old an ephemeral event can be, if it has such a limit as strfry has.
+    pub ephemeral_lifetime_s: Option<u64>,
 }
 
 impl Relay {
@@ -105,6 +107,7 @@ impl Relay {
             starts: Arc::new(AtomicU64::new(1)),
             last_published: Duration::ZERO,
             created_at: Duration::ZERO,
+            ephemeral_lifetime_s: None,
         }
     }
 
@@ -228,6 +231,10 @@ impl Relay {
         let answer = |verdict| Outgoing { link, frame: format!(r#"["OK","{id}",{verdict}]"#) };
         if event.created_at > now.as_secs() + FUTURE_S {
             return vec![answer(r#"false,"invalid: created_at is too far in the future""#)];
+        } else if event.kind == EPHEMERAL_KIND
+            && self.ephemeral_lifetime_s.is_some_and(|most| event.created_at + most < now.as_secs())
+        {
+            return vec![answer(r#"false,"invalid: ephemeral event expired""#)];
         } else if self.events.contains_key(&key) {
             return vec![answer(r#"true,"duplicate: already have it""#)];
         }

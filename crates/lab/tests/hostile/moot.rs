@@ -61,8 +61,9 @@ pub struct Member {
     pub cost: Cost,
     /// How long frames take to reach it.
     pub lag: Duration,
-    /// How far its clock is ahead.
+    /// How far its clock is ahead, and behind.
     pub fast_ms: u64,
+    pub slow_ms: u64,
     /// The bytes a second that its line carries, if that is limited. Each relay then keeps to a window.
     pub line: Option<u32>,
     on_the_way: VecDeque<(Duration, Connection, Frame)>,
@@ -260,6 +261,7 @@ impl Moot {
             cost: Cost::default(),
             lag: Duration::ZERO,
             fast_ms: 0,
+            slow_ms: 0,
             line: None,
             on_the_way: VecDeque::new(),
         });
@@ -316,7 +318,10 @@ impl Moot {
     /// By a member's own clock.
     fn now_for(&self, member: usize) -> Now {
         let now = self.now();
-        Now { unix_ms: now.unix_ms + self.members[member].fast_ms, ..now }
+        Now {
+            unix_ms: now.unix_ms + self.members[member].fast_ms - self.members[member].slow_ms,
+            ..now
+        }
     }
 
     pub fn unix_s(&self) -> u64 {

@@ -1,5 +1,7 @@
 //! Following a channel on stock relays that do not tell the time, so that nothing corrects the members' clocks.
 
+use std::time::Duration;
+
 use folkmoot_client::Command;
 use folkmoot_protocol::message::Body;
 use folkmoot_protocol::publish::Publisher;
@@ -77,4 +79,42 @@ fn a_mention_from_a_slow_clock_reaches_a_member_who_was_away() {
     moot.command(YUL, Command::Unfollow(moot.general()));
     moot.wait(20);
     assert!(moot.shown(YUL).contains(&"@Yul"));
+}
+
+/// Xan's own client posts by a clock that is so many minutes slow or fast, while Yul is away.
+fn is_shown_after_an_absence(slow_min: u64, fast_min: u64) -> bool {
+    let mut moot = following();
+    moot.relays.iter_mut().flatten().for_each(|relay| relay.ephemeral_lifetime_s = Some(60));
+    let since_ms = moot.members[YUL].client.followed_until_ms();
+    moot.members[YUL].running = false;
+    let xan = &mut moot.members[XAN];
+    (xan.slow_ms, xan.fast_ms) = (slow_min * 60_000, fast_min * 60_000);
+    xan.lag = Duration::from_millis(100);
+    moot.restart_with_records(XAN);
+    moot.command(XAN, Command::Send { channel: moot.general(), body: Body::text("mine") });
+    moot.wait(10);
+    let error_ms = moot.members[XAN].client.clock_correction_ms()
+        - (slow_min as i64 - fast_min as i64) * 60_000;
+    moot.restart_with_records(YUL);
+    moot.command(YUL, Command::Follow { channel: moot.general(), since_ms });
+    moot.wait(20);
+    moot.shown(YUL).contains(&"mine") && error_ms.abs() <= 2_000
+}
+
+#[test]
+fn a_clock_that_is_hours_wrong_is_set_by_the_dates_that_the_relays_refuse() {
+    for (slow_min, fast_min) in [(60, 0), (0, 0), (20, 0), (14 * 60, 0), (0, 60)] {
+        assert!(is_shown_after_an_absence(slow_min, fast_min), "{slow_min}, {fast_min}");
+    }
+}
+
+#[test]
+fn a_minority_that_refuses_the_true_date_sets_no_clock() {
+    let mut moot = following();
+    moot.members[XAN].slow_ms = 30_000;
+    moot.relays[0].as_mut().unwrap().ephemeral_lifetime_s = Some(0);
+    moot.restart_with_records(XAN);
+    moot.wait(10);
+    let client = &moot.members[XAN].client;
+    assert_eq!((client.clock_correction_ms(), client.status().hold), (0, None));
 }
