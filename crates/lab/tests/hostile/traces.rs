@@ -14,7 +14,6 @@ use moot_lab::simulate::{Relay, RelayPlot};
 use crate::attestations::{bury_rotations, flood, grow, say};
 use crate::flooder::Flooder;
 use crate::held_messages::gaps;
-use crate::known_bug::known_bug;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, stop, with_a_private_channel};
 use crate::refills::wipe;
@@ -411,11 +410,15 @@ fn so_is_one_who_returns_while_those_relays_are_late() {
 }
 
 fn mention_yul(moot: &mut Moot) {
+    mention_yul_in(moot, moot.general());
+}
+
+fn mention_yul_in(moot: &mut Moot, channel: ChannelId) {
     let mut body = Body::text("@Yul");
     if let Body::Post { mentions, .. } = &mut body {
         mentions.push(moot.key(YUL));
     }
-    moot.command(XAN, Command::Send { channel: moot.general(), body });
+    moot.command(XAN, Command::Send { channel, body });
     moot.wait(2);
 }
 
@@ -483,7 +486,51 @@ fn nor_can_accomplices_who_attest_to_a_real_rotation() {
 
 #[test]
 fn nor_can_they_in_a_large_community() {
-    known_bug("follower-misses-a-deleted-rotation", sees_through_accomplices(true));
+    assert!(sees_through_accomplices(true));
+}
+
+#[test]
+fn a_new_device_is_told_of_that_gap_too() {
+    for is_deleted in [false, true] {
+        let mut moot = Moot::on(8, false);
+        say(&mut moot, XAN, "earlier");
+        if is_deleted {
+            delete_after(&mut moot, mention_yul);
+        } else {
+            moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+            mention_yul(&mut moot);
+        }
+        moot.members[YUL].log.clear();
+        moot.members[YUL].events.clear();
+        moot.restart(YUL);
+        moot.wait(1_100);
+        let expected = if is_deleted { (0, 1) } else { (1, 0) };
+        assert_eq!((moot.shown(YUL).len(), gaps(&moot)), expected);
+    }
+}
+
+#[test]
+fn so_is_one_who_was_mentioned_in_a_private_channel() {
+    let (mut moot, _, _) = with_xan_in_the_vault();
+    moot.restart_with_records(YUL);
+    let told = mentioned(moot, false, |moot| {
+        stop(moot, [YUL]);
+        let since = moot.unix_s();
+        moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
+        mention_yul_in(moot, VAULT);
+        stop(moot, [ANN, XAN]);
+        delete_since(moot, ANN, since);
+    });
+    assert_eq!(told, (0, 1));
+}
+
+#[test]
+fn the_trace_of_a_mention_outlives_the_loss_of_every_disk_in_turn() {
+    let told = mentioned(Moot::on(3, false), false, |moot| {
+        delete_after(moot, mention_yul);
+        wipe_each_relay(moot, OWNER);
+    });
+    assert_eq!(told, (0, 1));
 }
 
 /// Xan has joined Ann's private channel, and the owner and Yul are offline. Gives a Unix second after all that Ann has published,

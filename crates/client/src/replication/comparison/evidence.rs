@@ -10,6 +10,7 @@ use folkmoot_protocol::wire::Place;
 
 use crate::core::Core;
 use crate::keys::attestations::is_owners;
+use crate::keys::mention_groups;
 use crate::keys::traces::TraceSearch;
 use crate::limits::COMPARISON_SEARCH;
 use crate::log::rules;
@@ -34,7 +35,8 @@ impl EvidenceCopy {
     ) -> Option<Self> {
         let targets = targets - core.net.with_feeds();
         let sources = best_sources(sources - core.net.with_feeds(), targets)?;
-        let channels = rules::channels_ever(&core.authority, scope);
+        let mut channels = rules::channels_ever(&core.authority, scope);
+        channels.extend(mention_groups::all().filter(|_| scope == Scope::Community));
         let search = TraceSearch::begin(core, channels, since, until, sources)?;
         Some(Self { search, sources, targets, began: core.io.now })
     }
