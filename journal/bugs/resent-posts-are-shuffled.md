@@ -6,10 +6,22 @@
 
 **Fix.** An earlier copy gives its date to the stored post, and screens are told with `Update::Moved`. Two limits keep that safe. Once a page of the channel has been read, its stored dates are fixed, so a post never appears on two pages. A post that was shown live moves by at most 15 s, so its author cannot move it out of sight.
 
-Keeping the first date when sealing again was considered and dropped, because the rules about restrictions and resuming rely on a date being fresh.
+Keeping the first date when sealing again was at first dropped, because the rules about restrictions and resuming rely on a date being fresh.
 
 **Test.** `cargo test -p folkmoot-runtime sealed_twice` and `a_post_moves_neither`. The story with the moved rotation then passed 120 of 120 plays.
 
-**What is left.** If a page is read between the two copies, the later date stays. A message whose first copy reached nobody is placed where it was sent again, as a queued message is.
+**Keeping the date after all.** If a page was read between the two copies, the later date stayed. But those rules allow a message 5 s on its way, and a rotation usually takes far less. So within 5 s both copies now have one date, and no reader has anything to move.
+Acknowledgements are counted from that date. Once one message has needed a new date, those behind it get one too, or they would pass it.
+
+The test for that found another cause. A message that had timed out was behind later ones among those on their way, and the rotation sealed them again in that order. They now go back in the order of writing. The tests are `hostile::resent_posts`.
+
+| Considered for a longer delay | Why not |
+| --- | --- |
+| Keep the date in the message, and give the envelope a new one | Relays page by the envelope's date, so a page would call itself whole without a post that belongs on it |
+| Place a post by its latest copy | A reply would stand above its question, and an author could move old posts to the end |
+| Move a post though its page has been read | It then appears on two pages. `read --before` keeps no state by which to leave it out |
+| Pull an author's earlier-written posts back to before a later one | A range scan for each post that is stored, and yesterday's queue on another device would be pulled into yesterday |
+
+**What is left.** A message that is sealed again over 5 s after its date has two true dates. A device that reads a page between the two copies keeps the later. One whose first copy reached nobody is placed where it was sent again, as a queued message is.
 
 **Cost.** One more statement for each repeated message, and a new kind of `Update`.

@@ -72,7 +72,10 @@ impl Flight {
         let scope = self.intent.content.channel.scope();
         let is_replaced = || current_key(core, scope) != Some(self.message.key);
         let age = core.io.now - self.sealed;
-        if age <= CLOSES_AFTER - FRESH || (age <= CHAT_LIFETIME * 2 && !is_replaced()) {
+        let dated = self.intent.date.map_or(self.sealed, |date| date.given);
+        if core.io.now - dated <= CHAT_LIFETIME * 2
+            && (age <= CLOSES_AFTER - FRESH || !is_replaced())
+        {
             self.prompt_acks = core.net.acks(&self.envelope);
         }
     }
@@ -181,7 +184,14 @@ impl Outbox {
         if !again.is_empty() {
             self.hold = None;
         }
-        again.into_iter().rev().for_each(|intent| self.queued.push_front(intent));
+        for intent in again {
+            // One that has been sealed twice is behind later ones among the flights.
+            let is_earlier = |other: &&Intent| {
+                other.exposure == Exposure::Sealed
+                    && other.content.written_ms < intent.content.written_ms
+            };
+            self.queued.insert(self.queued.iter().take_while(is_earlier).count(), intent);
+        }
     }
 
     fn note_saved(&mut self, core: &mut Core, flight: &mut Flight) {

@@ -5,6 +5,7 @@ use folkmoot_protocol::ids::{MemberKey, MessageId};
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
+use super::dates::Date;
 use super::given_up::{Entry, GivenUp};
 use super::withdrawals::{self, Name};
 use crate::core::Core;
@@ -87,6 +88,8 @@ pub struct Intent {
     pub mentioned: Vec<MemberKey>,
     /// It is to be listed after the posts of this Unix millisecond.
     pub after_ms: u64,
+    /// That of its last sealing, unless slow mode gives it its date.
+    pub date: Option<Date>,
     pub exposure: Exposure,
     /// What the member was last told.
     pub told: Option<Progress>,
@@ -102,6 +105,7 @@ impl Intent {
         Self {
             id: content.id(),
             after_ms: 0,
+            date: None,
             content,
             mentioned,
             exposure,
