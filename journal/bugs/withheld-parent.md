@@ -36,3 +36,5 @@ A rotation could say in a new format whether its copies are complete, but the tw
 **Cost.** A steward now demotes unasked. If five relays lie or are out of a senior's reach, and the rest show a rotation without its ban, that steward gives the banned account a new key until the ban reaches it.
 
 **Later.** An [independent review](../bugs-said-to-have-no-fix.md) found that the second choice is safe, so a senior's steward could end the hold.
+It is safe only if the steward sees every waiting removal, and can judge its signer's rank. Two of the staff can deny her both. A ban between two hidden pasts is not found at all, and a moderator who hides an equal's grant
+would have the steward sign a ban that she could not. `hostile::hidden_pasts::a_ban_between_two_hidden_pasts` and `a_moderator_cannot_ban_an_equal` guard those cases, and the hold stays.

@@ -50,7 +50,10 @@ pub fn long_ban(moot: &mut Moot, bytes: usize) -> Action {
 
 /// Meg cites a chain by throwaway keys, which only those online are shown, and says that it is packed.
 pub fn hide_a_past(moot: &mut Moot, events: usize, bytes: usize) {
-    let mut parents: Vec<_> = moot.fold(OWNER).heads().collect();
+    hide_a_past_above(moot, moot.fold(OWNER).heads().collect(), events, bytes);
+}
+
+fn hide_a_past_above(moot: &mut Moot, mut parents: Vec<EventId>, events: usize, bytes: usize) {
     let mut chain: Vec<ControlEvent> = Vec::new();
     for _ in 0..events {
         let action = long_ban(moot, bytes);
@@ -283,4 +286,70 @@ fn a_ban_above_a_hidden_past_is_prompt_and_safe_on_relays_that_limit_events() {
     say(&mut moot, YUL);
     moot.wait(90);
     assert!(sealed_under(&moot, YUL).iter().all(|&used| used == epoch));
+}
+
+fn ann_appoints(moot: &mut Moot, member: usize) {
+    let (to, rank, permissions) = (moot.key(member), Rank::MODERATOR, Permissions::MODERATOR);
+    moot.order(ANN, StaffCommand::Grant { to, rank, permissions, role: None });
+}
+
+/// So many that a returner is not sent Ann's earlier events unasked.
+fn ann_edits(moot: &mut Moot) {
+    (0..20).for_each(|_| moot.set(ANN, Field::ChannelSlowMode(moot.general()), Setting::Number(0)));
+}
+
+/// ```text
+/// Meg hides ── Ann appoints Max ── Max bans Xan ── Meg hides ── Ann edits and rotates
+/// ```
+///
+/// A returner finds neither the grant nor the ban. So it is not safe to rotate just because no removal is seen to wait.
+#[test]
+fn a_ban_between_two_hidden_pasts_is_not_rotated_past() {
+    let mut moot = Moot::on(8, true);
+    let invite = moot.invite();
+    moot.arrive(&invite);
+    moot.wait(5);
+    only_run(&mut moot, &[ANN, MAX]);
+    hide_a_past(&mut moot, 20, 44_000);
+    ann_appoints(&mut moot, MAX);
+    moot.wait(5);
+    moot.ban(MAX, moot.key(XAN));
+    let heads = moot.fold(MAX).heads().collect();
+    hide_a_past_above(&mut moot, heads, 30, 50);
+    ann_edits(&mut moot);
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    moot.wait(20);
+    only_run(&mut moot, &[]);
+    [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
+    say(&mut moot, YUL);
+    moot.wait(90);
+    let (fold, xan) = (moot.fold(YUL), moot.key(XAN));
+    assert!(moot.fold(ANN).is_banned(xan));
+    assert!(sealed_under(&moot, YUL).iter().all(|&epoch| !fold.in_audience(epoch, xan)));
+}
+
+/// ```text
+/// Meg hides ── Ann appoints Xan ── Meg hides ── Ann edits ── Meg bans Xan ── Ann rotates
+/// ```
+///
+/// To a returner Meg seems to outrank Xan. Her ban would count if the owner's steward signed it again.
+#[test]
+fn a_moderator_cannot_ban_an_equal_by_hiding_his_grant() {
+    let mut moot = Moot::on(8, true);
+    only_run(&mut moot, &[ANN]);
+    hide_a_past(&mut moot, 20, 44_000);
+    ann_appoints(&mut moot, XAN);
+    let heads = moot.fold(ANN).heads().collect();
+    hide_a_past_above(&mut moot, heads, 30, 50);
+    ann_edits(&mut moot);
+    let ban = Action::Ban { targets: vec![moot.key(XAN)], purge: false, reason: None };
+    moot.forge(MEG, Draft { parents: moot.fold(ANN).heads().collect(), ..moot.draft(MEG, ban) });
+    moot.wait(2);
+    moot.order(ANN, StaffCommand::Rotate(Scope::Community));
+    only_run(&mut moot, &[]);
+    moot.restart_with_records(OWNER);
+    moot.wait(90);
+    moot.wake(ANN);
+    moot.wait(30);
+    assert_eq!(moot.fold(ANN).rank(moot.key(XAN)), Rank::MODERATOR);
 }
