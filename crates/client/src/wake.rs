@@ -149,7 +149,8 @@ pub enum Change {
 impl Change {
     pub fn wakes(self) -> Parts {
         match self {
-            Self::Search(owners) | Self::Publication(owners) => owners | Parts::of(&[Part::Net]),
+            Self::Search(owners) => owners | Parts::of(&[Part::Net]),
+            Self::Publication(owners) => owners,
             Self::Progress(part) => Parts::of(&[part]) | part.readers(),
             Self::Relays
             | Self::Synced

@@ -37,7 +37,11 @@ fn digest<const N: usize>(mut hasher: blake3::Hasher, label: &str, parts: &[&[u8
         hasher.update(&(part.len() as u32).to_le_bytes()).update(part);
     }
     let mut out = [0; N];
-    hasher.finalize_xof().fill(&mut out);
+    // The same bytes either way, but the extendable output takes a slower path.
+    match N {
+        ..=blake3::OUT_LEN => out.copy_from_slice(&hasher.finalize().as_bytes()[..N]),
+        _ => hasher.finalize_xof().fill(&mut out),
+    }
     out
 }
 

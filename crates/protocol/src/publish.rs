@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use folkmoot_feeds::WriteProof;
 use rand::CryptoRng;
 
 use crate::attestation::Attestation;
@@ -156,7 +157,8 @@ impl Publisher<'_> {
 
     /// `sealed` is a sealing of `content` for this publisher's key.
     pub fn message(&self, content: &Content, sealed: &[u8], to: &Destination) -> Envelope {
-        self.message_for(content, content.body.mentions(), sealed, to)
+        let proof = to.write_key.write_proof(self.key.public());
+        self.message_for(content, content.body.mentions(), sealed, (&to.address_secret, proof))
     }
 
     /// The same, also at the addresses of `mentioned`. For an edit or a deletion, those are the members that its post mentions.
@@ -165,9 +167,8 @@ impl Publisher<'_> {
         content: &Content,
         mentioned: &[MemberKey],
         sealed: &[u8],
-        to: &Destination,
+        (address_secret, proof): (&Secret, WriteProof),
     ) -> Envelope {
-        let Destination { address_secret, write_key } = to;
         let amended =
             content.body.amends().map(|_| Tag::amendments(address_secret, content.channel));
         let mentioned = mentioned.iter().map(|&member| Tag::mentions(address_secret, member));
@@ -175,7 +176,7 @@ impl Publisher<'_> {
         let further = amended.into_iter().chain(mentioned.take(MAX_MENTIONS));
         let addresses: Vec<_> =
             [Tag::channel(address_secret, content.channel)].into_iter().chain(further).collect();
-        Envelope::under(Some(write_key), self.key, KIND, self.date, &addresses, sealed)
+        Envelope::with_proof(Some(proof), self.key, KIND, self.date, &addresses, sealed)
     }
 }
 

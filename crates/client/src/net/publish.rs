@@ -104,7 +104,7 @@ fn owners(priority: Priority) -> Parts {
     use Part::*;
     Parts::of(match priority {
         Priority::Chat => &[Outbox],
-        Priority::Refill => &[Steward, Signer, Replication, Moving],
+        Priority::Refill => &[Net, Steward, Signer, Replication, Moving],
         _ => &Part::ALL,
     })
 }

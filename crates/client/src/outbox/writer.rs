@@ -1,5 +1,6 @@
 //! The keys that a member's messages are sealed and published with, derived once for each chat key.
 
+use folkmoot_feeds::WriteProof;
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::message::{KeyRef, Sealing, envelope_tweak};
@@ -14,7 +15,8 @@ pub struct Writer {
     pub key: KeyRef,
     chat_key: Secret,
     envelope_key: SecretKey,
-    destination: Destination,
+    address_secret: Secret,
+    proof: WriteProof,
 }
 
 impl Writer {
@@ -24,8 +26,10 @@ impl Writer {
             (core.authority.epoch(Scope::Community)?, core.authority.epoch(scope)?);
         let chat_key = core.keyring.chat_key(community, key.channel.map(|_| own))?;
         let envelope_key = core.me.tweaked(&envelope_tweak(&chat_key, core.key())).ok()?;
-        let destination = core.keyring.destination(&core.authority, own)?;
-        Some(Self { key, chat_key, envelope_key, destination })
+        let Destination { address_secret, write_key } =
+            core.keyring.destination(&core.authority, own)?;
+        let proof = write_key.write_proof(envelope_key.public());
+        Some(Self { key, chat_key, envelope_key, address_secret, proof })
     }
 
     pub fn envelope(
@@ -46,6 +50,11 @@ impl Writer {
             &mut core.io.rng,
         );
         let publisher = Publisher { control, key, date: sealing.sent_ms / 1000 };
-        publisher.message_for(&sealing.content, mentioned, &sealed, &self.destination)
+        publisher.message_for(
+            &sealing.content,
+            mentioned,
+            &sealed,
+            (&self.address_secret, self.proof),
+        )
     }
 }

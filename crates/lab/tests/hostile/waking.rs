@@ -42,7 +42,7 @@ fn a_message_and_its_acknowledgements_wake_only_the_outbox() {
     let mut moot = talking();
     let turns = turns(&mut moot, ANN, say_ten);
     assert_eq!(moot.members[ANN].client.status().unsaved, 0);
-    assert!(turns.keys().eq(&[Part::Net, Part::Outbox, Part::Status]), "{turns:?}");
+    assert!(turns.keys().eq(&[Part::Outbox, Part::Status]), "{turns:?}");
     // Each of the eight answers comes by itself here.
     assert!(turns[&Part::Outbox] <= (8 + 3) * 10, "{turns:?}");
 }

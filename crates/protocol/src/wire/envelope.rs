@@ -92,13 +92,26 @@ impl Envelope {
         addresses: &[Tag],
         content: &[u8],
     ) -> Self {
+        let proof = write_key.map(|key| key.write_proof(signer.public()));
+        Self::with_proof(proof, signer, kind, created_at, addresses, content)
+    }
+
+    /// The same for a signer who keeps its proof, which is the same for all its envelopes and costs a signature.
+    pub fn with_proof(
+        write: Option<feeds::WriteProof>,
+        signer: &SecretKey,
+        kind: u16,
+        created_at: u64,
+        addresses: &[Tag],
+        content: &[u8],
+    ) -> Self {
         let [bucket] = crypto::hash("folkmoot/1/bucket", &[content]);
         let mut compact = feeds::Envelope {
             ephemeral: kind == EPHEMERAL_KIND,
             author: signer.public().into(),
             created_at,
             addresses: addresses.iter().map(|&tag| tag.into()).collect(),
-            write: write_key.map(|key| key.write_proof(signer.public())),
+            write,
             bucket,
             content: content.into(),
             signature: None,
