@@ -203,6 +203,10 @@ impl Agenda {
         self.woken
     }
 
+    pub fn running(&self) -> Part {
+        self.running
+    }
+
     pub fn earliest(&self) -> Duration {
         self.earliest
     }
