@@ -59,6 +59,16 @@ test("a mention that waits on the relays is flagged, though its channel was open
   await expect(bede.channel("log")).toContainText("1");
 });
 
+test("a post that comes just as a member leaves its channel is unread", async ({ world }) => {
+  const [ada, bede] = await withLog(world);
+  await ada.bot.say("Hello");
+  await expect(bede.post("Hello")).toBeVisible();
+  await bede.channel("log").click();
+  await expect(bede.box).toHaveAccessibleName("Message #log");
+  await ada.bot.say("One more thing");
+  await expect(bede.channel("general")).toHaveAttribute("data-unread", "true");
+});
+
 test("a post that comes while the window is in the background has a line above it", async ({ world }) => {
   const [ada, bede] = await world.community("Ada", "Bede");
   await setFocus(bede, false);

@@ -3,7 +3,6 @@
 use folkmoot_client::{InviteTerms, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Field, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
-use folkmoot_protocol::limits::MAX_MENTIONS;
 use rand::CryptoRng;
 
 use crate::api::{ChannelChange, Done, Id, RoleChange, SettingsChange, StaffCall, bare};
@@ -28,12 +27,9 @@ pub fn mentions(
     let mut mentions = names::mentioned(readers, text);
     mentions.remove(&view.me());
     mentions.extend(picked);
-    if mentions.len() > MAX_MENTIONS {
-        return Err(Error::invalid(format!(
-            "a message can mention at most {MAX_MENTIONS} members"
-        )));
-    }
-    Ok(Vec::from_iter(mentions))
+    let mentions = Vec::from_iter(mentions);
+    names::check_mentions(&mentions)?;
+    Ok(mentions)
 }
 
 /// What carries out a staff call.

@@ -5,7 +5,6 @@ use std::io;
 use anyhow::{Context, Result, ensure};
 use folkmoot_client::{Command as Order, Status};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
-use folkmoot_protocol::limits::MAX_MENTIONS;
 use folkmoot_protocol::message::Body;
 use folkmoot_runtime::Sent;
 use folkmoot_session::names;
@@ -129,7 +128,7 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     let members = if text.contains('@') { session.community.members().await? } else { Vec::new() };
     let accounts = members.iter().map(|member| (member.name.as_str(), member.key));
     let mentions = Vec::from_iter(names::mentioned(accounts, text));
-    ensure!(mentions.len() <= MAX_MENTIONS, "a message can mention at most {MAX_MENTIONS} members");
+    names::check_mentions(&mentions)?;
     Ok(Body::Post { text: text.into(), reply_to, mentions })
 }
 
