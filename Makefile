@@ -18,13 +18,26 @@ export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web browser screenshots fuzz
-.PHONY: page test-site test-wasm lint-wasm
+.PHONY: install dist check-install page test-site test-wasm lint-wasm
 .PHONY: test-programs test-simulated test-checker debug-moot check lint-rust lint-web lint-python
 
 # Builds bin/moot, with the web app inside it.
 build: tools page
 	cargo build --release --locked -p moot
 	mkdir -p bin && ln -sf $(TARGET)/release/moot bin/moot
+
+# Puts `moot`, with its app, in PREFIX/bin.
+install: build
+	install -Ds $(TARGET)/release/moot $(or $(PREFIX),$(HOME)/.local)/bin/moot
+
+# Packs `moot` and the static site into target/dist.
+dist: build web
+	scripts/dist $(TARGET)/release/moot $(TARGET)/dist
+
+# Installs from that archive and from this repository's last commit, and runs the demo of each.
+check-install: dist
+	@scripts/need curl curl
+	scripts/check-install $(TARGET)
 
 # Eight relays and a small community with bots, open in your browser until Ctrl-C.
 demo: build web
