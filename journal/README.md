@@ -50,6 +50,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [One reader of history](one-reader-of-history.md), [stored gaps](stored-gaps.md), [incomplete answers](incomplete-answers.md), and [keys that a page lacks](keys-that-a-page-lacks.md)
 - [Unread marks and mentions](unread-marks-and-mentions.md), and [what counts as read](what-counts-as-read.md)
 - [The client in a browser](the-client-in-a-browser.md), and [invites that open in one](invites-that-open-in-a-browser.md)
+- [Several devices](several-devices.md)
 - [The app](the-app.md), [one bad post](one-bad-post.md), and [a squatter on its port](a-squatter-on-the-apps-port.md)
 - [Clicks on rows that move](clicks-on-rows-that-move.md)
 

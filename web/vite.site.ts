@@ -1,7 +1,10 @@
 // Builds the static site: the same app, with the client that `make web` has compiled into `wasm/`.
 
+import { hash } from "node:crypto";
+import { readdirSync, readFileSync } from "node:fs";
+import { join, relative } from "node:path";
 import { fileURLToPath } from "node:url";
-import { defaultClientConditions, mergeConfig, type Plugin, type UserConfig } from "vite";
+import { build, defaultClientConditions, mergeConfig, type Plugin, type UserConfig } from "vite";
 import app from "./vite.config.ts";
 
 /** Relays can be anywhere. Only on the member's own machine may they go without TLS. */
@@ -12,6 +15,7 @@ const POLICY = [
   "script-src 'self' 'wasm-unsafe-eval'",
   "style-src 'self'",
   "font-src 'self'",
+  "manifest-src 'self'",
   "img-src 'self'",
   `connect-src 'self' ${RELAYS}`,
   "base-uri 'none'",
@@ -38,9 +42,39 @@ const policy: Plugin = {
   },
 };
 
+/** Builds the service worker last, since it holds the hash of every other file. */
+const installable: Plugin = {
+  name: "installable",
+  transformIndexHtml: () => [
+    { tag: "link", attrs: { rel: "manifest", href: "manifest.webmanifest" } },
+    { tag: "link", attrs: { rel: "apple-touch-icon", href: "icon-512.png" } },
+  ],
+  async writeBundle({ dir = "" }) {
+    const paths = readdirSync(dir, { recursive: true, withFileTypes: true })
+      .filter((entry) => entry.isFile() && entry.name !== "_headers")
+      .map((entry) => relative(dir, join(entry.parentPath, entry.name)))
+      .sort();
+    const integrity = (path: string) => `sha256-${hash("sha256", readFileSync(join(dir, path)), "base64")}`;
+    const files = Object.fromEntries(paths.map((path) => [path === "index.html" ? "./" : path, integrity(path)]));
+    await build({
+      configFile: false,
+      publicDir: false,
+      define: { BUILD: { version: hash("sha256", JSON.stringify(files)), files } },
+      build: {
+        outDir: dir,
+        emptyOutDir: false,
+        rolldownOptions: {
+          input: "src/site/service-worker.ts",
+          output: { format: "iife", entryFileNames: "service-worker.js" },
+        },
+      },
+    });
+  },
+};
+
 export default mergeConfig(app, {
   mode: "site",
-  plugins: [policy],
+  plugins: [policy, installable],
   resolve: {
     conditions: ["site", ...defaultClientConditions],
     alias: { "folkmoot-browser": fileURLToPath(new URL("wasm/folkmoot_browser.js", import.meta.url)) },

@@ -4,6 +4,7 @@ import { onPush } from "./api/connection";
 import { connect } from "./api/socket";
 import { notify } from "./state/notifications";
 import { complain } from "./state/overlays";
+import { followMember } from "./state/settings";
 import { applyPush, setLink } from "./state/store";
 import { canKeep, holdKeeper, isKept, keptServer, moveToMemory } from "./welcome/keep";
 import { isLauncher } from "./welcome/Launcher";
@@ -15,6 +16,7 @@ export function start() {
   if (!mustMove) {
     onPush(applyPush);
     onPush(notify);
+    followMember();
   }
   const onOpen = (server: string) => {
     if (mustMove) moveToMemory(server).catch(complain);

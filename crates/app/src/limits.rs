@@ -46,3 +46,28 @@ pub const QUOTE_CHECK_GAP: Duration = Duration::from_secs(30);
 
 /// How long a staff call waits to be saved before it answers that it is queued.
 pub const STAFF_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How often to look for what other devices should hear of and nothing announces, such as a change of relays.
+pub const DEVICES_POLL: Duration = Duration::from_secs(2);
+
+/// The least time between two rounds of the relays: for read marks, for a member who has come to this device or is leaving it,
+/// and for the same if no other device is known. A round costs each relay a connection.
+pub const MARKS_ROUND_GAP: Duration = Duration::from_secs(60);
+pub const ASKED_ROUND_GAP: Duration = Duration::from_secs(5);
+pub const ALONE_ROUND_GAP: Duration = Duration::from_secs(600);
+
+/// The first wait after a round in which none of a community's relays took the record. Each is twice the last.
+pub const FAILED_ROUND_GAP: Duration = Duration::from_secs(10);
+
+/// A device that has not been used for this long no longer counts as one.
+pub const DEVICE_FORGOTTEN_DAYS: u64 = 60;
+
+/// The senior staff in each listed address. With more, fewer communities would fit the list.
+pub const STAFF_LISTED: usize = 3;
+
+/// The separate stretches of one channel that other devices are told have been shown.
+pub const STRETCHES_SHOWN: usize = 4;
+
+/// One setting with its key, and their number. They share a record with the communities, which they must not crowd out.
+pub const MAX_SETTING_BYTES: usize = 64;
+pub const MAX_SETTINGS: usize = 150;

@@ -1,5 +1,6 @@
 //! Where the static site is served, which an invite's link can name.
 
+use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +17,12 @@ impl WebApp {
     /// A browser does not send what follows the `#` to the host, and every client finds the invite there.
     pub fn link(&self, invite: &Invite) -> String {
         format!("{}#{invite}", self.0)
+    }
+}
+
+impl fmt::Display for WebApp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
     }
 }
 

@@ -59,6 +59,13 @@ pub fn check_relays(relays: &[String]) -> Result<(), LinkError> {
     Ok(())
 }
 
+/// A relay's address as a person types it, with or without `wss://`.
+pub fn relay_url(text: &str) -> Result<String, LinkError> {
+    let text = text.trim();
+    let url = if text.contains("://") { text.into() } else { format!("wss://{text}") };
+    check_relays(std::slice::from_ref(&url)).map(|()| url)
+}
+
 /// With this and an identity key, a member can get back everything else.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Address {

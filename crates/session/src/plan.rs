@@ -190,6 +190,7 @@ fn settings(change: SettingsChange, now_s: u64) -> Edits {
         (Field::Description, change.description.map(Setting::Text)),
         (Field::WithholdHistory, change.withhold_history.map(Setting::Flag)),
         (Field::SendQuorum, change.send_quorum.map(Setting::Number)),
+        (Field::AppUrl, change.app_url.map(Setting::Text)),
         (Field::Lockdown, change.locked_down.map(|on| from_now(on, now_s))),
     ])
 }

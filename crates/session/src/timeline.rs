@@ -1,5 +1,6 @@
 //! Messages as a member sees them, and the news of an open community.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use folkmoot_client::Progress;
@@ -100,6 +101,9 @@ pub enum Page {
     Before(Cursor),
     After(Cursor),
 }
+
+/// For each channel, the first and last Unix milliseconds of each stretch that the member has been shown.
+pub type Shown = BTreeMap<ChannelId, Vec<[u64; 2]>>;
 
 /// What the member has not read in a channel, among the posts that this home has stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]

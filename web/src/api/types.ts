@@ -4,11 +4,17 @@ export type AccountCall = { "method": "start", name: string, key: string | null,
 /**
  * Those of the communities in the backup that `key` came from.
  */
-addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
+addresses: Array<string> | null, } | { "method": "unlock", passphrase: string, 
+/**
+ * A backup's key, if the home's passphrase is forgotten. `passphrase` is then the backup's, and becomes the home's.
+ */
+key: string | null, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
 /**
  * Even if the relays cannot be told of that.
  */
 force: boolean | null, };
+
+export type DeviceCall = { "method": "offerLink", current: string | null, } | { "method": "confirmLink", digits: string, } | { "method": "withdrawLink" } | { "method": "requestLink", code: string, } | { "method": "awaitLink" } | { "method": "restore", from: string, } | { "method": "syncDevices" } | { "method": "prefer", key: string, value: string | null, };
 
 export type ChatCall = { "method": "follow", channel: string, } | { "method": "unfollow", channel: string, } | { "method": "markRead", channel: string, at: number, 
 /**
@@ -68,7 +74,19 @@ backedUp: Array<string>,
 /**
  * The relays on which that backup will look for each community.
  */
-backedUpRelays: { [key in string]: Array<string> }, };
+backedUpRelays: { [key in string]: Array<string> }, 
+/**
+ * The communities that it would find in the member's list on one of those relays, whether or not it names them.
+ */
+restorable: Array<string>, 
+/**
+ * How many other devices have lately used the account.
+ */
+otherDevices: number, 
+/**
+ * What `prefer` has set, on any device.
+ */
+settings: { [key in string]: string }, };
 
 export type Backup = { name: string, 
 /**
@@ -130,11 +148,19 @@ voidActions: Array<VoidAction>,
 /**
  * Milliseconds to add to this device's clock, before comparing it with any time here.
  */
-clockCorrection: number, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
+clockCorrection: number, 
+/**
+ * For staff: a steward on some other device has lately said that it is online.
+ */
+stewardElsewhere: boolean, lockedDown: boolean, timedOutUntil: number | null, withholdHistory: boolean, 
 /**
  * How many relays a sender must be caught up with, or 0 for a majority.
  */
 sendQuorum: number, 
+/**
+ * The web app that the owner has chosen. It goes before an invite, with a `#` between.
+ */
+appUrl: string | null, 
 /**
  * Why this device cannot write to its disk.
  */
@@ -338,7 +364,11 @@ export type ChannelChange = { name?: string, topic?: string, category?: string, 
 
 export type RoleChange = { name?: string, rank?: number, permissions?: Array<Permission>, colour?: number, };
 
-export type SettingsChange = { name?: string, description?: string, withholdHistory?: boolean, sendQuorum?: number, lockedDown?: boolean, };
+export type SettingsChange = { name?: string, description?: string, withholdHistory?: boolean, sendQuorum?: number, 
+/**
+ * The owner only. Empty for none.
+ */
+appUrl?: string, lockedDown?: boolean, };
 
 export type Done = { 
 /**

@@ -1,4 +1,4 @@
-import { Search, Settings2, Users } from "lucide-react";
+import { Bell, BellOff, Search, Settings2, Users } from "lucide-react";
 import { use, useCallback, useEffect, useState } from "react";
 import { onPush } from "../api/connection";
 import type { Channel } from "../api/types";
@@ -11,6 +11,7 @@ import { Topbar } from "../shell/Topbar";
 import { CommunityId, may, useAsk, useSeat } from "../state/community";
 import { complain, openDialog, setPanel, useOverlays } from "../state/overlays";
 import { useRoute } from "../state/route";
+import { isMuted, mute, settingsOf } from "../state/settings";
 import { useStore } from "../state/store";
 import { nowIn, useLongHidden } from "../state/time";
 import { IconButton } from "../ui/Button";
@@ -57,6 +58,7 @@ export function ChannelView({ channel }: { channel: Channel }) {
   const setIntent = useCallback((intent?: Intent) => amend(channel.id, { intent }), [channel.id]);
   const panel = useOverlays((overlays) => overlays.panel);
   const manages = useSeat(({ community }) => may(community, "channels") || may(community, "moderate"));
+  const muted = useStore((store) => isMuted(settingsOf(store), channel.id));
   const toggle = (which: "search" | "members") => ({
     "aria-pressed": panel === which,
     onPress: () => setPanel(panel === which ? null : which),
@@ -71,6 +73,12 @@ export function ChannelView({ channel }: { channel: Channel }) {
             onPress={() => openDialog(<ChannelDialog channel={channel} />)}
           />
         )}
+        <IconButton
+          icon={muted ? BellOff : Bell}
+          label="Mute this channel"
+          aria-pressed={muted}
+          onPress={() => mute(channel.id, !muted)}
+        />
         <IconButton icon={Search} label="Search" {...toggle("search")} />
         <IconButton icon={Users} label="Members" {...toggle("members")} />
       </Topbar>

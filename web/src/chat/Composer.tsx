@@ -1,8 +1,9 @@
 import { Lock, Pencil, Reply, SendHorizontal, Timer, X } from "lucide-react";
 import { type KeyboardEvent, useCallback, useEffect, useId, useLayoutEffect, useRef, useState } from "react";
-import type { Channel, Community, Person } from "../api/types";
+import type { Channel, Community, Delivery, Person } from "../api/types";
 import { useAsk, useCommunity } from "../state/community";
 import { complain } from "../state/overlays";
+import { useStore } from "../state/store";
 import { useNow } from "../state/time";
 import { IconButton } from "../ui/Button";
 import { duration, moment } from "../ui/format";
@@ -50,7 +51,7 @@ export function Composer(props: Props) {
 
 function Editor({ channel, feed, onIntent }: Props) {
   const ask = useAsk();
-  const { me, permissions } = useCommunity();
+  const { id: community, me, permissions } = useCommunity();
   const box = useRef<HTMLTextAreaElement>(null);
   const listId = useId();
   const typedAt = useRef(0);
@@ -101,6 +102,9 @@ function Editor({ channel, feed, onIntent }: Props) {
     const said = text.trim();
     if (said === "") return;
     const edited = () => feed.store.getState().posts.find(({ id }) => id === editing?.id);
+    const isUnsaved = ({ change, progress }: Delivery) => change?.post === editing?.id && progress.state !== "saved";
+    const isBeingChanged = () => [...(useStore.getState().seats[community]?.deliveries.values() ?? [])].some(isUnsaved);
+    if (editing && said === edited()?.text && !isBeingChanged()) return onIntent(undefined);
     const answered = intent?.kind === "reply" ? intent.post : undefined;
     const people = [
       ...named.filter(({ name }) => prose(said).includes(`@${name}`)),

@@ -65,7 +65,10 @@ function Row({ post, me, continued, progress, changes, latestOwn, sought, onInte
       data-mentioned={mentioned || undefined}
       data-sought={sought || undefined}
       tabIndex={-1}
-      onPointerMove={(event) => setHovered(event.pointerType === "mouse")}
+      onPointerMove={({ pointerType, currentTarget, target }) =>
+        // React passes on the events of the row's popovers too, and one that closes under the pointer is never left.
+        setHovered(pointerType === "mouse" && currentTarget.contains(target as Node))
+      }
       onPointerLeave={() => setHovered(false)}
       onFocus={() => setFocused(true)}
       onBlur={({ currentTarget, relatedTarget }) =>

@@ -61,6 +61,10 @@ export class Scroller extends Component<Props> {
       const row = this.element.querySelector<HTMLElement>(`[data-post="${CSS.escape(id)}"]`);
       row?.scrollIntoView({ block: "center" });
       row?.focus({ preventScroll: true });
+      const { scrollTop, scrollHeight, clientHeight } = this.element;
+      const isNewest =
+        this.props.feed.store.getState().atEnd && scrollHeight - scrollTop - clientHeight <= AT_BOTTOM_PX;
+      this.props.feed.pinned = isNewest;
     }
     this.settle();
   }

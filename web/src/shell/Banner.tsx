@@ -18,6 +18,7 @@ import { AtRiskNotice } from "../chat/AtRisk";
 import { GivenUpNotice } from "../chat/GivenUp";
 import { BackupReminder } from "../site/BackupReminder";
 import { isSite } from "../site/mode";
+import { UpdateOffer } from "../site/UpdateOffer";
 import { useCommunity } from "../state/community";
 import { messageOf } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
@@ -206,6 +207,7 @@ export function Banner() {
       <AtRiskNotice />
       <VoidNotice />
       <UnopenedNotice />
+      <UpdateOffer />
       {isSite && !notice && <BackupReminder />}
     </div>
   );

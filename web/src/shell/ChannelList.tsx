@@ -1,7 +1,7 @@
 import { ChevronRight, Hash, Lock, Megaphone } from "lucide-react";
 import { use, useCallback, useEffect, useMemo } from "react";
 import type { Channel } from "../api/types";
-import { CommunityId, useChannels, useSeat } from "../state/community";
+import { CommunityId, useChannels, useUnread } from "../state/community";
 import { setDrawer } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { go, href } from "../state/route";
@@ -10,13 +10,15 @@ import { VirtualList } from "../ui/VirtualList";
 
 export const channelIcon = (channel: Channel) => (channel.private ? Lock : channel.announcementOnly ? Megaphone : Hash);
 
+const ROW_PX = matchMedia("(pointer: coarse)").matches ? 44 : 32;
+
 /** A channel, or the name of a category. */
 type Row = Channel | string;
 
 export function ChannelList({ current }: { current?: string }) {
   const id = use(CommunityId);
   const channels = useChannels();
-  const unread = useSeat((seat) => seat.unread);
+  const unread = useUnread(id);
   const collapsed = usePreferences((preferences) => preferences.collapsed);
 
   const rows = useMemo(() => {
@@ -30,7 +32,7 @@ export function ChannelList({ current }: { current?: string }) {
       return category ? [category, ...shown] : shown;
     });
   }, [id, channels, collapsed, current, unread]);
-  const height = useCallback((index: number) => (typeof rows[index] === "string" ? 42 : 32), [rows]);
+  const height = useCallback((index: number) => (typeof rows[index] === "string" ? 42 : ROW_PX), [rows]);
   const position = rows.findIndex((row) => typeof row !== "string" && row.id === current);
 
   useEffect(() => {
@@ -51,6 +53,9 @@ export function ChannelList({ current }: { current?: string }) {
         const row = rows[index] as Row;
         if (typeof row === "string") {
           const key = `${id}/${row}`;
+          const hidesUnread =
+            collapsed[key] &&
+            channels.some((each) => each.category === row && each.id !== current && unread.has(each.id));
           const toggle = () => prefer({ collapsed: { ...collapsed, [key]: !collapsed[key] } });
           return (
             <button
@@ -58,9 +63,11 @@ export function ChannelList({ current }: { current?: string }) {
               className="category"
               tabIndex={tabIndex}
               aria-expanded={!collapsed[key]}
+              data-unread={hidesUnread}
               onClick={toggle}
             >
               <bdi>{row}</bdi> <ChevronRight />
+              {hidesUnread && <span className="unseen">, unread</span>}
             </button>
           );
         }

@@ -1,6 +1,7 @@
 import { Plus, Settings } from "lucide-react";
 import { Button, Link } from "react-aria-components";
 import { useShallow } from "zustand/shallow";
+import { useUnread } from "../state/community";
 import { openDialog } from "../state/overlays";
 import { href } from "../state/route";
 import { mentionsIn, useStore } from "../state/store";
@@ -42,10 +43,10 @@ export function Rail({ communities, current }: { communities: string[]; current:
 }
 
 function Entry({ id, current }: { id: string; current: boolean }) {
-  const { name, unread, mentions } = useStore(
+  const unread = useUnread(id).size > 0;
+  const { name, mentions } = useStore(
     useShallow(({ seats: { [id]: seat } }) => ({
       name: seat?.community.name ?? "",
-      unread: Boolean(seat?.unread.size),
       mentions: seat ? mentionsIn(seat) : 0,
     })),
   );

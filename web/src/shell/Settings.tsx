@@ -1,14 +1,17 @@
-import { Download } from "lucide-react";
+import { Download, MonitorSmartphone } from "lucide-react";
 import { Fragment, useState } from "react";
 import { call } from "../api/connection";
 import { notificationPermission } from "../state/notifications";
 import { openDialog, toast } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
+import { chooseTheme } from "../state/settings";
 import { useStore } from "../state/store";
 import { Button, CopyButton } from "../ui/Button";
 import { Form, Segments, Switch, TextField, useDraft } from "../ui/Form";
+import { count } from "../ui/format";
 import { Dialog, FormDialog } from "../ui/Overlay";
-import { BackupDialog, CurrentPassphrase } from "../welcome/Backup";
+import { BackupDialog, CurrentPassphrase, usePassphrases } from "../welcome/Backup";
+import { LinkDeviceDialog } from "../welcome/Devices";
 
 const THEMES = [
   ["system", "Match my system"],
@@ -23,6 +26,17 @@ const SHORTCUTS = [
   ["Shift Tab", "From the message box to the messages; then ↑ ↓ to move and Tab for actions"],
   ["Esc", "Cancel a reply, or return to the newest message"],
 ];
+
+function ProtectDialog() {
+  const { fields, checked } = usePassphrases(
+    "Folkmoot will ask for it when it starts. Several random words work well.",
+  );
+  return (
+    <FormDialog title="Set a passphrase" submit="Set passphrase" onSubmit={async () => call("protect", checked())}>
+      {fields}
+    </FormDialog>
+  );
+}
 
 function UnprotectDialog() {
   const [current, setCurrent] = useState("");
@@ -50,18 +64,27 @@ export function SettingsDialog() {
           <TextField label="Your name" isRequired {...bind("name")} />
         </Form>
       </div>
-      <Segments label="Theme" options={THEMES} value={theme} onChange={(theme) => prefer({ theme })} />
+      <Segments label="Theme" options={THEMES} value={theme} onChange={chooseTheme} />
       <Notifications />
       <h3 className="eyebrow">Your key</h3>
       <div className="row">
         <Button icon={Download} onPress={() => openDialog(<BackupDialog />)}>
           Save a backup
         </Button>
+        <Button icon={MonitorSmartphone} onPress={() => openDialog(<LinkDeviceDialog />)}>
+          Link a device
+        </Button>
         <CopyButton text={account?.npub ?? ""}>Copy public key</CopyButton>
+        <Button onPress={() => openDialog(<ProtectDialog />)}>
+          {account?.protected ? "Change the passphrase" : "Set a passphrase"}
+        </Button>
         {account?.protected && (
           <Button onPress={() => openDialog(<UnprotectDialog />)}>Stop asking for a passphrase</Button>
         )}
       </div>
+      {Boolean(account?.otherDevices) && (
+        <p className="help">Your account is also on {count(account?.otherDevices ?? 0, "other device")}.</p>
+      )}
       <h3 className="eyebrow">Keyboard</h3>
       <dl className="facts">
         {SHORTCUTS.map(([keys, effect]) => (
@@ -87,11 +110,11 @@ function Notifications() {
   const blocked = permission === "denied";
   return (
     <Switch
-      label="Desktop notifications"
+      label="Notifications"
       help={
         blocked
           ? "Your browser blocks them for this page. Its site settings can allow them."
-          : "When someone mentions you or replies to you, in any channel."
+          : "When someone mentions you or replies to you, in any channel that you have not muted."
       }
       isDisabled={blocked}
       value={wanted && permission === "granted"}

@@ -1,10 +1,11 @@
-import { ArrowLeft, Bell, CheckCheck, ChevronDown, DoorOpen, Plus, Search, UserPlus, X } from "lucide-react";
+import { ArrowLeft, Bell, CheckCheck, ChevronDown, DoorOpen, Plus, Search, UserCog, UserPlus, X } from "lucide-react";
 import { useState } from "react";
 import { Button, Separator } from "react-aria-components";
 import { ChannelDialog } from "../manage/ChannelDialog";
 import { InviteDialog } from "../manage/InviteDialog";
 import { type ManagePage, pagesFor } from "../manage/pages";
 import { OWNER_RANK } from "../manage/permissions";
+import { StewardsDialog, useIsOnlySteward } from "../manage/Stewards";
 import { may, useAsk, useCommunity, useSeat } from "../state/community";
 import { notificationPermission } from "../state/notifications";
 import { complain, openDialog, setDrawer } from "../state/overlays";
@@ -29,6 +30,7 @@ const closeDrawer = () => setDrawer(false);
 export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: string }) {
   const community = useCommunity();
   const { id, me, applicants, relays, relaysReached, hold } = community;
+  const isOnlySteward = useIsOnlySteward();
   return (
     <nav className="sidebar" aria-label={pages ? "Community pages" : "Channels"}>
       <CommunityMenu />
@@ -64,6 +66,11 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
         </>
       )}
       <BackupOffer />
+      {isOnlySteward && (
+        <Button className="nav-link only-steward" onPress={() => openDialog(<StewardsDialog />)}>
+          <UserCog /> <span>No other steward is online</span>
+        </Button>
+      )}
       <NotifyOffer />
       <div className="me">
         <Arms id={me.key} />
@@ -81,13 +88,14 @@ export function Sidebar({ pages, current }: { pages?: ManagePage[]; current?: st
   );
 }
 
-/** A key alone cannot find a community, so each one that is joined, started or moved needs a new backup. */
+/** A backup finds a community by its own address, or in the member’s list on a relay that the backup names. */
 function BackupOffer() {
   const { id, membership, relays } = useCommunity();
   const backedUp = useStore(({ account }) => account?.state === "ready" && account.backedUp.includes(id));
   const named = useStore(({ account }) => (account?.state === "ready" ? account.backedUpRelays[id] : undefined));
+  const isListed = useStore(({ account }) => account?.state === "ready" && account.restorable.includes(id));
   const hasMoved = named?.every((url) => !relays.includes(url));
-  if ((backedUp && !hasMoved) || membership !== "member") return null;
+  if (isListed || (backedUp && !hasMoved) || membership !== "member") return null;
   return (
     <div className="note waiting backup-offer">
       {hasMoved ? (

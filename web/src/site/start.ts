@@ -3,8 +3,10 @@
 import { hasUnstoredWords, onPush } from "../api/connection";
 import { connect } from "../api/worker";
 import { notify } from "../state/notifications";
+import { followMember } from "../state/settings";
 import { applyPush, setLink, useStore } from "../state/store";
 import type { Breakdown } from "./messages";
+import { keepCopy } from "./offline";
 
 const onBreakdown = (breakdown: Breakdown) => useStore.setState({ breakdown });
 
@@ -14,17 +16,24 @@ export function start() {
   if (!isSecureContext) return onBreakdown({ cause: "insecure" });
   onPush(applyPush);
   onPush(notify);
+  followMember();
   keepStorage();
   // Closing the tab may end the client too, so the browser asks first.
   addEventListener("beforeunload", (event) => hasUnstoredWords() && event.preventDefault());
   connect({ onLink: setLink, onBreakdown });
 }
 
-/** Once there is a key, asks the browser not to evict it. It may say no, so the app presses for a backup anyway. */
+/**
+ * Once there is a key, asks the browser not to evict it. It may say no, so the app presses for a backup anyway.
+ * The site is copied only then too, so that a first visit has the line to itself.
+ */
 function keepStorage() {
+  const hasCopy = Boolean(navigator.serviceWorker?.controller);
+  if (hasCopy) keepCopy().catch(console.warn);
   const stop = useStore.subscribe(({ account }) => {
     if (account?.state !== "ready") return;
     stop();
     navigator.storage.persist().catch(console.warn);
+    if (!hasCopy) keepCopy().catch(console.warn);
   });
 }

@@ -1,9 +1,10 @@
 // Hooks for screens inside one community.
 
-import { createContext, use, useCallback, useEffect, useRef, useState } from "react";
+import { createContext, use, useCallback, useEffect, useMemo, useRef, useState } from "react";
 import { type CommunityMethod, call, type Params, type Result } from "../api/connection";
-import type { Community, Done, Permission, Person } from "../api/types";
+import type { Community, Done, Permission, Person, Unread } from "../api/types";
 import { messageOf, toast } from "./overlays";
+import { isMuted, settingsOf } from "./settings";
 import { type Seat, useStore } from "./store";
 
 export const CommunityId = createContext("");
@@ -15,6 +16,16 @@ export function useSeat<T>(select: (seat: Seat) => T): T {
 
 export const useCommunity = () => useSeat((seat) => seat.community);
 export const useChannels = () => useSeat((seat) => seat.layout.channels);
+
+/** The channels to show as unread. A muted one is so only for a mention. */
+export function useUnread(community: string): ReadonlyMap<string, Unread> {
+  const unread = useStore((store) => store.seats[community]?.unread);
+  const settings = useStore(settingsOf);
+  return useMemo(
+    () => new Map([...(unread ?? [])].filter(([channel, { mentions }]) => mentions > 0 || !isMuted(settings, channel))),
+    [unread, settings],
+  );
+}
 
 /** Whether to offer an action. Every other client checks it again. */
 export function may(community: Community, permission: Permission, target?: Person): boolean {

@@ -1,14 +1,16 @@
 import { call } from "../api/connection";
 import type { Post, Push } from "../api/types";
 import { plain } from "../chat/markup";
+import { isSite } from "../site/mode";
 import { usePreferences } from "./preferences";
-import { go, useRoute } from "./route";
+import { goTo, href, useRoute } from "./route";
+import { isMuted, settingsOf } from "./settings";
 import { useStore } from "./store";
 
 export const notificationPermission = () => ("Notification" in window ? Notification.permission : "denied");
 
 /** The last notification of each channel. */
-const shown = new Map<string, { community: string; post: Post; notification: Notification }>();
+const shown = new Map<string, { community: string; post: Post; notification?: Notification }>();
 
 /** Closes the notifications of a community whose posts have been edited, deleted or hidden. */
 async function closeOutdated(stale: string) {
@@ -18,28 +20,40 @@ async function closeOutdated(stale: string) {
     const anchor = { from: { at: post.at, id: post.id } };
     const { posts } = await call("posts", { channel, anchor, limit: 1, fetch: false }, community);
     if (posts.some(({ id, text }) => id === post.id && text === post.text)) continue;
-    notification.close();
+    notification?.close();
     if (shown.get(channel) === last) shown.delete(channel);
   }
 }
 
-/** Shows a desktop notification for a mention, unless the member is looking at it. Closes it if the text is taken back. */
+/** Shows a notification for a mention, unless the member is looking at it. Closes it if the text is taken back. */
 export function notify(push: Push) {
   if (push.event === "stale") closeOutdated(push.community).catch(console.warn);
   if (push.event !== "mention" || !usePreferences.getState().notify || notificationPermission() !== "granted") return;
   const { community, post } = push;
   if (document.hasFocus() && useRoute.getState().place === post.channel) return;
+  if (isMuted(settingsOf(useStore.getState()), post.channel)) return;
   const seat = useStore.getState().seats[community];
   const channel = seat?.layout.channels.find(({ id }) => id === post.channel);
   // One tag for each channel, so that a flood of mentions replaces one notification.
-  const notification = new Notification(`${post.author.name} in #${channel?.name} · ${seat?.community.name}`, {
+  show(`${post.author.name} in #${channel?.name} · ${seat?.community.name}`, {
+    data: href(community, post.channel, post),
     body: plain(post.text).slice(0, 200),
     tag: post.channel,
     icon: document.querySelector<HTMLLinkElement>("link[rel=icon]")?.href,
-  });
-  shown.set(post.channel, { community, post, notification });
+  }).then((notification) => shown.set(post.channel, { community, post, notification }), console.warn);
+}
+
+/** A phone lets only a service worker notify, and `moot app` has none. */
+async function show(title: string, options: NotificationOptions): Promise<Notification | undefined> {
+  if (isSite) {
+    const registration = await navigator.serviceWorker.ready;
+    await registration.showNotification(title, options);
+    return (await registration.getNotifications({ tag: options.tag }))[0];
+  }
+  const notification = new Notification(title, options);
   notification.onclick = () => {
     focus();
-    go(community, post.channel, post);
+    goTo(options.data);
   };
+  return notification;
 }

@@ -36,7 +36,10 @@ export function leaveInvite(community = "") {
 }
 
 export function go(community: string, place?: string, post?: Cursor) {
-  const target = href(community, place, post);
+  goTo(href(community, place, post));
+}
+
+export function goTo(target: string) {
   setDrawer(false);
   if (target === location.hash) useRoute.setState(read(), true);
   else location.hash = target;

@@ -17,6 +17,8 @@ interface Store {
   link: Link;
   /** Why the client cannot run in this browser. */
   breakdown?: Breakdown;
+  /** The site has another version than the one that this browser runs. */
+  hasUpdate?: boolean;
   account?: Account;
   /** A forgotten community stays here, so that screens on their way out have something to draw. */
   seats: Record<string, Seat>;

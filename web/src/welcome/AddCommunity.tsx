@@ -1,27 +1,31 @@
 import { useEffect, useState } from "react";
 import { call } from "../api/connection";
 import type { Preview } from "../api/types";
-import { isSite } from "../site/mode";
-import { closeDialog, messageOf } from "../state/overlays";
+import { isSite, siteAddress } from "../site/mode";
+import { closeDialog, complain, messageOf } from "../state/overlays";
 import { go } from "../state/route";
 import { useStore } from "../state/store";
 import { Form, Segments, TextField, useDraft } from "../ui/Form";
 import { count, host, short, words } from "../ui/format";
 import { Seal } from "../ui/Person";
+import { RestoreForm } from "./Devices";
 
 const WAYS = [
   ["join", "Join a community"],
   ["create", "Start your own"],
+  ["restore", "Get mine back"],
 ] as const;
 
 const IN_REACH_OF_A_PAGE = /^wss:|^ws:\/\/(127\.0\.0\.1|localhost)([:/]|$)/;
 
+const ON_THIS_MACHINE = /^https?:\/\/(127\.0\.0\.1|\[::1\]|([^/]*\.)?localhost)[:/]/;
+
 export function AddCommunity() {
-  const [way, setWay] = useState<"join" | "create">("join");
+  const [way, setWay] = useState<(typeof WAYS)[number][0]>("join");
   return (
     <>
       <Segments label="Join or start" options={WAYS} value={way} onChange={setWay} />
-      {way === "join" ? <JoinForm /> : <CreateForm />}
+      {way === "join" ? <JoinForm /> : way === "create" ? <CreateForm /> : <RestoreForm />}
     </>
   );
 }
@@ -99,6 +103,12 @@ export function PreviewCard({ preview: { community, name, relays } }: { preview:
 function CreateForm() {
   const known = Object.values(useStore.getState().seats)[0]?.community.relays ?? [];
   const { values, bind } = useDraft({ name: "", relays: known.join("\n") });
+  const create = async () => {
+    const community = await call("create", { name: values.name.trim(), relays: words(values.relays) });
+    const appUrl = siteAddress();
+    if (appUrl && !ON_THIS_MACHINE.test(appUrl)) call("configure", { change: { appUrl } }, community).catch(complain);
+    enter(community);
+  };
   const help = (
     <>
       One on each line. Relays carry your messages but cannot read them. Any Nostr relay will do, and{" "}
@@ -107,10 +117,7 @@ function CreateForm() {
     </>
   );
   return (
-    <Form
-      submit="Create community"
-      onSubmit={() => call("create", { name: values.name.trim(), relays: words(values.relays) }).then(enter)}
-    >
+    <Form submit="Create community" onSubmit={create}>
       <TextField label="Community name" isRequired autoFocus {...bind("name")} />
       <TextField
         label="Relays"

@@ -38,33 +38,50 @@ export function BackupDialog() {
   );
 }
 
-export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): void }) {
+/** The fields for a new passphrase, after the present one if there is one. `checked` throws if they disagree. */
+export function usePassphrases(help: string) {
   const isProtected = useStore(({ account }) => account?.state === "ready" && account.protected);
-  const { values, bind } = useDraft({ current: "", passphrase: "", again: "", protect: false });
-  const [saved, setSaved] = useState<BackupSaved>();
-  if (saved) return <Saved saved={saved} onDone={onDone} />;
-
-  const save = async () => {
-    const { current, passphrase, again, protect } = values;
+  const { values, bind } = useDraft({ current: "", passphrase: "", again: "" });
+  const checked = () => {
+    const { current, passphrase, again } = values;
     if (passphrase !== again) throw new Error("The two passphrases differ.");
-    const saved = await call("backup", { passphrase, current });
-    if (protect) await call("protect", { passphrase, current });
-    setSaved(saved);
+    return { passphrase, current };
   };
   const secret = { type: "password", autoComplete: "new-password", isRequired: true } as const;
-  return (
-    <Form submit="Save backup" beside={beside} onSubmit={save}>
+  const fields = (
+    <>
       {isProtected && <CurrentPassphrase {...bind("current")} />}
       <TextField
         label="Passphrase"
-        help="It encrypts your key inside the file. Several random words work well."
+        help={help}
         minLength={8}
         autoFocus={!isProtected}
         {...secret}
         {...bind("passphrase")}
       />
       <TextField label="Passphrase again" {...secret} {...bind("again")} />
-      <Switch label="Also ask for it when Folkmoot starts" {...bind("protect")} />
+    </>
+  );
+  return { fields, checked, isProtected };
+}
+
+export function BackupForm({ beside, onDone }: { beside?: ReactNode; onDone(): void }) {
+  const { fields, checked, isProtected } = usePassphrases(
+    "It encrypts your key inside the file. Several random words work well.",
+  );
+  const [protect, setProtect] = useState(false);
+  const [saved, setSaved] = useState<BackupSaved>();
+  if (saved) return <Saved saved={saved} onDone={onDone} />;
+
+  const save = async () => {
+    const saved = await call("backup", checked());
+    if (protect) await call("protect", checked());
+    setSaved(saved);
+  };
+  return (
+    <Form submit="Save backup" beside={beside} onSubmit={save}>
+      {fields}
+      {!isProtected && <Switch label="Also ask for it when Folkmoot starts" value={protect} onChange={setProtect} />}
     </Form>
   );
 }
@@ -86,8 +103,8 @@ function Saved({ saved: { file, communities }, onDone }: { saved: BackupSaved; o
   return (
     <div className="form">
       <p role="status">
-        {contents(communities)} It holds no messages: those come back from the relays. Save a new one when you join or
-        start a community, or when one moves to other relays.
+        {contents(communities)} Your messages come back from the relays, and so do communities that you join later, once
+        one of their relays is known.
       </p>
       <p>
         Keep a copy away from this device. The file is{" "}

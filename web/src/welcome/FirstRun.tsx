@@ -9,20 +9,22 @@ import { useRoute } from "../state/route";
 import { Button } from "../ui/Button";
 import { Form, Segments, TextField, useDraft } from "../ui/Form";
 import { BackupForm, contents, readBackup } from "./Backup";
+import { NewDeviceForm } from "./Devices";
 import { Welcome } from "./Welcome";
 
 const WAYS = [
   ["new", "I’m new"],
+  ["link", "I have a device"],
   ["import", "I have a key"],
 ] as const;
 
 export const NO_SIGN_UP =
   "There is no sign-up. Your account is a key that stays on this device. Whoever can read the device’s files can take it, unless you set a passphrase, and can read your messages even then.";
 
-const OTHERS = "To get another community back, paste its address or an invite link afterwards.";
+const OTHERS = "Any others come back from the relays, once you name one of those or paste an invite.";
 
 export function FirstRun() {
-  const [way, setWay] = useState<"new" | "import">("new");
+  const [way, setWay] = useState<(typeof WAYS)[number][0]>("new");
   const [backup, setBackup] = useState<Backup>();
   const { values, bind } = useDraft({ name: backup?.name ?? "", key: backup?.key ?? "", passphrase: "" });
   // A browser that evicts the site leaves no other sign of it.
@@ -37,10 +39,9 @@ export function FirstRun() {
     const addresses = restoring?.map(({ address }) => address);
     await call("start", { name: values.name.trim(), key, passphrase: encrypted ? values.passphrase : null, addresses });
   };
-  const choose = (files: FileList | null) => files?.[0]?.text().then(readBackup).then(setBackup).catch(complain);
 
   return (
-    <Welcome step={1} title="What should people call you?">
+    <Welcome step={1} title={way === "link" ? "Bring your account here" : "What should people call you?"}>
       <p>{NO_SIGN_UP}</p>
       {isSite && wasInside && (
         <p className="note waiting">
@@ -50,33 +51,42 @@ export function FirstRun() {
         </p>
       )}
       <Segments label="How to start" options={WAYS} value={way} onChange={setWay} />
-      <Form submit="Continue" onSubmit={start}>
-        <TextField
-          label="Your name"
-          help="You can change it whenever you like."
-          isRequired
-          autoFocus
-          {...bind("name")}
-        />
-        {importing && (
+      {way === "link" ? (
+        <NewDeviceForm />
+      ) : (
+        <Form submit="Continue" onSubmit={start}>
           <TextField
-            label="Secret key"
-            type="password"
-            placeholder="nsec1… or ncryptsec1…"
-            help={`${restoring ? contents(restoring.map(({ name }) => name)) : "Any Nostr key will do. A key alone brings back no communities."} ${OTHERS}`}
-            code
+            label="Your name"
+            help="You can change it whenever you like."
             isRequired
-            {...bind("key")}
+            autoFocus
+            {...bind("name")}
           />
-        )}
-        {importing && (
-          <FileTrigger onSelect={choose} acceptedFileTypes={[".json"]}>
-            <Button>Use a backup file…</Button>
-          </FileTrigger>
-        )}
-        {encrypted && <TextField label="The key’s passphrase" type="password" isRequired {...bind("passphrase")} />}
-      </Form>
+          {importing && (
+            <TextField
+              label="Secret key"
+              type="password"
+              placeholder="nsec1… or ncryptsec1…"
+              help={`${restoring ? contents(restoring.map(({ name }) => name)) : "Any Nostr key will do, but it names no communities."} ${OTHERS}`}
+              code
+              isRequired
+              {...bind("key")}
+            />
+          )}
+          {importing && <BackupChooser onChoose={setBackup}>Use a backup file…</BackupChooser>}
+          {encrypted && <TextField label="The key’s passphrase" type="password" isRequired {...bind("passphrase")} />}
+        </Form>
+      )}
     </Welcome>
+  );
+}
+
+function BackupChooser({ onChoose, children }: { onChoose(backup: Backup): void; children: string }) {
+  const choose = (files: FileList | null) => files?.[0]?.text().then(readBackup).then(onChoose).catch(complain);
+  return (
+    <FileTrigger onSelect={choose} acceptedFileTypes={[".json"]}>
+      <Button>{children}</Button>
+    </FileTrigger>
   );
 }
 
@@ -100,6 +110,8 @@ export function BackupStep({ npub }: { npub: string }) {
 
 export function Unlock() {
   const [passphrase, setPassphrase] = useState("");
+  const [backup, setBackup] = useState<Backup>();
+  const forgotten = <BackupChooser onChoose={setBackup}>Forgotten? Use a backup…</BackupChooser>;
   if (!isSite) {
     return (
       <Welcome title="Unlock Folkmoot in your terminal">
@@ -112,9 +124,10 @@ export function Unlock() {
   }
   return (
     <Welcome title="Welcome back">
-      <Form submit="Unlock" onSubmit={() => call("unlock", { passphrase })}>
+      <Form submit="Unlock" beside={forgotten} onSubmit={() => call("unlock", { passphrase, key: backup?.key })}>
         <TextField
-          label="Passphrase"
+          label={backup ? "The backup’s passphrase" : "Passphrase"}
+          help={backup && "Folkmoot will ask for this one from now on."}
           type="password"
           autoComplete="current-password"
           isRequired

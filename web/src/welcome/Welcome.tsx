@@ -1,4 +1,5 @@
 import type { CSSProperties, ReactNode } from "react";
+import { UpdateOffer } from "../site/UpdateOffer";
 import { Arms } from "../ui/Person";
 import { Mark } from "../ui/Ring";
 
@@ -36,6 +37,7 @@ export function Welcome({ step, title, children }: { step?: number; title: strin
               Step {step} of {STEPS}
             </p>
           )}
+          <UpdateOffer />
           <h1>{title}</h1>
           {children}
         </div>

@@ -3,7 +3,7 @@
 import { execFile } from "node:child_process";
 import { promisify } from "node:util";
 import type { Browser, BrowserContext, BrowserContextOptions } from "@playwright/test";
-import { preview } from "vite";
+import { type PreviewServer, preview } from "vite";
 import { type App, Bot, MOOT } from "../processes.ts";
 import { test as base, expect, Screen, type World } from "../world.ts";
 
@@ -64,10 +64,19 @@ export function terminal(home: string, env = {}) {
 
 export class Site {
   constructor(
-    readonly address: string,
+    readonly host: PreviewServer,
     private readonly world: World,
     private readonly browser: Browser,
   ) {}
+
+  get address() {
+    return this.host.resolvedUrls?.local[0] ?? "";
+  }
+
+  /** The same world, with a site that is served from another folder. */
+  async at(folder: string): Promise<Site> {
+    return new Site(await serve(folder), this.world, this.browser);
+  }
 
   /** Gives the owner, and an invite that opens in this site. */
   async community(relays = this.world.relays.map(({ url }) => url)): Promise<[Owner, string]> {
@@ -99,12 +108,16 @@ export class Site {
   }
 }
 
+/** Below the root, as on a host that gives each project a folder. */
+function serve(outDir: string) {
+  const options = { base: "/chat/", appType: "mpa", build: { outDir } } as const;
+  return preview({ ...options, configFile: false, preview: { host: "127.0.0.1", port: 0 } });
+}
+
 export const test = base.extend<{ site: Site }>({
   site: async ({ world, browser }, use) => {
-    // Below the root, as on a host that gives each project a folder.
-    const options = { base: "/chat/", appType: "mpa", build: { outDir: "site" } } as const;
-    const host = await preview({ ...options, configFile: false, preview: { host: "127.0.0.1", port: 0 } });
-    await use(new Site(host.resolvedUrls?.local[0] ?? "", world, browser));
+    const host = await serve("site");
+    await use(new Site(host, world, browser));
     await host.close();
   },
 });

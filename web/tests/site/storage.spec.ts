@@ -118,6 +118,33 @@ test("several communities and a passphrase outlast a reload, and a removed commu
   await expect(bede.page.locator(".rail").getByRole("link")).toHaveCount(2);
 });
 
+test("a backup unlocks a browser whose passphrase is forgotten, and another's backup does not", async ({ site }) => {
+  const [, link] = await site.community();
+  const [bede, cuthbert, secret] = [await site.visitor(link), await site.visitor(link), "ebb and flow and ebb"];
+  const backups = [];
+  for (const tab of [cuthbert, bede]) {
+    await tab.join("Bede");
+    await tab.button("Save a backup").click();
+    backups.push(await saveBackup(tab, secret));
+    await tab.submit("Done");
+  }
+  await bede.button("Your settings").click();
+  await bede.inspect("site-settings");
+  await bede.button("Set a passphrase").click();
+  await bede.page.getByLabel("Passphrase", { exact: true }).fill("soon forgotten");
+  await bede.page.getByLabel("Passphrase again").fill("soon forgotten");
+  await bede.submit("Set passphrase");
+
+  await bede.page.reload();
+  for (const [i, backup] of backups.entries()) {
+    await bede.page.locator("input[type=file]").setInputFiles(backup);
+    await bede.page.getByLabel("The backup’s passphrase").fill(secret);
+    await bede.button("Unlock").click();
+    await expect(i === 0 ? bede.text("That backup is not of the account") : bede.box).toBeVisible();
+    if (i === 0) await bede.inspect("site-unlock");
+  }
+});
+
 test("a browser that refuses storage is told so before it asks to join", async ({ site, browser }) => {
   const [, link] = await site.community();
   const profile = await browser.newContext();

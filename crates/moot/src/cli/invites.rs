@@ -37,7 +37,7 @@ pub enum Command {
         /// Those who use it cannot read what was said under earlier keys
         #[arg(long)]
         no_history: bool,
-        /// Make a link that opens in a browser, in the web app at this address
+        /// Make a link that opens in a browser, in the web app at this address and not the one that the owner has set
         #[arg(long, value_name = "URL", env = "MOOT_WEB_APP")]
         web_app: Option<WebApp>,
     },
@@ -119,6 +119,8 @@ impl Command {
                 let give_up = session.wait(session.patience(), pending::<()>());
                 let NewInvite { invite, is_saved } =
                     session.community.invite(terms, give_up).await?;
+                let owners = session.community.view().await?.app_url();
+                let web_app = web_app.or_else(|| owners?.parse().ok());
                 let link = web_app.map_or_else(|| invite.to_string(), |app| app.link(&invite));
                 if !is_saved {
                     let mut queued = session.queued().await?;

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::output::table;
 use super::{Session, relays, time};
+use crate::web_app::WebApp;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Switch {
@@ -43,6 +44,9 @@ pub enum Command {
         /// Whether newcomers can read what was said under earlier keys
         #[arg(long, value_name = "on|off")]
         history: Option<Switch>,
+        /// The web app that invites open, or `none` (the owner only). Whoever serves it holds the rank of all who use it
+        #[arg(long, value_name = "URL|none", value_parser = web_app)]
+        web_app: Option<String>,
     },
 }
 
@@ -50,11 +54,15 @@ fn quorum(text: &str) -> Result<u64> {
     Ok(if text == "majority" { 0 } else { text.parse()? })
 }
 
+fn web_app(text: &str) -> Result<String> {
+    Ok(if text == "none" { String::new() } else { text.parse::<WebApp>()?.to_string() })
+}
+
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         match self {
             Self::Relays { change, anyway } => relays::run(session, change, anyway).await,
-            Self::Settings { name, description, quorum, history } => {
+            Self::Settings { name, description, quorum, history, web_app } => {
                 let majority = session.community.view().await?.relays().len() as u64 / 2 + 1;
                 ensure!(
                     quorum.is_none_or(|quorum| quorum <= majority),
@@ -64,6 +72,7 @@ impl Command {
                 let edits = [
                     (Field::Name, name.map(Setting::Text)),
                     (Field::Description, description.map(Setting::Text)),
+                    (Field::AppUrl, web_app.map(Setting::Text)),
                     (Field::SendQuorum, quorum.map(Setting::Number)),
                     (
                         Field::WithholdHistory,
@@ -99,10 +108,12 @@ async fn show(session: &Session<'_>) -> Result<()> {
         ["description".into(), description.clone()],
         ["quorum".into(), quorum.map_or("majority".into(), |quorum| quorum.to_string())],
         ["history".into(), switch(history)],
+        ["web app".into(), view.app_url().unwrap_or("none".into())],
         ["lockdown".into(), switch(lockdown)],
     ];
     let json = json!({
         "name": view.name(), "description": description, "quorum": quorum, "history": history, "lockdown": lockdown,
+        "web_app": view.app_url(),
     });
     session.answer(json, table(rows))
 }

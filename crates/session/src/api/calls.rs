@@ -23,6 +23,8 @@ pub enum AccountCall {
     },
     Unlock {
         passphrase: String,
+        /// A backup's key, if the home's passphrase is forgotten. `passphrase` is then the backup's, and becomes the home's.
+        key: Option<String>,
     },
     Rename {
         name: String,
@@ -53,6 +55,39 @@ pub enum AccountCall {
         target: Id<CommunityId>,
         /// Even if the relays cannot be told of that.
         force: Option<bool>,
+    },
+}
+
+/// Calls about the member's other devices. They name no community.
+#[expect(missing_debug_implementations, reason = "it holds passphrases and codes")]
+#[derive(Deserialize, TS)]
+#[serde(tag = "method", rename_all = "camelCase")]
+pub enum DeviceCall {
+    /// Makes a code for a new device. If the home has a passphrase, `current` must be that.
+    OfferLink {
+        current: Option<String>,
+    },
+    /// Sends the account to the device that has entered the code and shows these digits.
+    ConfirmLink {
+        digits: String,
+    },
+    WithdrawLink,
+    /// On a device with no account: enters a code, and gives the digits to show.
+    RequestLink {
+        code: String,
+    },
+    /// Answers once the other device has confirmed them, and the account is open.
+    AwaitLink,
+    /// Opens every community in the member's list. `from` is one of their relays, or a link to one of them.
+    Restore {
+        from: String,
+    },
+    /// The member has come to this device, or is leaving it.
+    SyncDevices,
+    /// Sets or removes a setting, on every device.
+    Prefer {
+        key: String,
+        value: Option<String>,
     },
 }
 

@@ -44,11 +44,15 @@ pub struct Community {
     pub void_actions: Vec<VoidAction>,
     /// Milliseconds to add to this device's clock, before comparing it with any time here.
     pub clock_correction: f64,
+    /// For staff: a steward on some other device has lately said that it is online.
+    pub steward_elsewhere: bool,
     pub locked_down: bool,
     pub timed_out_until: Option<u64>,
     pub withhold_history: bool,
     /// How many relays a sender must be caught up with, or 0 for a majority.
     pub send_quorum: u64,
+    /// The web app that the owner has chosen. It goes before an invite, with a `#` between.
+    pub app_url: Option<String>,
     /// Why this device cannot write to its disk.
     pub disk_trouble: Option<String>,
     /// Changes whenever the roster or the audit log may have.

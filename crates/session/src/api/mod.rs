@@ -58,7 +58,7 @@ mod tests {
         }
         #[rustfmt::skip]
         let types = declare!(
-            AccountCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
+            AccountCall, DeviceCall, ChatCall, ReadCall, StaffCall, Failure, Push, Account, Backup, BackedUp,
             BackupSaved, Preview,
             Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,

@@ -57,6 +57,7 @@ pub enum Push {
 
 #[derive(Debug, Clone, PartialEq, Serialize, TS)]
 #[serde(tag = "state", rename_all = "camelCase")]
+#[expect(clippy::large_enum_variant, reason = "there is one for each home")]
 pub enum Account {
     Absent,
     Locked,
@@ -73,6 +74,13 @@ pub enum Account {
         /// The relays on which that backup will look for each community.
         #[serde(rename = "backedUpRelays")]
         backed_up_relays: std::collections::BTreeMap<String, Vec<String>>,
+        /// The communities that it would find in the member's list on one of those relays, whether or not it names them.
+        restorable: Vec<Id<CommunityId>>,
+        /// How many other devices have lately used the account.
+        #[serde(rename = "otherDevices")]
+        other_devices: usize,
+        /// What `prefer` has set, on any device.
+        settings: std::collections::BTreeMap<String, String>,
     },
 }
 

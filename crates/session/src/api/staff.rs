@@ -15,6 +15,8 @@ pub struct SettingsChange {
     pub description: Option<String>,
     pub withhold_history: Option<bool>,
     pub send_quorum: Option<u64>,
+    /// The owner only. Empty for none.
+    pub app_url: Option<String>,
     pub locked_down: Option<bool>,
 }
 

@@ -14,7 +14,12 @@ impl Process {
 
     /// The posts and the mentions.
     fn unread(&self) -> (usize, usize) {
-        let mark = self.reader.marks().unwrap().into_iter().find(|mark| mark.channel == HALL);
+        let mark = self
+            .reader
+            .marks(&Default::default())
+            .unwrap()
+            .into_iter()
+            .find(|mark| mark.channel == HALL);
         mark.map_or((0, 0), |mark| (mark.unread, mark.mentions))
     }
 }

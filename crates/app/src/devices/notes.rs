@@ -1,0 +1,193 @@
+//! What this device knows of the member's others. It does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use folkmoot_protocol::ids::{ChannelId, CommunityId};
+use folkmoot_protocol::invite::Address;
+use folkmoot_runtime::devices::Record;
+use folkmoot_session::timeline::Shown;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::limits::{DEVICE_FORGOTTEN_DAYS, STAFF_LISTED, STRETCHES_SHOWN};
+
+const NAME: &str = "name";
+const SETTING: &str = "setting/";
+const COMMUNITY: &str = "community/";
+const DEVICE: &str = "device/";
+const DAY_MS: u64 = 86_400_000;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Notes {
+    pub device: String,
+    /// The home's name when it was last compared with the record's. `moot name` changes it without telling the app.
+    pub name: String,
+    /// The name, the settings, the communities and the devices.
+    pub account: Record,
+    /// For each community, the stretches of each channel that each device has shown.
+    pub marks: BTreeMap<CommunityId, Record>,
+    /// The communities that this device has had. One that is gone from it was removed, and is not brought back unasked.
+    held: BTreeSet<CommunityId>,
+    /// For each relay, the communities in the list that it was last seen to hold.
+    pub listed: BTreeMap<String, BTreeSet<CommunityId>>,
+}
+
+impl Notes {
+    pub fn new(name: String) -> Self {
+        let (account, marks, held, listed) = Default::default();
+        Self { device: new_device(), name, account, marks, held, listed }
+    }
+
+    /// Returns whether the member has changed it since.
+    pub fn note_name(&mut self, name: String, now_ms: u64) -> bool {
+        std::mem::replace(&mut self.name, name.clone()) != name
+            && self.account.set(NAME.into(), json!(name), now_ms)
+    }
+
+    /// The name that another device has chosen, if the home lacks it.
+    pub fn new_name(&self) -> Option<String> {
+        self.account.get(NAME).filter(|name| *name != self.name)
+    }
+
+    pub fn settings(&self) -> BTreeMap<String, String> {
+        self.account.under(SETTING).map(|(key, value)| (key.into(), value)).collect()
+    }
+
+    pub fn set(&mut self, key: &str, value: Option<String>, now_ms: u64) {
+        self.account.set(format!("{SETTING}{key}"), json!(value), now_ms);
+    }
+
+    pub fn note_in_use(&mut self, now_ms: u64) {
+        self.note_device(&self.device.clone(), now_ms);
+    }
+
+    pub fn note_device(&mut self, device: &str, now_ms: u64) {
+        self.account.set(format!("{DEVICE}{device}"), json!(now_ms / DAY_MS), now_ms);
+    }
+
+    pub fn other_devices(&self, now_ms: u64) -> usize {
+        let is_recent = |day: u64| day.saturating_add(DEVICE_FORGOTTEN_DAYS) > now_ms / DAY_MS;
+        self.account.under(DEVICE).filter(|&(id, day)| id != self.device && is_recent(day)).count()
+    }
+
+    /// Lists a community that the member has been in since `joined_ms`. Returns whether it is new there, or has moved.
+    pub fn list(&mut self, mut address: Address, joined_ms: u64, now_ms: u64) -> bool {
+        let key = format!("{COMMUNITY}{}", address.community);
+        let listed = self.account.get::<String>(&key).and_then(|text| text.parse::<Address>().ok());
+        // Another device has seen the member leave, and this one has yet to.
+        if listed.is_none()
+            && self.account.date_of(&key).is_some_and(|at| at / 1000 > joined_ms / 1000)
+        {
+            return false;
+        }
+        address.staff.truncate(STAFF_LISTED);
+        self.account.set(key, json!(address.to_string()), now_ms);
+        listed.is_none_or(|listed| listed.relays != address.relays)
+    }
+
+    pub fn unlist(&mut self, id: CommunityId, now_ms: u64) {
+        self.account.set(format!("{COMMUNITY}{id}"), Value::Null, now_ms);
+        self.held.remove(&id);
+        self.marks.remove(&id);
+    }
+
+    /// Returns whether this device has not had it before.
+    pub fn hold(&mut self, id: CommunityId) -> bool {
+        self.held.insert(id)
+    }
+
+    pub fn has_held(&self, id: CommunityId) -> bool {
+        self.held.contains(&id)
+    }
+
+    /// Returns whether that is news.
+    pub fn note_shown(
+        &mut self,
+        community: CommunityId,
+        channel: ChannelId,
+        shown: [u64; 2],
+        now_ms: u64,
+    ) -> bool {
+        let (marks, key) =
+            (self.marks.entry(community).or_default(), format!("{}/{channel}", self.device));
+        let mut all: Vec<[u64; 2]> = marks.get(&key).unwrap_or_default();
+        all.push(shown);
+        marks.set(key, json!(joined(all)), now_ms)
+    }
+
+    pub fn shown_elsewhere(&self, community: CommunityId) -> Shown {
+        let mut shown = Shown::new();
+        let marks = self
+            .marks
+            .get(&community)
+            .into_iter()
+            .flat_map(|marks| marks.under::<Vec<[u64; 2]>>(""));
+        for (key, stretches) in marks {
+            let Some((device, channel)) = key.split_once('/') else { continue };
+            if let Some(channel) = channel.parse().ok().filter(|_| device != self.device) {
+                shown.entry(channel).or_default().extend(stretches);
+            }
+        }
+        shown
+    }
+}
+
+pub fn new_device() -> String {
+    format!("{:08x}", rand::random::<u32>())
+}
+
+pub fn addresses(account: &Record) -> impl Iterator<Item = Address> {
+    account.under::<String>(COMMUNITY).filter_map(|(_, text)| text.parse().ok())
+}
+
+/// Makes one of those that overlap, and of the oldest if there are still too many.
+fn joined(mut stretches: Vec<[u64; 2]>) -> Vec<[u64; 2]> {
+    stretches.sort_unstable();
+    stretches.dedup_by(|[from, until], [_, earlier_end]| {
+        let overlaps = *from <= earlier_end.saturating_add(1);
+        if overlaps {
+            *earlier_end = *until.max(earlier_end);
+        }
+        overlaps
+    });
+    while stretches.len() > STRETCHES_SHOWN {
+        stretches[1][0] = stretches[0][0];
+        stretches.remove(0);
+    }
+    stretches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_another_device_has_shown_counts_as_shown_elsewhere() {
+        let (community, channel) = (CommunityId([1; 32]), ChannelId(Default::default()));
+        let (mut laptop, mut phone) = (Notes::new("Ada".into()), Notes::new("Ada".into()));
+        for shown in [[10, 20], [50, 60], [15, 30]] {
+            assert!(laptop.note_shown(community, channel, shown, 1));
+        }
+        assert!(!laptop.note_shown(community, channel, [12, 14], 2));
+        phone.marks = laptop.marks.clone();
+        assert_eq!(phone.shown_elsewhere(community)[&channel], [[10, 30], [50, 60]]);
+        assert!(laptop.shown_elsewhere(community).is_empty());
+    }
+
+    #[test]
+    fn the_oldest_stretches_become_one_when_there_are_too_many() {
+        let stretches = Vec::from_iter((0..6).map(|n| [n * 10, n * 10 + 1]));
+        assert_eq!(joined(stretches), [[0, 21], [30, 31], [40, 41], [50, 51]]);
+    }
+
+    #[test]
+    fn a_name_follows_the_member_only_once_they_have_changed_it() {
+        let (mut laptop, mut phone) = (Notes::new("Ada".into()), Notes::new("ada".into()));
+        assert!(!phone.note_name("ada".into(), 1));
+        assert!(laptop.note_name("Adelaide".into(), 2));
+        phone.account.merge(&laptop.account);
+        assert_eq!(phone.new_name().as_deref(), Some("Adelaide"));
+        assert!(!phone.note_name("Adelaide".into(), 3));
+        assert_eq!(phone.new_name(), None);
+    }
+}

@@ -1,0 +1,218 @@
+//! When the relays are visited, and what is done with what they hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use folkmoot_client::Membership;
+use folkmoot_protocol::ids::{CommunityId, EventId};
+use folkmoot_runtime::Snapshot;
+use folkmoot_runtime::host::{Instant, timeout};
+use folkmoot_session::api::to_ms;
+use folkmoot_session::names;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+
+use super::{ACCOUNT, Devices, Wishes, notes};
+use crate::limits::{
+    ALONE_ROUND_GAP, ASKED_ROUND_GAP, DEVICES_POLL, FAILED_ROUND_GAP, MARKS_ROUND_GAP,
+};
+use crate::seat::Seat;
+use crate::{Account, lock, now_ms};
+
+/// The relays to visit, each with the communities that use it.
+type Tour = BTreeMap<String, Vec<CommunityId>>;
+
+struct Rounds {
+    devices: Arc<Devices>,
+    last: Instant,
+    /// The relays that a round has tried since the start.
+    visited: BTreeSet<String>,
+    /// How long after the last round to repeat it, if a community's relays all failed.
+    retry: Option<Duration>,
+    /// The entries of the list that a community which is out of reach has been pointed to.
+    followed: BTreeSet<(Vec<String>, Option<EventId>)>,
+    stored: Instant,
+}
+
+/// Runs for as long as the account is open.
+pub async fn keep_in_step(account: Weak<Account>, devices: Arc<Devices>) {
+    let (last, stored, visited, followed) =
+        (Instant::now(), Instant::now(), BTreeSet::new(), BTreeSet::new());
+    let mut rounds = Rounds { devices, last, visited, retry: None, followed, stored };
+    while let Some(account) = account.upgrade().filter(|account| !account.is_closed()) {
+        if let Err(error) = rounds.step(&account).await {
+            tracing::warn!("cannot keep in step with other devices: {error:#}");
+        }
+        drop(account);
+        _ = timeout(DEVICES_POLL, rounds.devices.wished.notified()).await;
+    }
+}
+
+impl Rounds {
+    async fn step(&mut self, account: &Account) -> Result<()> {
+        let tour = self.devices.look_around(account).await;
+        if let Some(tour) = self.due(tour) {
+            self.round(account, tour).await?;
+        } else if self.stored.elapsed() < MARKS_ROUND_GAP {
+            return Ok(());
+        }
+        self.stored = Instant::now();
+        self.devices.store().await
+    }
+
+    /// The part of `tour` that is due now. A member with one device is spared nearly every round.
+    fn due(&self, mut tour: Tour) -> Option<Tour> {
+        let (since, is_alone) = (self.last.elapsed(), self.devices.others() == 0);
+        let mut wishes = lock(&self.devices.wishes);
+        let is_all_due = wishes.is_changed
+            || tour.keys().any(|url| !self.visited.contains(url))
+            || self.retry.is_some_and(|pause| since >= pause)
+            || wishes.is_asked && since >= if is_alone { ALONE_ROUND_GAP } else { ASKED_ROUND_GAP };
+        if is_all_due {
+            *wishes = Wishes::default();
+            return Some(tour);
+        }
+        (!is_alone && !wishes.read.is_empty() && since >= MARKS_ROUND_GAP).then(|| {
+            let read = std::mem::take(&mut wishes.read);
+            tour.retain(|_, communities| communities.iter().any(|id| read.contains(id)));
+            tour
+        })
+    }
+
+    async fn round(&mut self, account: &Account, tour: Tour) -> Result<()> {
+        let devices = self.devices.clone();
+        lock(&devices.notes).note_in_use(now_ms());
+        self.visited.extend(tour.keys().cloned());
+        let mut unserved = BTreeSet::from_iter(tour.values().flatten().copied());
+        let visit = async |url: String, communities: Vec<CommunityId>| {
+            let shelf = devices.take(&url, &communities).await;
+            let given = async { devices.give(&url, shelf?, &communities).await }.await;
+            given.map(|()| communities).map_err(|error| tracing::debug!(url, %error, "no record"))
+        };
+        let mut visits = FuturesUnordered::new();
+        for (url, communities) in tour {
+            visits.push(visit(url, communities));
+        }
+        let mut outcome = Ok(());
+        while let Some(served) = visits.next().await {
+            unserved.retain(|id| !served.iter().flatten().any(|served| served == id));
+            outcome = outcome.and(devices.apply(account).await);
+        }
+        let longer = |pause: Duration| (pause * 2).min(ALONE_ROUND_GAP);
+        self.retry = (!unserved.is_empty()).then(|| self.retry.map_or(FAILED_ROUND_GAP, longer));
+        self.last = Instant::now();
+        outcome.and(self.follow_moves(account).await)
+    }
+
+    /// A device that has slept through a change of relays may find the old ones gone, and the new ones only in the list.
+    async fn follow_moves(&mut self, account: &Account) -> Result<()> {
+        let listed = Vec::from_iter(notes::addresses(&lock(&self.devices.notes).account));
+        for address in listed {
+            let Ok(seat) = account.seat(address.community) else { continue };
+            let Snapshot { status, view, .. } = seat.community.stored_snapshot().await?;
+            if !status.caught_up
+                && view.relays() != address.relays
+                && self.followed.insert((address.relays.clone(), address.epoch))
+            {
+                seat.community.follow_link(&self.devices.home, address).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Devices {
+    /// Brings the notes up to date with this device, and says which relays should hold them.
+    async fn look_around(&self, account: &Account) -> Tour {
+        // A backup will look for the list on the relays that it names, however old.
+        let named = self.home.backed_up_relays().into_values().flatten();
+        let mut tour = Tour::from_iter(named.map(|url| (url, Vec::new())));
+        let mut is_changed = lock(&self.notes).note_name(self.home.name(), now_ms());
+        for seat in account.seats() {
+            let Ok(Snapshot { status, view, address }) = seat.community.stored_snapshot().await
+            else {
+                continue;
+            };
+            if lock(&self.notes).hold(address.community)
+                && let Err(error) = self.note_earlier_marks(&seat).await
+            {
+                tracing::warn!("cannot tell other devices what was read before: {error}");
+            }
+            if status.membership != Membership::Member {
+                continue;
+            }
+            for url in &address.relays {
+                tour.entry(url.clone()).or_default().push(address.community);
+            }
+            if status.caught_up {
+                let joined_ms = to_ms(names::account(&view, view.me()).joined_at);
+                is_changed |= lock(&self.notes).list(address, joined_ms, now_ms());
+            }
+        }
+        lock(&self.wishes).is_changed |= is_changed;
+        tour
+    }
+
+    async fn note_earlier_marks(&self, seat: &Seat) -> Result<()> {
+        for mark in seat.community.marks().await? {
+            let before_mention = mark.first_mention.map(|first| first.at_ms.saturating_sub(1));
+            let until = mark.read_ms.min(before_mention.unwrap_or(u64::MAX));
+            if until > 0 {
+                self.note_shown(seat.community.id(), mark.channel, 0..=until);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes this device agree with the notes.
+    pub async fn apply(&self, account: &Account) -> Result<()> {
+        let (name, lacking) = {
+            let mut notes = lock(&self.notes);
+            lock(&self.wishes).is_changed |= notes.note_name(self.home.name(), now_ms());
+            let listed = notes::addresses(&notes.account);
+            let lacking = listed.filter(|address| !notes.has_held(address.community));
+            (notes.new_name(), Vec::from_iter(lacking))
+        };
+        let adopted = account.adopt(name.clone(), lacking).await;
+        if let Some(name) = name.filter(|name| *name == self.home.name()) {
+            lock(&self.notes).name = name;
+        }
+        for seat in account.seats() {
+            let shown = lock(&self.notes).shown_elsewhere(seat.community.id());
+            seat.set_shown_elsewhere(shown).await;
+        }
+        adopted
+    }
+
+    /// Opens every community in the list on `relays`, of which one must answer. It writes nothing to them.
+    pub async fn restore(&self, account: &Account, relays: &[String]) -> Result<Vec<CommunityId>> {
+        let mut reads = FuturesUnordered::new();
+        for url in relays {
+            reads.push(async move {
+                self.take(url, &[]).await.map_err(|error| anyhow!("the relay {url} {error}"))
+            });
+        }
+        let mut outcome = Err(anyhow!("no relay was named"));
+        while let Some(shelf) = reads.next().await {
+            outcome = match shelf.map(|shelf| shelf.get(ACCOUNT)) {
+                Ok(Some(list)) => Ok(Vec::from_iter(notes::addresses(&list))),
+                Ok(None) => Ok(Vec::new()),
+                Err(error) => outcome.map_err(|_| error),
+            };
+            if outcome.as_ref().is_ok_and(|listed| !listed.is_empty()) {
+                break;
+            }
+        }
+        let listed = outcome?;
+        ensure!(
+            !listed.is_empty(),
+            "no community of this key is listed there. Try another relay, or paste an invite"
+        );
+        let ids = listed.iter().map(|address| address.community).collect();
+        account.adopt(None, listed).await?;
+        self.apply(account).await?;
+        Ok(ids)
+    }
+}

@@ -1,0 +1,289 @@
+//! Hands the account to a new device.
+//!
+//! The code is a hash of the old device's throwaway key, so nobody can stand between the two. Whoever overhears it can put
+//! their own key in place of the new device's, but cannot learn which digits that key would have to give.
+
+use std::fmt;
+use std::str::FromStr;
+
+use folkmoot_protocol::crypto::{self, Secret, SecretKey};
+use folkmoot_protocol::ids::PublicKey;
+use folkmoot_protocol::invite::relay_url;
+use futures_util::FutureExt;
+use futures_util::future::select_ok;
+
+use super::{Shelf, ShelfError};
+use crate::Home;
+use crate::driver::WebSockets;
+use crate::host::{Instant, sleep};
+use crate::limits::{PAIRING_LIFE, PAIRING_POLL, PAIRING_TRIES};
+
+/// Crockford's base 32, which leaves out the letters that look like digits.
+const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+const CODE_LETTERS: usize = 16;
+
+/// The slots: each device's throwaway key, and the account.
+const OFFER: &str = "offer";
+const REQUEST: &str = "request";
+const GRANT: &str = "grant";
+
+#[derive(Debug, thiserror::Error)]
+pub enum PairingError {
+    #[error("devices find each other on a community's relays, so join or start a community first")]
+    NoRelays,
+    #[error("the relay {0} {1}")]
+    Relay(String, ShelfError),
+    #[error("a code is {CODE_LETTERS} letters and digits, then @ and a relay's address")]
+    Malformed,
+    #[error("no device is offering that code. Check each letter, or make a new code")]
+    Unknown,
+    #[error("that code has been used or has run out. Make a new one")]
+    Spent,
+    #[error("no device has entered the code yet")]
+    NoRequest,
+    #[error("those are not the digits of the device that entered the code")]
+    WrongDigits,
+}
+
+type Result<T> = std::result::Result<T, PairingError>;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct Code {
+    letters: [u8; CODE_LETTERS],
+    relay: String,
+}
+
+impl Code {
+    fn new(key: PublicKey, relay: &str) -> Self {
+        let hash: [u8; CODE_LETTERS] = crypto::hash("folkmoot/1/pairing-code", &[&key.0]);
+        let letters = hash.map(|byte| ALPHABET[usize::from(byte) % ALPHABET.len()]);
+        Self { letters, relay: relay.into() }
+    }
+
+    async fn shelf(&self, sockets: &WebSockets) -> Result<Shelf> {
+        let secret = Secret(crypto::hash("folkmoot/1/pairing-shelf", &[&self.letters]));
+        Shelf::open(sockets, &self.relay, &secret).await.map_err(|error| self.blame(error))
+    }
+
+    fn blame(&self, error: ShelfError) -> PairingError {
+        PairingError::Relay(self.relay.clone(), error)
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let groups = Vec::from_iter(self.letters.chunks(4).map(String::from_utf8_lossy));
+        let relay = self.relay.strip_prefix("wss://").unwrap_or(&self.relay);
+        write!(f, "{}@{}", groups.join("-"), relay.trim_end_matches('/'))
+    }
+}
+
+impl FromStr for Code {
+    type Err = PairingError;
+
+    /// Forgives what a person types: either case, any spaces and dashes, and a letter for the digit that it looks like.
+    fn from_str(text: &str) -> Result<Self> {
+        let (letters, relay) = text.split_once('@').ok_or(PairingError::Malformed)?;
+        let letters = letters.bytes().filter(u8::is_ascii_alphanumeric).map(|letter| match letter
+            .to_ascii_uppercase()
+        {
+            b'O' => b'0',
+            b'I' | b'L' => b'1',
+            letter => letter,
+        });
+        let letters = Vec::from_iter(letters).try_into().map_err(|_| PairingError::Malformed)?;
+        Ok(Self { letters, relay: relay_url(relay).map_err(|_| PairingError::Malformed)? })
+    }
+}
+
+/// What the two devices, and nobody else, can work out.
+#[derive(Debug)]
+struct Bond(Secret);
+
+impl Bond {
+    fn new(own: &SecretKey, other: PublicKey) -> Option<Self> {
+        let (a, b) = (own.public().0.min(other.0), own.public().0.max(other.0));
+        Some(Self(own.agree(&other).ok()?.derive("folkmoot/1/pairing", &[&a, &b])))
+    }
+
+    fn digits(&self) -> String {
+        let number = u64::from_le_bytes(self.0.tag("folkmoot/1/pairing-digits", &[]));
+        format!("{:06}", number % 1_000_000)
+    }
+}
+
+/// The part of the device that has the account.
+pub struct Offer {
+    sockets: WebSockets,
+    code: Code,
+    key: SecretKey,
+    ends: Instant,
+    tries_left: u32,
+}
+
+impl Offer {
+    /// The code names the first of `relays` to take it.
+    pub async fn make(home: &Home, relays: &[String]) -> Result<Self> {
+        if relays.is_empty() {
+            return Err(PairingError::NoRelays);
+        }
+        let sockets = home.sockets();
+        let offer_at = async |relay: &String| {
+            let key = SecretKey::random(&mut rand::rng());
+            let code = Code::new(key.public(), relay);
+            let mut shelf = code.shelf(&sockets).await?;
+            shelf.put(OFFER, &key.public()).await.map_err(|error| code.blame(error))?;
+            // One that only says that it has taken it would be the quickest every time.
+            shelf = code.shelf(&sockets).await?;
+            let dropped = || code.blame(ShelfError::Dropped);
+            shelf.get::<PublicKey>(OFFER).ok_or_else(dropped)?;
+            Ok::<_, PairingError>((code, key))
+        };
+        let offers = Vec::from_iter(relays.iter().map(|relay| offer_at(relay).boxed()));
+        let (code, key) = select_ok(offers).await?.0;
+        let ends = Instant::now() + PAIRING_LIFE;
+        Ok(Self { sockets, code, key, ends, tries_left: PAIRING_TRIES })
+    }
+
+    pub fn code(&self) -> String {
+        self.code.to_string()
+    }
+
+    /// Gives `account` to the device that shows these digits. It works once.
+    pub async fn confirm(&mut self, digits: &str, account: &str) -> Result<()> {
+        if self.tries_left == 0 || Instant::now() >= self.ends {
+            return Err(PairingError::Spent);
+        }
+        let mut shelf = self.code.shelf(&self.sockets).await?;
+        let other = shelf.get(REQUEST).ok_or(PairingError::NoRequest)?;
+        self.tries_left -= 1;
+        let digits = digits.replace(|each: char| !each.is_ascii_digit(), "");
+        let bond = Bond::new(&self.key, other).filter(|bond| bond.digits() == digits);
+        let bond = bond.ok_or(PairingError::WrongDigits)?;
+        let sealed = bond.0.seal(account.as_bytes(), &[], &mut rand::rng());
+        let sealed = base64_simd::STANDARD.encode_to_string(sealed);
+        shelf.put(GRANT, &sealed).await.map_err(|error| self.code.blame(error))?;
+        self.tries_left = 0;
+        Ok(())
+    }
+}
+
+/// The part of the new device.
+pub struct Request {
+    sockets: WebSockets,
+    code: Code,
+    bond: Bond,
+    ends: Instant,
+}
+
+impl Request {
+    pub async fn make(code: &str) -> Result<Self> {
+        let (code, sockets): (Code, _) = (code.parse()?, WebSockets::default());
+        let mut shelf = code.shelf(&sockets).await?;
+        let key = SecretKey::random(&mut rand::rng());
+        let offered = shelf.get(OFFER).filter(|&other| Code::new(other, &code.relay) == code);
+        let bond = offered.and_then(|other| Bond::new(&key, other)).ok_or(PairingError::Unknown)?;
+        if shelf.get::<String>(GRANT).is_some() {
+            return Err(PairingError::Spent);
+        }
+        shelf.put(REQUEST, &key.public()).await.map_err(|error| code.blame(error))?;
+        Ok(Self { sockets, code, bond, ends: Instant::now() + PAIRING_LIFE })
+    }
+
+    pub fn digits(&self) -> String {
+        self.bond.digits()
+    }
+
+    /// Waits for what [`Offer::confirm`] is given.
+    pub async fn granted(&self) -> Result<String> {
+        while Instant::now() < self.ends {
+            match self.watch().await {
+                Err(PairingError::Relay(url, error)) => {
+                    tracing::debug!(url, %error, "still waiting")
+                }
+                outcome => return outcome,
+            }
+            sleep(PAIRING_POLL).await;
+        }
+        Err(PairingError::Spent)
+    }
+
+    /// For as long as one connection lasts.
+    async fn watch(&self) -> Result<String> {
+        let mut shelf = self.code.shelf(&self.sockets).await?;
+        while Instant::now() < self.ends {
+            if let Some(sealed) = shelf.get::<String>(GRANT) {
+                let sealed = base64_simd::STANDARD.decode_to_vec(sealed).unwrap_or_default();
+                let account = self.bond.0.open(&sealed, &[]).map_err(|_| PairingError::Spent)?;
+                return String::from_utf8(account).map_err(|_| PairingError::Spent);
+            }
+            sleep(PAIRING_POLL).await;
+            shelf.read().await.map_err(|error| self.code.blame(error))?;
+        }
+        Err(PairingError::Spent)
+    }
+}
+
+impl fmt::Debug for Offer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Offer").field(&self.code.relay).finish()
+    }
+}
+
+impl fmt::Debug for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Request").field(&self.code.relay).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkmoot_relay::{Config, Relay};
+
+    use super::*;
+    use crate::Identity;
+
+    async fn offer() -> (Offer, Relay, tempfile::TempDir) {
+        let folder = tempfile::tempdir().unwrap();
+        let relay = Relay::start(Config::new(folder.path().join("relay"))).unwrap();
+        let home =
+            Home::create(folder.path().join("home"), "Ana", Identity::generate(), None).unwrap();
+        (Offer::make(&home, &[relay.url()]).await.unwrap(), relay, folder)
+    }
+
+    #[tokio::test]
+    async fn a_code_works_once_however_it_is_typed() {
+        let (mut offer, _relay, _folder) = offer().await;
+        assert!(matches!(offer.confirm("000000", "key").await, Err(PairingError::NoRequest)));
+        let (letters, relay) =
+            offer.code().split_once('@').map(|(a, b)| (a.to_owned(), b.to_owned())).unwrap();
+        let typed = letters.to_lowercase().replace('-', " ").replace('0', "o").replace('1', "l");
+        let request = Request::make(&format!(" {typed} @ {relay}/\n")).await.unwrap();
+        offer.confirm(&request.digits(), "key").await.unwrap();
+        assert_eq!(request.granted().await.unwrap(), "key");
+
+        assert!(matches!(Request::make(&offer.code()).await, Err(PairingError::Spent)));
+        assert!(matches!(offer.confirm(&request.digits(), "key").await, Err(PairingError::Spent)));
+    }
+
+    #[tokio::test]
+    async fn whoever_overhears_a_code_gets_nothing() {
+        let (mut offer, _relay, _folder) = offer().await;
+        let phone = Request::make(&offer.code()).await.unwrap();
+        let thief = Request::make(&offer.code()).await.unwrap();
+        for _ in 0..PAIRING_TRIES {
+            let outcome = offer.confirm(&phone.digits(), "key").await;
+            assert!(matches!(outcome, Err(PairingError::WrongDigits)));
+        }
+        assert!(matches!(offer.confirm(&thief.digits(), "key").await, Err(PairingError::Spent)));
+        assert_eq!(offer.code.shelf(&offer.sockets).await.unwrap().get::<String>(GRANT), None);
+    }
+
+    #[tokio::test]
+    async fn nor_can_they_pass_for_the_old_device() {
+        let (offer, _relay, _folder) = offer().await;
+        let forged = SecretKey::random(&mut rand::rng()).public();
+        offer.code.shelf(&offer.sockets).await.unwrap().put(OFFER, &forged).await.unwrap();
+        assert!(matches!(Request::make(&offer.code()).await, Err(PairingError::Unknown)));
+    }
+}

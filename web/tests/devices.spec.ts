@@ -1,0 +1,164 @@
+// One member on several devices.
+
+import { readFileSync } from "node:fs";
+import type { Backup } from "../src/api/types.ts";
+import { expect, invite, type Member, test, type World } from "./world.ts";
+
+const SECRET = "ebb and flow and ebb";
+const ready = ({ bot: { account } }: Member) => (account?.state === "ready" ? account : undefined);
+const lastCode = ({ app }: Member) => [...app.terminal.matchAll(/new device: (\S+)\n/g)].at(-1)?.[1] ?? "";
+
+async function link(world: World, member: Member): Promise<Member> {
+  const other = await world.newcomer();
+  await member.bot.call("offerLink", {});
+  await expect.poll(() => lastCode(member)).toContain("@");
+  await member.bot.call("confirmLink", { digits: await other.bot.call("requestLink", { code: lastCode(member) }) });
+  await other.bot.call("awaitLink", {});
+  await expect(other.box).toBeVisible();
+  return other;
+}
+
+/** As when a member puts one device down and picks the other up. */
+async function passes(from: Member, to: Member, check: () => Promise<void>) {
+  await expect(async () => {
+    for (const { page } of [from, to]) await page.evaluate(() => dispatchEvent(new Event("focus")));
+    await check();
+  }).toPass();
+}
+const SOON = { timeout: 1000 };
+
+async function restore(world: World, file: string): Promise<Member> {
+  const [device, { name, key, communities }] = [
+    await world.newcomer(),
+    JSON.parse(readFileSync(file, "utf8")) as Backup,
+  ];
+  await device.bot.call("start", { name, key, passphrase: SECRET, addresses: communities.map((one) => one.address) });
+  return device;
+}
+
+test("a code and its digits link a device, and the token alone does not", async ({ world }) => {
+  const [[ada], phone] = await Promise.all([world.community("Ada"), world.newcomer()]);
+  await ada.say("Written on the laptop");
+  expect(await ada.bot.call("offerLink", {})).toBeNull();
+  await expect.poll(() => lastCode(ada)).toContain("@");
+  const replaced = lastCode(ada);
+  await ada.button("Your settings").click();
+  await ada.button("Link a device").click();
+  await ada.inspect("link-begin");
+  await ada.button("Make a code").click();
+  await expect.poll(() => lastCode(ada)).not.toBe(replaced);
+
+  await phone.page.getByText("I have a device", { exact: true }).click();
+  await phone.page.getByLabel("Code").fill(lastCode(ada).replace(/^..../, "2222"));
+  await phone.button("Continue").click();
+  await expect(phone.text("No device is offering that code.")).toBeVisible();
+  await phone.inspect("link-code");
+  await phone.page.getByLabel("Code").fill(lastCode(ada).toLowerCase());
+  await phone.button("Continue").click();
+  const digits = await phone.page.locator(".device-digits").innerText();
+  await phone.inspect("link-digits");
+
+  await ada.page.getByLabel("The six digits").fill(digits.replace(/\d/, (digit) => String((Number(digit) + 1) % 10)));
+  await ada.button("Link it").click();
+  await expect(ada.text("Those are not the digits")).toBeVisible();
+  await ada.inspect("link-confirm");
+  expect(phone.bot.account?.state).toBe("absent");
+  await ada.page.getByLabel("The six digits").fill(digits);
+  await ada.submit("Link it");
+  await expect(phone.post("Written on the laptop")).toBeVisible();
+  expect(phone.key).toBe(ada.key);
+  for (const device of [ada, phone]) await expect.poll(() => ready(device)?.otherDevices).toBe(1);
+});
+
+test("a name, settings and new communities follow the member, though three relays are down", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  const phone = await link(world, ada);
+  await Promise.all(world.relays.slice(0, 3).map((relay) => relay.kill()));
+  await phone.bot.call("rename", { name: "Adelaide" });
+  await phone.button("Mute this channel").click();
+  await phone.button("Your settings").click();
+  await phone.dialog.getByText("Dark").click();
+  await passes(phone, ada, async () => {
+    await expect(ada.page.locator("html")).toHaveAttribute("data-theme", "dark", SOON);
+    await expect(ada.button("Mute this channel")).toHaveAttribute("aria-pressed", "true", SOON);
+    expect(ready(ada)?.name).toBe("Adelaide");
+  });
+  await ada.bot.call("create", { name: "Allotments", relays: world.relays.slice(5).map(({ url }) => url) });
+  await passes(ada, phone, async () => expect(ready(phone)?.communities).toHaveLength(2));
+});
+
+test("what is read on one device is read on the other, but not a mention that neither has shown", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  for (const name of ["news", "asks"]) await ada.bot.call("createChannel", { private: false, change: { name } });
+  const phone = await link(world, bede);
+  await expect.poll(() => bede.bot.channel("asks")).not.toBe("");
+  await ada.bot.say("The tide is in", "news");
+  await ada.bot.say("Where are you, @Bede?", "asks");
+  for (const device of [bede, phone]) {
+    await expect(device.channel("news")).toHaveAttribute("data-unread", "true");
+    await expect(device.channel("asks")).toContainText("1");
+  }
+
+  // The phone has shown only what came after the mention.
+  const [asks, after] = [bede.bot.channel("asks"), (phone.bot.mentions[0]?.at ?? 0) + 1];
+  await phone.bot.call("markRead", { channel: asks, from: after, at: after + 1 });
+  await phone.channel("news").click();
+  await expect(phone.post("The tide is in")).toBeVisible();
+  await passes(phone, bede, () => expect(bede.channel("news")).toHaveAttribute("data-unread", "false", SOON));
+  await expect(bede.channel("asks")).toContainText("1");
+
+  await phone.channel("asks").click();
+  await passes(phone, bede, () => expect(bede.channel("asks")).toHaveAttribute("data-unread", "false", SOON));
+});
+
+test("a backup made at any time restores every community, also after a change of all the relays", async ({ world }) => {
+  const urls = world.relays.map(({ url }) => url);
+  const ada = await world.newcomer();
+  await ada.bot.call("start", { name: "Ada" });
+  const { file: keyOnly } = await ada.bot.call("backup", { passphrase: SECRET });
+  const first = await ada.bot.call("create", { name: "Tidewater Commons", relays: urls.slice(0, 3) });
+  await expect(ada.box).toBeVisible();
+  await ada.say("Before the move");
+  await expect(ada.post("Before the move")).toContainText("Saved on");
+  const { file: early } = await ada.bot.call("backup", { passphrase: SECRET });
+  await ada.bot.call("setRelays", { relays: urls.slice(3, 6), anyway: false });
+  await expect.poll(() => ada.bot.community?.relays, { timeout: 60_000 }).toEqual(urls.slice(3, 6));
+  await expect.poll(async () => (await ada.bot.call("trust", {})).formerRelays, { timeout: 60_000 }).toEqual([]);
+  await ada.bot.call("create", { name: "Allotments", relays: urls.slice(6) });
+
+  const second = await restore(world, early);
+  await passes(ada, second, async () => expect(ready(second)?.communities).toHaveLength(2));
+  await Promise.all([second.app, ada.app, ...world.relays.slice(0, 3)].map((process) => process.kill()));
+
+  const third = await restore(world, keyOnly);
+  await third.button("Later").click();
+  await third.text("Get mine back").click();
+  await third.page.getByLabel("A relay or an invite").fill(urls[0] as string);
+  await third.button("Find my communities").click();
+  await expect(third.text("cannot be reached")).toBeVisible();
+  await third.inspect("restore-from-a-relay");
+  await third.page.getByLabel("A relay or an invite").fill(` ${urls[4]}/ `);
+  await third.button("Find my communities").click();
+  await expect.poll(() => ready(third)?.communities).toHaveLength(2);
+  await third.page.locator(`.rail a[href$="${first}"]`).click();
+  await expect(third.post("Before the move")).toBeVisible();
+});
+
+test("a community that the member has left and removed does not come back", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const [left, kept] = [bede.bot.community?.id ?? "", await world.newcomer()];
+  await kept.bot.call("start", { name: "Cuthbert" });
+  await kept.bot.call("create", { name: "Allotments", relays: [world.relays[0]?.url ?? ""] });
+  await expect.poll(() => kept.bot.community?.hold).toBeNull();
+  await bede.bot.call("leave", {});
+  await expect(bede.text("You left this community.")).toBeVisible();
+  await bede.bot.call("forget", { target: left });
+  const stays = await bede.bot.call("join", { link: await invite(kept.bot) });
+  await expect(bede.box).toBeVisible();
+  const { file } = await bede.bot.call("backup", { passphrase: SECRET });
+  await expect.poll(() => ready(bede)?.restorable).toEqual([stays]);
+
+  const device = await restore(world, file);
+  expect(await device.bot.call("restore", { from: await invite(ada.bot) })).toEqual([stays]);
+  for (const each of [bede, device]) expect(ready(each)?.communities).toEqual([stays]);
+});
