@@ -37,6 +37,7 @@ impl Client {
     /// Whatever a part does that an earlier one must see calls for another pass.
     pub(crate) fn drive(&mut self) {
         self.receive();
+        self.signer.log.fold_packs(&mut self.core);
         self.signer.log.fold_early(&mut self.core);
         let (mut pass, now) = (Pass::default(), self.core.io.now);
         self.core.io.agenda.expire(now);

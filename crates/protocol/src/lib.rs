@@ -17,5 +17,6 @@ pub mod message;
 pub mod pack;
 pub mod publish;
 pub mod request;
+pub mod signatures;
 pub mod text;
 pub mod wire;

@@ -20,7 +20,7 @@ pub enum DecodedPayload {
         needs: Vec<EventId>,
         weight: usize,
     },
-    /// A pack whose signatures were checked while it waited for its turn, up to the first that was forged.
+    /// A pack whose signatures have been checked, up to the first that was forged.
     Checked {
         events: Vec<Arc<ControlEvent>>,
         needs: Vec<EventId>,
@@ -64,6 +64,10 @@ impl DecodedPayload {
             Payload::Attestation(_) => Self::Attestation,
             Payload::Loan(_) => Self::Loan,
         })
+    }
+
+    pub fn is_unchecked_pack(&self) -> bool {
+        matches!(self, Self::Pack { .. })
     }
 
     pub fn unverified(&self) -> &[Unverified] {

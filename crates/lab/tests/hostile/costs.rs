@@ -177,6 +177,7 @@ fn a_first_join_after_two_thousand_events() {
     moot.members[newcomer].lag = TICK;
     let cost = cost_of("join", &mut moot, newcomer, |moot| assert_caught_up(moot, newcomer));
     assert!(cost.requests() <= 210 && cost.bytes_in + cost.bytes_out < 800_000);
+    assert!(cost.checks < 60, "a batch counts as one");
 }
 
 /// Meg leaves events that are as large as they can be, and that nothing cites.

@@ -6,6 +6,7 @@ use crate::codec_struct;
 use crate::crypto::{self, SecretKey, Signature};
 use crate::ids::{CommunityId, EventId, MemberKey, Scope};
 use crate::limits::{MAX_BATCH, MAX_CONTROL_EVENT_BYTES, MAX_EDITS, MAX_PARENTS};
+use crate::signatures::{self, Signed};
 
 const VERSION: u8 = 1;
 
@@ -121,6 +122,25 @@ impl Unverified {
         }
         self.signer.verify(&self.id.0, &self.signature).map_err(|_| ControlError::BadSignature)?;
         Ok(ControlEvent(self))
+    }
+
+    /// The same for many at once, which costs a third as much. One wrong signature fails them all.
+    pub fn verify_all(
+        events: Vec<Self>,
+        community: CommunityId,
+    ) -> Result<Vec<ControlEvent>, ControlError> {
+        if events.iter().any(|event| event.community() != community) {
+            return Err(ControlError::ForeignCommunity);
+        }
+        let signed = events.iter().map(|event| Signed {
+            key: event.signer,
+            hash: event.id.0,
+            signature: &event.signature,
+        });
+        match signatures::are_all_right(&Vec::from_iter(signed)) {
+            true => Ok(events.into_iter().map(ControlEvent).collect()),
+            false => Err(ControlError::BadSignature),
+        }
     }
 
     /// Skips the signature check, for an event read back from the client's own disk, where only checked ones go.
