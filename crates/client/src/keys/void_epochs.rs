@@ -50,7 +50,7 @@ pub fn may_have_rotated(
     let margin = EPOCH_DATE_MARGIN.as_secs();
     let is_theirs =
         |event: &&ControlEvent| matches!(*event.action(), Action::Grant { to, .. } if to == signer);
-    let grants = Vec::from_iter(authority.events().map(|event| &**event).filter(is_theirs));
+    let grants = Vec::from_iter(authority.all_grants().map(|event| &**event).filter(is_theirs));
     let appointed = grants.iter().map(|grant| grant.at()).min().unwrap_or(0);
     // A term whose grant is void has no ending of its own.
     let voided = grants.iter().filter_map(|grant| Some(ended_term(authority, grant)?.1.id()));

@@ -69,19 +69,21 @@ impl Backdated {
         }
         // A mark in the future was made by a wrong clock.
         let read_until = if self.read_until <= now { self.read_until } else { 0 };
+        let due = |event: &ControlEvent| event.at().saturating_add(BACKDATING_SLACK_S);
+        let counts = |event: &&&Arc<ControlEvent>| core.authority.event_rank(event.id()).is_some();
+        let late = core.news.placed.iter().filter(|event| due(event) < now);
+        let (backdated, mut missed): (Vec<_>, Vec<_>) =
+            late.partition(|each| due(each) < read_until);
+        for event in backdated.iter().filter(counts) {
+            Arc::make_mut(&mut core.arrivals).backdated.insert(event.id(), now);
+            core.io.put(Key::Backdated(event.id()), &now);
+        }
+        // A batch keeps only its first and last dates.
+        missed.sort_by_key(|event| event.at());
+        let ends = missed.iter().find(counts).into_iter().chain(missed.iter().rfind(counts));
         let mut batch = None;
-        for event in &core.news.placed {
-            let due = event.at().saturating_add(BACKDATING_SLACK_S);
-            if due >= now || core.authority.event_rank(event.id()).is_none() {
-                continue;
-            }
-            let arrivals = Arc::make_mut(&mut core.arrivals);
-            if due < read_until {
-                arrivals.backdated.insert(event.id(), now);
-                core.io.put(Key::Backdated(event.id()), &now);
-            } else {
-                batch = Some(arrivals.note_late(event.at(), now));
-            }
+        for event in ends {
+            batch = Some(Arc::make_mut(&mut core.arrivals).note_late(event.at(), now));
         }
         if let Some(began) = batch {
             core.io.put(Key::LateBatch(began), &core.arrivals.batches[&began]);

@@ -117,8 +117,7 @@ pub fn is_open_to_the_removed(authority: &Authority, scope: Scope) -> bool {
 /// The owner's newest list that has had former relays. Members [lend](crate::moving) her the addresses from before it.
 pub fn last_move(authority: &Authority) -> Option<EventId> {
     let owner = authority.owner()?;
-    let mut by_owner = authority.events().rev().filter(|event| event.signer() == owner);
-    let moved = by_owner.find(|event| {
+    let moved = authority.events_by(&[owner]).find(|event| {
         RelayList::set_by(event.action()).is_some_and(|list| !list.former.is_empty())
     });
     moved.map(|event| event.id())

@@ -17,6 +17,7 @@ mod event_set;
 mod graph;
 mod heads;
 mod insert;
+mod lookups;
 mod quota;
 mod roster;
 mod staff;
@@ -50,6 +51,7 @@ pub struct Authority {
     parking: quota::Parking,
     uncited: quota::Uncited,
     graph: graph::Graph,
+    lookups: lookups::Lookups,
     terms: terms::Terms,
     staff: staff::Staff,
     realms: epochs::Realms,
@@ -79,6 +81,7 @@ impl Authority {
             parking: Default::default(),
             uncited: Default::default(),
             graph: Default::default(),
+            lookups: Default::default(),
             terms: Default::default(),
             staff: Default::default(),
             realms: Default::default(),

@@ -53,7 +53,11 @@ impl Keyring {
 
     /// The secret from which the addresses of channels derive in `epoch`.
     pub fn address(&self, authority: &Authority, epoch: EventId) -> Option<Secret> {
-        Some(self.text_key(epoch)?.address(&rotation(authority, epoch).ok()?.header))
+        let known = self.epochs.get(&epoch)?;
+        known.address.get().cloned().or_else(|| {
+            let address = known.text_key.address(&rotation(authority, epoch).ok()?.header);
+            Some(known.address.get_or_init(|| address).clone())
+        })
     }
 
     /// Where messages go that are sealed under `epoch` of their channel's scope.

@@ -7,6 +7,7 @@ mod cast;
 mod decoders;
 mod floods;
 mod generator;
+mod lookups;
 mod openings;
 mod packs;
 mod random;

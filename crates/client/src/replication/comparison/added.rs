@@ -49,7 +49,7 @@ impl ShortLists {
         }
         let newest = edit.and_then(|edit| authority.event(edit));
         let (Some(newest), Some(present)) = (newest, RelayList::of(authority)) else { return };
-        let by_owner = authority.events().filter(|event| event.signer() == owner);
+        let by_owner = Vec::from_iter(authority.events_by(&[owner])).into_iter().rev();
         let all = by_owner.filter_map(|event| Some((event, RelayList::set_by(event.action())?)));
         let all = Vec::from_iter(all);
         let acks = |list: &RelayList| saved_acks_among(list.listed.len());

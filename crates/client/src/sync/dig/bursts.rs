@@ -63,6 +63,11 @@ impl RotationBursts {
     }
 
     pub fn note(&mut self, core: &mut Core, incoming: &Incoming, payload: Option<&DecodedPayload>) {
+        let is_rotation = matches!(payload, Some(DecodedPayload::Event(event))
+            if matches!(event.action(), Action::Rotate { .. }));
+        if !is_rotation && self.signers.is_empty() {
+            return;
+        }
         let (envelope, publisher) = (&incoming.event, incoming.event.pubkey);
         let list = self.signers.get(&publisher).and_then(|signer| signer.list.as_ref());
         let is_listed = list.is_some_and(|list| core.net.is_from(list.search, incoming));

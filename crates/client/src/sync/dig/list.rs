@@ -212,8 +212,9 @@ impl List {
         );
         let signers = Some(BTreeSet::from_iter(&staff)).filter(|signers| !signers.is_empty())?;
         let dates = since..=until.unwrap_or(u64::MAX);
-        let held = held(&core.authority)
-            .filter(|event| dates.contains(&event.at()) && signers.contains(&event.signer()));
+        let held = core.authority.events_since(since).filter(|event| {
+            dates.contains(&event.at()) && belongs(event) && signers.contains(&event.signer())
+        });
         let mut held = Vec::from_iter(held.map(|event| (event.at(), event.id())));
         let size = if has_stock_relays(core) { HELD_REMOVALS_ON_STOCK } else { HELD_REMOVALS };
         let has_more_pages = *self.held_left.get_or_insert(held.len()) > size;
@@ -301,17 +302,12 @@ pub fn has_stock_relays(core: &Core) -> bool {
     !(core.net.reachable() - core.net.with_feeds()).is_empty()
 }
 
-/// The removals and rotations that we have placed.
-pub fn held(authority: &Authority) -> impl Iterator<Item = &ControlEvent> {
-    authority.events().map(|event| &**event).filter(|event| belongs(event))
-}
-
 /// Whether it is a removal or a rotation that its signer had the rank for.
 fn counts(authority: &Authority, id: EventId) -> bool {
     authority.event_rank(id).is_some() && authority.event(id).is_some_and(|event| belongs(event))
 }
 
-fn belongs(event: &ControlEvent) -> bool {
+pub fn belongs(event: &ControlEvent) -> bool {
     event.action().is_removal() || matches!(event.action(), Action::Rotate { .. })
 }
 

@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use folkmoot_protocol::control::{Action, Unverified};
 use folkmoot_protocol::ids::{EventId, MemberKey};
-use folkmoot_protocol::wire::Place;
 
 use self::backlog::Backlog;
 use self::bursts::RotationBursts;
@@ -229,8 +228,11 @@ impl Dig {
         // A newer mark would open a gap between the two jobs. An older one means that what we have found has voided the last.
         self.mark = self.mark.min(marks.last());
         self.recent.take_up(self.recent_span(core, marks, self.mark));
-        let held = || list::held(&core.authority).map(|event| (event.signer(), event.at()));
-        self.older.take_up(marks.older(self.checked_until, self.mark, held));
+        let doubted =
+            Vec::from_iter(marks.doubted(self.checked_until, self.mark).map(|each| each.0));
+        let held = core.authority.events_by(&doubted).filter(|event| list::belongs(event));
+        let held = Vec::from_iter(held.map(|event| (event.signer(), event.at())));
+        self.older.take_up(marks.older(self.checked_until, self.mark, || held.iter().copied()));
         !self.recent.lists.is_empty() || !self.older.lists.is_empty()
     }
 
@@ -238,7 +240,7 @@ impl Dig {
     fn recent_span(&self, core: &Core, marks: &Marks, mark: u64) -> Option<Span> {
         let span = marks.recent(mark);
         let mut by_rank = BTreeMap::<_, usize>::new();
-        for event in core.authority.events().filter(|event| event.at() >= span.since) {
+        for event in core.authority.events_since(span.since) {
             *by_rank.entry(core.authority.rank(event.signer())).or_default() += 1;
         }
         self.crowding.may_bury(span, by_rank.into_values().max().unwrap_or(0))
@@ -313,7 +315,7 @@ impl Crowding {
         if let Some(Topic::Control(_)) = incoming.topic {
             self.among_control += usize::from(original.is_none());
         }
-        if envelope.addresses.contains(&core.at(Place::Rotations)) {
+        if envelope.addresses.contains(&core.net.rotations_address()) {
             match original.filter(|_| self.unjudged.len() < CROWDING_NOTED) {
                 Some(rotation) => self.unjudged.push(rotation.id()),
                 None => self.among_rotations = true,

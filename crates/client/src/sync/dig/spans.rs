@@ -62,6 +62,11 @@ impl Marks {
         Span { staff, since: mark.saturating_sub(RACE_S), until: None }
     }
 
+    /// Those for whom nothing speaks at some time between `checked_until` and `mark`.
+    pub fn doubted(&self, checked_until: u64, mark: u64) -> impl Iterator<Item = (MemberKey, u64)> {
+        self.0.iter().copied().filter(move |&(_, until)| checked_until.max(until) < mark)
+    }
+
     /// What nothing speaks for between `checked_until` and `mark`. Staff share a span unless that would list more than a few
     /// events needlessly. `held` gives the signer and date of each removal and rotation that we have.
     pub fn older<I: Iterator<Item = (MemberKey, u64)>>(
@@ -71,7 +76,7 @@ impl Marks {
         held: impl Fn() -> I,
     ) -> Vec<Span> {
         let mut by_date = BTreeMap::<u64, Vec<MemberKey>>::new();
-        for &(key, until) in self.0.iter().filter(|(_, until)| checked_until.max(*until) < mark) {
+        for (key, until) in self.doubted(checked_until, mark) {
             by_date.entry(until.max(checked_until).saturating_sub(RACE_S)).or_default().push(key);
         }
         let mut spans = Vec::<Span>::new();

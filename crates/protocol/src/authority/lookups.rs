@@ -1,0 +1,69 @@
+//! Finding a few placed events without going through them all. A large community has tens of thousands, and every start asks.
+
+use std::sync::Arc;
+
+use super::Authority;
+use super::event_set::{EventSet, Slot};
+use super::graph::Graph;
+use crate::control::{Action, ControlEvent};
+use crate::ids::MemberKey;
+
+/// Events whose dates are summed up together.
+const RUN: usize = 128;
+
+#[derive(Debug, Clone, Default)]
+pub(super) struct Lookups {
+    grants: EventSet,
+    by_owner: EventSet,
+    /// The latest date that any event claims, and what that was at the end of each whole run.
+    latest: u64,
+    latest_by_run: Arc<Vec<u64>>,
+}
+
+impl Lookups {
+    pub fn place(&mut self, graph: &Graph, slot: Slot) {
+        let event = &graph[slot].event;
+        if matches!(event.action(), Action::Grant { .. }) {
+            self.grants.insert(slot);
+        }
+        if graph.owner == Some(event.signer()) {
+            self.by_owner.insert(slot);
+        }
+        self.latest = self.latest.max(event.at());
+        if graph.nodes.len().is_multiple_of(RUN) {
+            Arc::make_mut(&mut self.latest_by_run).push(self.latest);
+        }
+    }
+}
+
+impl Authority {
+    fn events_in<'a>(
+        &'a self,
+        set: &EventSet,
+    ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
+        set.iter().map(|slot| &self.graph[slot].event)
+    }
+
+    /// The placed grants, void ones too, the last placed first.
+    pub fn all_grants(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.events_in(&self.lookups.grants)
+    }
+
+    /// The placed events of some signers, the last placed first. It leaves out those that no term of theirs could ever authorise.
+    pub fn events_by<'a>(
+        &'a self,
+        signers: &[MemberKey],
+    ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
+        let terms = signers.iter().flat_map(|&signer| self.graph.grants(signer));
+        let owner = self.owner().filter(|owner| signers.contains(owner));
+        let by_owner = owner.map(|_| self.lookups.by_owner.clone()).unwrap_or_default();
+        self.events_in(&terms.fold(by_owner, |all, &grant| all.or(&self.graph.acts(grant))))
+    }
+
+    /// The placed events that claim this Unix second or a later one, in the order of placing.
+    pub fn events_since(&self, second: u64) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        let older = RUN * self.lookups.latest_by_run.partition_point(|&latest| latest < second);
+        let rest = (older..self.graph.nodes.len()).map(|slot| &self.graph.nodes[slot].event);
+        rest.filter(move |event| event.at() >= second)
+    }
+}

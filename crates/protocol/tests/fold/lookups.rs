@@ -1,0 +1,63 @@
+//! The indexes of placed events against going through them all.
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, Draft, Unverified};
+use folkmoot_protocol::ids::EventId;
+
+use crate::cast::*;
+use crate::generator::*;
+
+fn ids<'a>(events: impl Iterator<Item = &'a Event>) -> Vec<EventId> {
+    events.map(|event| event.id()).collect()
+}
+
+#[test]
+fn grants_and_a_signers_events_are_found_and_no_rotation_changes_under_one_version() {
+    for seed in 0..300 {
+        let log = history(seed);
+        let mut fold = Authority::new(log.community());
+        let rotations = |fold: &Authority| {
+            [ALL, VAULT].map(|scope| {
+                let all =
+                    fold.rotations(scope).map(|each| (each.event.id(), each.verdict.counts()));
+                (fold.rotations_version(scope), Vec::from_iter(all))
+            })
+        };
+        for event in &log.events {
+            let before = rotations(&fold);
+            fold.insert(event.clone()).unwrap();
+            for (before, after) in before.into_iter().zip(rotations(&fold)) {
+                assert!(before.0 != after.0 || before.1 == after.1, "seed {seed}");
+            }
+        }
+        let is_grant = |event: &&Event| matches!(event.action(), Action::Grant { .. });
+        assert_eq!(ids(fold.all_grants()), ids(fold.events().rev().filter(is_grant)));
+        for signers in KEYS.chunks(2) {
+            let found = ids(fold.events_by(signers));
+            let theirs = fold.events().rev().filter(|event| signers.contains(&event.signer()));
+            let needed = |id: &EventId| found.contains(id) || fold.event_rank(*id).is_some();
+            assert_eq!(found, Vec::from_iter(ids(theirs).into_iter().filter(needed)));
+        }
+    }
+}
+
+#[test]
+fn events_are_found_by_date_though_some_claim_wild_ones() {
+    let log = Log::new();
+    let (mut fold, mut last) = (log.fold(), log.last());
+    for number in 1..1_000 {
+        let at = [(300, 600), (900, 5)]
+            .iter()
+            .find(|wild| wild.0 == number)
+            .map_or(number, |wild| wild.1);
+        let (community, action) = (Some(log.community()), Action::Merge { packed: false });
+        let draft = Draft { community, under: None, parents: vec![last], at, action };
+        let event = Unverified::new(OWNER, draft, [0; 64]).unwrap().checked_before();
+        last = event.id();
+        fold.insert(event.into()).unwrap();
+    }
+    for second in 0..=1_000 {
+        let expected = fold.events().filter(|event| event.at() >= second);
+        assert_eq!(ids(fold.events_since(second)), ids(expected), "since {second}");
+    }
+}
