@@ -5,10 +5,10 @@ use folkmoot_protocol::ids::Scope;
 use crate::chat::marks::{self, Unshown};
 use crate::history::page::LogSearches;
 use crate::keys::unplaced::Unplaced;
-use crate::outbox::withdrawals;
 use crate::steward::Tools;
 use crate::sync::Readiness;
 use crate::wake::{Change, Part, Parts};
+use crate::withdrawals;
 use crate::{Client, Command, Hold};
 
 /// What is worked out once in a pass.
@@ -225,7 +225,7 @@ impl Client {
             self.core.news = std::mem::take(&mut self.core.signed);
         }
         if !self.core.news.in_fold() {
-            self.drive_rescue();
+            self.rescue.drive(&mut self.core, &self.catch_up, &mut self.signer);
             self.core.news = std::mem::take(&mut self.core.signed);
         }
         if self.core.news.in_fold() {
@@ -244,6 +244,7 @@ impl Client {
         if place.is_some_and(|place| place < 2) {
             self.catch_up.dig.audit(&mut self.core);
         }
-        self.replication.drive(&mut self.core, &mut self.epochs, &self.steward);
+        let line = |core: &_, scope| self.steward.place_in_line(core, scope);
+        self.replication.drive(&mut self.core, &mut self.epochs, &line);
     }
 }

@@ -61,3 +61,13 @@ impl Gap {
         (from <= until).then(|| Self { from, until, cause: self.cause.clone() })
     }
 }
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum GapChange {
+    Opened(Gap),
+    /// These Unix seconds have been fetched, and now lack only what is `left`.
+    Fetched {
+        seconds: RangeInclusive<u64>,
+        left: Vec<Gap>,
+    },
+}

@@ -11,7 +11,8 @@ use folkmoot_pool::{Backoff, Budget};
 use folkmoot_protocol::ids::ChannelId;
 use rand::Rng;
 
-use super::gaps::{GapChange, Gaps};
+use super::gaps::Gaps;
+use crate::GapChange;
 use crate::limits::{FILL_AGAIN, FILL_AGAIN_IN_VAIN, FILL_BYTES, FILL_REQUEST_BYTES};
 use crate::{Cause, Gap};
 

@@ -4,17 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{Cause, Gap};
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum GapChange {
-    Opened(Gap),
-    /// These Unix seconds have been fetched, and now lack only what is `left`.
-    Fetched {
-        seconds: RangeInclusive<u64>,
-        left: Vec<Gap>,
-    },
-}
+use crate::{Cause, Gap, GapChange};
 
 /// Oldest first. Gaps of different causes may overlap, and those of one cause neither overlap nor touch.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

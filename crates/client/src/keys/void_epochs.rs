@@ -13,6 +13,7 @@ use folkmoot_protocol::keys::SignedHeader;
 
 use crate::core::Core;
 use crate::limits::EPOCH_DATE_MARGIN;
+use crate::log::rules::ended_term;
 
 /// The void rotations whose addresses we do not know, and at which a message from these Unix seconds may be.
 pub fn unlocated(
@@ -73,23 +74,6 @@ pub fn void_appointees(authority: &Authority) -> impl Iterator<Item = MemberKey>
             && ended_term(authority, rotation.event).is_some()
     });
     void.map(|rotation| rotation.event.signer())
-}
-
-/// The grant and the ending of the term whose end made `event` void. That may be the term of whoever appointed its signer.
-pub fn ended_term<'a>(
-    authority: &'a Authority,
-    mut event: &'a ControlEvent,
-) -> Option<(&'a ControlEvent, &'a ControlEvent)> {
-    loop {
-        let grant = authority.event(event.under()?)?;
-        match authority.verdict(event.id())? {
-            Verdict::Void(Void::TermEnded(ending)) => {
-                return Some((grant, authority.event(ending)?));
-            }
-            Verdict::Void(Void::GrantIsVoid) => event = grant,
-            _ => return None,
-        }
-    }
 }
 
 /// The first rotation that follows `ending`. Whoever adopts that one knows what the ending made void.

@@ -20,9 +20,9 @@ use self::retraction::Retraction;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::{invites, rules};
-use crate::outbox::withdrawals::{self, Name, Picks};
 use crate::record::Key;
 use crate::wake::{Change, Part};
+use crate::withdrawals::{self, Name, Picks};
 use crate::{Joining, Membership, Refusal};
 
 #[derive(Debug, Clone)]

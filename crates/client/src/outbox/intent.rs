@@ -5,12 +5,12 @@ use folkmoot_protocol::ids::{MemberKey, MessageId};
 use folkmoot_protocol::message::Content;
 use folkmoot_protocol::{codec_enum, codec_struct};
 
-use super::dates::Date;
 use super::given_up::{Entry, GivenUp};
-use super::withdrawals::{self, Name};
+use crate::chat::dates::Date;
 use crate::core::Core;
 use crate::log::rules;
 use crate::record::Key;
+use crate::withdrawals::{self, Name};
 use crate::{Event, Progress, Refusal};
 
 /// A message in the outbox, as the disk has it.

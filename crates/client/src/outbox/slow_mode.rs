@@ -11,10 +11,10 @@ use folkmoot_protocol::ids::{ChannelId, EventId, MessageId, Scope};
 use folkmoot_protocol::message::{Message, envelope_tweak};
 use folkmoot_protocol::wire::Tag;
 
-use super::dates;
 use super::intent::Intent;
 use crate::Hold;
 use crate::chat::Following;
+use crate::chat::dates;
 use crate::chat::restrictions::turn_of;
 use crate::core::Core;
 use crate::keys::epochs::Epochs;

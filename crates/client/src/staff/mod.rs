@@ -1,13 +1,10 @@
-//! What staff ask for: checking it, signing it, and seeing it saved.
+//! What staff ask for: checking it, queueing it, and reporting how it ended.
 
 mod actions;
-pub mod confirmation;
 mod floods;
 mod overtaken;
 mod queue;
 mod removals;
-mod signer;
 
-pub use actions::{actions, check, editions, seal_text};
+pub use actions::{actions, check, editions};
 pub use queue::StaffQueue;
-pub use signer::Signer;

@@ -16,7 +16,8 @@ use super::key_delivery::KeyDelivery;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::{invites, rules};
-use crate::staff::{Signer, actions};
+use crate::signing::Signer;
+use crate::staff::actions;
 use crate::wake::{Change, Part};
 use crate::{Refusal, StaffCommand};
 

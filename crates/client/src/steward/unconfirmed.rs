@@ -9,7 +9,7 @@ use folkmoot_protocol::ids::EventId;
 use crate::core::Core;
 use crate::limits::{ASK_AGAIN, MERGE_AFTER, PACK_AT_EVENTS, TURN};
 use crate::replication::holding::Look;
-use crate::staff::confirmation;
+use crate::signing::confirmation;
 
 #[derive(Debug)]
 enum Stage {

@@ -11,8 +11,8 @@ use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::EventId;
 
 use crate::core::Core;
-use crate::keys::void_epochs::ended_term;
 use crate::limits::{CITED_VOID_BYTES, CITED_VOID_ROTATIONS};
+use crate::log::rules::ended_term;
 
 /// One that nothing cites: a rotation that we have opened, or the making of a channel. Former staff can make any number, so only a few of each are taken.
 pub fn uncited(core: &Core) -> Option<EventId> {

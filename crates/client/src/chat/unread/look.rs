@@ -14,9 +14,9 @@ use folkmoot_protocol::wire::{Received, Tag};
 
 use super::Secrets;
 use super::tally::{Seen, Tally, Watch};
-use crate::chat::opening::{self, Opened};
 use crate::core::Core;
 use crate::keys::epochs::Epochs;
+use crate::keys::opening::{self, Opened};
 use crate::keys::{missing_keys, write_keys};
 use crate::limits::*;
 use crate::log::rules;

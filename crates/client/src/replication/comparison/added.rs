@@ -13,7 +13,7 @@ use super::marks::{Covered, Marks};
 use crate::RelayList;
 use crate::core::{Core, saved_acks_among};
 use crate::limits::{COPY_CHECK_WAIT, MARK_SLACK_S};
-use crate::moving::has_history;
+use crate::log::relay_list::has_history;
 use crate::net::{Incoming, RelayId, RelaySet, SearchId};
 
 #[derive(Debug)]

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use folkmoot_protocol::ids::{ChannelId, EventId, Scope};
 
-use super::mention_groups;
-use super::traces::TraceSearch;
 use crate::Event;
 use crate::chat::Following;
 use crate::core::Core;
+use crate::keys::mention_groups;
+use crate::keys::traces::TraceSearch;
 use crate::limits::*;
 use crate::net::{RelayId, RelaySet};
 use crate::wake::{Change, Part};

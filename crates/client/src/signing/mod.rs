@@ -1,21 +1,23 @@
 //! Signing control events, and answering for them until a majority of the relays has them.
 
+pub mod confirmation;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use folkmoot_feeds::Priority;
-use folkmoot_protocol::control::{Action, ControlEvent, Draft};
-use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::control::{Action, ControlEvent, Draft, SealedText};
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::keys::TextError;
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::wire::NostrId;
 use tracing::warn;
 
-use super::confirmation;
 use crate::Refusal;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::Log;
-use crate::moving::relay_list::{RelayList, saving_relays};
+use crate::log::relay_list::{RelayList, saving_relays};
 use crate::record::Key;
 use crate::wake::{Change, Part};
 
@@ -226,4 +228,21 @@ fn priority(action: &Action) -> Priority {
         Action::Admit { .. } => Priority::Admission,
         _ => Priority::Control,
     }
+}
+
+/// Seals under the newest text key that we hold. A ban must not wait for a better one.
+pub fn seal_text(core: &mut Core, context: &[u8], text: &[u8]) -> Result<SealedText, TextError> {
+    let counting = core
+        .authority
+        .rotations(Scope::Community)
+        .rev()
+        .filter(|rotation| rotation.verdict.counts());
+    let mut epochs = core
+        .authority
+        .epoch(Scope::Community)
+        .into_iter()
+        .chain(counting.map(|rotation| rotation.event.id()));
+    let epoch =
+        epochs.find(|&epoch| core.keyring.text_key(epoch).is_some()).ok_or(TextError::NoKey)?;
+    core.keyring.seal_text(epoch, context, text, &mut core.io.rng)
 }

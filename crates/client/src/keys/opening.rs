@@ -2,10 +2,9 @@
 
 use folkmoot_protocol::crypto::Secret;
 use folkmoot_protocol::ids::{EventId, Scope};
-use folkmoot_protocol::message::{Decrypted, KeyRef, Message};
+use folkmoot_protocol::message::{Decrypted, EpochRef, KeyRef, Message};
 use folkmoot_protocol::wire::Received;
 
-use super::reader::{ChatKey, under_unplaced};
 use crate::core::Core;
 
 #[derive(Debug)]
@@ -40,4 +39,33 @@ pub fn open(core: &Core, event: &Received) -> Option<Opened> {
         Some(secret) => decrypt(&secret, scope),
         None => Some(Opened::Locked { community, own }),
     }
+}
+
+#[derive(Debug)]
+pub struct ChatKey {
+    pub secret: Secret,
+    /// The epoch of the scope whose messages this key seals.
+    pub epoch: EventId,
+    pub scope: Scope,
+}
+
+/// The chat key, if one of its epochs is a rotation whose past we lack.
+pub fn under_unplaced(core: &Core, key: KeyRef) -> Option<ChatKey> {
+    let secret_of = |scope, named| match find_epoch(core, scope, named) {
+        Some(epoch) => Some((epoch, core.keyring.secret(epoch)?)),
+        None => core.unplaced.find(scope, named),
+    };
+    let (community, shared) = secret_of(Scope::Community, key.community)?;
+    let chat_key = match key.channel {
+        None => ChatKey { secret: shared.chat_key(), epoch: community, scope: Scope::Community },
+        Some(named) => core.scopes.iter().find_map(|&scope| {
+            let (epoch, private) = secret_of(scope, named)?;
+            Some(ChatKey { secret: private.private_chat_key(shared), epoch, scope })
+        })?,
+    };
+    [community, chat_key.epoch].iter().any(|&id| !core.authority.is_placed(id)).then_some(chat_key)
+}
+
+pub fn find_epoch(core: &Core, scope: Scope, named: EpochRef) -> Option<EventId> {
+    core.authority.rotation_starting_with(scope, &named)
 }

@@ -1,0 +1,109 @@
+//! The owner's list of relays.
+//!
+//! Only the relays on that list count toward a quorum, or as saving anything. A newcomer starts on a link's relays,
+//! which anyone may have chosen, and reads nothing there but the log.
+//!
+//! Changing the list usually takes a quorum of the old relays. A *rescue* does not. Either way, the relays that go are
+//! first listed as *former* ones, which count for nothing but are still read.
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, Field, Value};
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::invite::{LinkError, check_relays};
+use folkmoot_protocol::limits::MAX_RELAYS;
+
+use crate::core::Core;
+use crate::limits::FRESH;
+use crate::net::RelaySet;
+
+/// What the line of a former relay starts with: one that a rescue has left, and one that an ordinary change has.
+const LOST: &str = "former ";
+const LEAVING: &str = "leaving ";
+
+/// The value of the owner's relays field.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RelayList {
+    pub listed: Vec<String>,
+    pub former: Vec<String>,
+    /// The former relays that a rescue has left. The owner has accepted that they may never answer again.
+    pub lost: Vec<String>,
+}
+
+impl RelayList {
+    /// Leaves out any former relay that is listed again, and those beyond the limit.
+    pub fn new(listed: Vec<String>, former: impl IntoIterator<Item = String>) -> Self {
+        let former = former.into_iter().filter(|url| !listed.contains(url));
+        Self { former: former.take(MAX_RELAYS).collect(), listed, lost: Vec::new() }
+    }
+
+    /// Takes those of the former relays for lost that are among `lost`.
+    pub fn with_lost(self, lost: &[String]) -> Self {
+        Self {
+            lost: self.former.iter().filter(|url| lost.contains(url)).cloned().collect(),
+            ..self
+        }
+    }
+
+    pub fn parse(text: &str) -> Result<Self, LinkError> {
+        let lost = |line: &str| line.strip_prefix(LOST).map(str::to_owned);
+        let former = |line: &str| lost(line).or(line.strip_prefix(LEAVING).map(str::to_owned));
+        let listed = text.lines().filter(|line| former(line).is_none()).map(str::to_owned);
+        let list = Self::new(listed.collect(), text.lines().filter_map(former));
+        check_relays(&list.listed)?;
+        if !list.former.is_empty() {
+            check_relays(&list.former)?;
+        }
+        Ok(list.with_lost(&Vec::from_iter(text.lines().filter_map(lost))))
+    }
+
+    pub fn to_text(&self) -> String {
+        let line = |url| format!("{}{url}", if self.lost.contains(url) { LOST } else { LEAVING });
+        let former = self.former.iter().map(line);
+        Vec::from_iter(self.listed.iter().cloned().chain(former)).join("\n")
+    }
+
+    /// The list that the owner has signed, if it is a sound one.
+    pub(crate) fn of(authority: &Authority) -> Option<Self> {
+        let (Value::Plain(text), _) = authority.edition(Field::Relays)? else { return None };
+        Self::parse(text).ok()
+    }
+
+    /// The owner's lists whose past we lack.
+    pub(crate) fn unplaced(core: &Core) -> impl Iterator<Item = Self> {
+        let by_owner =
+            core.authority.waiting().filter(|event| event.signer() == core.address.owner);
+        by_owner.filter_map(|event| Self::set_by(event.action()))
+    }
+
+    pub(crate) fn set_by(action: &Action) -> Option<Self> {
+        let Action::Edit { edits } = action else { return None };
+        match &edits.iter().find(|edit| edit.field == Field::Relays)?.value {
+            Value::Plain(text) => Self::parse(text).ok(),
+            _ => None,
+        }
+    }
+}
+
+/// The relays whose acknowledgement, if it came by now, counts toward saving something.
+///
+/// Each has shown within [`FRESH`] that it holds no list which drops it. So that long after a relay has stored such a
+/// list, it holds every message that it will ever have saved, and a copy of it leaves nothing behind.
+pub(crate) fn saving_relays(core: &Core) -> RelaySet {
+    let authority = &core.authority;
+    let is_followed = core.relay_list_edit() == core.relays_from;
+    let unfollowed = if is_followed { None } else { RelayList::of(authority) };
+    let mut saving = core.net.answered_since(core.io.now.saturating_sub(FRESH));
+    for list in unfollowed.into_iter().chain(RelayList::unplaced(core)) {
+        saving = saving & core.net.named(&list.listed);
+    }
+    saving
+}
+
+/// Whether the former relays may hold messages of `scope`. A channel counts though it is deleted, void or empty, since it
+/// can be restored, and its members added again.
+pub fn has_history(core: &Core, list: EventId, scope: Scope) -> bool {
+    let authority = &core.authority;
+    let mut rotations = authority.rotations(scope);
+    scope == Scope::Community
+        || rotations.any(|rotation| !authority.in_past(list, rotation.event.id()))
+}

@@ -1,0 +1,83 @@
+//! Signing a new list of relays without a quorum of the old ones.
+
+use std::time::Duration;
+
+use folkmoot_protocol::control::{Action, Edit, Field, Value};
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::invite::check_relays;
+
+use crate::core::Core;
+use crate::limits::SLOWER_RELAYS_WAIT;
+use crate::signing::Signer;
+use crate::sync::LogState;
+use crate::sync::catch_up::CatchUp;
+use crate::{Event, Outcome, Refusal, RelayList, Task};
+
+#[derive(Debug, Default)]
+pub struct Rescue(Option<Stage>);
+
+#[derive(Debug)]
+enum Stage {
+    /// Reading whatever the relays in reach have, since this time.
+    Merging {
+        task: Task,
+        relays: Vec<String>,
+        since: Duration,
+    },
+    Signed {
+        task: Task,
+        edit: EventId,
+    },
+}
+
+impl Rescue {
+    pub fn begin(
+        &mut self,
+        core: &mut Core,
+        task: Task,
+        relays: Vec<String>,
+    ) -> Result<(), Refusal> {
+        check_relays(&relays)?;
+        if core.address.owner != core.key() {
+            return Err(Refusal::NotPermitted);
+        }
+        let merging = Stage::Merging { task, relays, since: core.io.now };
+        if let Some(Stage::Merging { task, .. } | Stage::Signed { task, .. }) =
+            self.0.replace(merging)
+        {
+            core.io.emit(Event::Finished { task, result: Err(Refusal::Cancelled) });
+        }
+        core.net.summon_absent(&core.io);
+        core.net.sync(&core.io);
+        Ok(())
+    }
+
+    pub fn drive(&mut self, core: &mut Core, catch_up: &CatchUp, signer: &mut Signer) {
+        let (task, result) = match &self.0 {
+            Some(Stage::Merging { task, relays, since }) => {
+                let has_heard_all = core.net.all_in_reach_answered(*since)
+                    || core.io.due(*since + SLOWER_RELAYS_WAIT);
+                let is_merged = has_heard_all
+                    && !core.net.answered_since(*since).is_empty()
+                    && core.log_state >= LogState::Read
+                    && !catch_up.is_searching(core);
+                let Some(old) = RelayList::of(&core.authority).filter(|_| is_merged) else {
+                    return;
+                };
+                let lost = [old.listed, old.former].concat();
+                let list = RelayList::new(relays.clone(), lost.clone()).with_lost(&lost);
+                let edit = Edit { field: Field::Relays, value: Value::Plain(list.to_text()) };
+                match signer.sign(core, Action::Edit { edits: vec![edit] }) {
+                    Ok(edit) => return self.0 = Some(Stage::Signed { task: *task, edit }),
+                    Err(refusal) => (*task, Err(refusal)),
+                }
+            }
+            Some(Stage::Signed { task, edit }) if signer.is_saved(*edit) => {
+                (*task, Ok(Outcome::Saved(vec![*edit])))
+            }
+            Some(Stage::Signed { .. }) | None => return,
+        };
+        self.0 = None;
+        core.io.emit(Event::Finished { task, result });
+    }
+}
