@@ -86,6 +86,7 @@ impl Community {
     pub(super) async fn gaps_of(&self, channels: Vec<ChannelId>) -> Result<Vec<(ChannelId, Gaps)>> {
         let status = self.stored_snapshot().await?.status;
         let is_receiving = !matches!(status.hold, Some(Hold::Offline { .. }))
+            && !status.has_backlog
             && !self.0.dispatch.store.message_writer.has_overflowed();
         let follows = lock(&self.0.dispatch.waiting).follows.clone();
         let is_live = move |channel| is_receiving && follows.get(&channel) == Some(&true);
