@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use folkmoot_feeds::WriteProof;
+use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
 use rand::CryptoRng;
 
 use crate::attestation::Attestation;
@@ -42,6 +43,19 @@ impl Publisher<'_> {
         rng: &mut impl CryptoRng,
     ) -> Envelope {
         self.control.seal(payload, places, self.key, self.date, rng)
+    }
+
+    /// The same under a write key, so that relays let it expire as they do chat. The key means nothing to readers.
+    pub fn expiring(
+        &self,
+        payload: &Payload,
+        places: &[Place<'_>],
+        rng: &mut impl CryptoRng,
+    ) -> Envelope {
+        let write_key = SecretKey::from_seed(&self.key.secret().derive("folkmoot/1/expiring", &[]));
+        let addresses = Vec::from_iter(places.iter().map(|&place| self.control.address(place)));
+        let content = self.control.encrypt(payload, rng);
+        Envelope::under(Some(&write_key), self.key, KIND, self.date, &addresses, &content)
     }
 
     /// A control event with this offset, for everyone to see at once.
@@ -94,15 +108,18 @@ impl Publisher<'_> {
     pub fn deliveries(
         &self,
         sealed: Vec<(MemberKey, Box<[u8]>)>,
+        may_expire: bool,
         rng: &mut impl CryptoRng,
     ) -> Vec<Envelope> {
+        // One address is the archive's.
+        let most = if may_expire { MAX_ADDRESSES_WITH_WRITE_KEY - 1 } else { MAX_RECIPIENTS };
         let (mut groups, mut bytes) = (Vec::<Vec<(MemberKey, Box<[u8]>)>>::new(), 0);
         for delivery in sealed {
             let size = delivery.to_bytes().len();
             bytes += size;
             match groups.last_mut() {
                 Some(group)
-                    if group.len() < MAX_RECIPIENTS
+                    if group.len() < most
                         && bytes < MAX_PAYLOAD_BYTES
                         && group.iter().all(|(member, _)| *member != delivery.0) =>
                 {
@@ -117,7 +134,10 @@ impl Publisher<'_> {
         let envelope = |group: Vec<(MemberKey, Box<[u8]>)>| {
             let inboxes = group.iter().map(|&(member, _)| Place::Inbox(member));
             let places: Vec<_> = inboxes.chain([Place::Archive]).collect();
-            self.payload(&Payload::Delivery(group), &places, rng)
+            match may_expire {
+                true => self.expiring(&Payload::Delivery(group), &places, rng),
+                false => self.payload(&Payload::Delivery(group), &places, rng),
+            }
         };
         groups.into_iter().map(envelope).collect()
     }

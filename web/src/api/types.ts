@@ -346,11 +346,12 @@ until: number | null, cause: GapCause,
  */
 relays: Array<string>, 
 /**
- * False if those relays are so few that a saved message is missing only if others have lost or hidden it.
+ * False if those relays are so few that a saved message is missing only if others have lost or hidden it,
+ * and for what has `expired`.
  */
 firm: boolean, };
 
-export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost";
+export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired";
 
 export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 

@@ -4,7 +4,7 @@ import { create } from "zustand";
 import type { Gap, GapCause } from "../api/types";
 import { useSeat } from "../state/community";
 import { Button } from "../ui/Button";
-import { count } from "../ui/format";
+import { count, day } from "../ui/format";
 import { type Feed, type FeedState, mayYetCome } from "./feed";
 
 const REASONS: Partial<Record<GapCause, string>> = {
@@ -18,9 +18,12 @@ const useDismissed = create(() => ({ notes: [] as string[] }));
 
 function lastingNotes(gaps: Gap[]): string[] {
   const isLost = gaps.some(({ cause }) => cause === "lost");
+  const expired = gaps.flatMap(({ cause, until }) => (cause === "expired" && until !== null ? [until] : []));
   const unread = new Set(gaps.filter(({ cause }) => cause === "unread").flatMap(({ relays }) => relays));
   return [
     isLost && "This community once lost most of its relays. Some earlier messages may be gone for good.",
+    expired.length > 0 &&
+      `Most relays keep no messages from before ${day(Math.max(...expired))}, so earlier ones may be gone.`,
     unread.size > 0 && `${count(unread.size, "relay")} did not answer. Anything held only there will appear later.`,
   ].filter((note) => note !== false);
 }

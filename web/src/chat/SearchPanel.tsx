@@ -118,10 +118,11 @@ function Results({ text, channel }: { text: string; channel: string | null }) {
 }
 
 function Unsearched({ gaps, searchFurther }: { gaps: Gap[]; searchFurther(): Promise<void> }) {
-  const channels = new Set(gaps.filter(({ cause }) => cause !== "lost").map(({ channel }) => channel));
+  const open = gaps.filter(({ cause }) => cause !== "lost" && cause !== "expired");
+  const channels = new Set(open.map(({ channel }) => channel));
   if (gaps.length === 0) return null;
   if (channels.size === 0)
-    return <p className="help">Messages that were lost with earlier relays cannot be searched.</p>;
+    return <p className="help">Messages that the relays no longer have cannot be searched.</p>;
   return (
     <>
       <p className="help">

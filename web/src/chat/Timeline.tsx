@@ -116,7 +116,9 @@ function Jump({ feed }: { feed: Feed }) {
 
 /** What lies above the oldest post in the window. */
 function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; state: Omit<FeedState, "missed"> }) {
-  const { posts, hasOlder, locked, partial, error } = state;
+  const { posts, hasOlder, locked, partial, gaps, error } = state;
+  const hasExpired = gaps.some(({ cause }) => cause === "expired");
+  const start = hasExpired ? `The kept history of #${channel.name} begins here` : `This is where #${channel.name} begins`;
   const community = useCommunity();
   const Icon = channelIcon(channel);
   if (error) return <Failed error={error} retry={() => feed.retry()} />;
@@ -127,7 +129,7 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
       ) : (
         <div className="beginning">
           <Icon />
-          <h2>{partial ? `That’s all of #${channel.name} for now` : `This is where #${channel.name} begins`}</h2>
+          <h2>{partial ? `That’s all of #${channel.name} for now` : start}</h2>
           <p>
             {partial
               ? "Not everything has arrived, so there may be earlier messages that this device has not seen."

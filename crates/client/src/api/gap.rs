@@ -33,6 +33,8 @@ pub enum Cause {
     Buried,
     /// A rescue left the relays at these URLs before they were copied, and they were enough to save a message.
     Lost { relays: Vec<String> },
+    /// Most relays have deleted it for its age.
+    Expired,
 }
 
 codec_enum!(Cause {
@@ -43,12 +45,18 @@ codec_enum!(Cause {
     4 => UnknownAddress,
     5 => Buried,
     6 => Lost { relays },
+    7 => Expired,
 });
 
 impl Gap {
-    /// Whether a saved message may be in it, though no relay that has been read has lost or hidden anything.
+    /// Whether a saved message may be in it, though no relay that has been read has lost, hidden or expired anything.
     pub fn is_firm(&self) -> bool {
-        !matches!(self.cause, Cause::Unread { could_save: false, .. })
+        !matches!(self.cause, Cause::Unread { could_save: false, .. } | Cause::Expired)
+    }
+
+    /// Whether asking the relays again is of no use.
+    pub fn is_final(&self) -> bool {
+        matches!(self.cause, Cause::Lost { .. } | Cause::Expired)
     }
 
     pub fn seconds(&self) -> RangeInclusive<u64> {

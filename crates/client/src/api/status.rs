@@ -159,6 +159,8 @@ pub struct RelayStatus {
     pub refusal: Option<String>,
     /// It says that it cannot store events, as when its disk is full.
     pub failing: bool,
+    /// For how many seconds it says that it keeps chat, if not for good.
+    pub retention_s: Option<u64>,
 }
 
 /// Someone in the approval queue.

@@ -88,8 +88,7 @@ impl Filling {
         });
         let (due, id, channel, gap) = fills.min_by_key(|&(due, ..)| due)?;
         let beside = channel.gaps.within(&gap.seconds());
-        let is_alone =
-            beside.iter().all(|other| *other == gap || matches!(other.cause, Cause::Lost { .. }));
+        let is_alone = beside.iter().all(|other| *other == gap || other.is_final());
         let only = match &gap.cause {
             Cause::Unread { relays, .. } if is_alone => Some(relays.clone()),
             _ => None,
@@ -130,7 +129,7 @@ impl Channel {
         let is_hopeful = |gap: &&Gap| match &gap.cause {
             Cause::Unread { relays, .. } => relays.iter().any(&may_answer),
             // Whatever a lost relay turns out to hold is copied to the listed ones, and read there by the next page.
-            Cause::Lost { .. } => false,
+            Cause::Lost { .. } | Cause::Expired => false,
             _ => true,
         };
         let newest_by = |last: u64| {

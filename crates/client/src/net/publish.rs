@@ -267,6 +267,10 @@ impl Net {
 
     /// Publishes part of a refill, until the relay answers or `withdraw_copies`.
     pub fn post_copy(&mut self, copier: Copier, envelope: Envelope, relay: RelayId, io: &Io) {
+        let has_expired = || self.expired_at(envelope.created_at, io.unix_s()).contains(relay);
+        if envelope.compact().write.is_some() && has_expired() {
+            return;
+        }
         // It may be on its way already, and someone may be waiting for it.
         let is_new = !self.publications.all.contains_key(&envelope.id.into());
         let id = self.offer(envelope, Priority::Refill, Kind::Ordinary, relay.into()).into();

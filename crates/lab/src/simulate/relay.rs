@@ -118,6 +118,7 @@ impl Relay {
             negentropy: false,
             max_limit: Some(self.page),
             store: self.incarnation().map(|run| StoreDate { id: run.store(), created_at }),
+            ..Features::default()
         };
         RelayInfo { features, unix_ms: Some(unix_s * 1000) }
     }

@@ -36,6 +36,8 @@ pub enum Change {
     Copy,
     /// Stop reading the former relays, once everything has been copied from them
     Retire,
+    /// Print what a relay's operator needs for `moot relay --carry`: the owner's key, and yours if you are staff
+    Key,
 }
 
 #[derive(Debug, clap::Args)]
@@ -61,6 +63,7 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
         Some(Change::Rescue { relays: Urls { urls }, yes }) => rescue(session, urls, yes).await?,
         Some(Change::Retire) => finish(session, community.retire_former_relays(anyway)).await?,
         Some(Change::Copy) => copy(session).await?,
+        Some(Change::Key) => return key(session).await,
         None => {}
     }
     let view = community.latest_view().await?;
@@ -76,9 +79,16 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
     session.answer(view.relays(), view.relays().join("\n"))
 }
 
+async fn key(session: &Session<'_>) -> Result<()> {
+    let (owner, view) = (session.community.address().await?.owner, session.community.view().await?);
+    let own = Some(view.me()).filter(|&me| me != owner && view.authority().has_powers(me));
+    let keys = Vec::from_iter([owner].into_iter().chain(own).map(|key| key.to_string())).join(",");
+    session.answer(serde_json::json!({ "key": keys }), keys)
+}
+
 async fn set(session: &Session<'_>, relays: Vec<String>, anyway: bool) -> Result<()> {
     let community = &session.community;
-    session.home.check_move(&community.latest_view().await?, &relays, anyway).await?;
+    session.home.check_move(community, &relays, anyway).await?;
     for old in community.status().await?.relays {
         if anyway && !old.connected && !relays.contains(&old.url) {
             note(format_args!(
@@ -114,7 +124,7 @@ async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result
     let old = [status.relays, status.former_relays].concat();
     let in_reach: Vec<_> = old.iter().filter(|old| old.answered).map(|old| &*old.url).collect();
     ensure!(!in_reach.is_empty(), "none of the relays is in reach, and a rescue needs one");
-    session.home.check_relays(&relays, &view.relays()).await?;
+    session.home.check_move(community, &relays, true).await?;
     note(format_args!("In reach: {} of {} ({}).", in_reach.len(), old.len(), in_reach.join(", ")));
     note(RESCUE_RISK);
     if !yes {

@@ -56,6 +56,14 @@ fn keyword(membership: Membership) -> &'static str {
     }
 }
 
+fn kept_for(relay: &RelayStatus) -> String {
+    const DAY_S: u64 = 24 * 60 * 60;
+    match relay.retention_s.unwrap_or(0) / DAY_S {
+        0 => "under a day".into(),
+        days => count(days as usize, "day"),
+    }
+}
+
 fn relay_row(relay: &RelayStatus) -> [String; 3] {
     let state = match (relay.connected, relay.caught_up) {
         (false, _) if relay.connecting => "connecting",
@@ -65,6 +73,7 @@ fn relay_row(relay: &RelayStatus) -> [String; 3] {
     };
     let remarks = remarks([
         (relay.round_trip_ms.is_some(), format!("{} ms", relay.round_trip_ms.unwrap_or_default())),
+        (relay.retention_s.is_some(), format!("keeps chat for {}", kept_for(relay))),
         (relay.withheld > 0, format!("withheld {}", relay.withheld)),
         (relay.damaged > 0, format!("damaged {}", relay.damaged)),
         (
@@ -110,7 +119,7 @@ async fn status(session: &Session<'_>) -> Result<()> {
         json!({
             "url": relay.url, "connected": relay.connected, "caught_up": relay.caught_up,
             "round_trip_ms": relay.round_trip_ms, "withheld": relay.withheld, "damaged": relay.damaged,
-            "refusal": relay.refusal,
+            "refusal": relay.refusal, "retention_s": relay.retention_s,
         })
     };
     let json = json!({

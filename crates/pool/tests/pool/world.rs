@@ -323,7 +323,7 @@ impl World {
                     max_limit: Some(stock_relay::PAGE).filter(|_| {
                         !relay.stock.as_ref().is_some_and(|it| it.habits.states_no_limit)
                     }),
-                    store: None,
+                    ..Features::default()
                 };
                 reader.pool.handle_connected(now, link.connection, features);
                 reader.woken = true;

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use folkmoot_client::{Cause, Command, Outcome};
+use folkmoot_client::{Command, Outcome};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::timeline::Post;
 
@@ -44,8 +44,7 @@ impl Community {
         for seconds in given.into_iter().chain(amended.map(|span| span.from..=span.until)) {
             gaps.close(&seconds, |_| true);
         }
-        let open =
-            gaps.iter().filter(|gap| gap.is_firm() && !matches!(gap.cause, Cause::Lost { .. }));
+        let open = gaps.iter().filter(|gap| gap.is_firm() && !gap.is_final());
         let last_open = open.map(|gap| gap.until).max();
         let quoted = self.posts(posts.iter().filter_map(|post| post.reply_to).collect()).await?;
         let quoted = quoted.iter().filter(|first| first.channel == channel && !first.deleted);

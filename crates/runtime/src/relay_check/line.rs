@@ -24,6 +24,7 @@ pub struct Line {
     pub delivered: BTreeSet<NostrId>,
     /// Only a relay with feeds names one.
     pub incarnation: Option<Incarnation>,
+    pub takes_passes: bool,
     socket: WebSocket,
     connection: Connection,
     clock: SystemClock,
@@ -66,6 +67,7 @@ impl Line {
             accepted,
             delivered,
             incarnation,
+            takes_passes: info.features.passes,
             socket,
             connection,
             clock,

@@ -8,15 +8,16 @@ mod trial;
 
 use std::fmt;
 
-use folkmoot_client::View;
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::invite::check_relays;
 use folkmoot_session::status::clock_advice;
 use futures_util::future::{join, join_all};
 
 use self::trial::Trial;
+use crate::driver::{Clock, SystemClock};
 use crate::host::timeout;
-use crate::limits::RELAY_CHECK_OF_LISTED;
-use crate::{Error, Home, Result};
+use crate::limits::{RELAY_CHECK_AGE_SLACK_S, RELAY_CHECK_OF_LISTED};
+use crate::{Community, Error, Home, Result};
 
 /// What is wrong with a relay. Each reads as the end of a sentence that starts with the relay's address.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -58,15 +59,28 @@ impl Home {
     /// Tries each of `relays` that is not among `in_use`, all at once, with what a member will ask of it. None of them may be
     /// another of `relays` under a second address. Fails with [`Error::UnfitRelays`], which says what is wrong with each.
     pub async fn check_relays(&self, relays: &[String], in_use: &[String]) -> Result<()> {
-        self.check(relays, in_use, None).await
+        self.check(relays, in_use, None, None).await
     }
 
-    /// The same before a change to `relays`. Unless it is made `anyway`, most of the new ones must take messages as old as the
-    /// community, since a copy keeps its date.
-    pub async fn check_move(&self, view: &View, relays: &[String], anyway: bool) -> Result<()> {
+    /// The same before a change to `relays`. Unless it is made `anyway`, most of the new ones must take messages as old as any
+    /// that the present relays keep, since a copy keeps its date.
+    pub async fn check_move(
+        &self,
+        community: &Community,
+        relays: &[String],
+        anyway: bool,
+    ) -> Result<()> {
+        let (view, status) = (community.latest_view().await?, community.status().await?);
         let genesis = view.authority().event(view.authority().community().genesis());
-        let founded = genesis.map(|genesis| genesis.at()).filter(|_| !anyway);
-        self.check(relays, &view.relays(), founded).await
+        let in_reach = status.relays.iter().filter(|relay| relay.connected);
+        let longest_s = in_reach.map(|relay| relay.retention_s.unwrap_or(u64::MAX)).max();
+        let now_ms = SystemClock::default().now().unix_ms;
+        let now_s = now_ms.saturating_add_signed(community.clock_correction_ms().await?) / 1000;
+        let kept_from =
+            (now_s + RELAY_CHECK_AGE_SLACK_S).saturating_sub(longest_s.unwrap_or(u64::MAX));
+        let oldest = genesis.map(|genesis| genesis.at().max(kept_from)).filter(|_| !anyway);
+        let owner = self.identity().key().owner_key(&community.address().await?.control.salt());
+        self.check(relays, &view.relays(), oldest, Some(&owner)).await
     }
 
     async fn check(
@@ -74,6 +88,7 @@ impl Home {
         relays: &[String],
         in_use: &[String],
         founded: Option<u64>,
+        owner: Option<&SecretKey>,
     ) -> Result<()> {
         check_relays(relays)?;
         let (kept, new): (Vec<_>, Vec<_>) = relays.iter().partition(|url| in_use.contains(url));
@@ -81,7 +96,7 @@ impl Home {
             return Ok(());
         }
         let sockets = self.sockets();
-        let begin = async |url: &&String| Trial::begin(&sockets, url).await;
+        let begin = async |url: &&String| Trial::begin(&sockets, url, owner).await;
         // Those that stay are only told apart from the new ones. It may be because they are down that others are added.
         let mark = async |url| timeout(RELAY_CHECK_OF_LISTED, begin(url)).await.ok()?.ok();
         let attempt = async |url| match begin(url).await {
@@ -123,7 +138,6 @@ mod tests {
 
     use super::*;
     use crate::Identity;
-    use crate::driver::{Clock, SystemClock};
 
     #[tokio::test]
     async fn most_new_relays_must_take_messages_as_old_as_the_community() {
@@ -139,9 +153,9 @@ mod tests {
             Home::create(folder.path().join("home"), "Ana", Identity::generate(), None).unwrap();
         let ago = |days| Some(SystemClock::default().now().unix_ms / 1000 - days * DAY_S - 60);
 
-        let error = home.check(&urls[..2], &[], ago(1_100)).await.unwrap_err().to_string();
+        let error = home.check(&urls[..2], &[], ago(1_100), None).await.unwrap_err().to_string();
         assert!(error.contains("goes back 1100 days") && error.contains("older than"), "{error}");
-        home.check(&urls[..2], &[], ago(1_000)).await.unwrap();
-        home.check(&urls, &[], ago(1_100)).await.unwrap();
+        home.check(&urls[..2], &[], ago(1_000), None).await.unwrap();
+        home.check(&urls, &[], ago(1_100), None).await.unwrap();
     }
 }

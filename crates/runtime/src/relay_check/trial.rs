@@ -1,10 +1,11 @@
 //! What one relay is put through. Keys and addresses are used once, so it learns nothing of the member or the community.
+//! Only one that takes passes is shown the owner's key, since strangers may have used up its room for everyone else.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat_with;
 
 use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
-use folkmoot_feeds::{Filter, NostrId, Priority, WriteKey};
+use folkmoot_feeds::{Filter, NostrId, Pass, Priority, WriteKey};
 use folkmoot_pool::{
     Allowance, Backlog, Class, Depth, LEAST_PAGE, Query, QueryId, RelaySet, Retrieval, Stream,
     StreamId,
@@ -54,11 +55,19 @@ pub struct Trial {
 
 impl Trial {
     /// Connects, and leaves the envelope by which the relay is known under any other address.
-    pub async fn begin(sockets: &WebSockets, url: &str) -> Result<Self, RelayFault> {
+    pub async fn begin(
+        sockets: &WebSockets,
+        url: &str,
+        owner: Option<&SecretKey>,
+    ) -> Result<Self, RelayFault> {
         let (line, signer) = (Line::open(sockets, url).await?, SecretKey::random(&mut rand::rng()));
         let mut trial = Self { url: url.into(), line, signer, address: new_address() };
         // A relay with feeds names its incarnation when one opens.
         trial.listen(StreamId(0), Class::Chat, new_address());
+        if let Some(owner) = owner.filter(|_| trial.line.takes_passes) {
+            let pass = Pass { relay: url.into(), listing: None }.to_content();
+            trial.offer(&Envelope::new(owner, EPHEMERAL_KIND, trial.unix_s(), &[], &pass));
+        }
         let mark = trial.envelope(KIND, trial.address, 0, trial.unix_s());
         trial.publish(&[mark]).await.map_err(RelayFault::RefusesWrites)?;
         Ok(trial)

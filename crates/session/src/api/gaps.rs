@@ -17,7 +17,8 @@ pub struct Gap {
     pub cause: GapCause,
     /// The URLs of those that are `unread` or `lost`.
     pub relays: Vec<String>,
-    /// False if those relays are so few that a saved message is missing only if others have lost or hidden it.
+    /// False if those relays are so few that a saved message is missing only if others have lost or hidden it,
+    /// and for what has `expired`.
     pub firm: bool,
 }
 
@@ -31,6 +32,7 @@ pub enum GapCause {
     UnknownAddress,
     Buried,
     Lost,
+    Expired,
 }
 
 impl Gap {
@@ -46,6 +48,7 @@ impl Gap {
                 Cause::UnknownAddress => (GapCause::UnknownAddress, Vec::new()),
                 Cause::Buried => (GapCause::Buried, Vec::new()),
                 Cause::Lost { relays } => (GapCause::Lost, relays),
+                Cause::Expired => (GapCause::Expired, Vec::new()),
             };
             Self { channel: Id(channel), from, until, cause, relays, firm }
         })

@@ -1,0 +1,111 @@
+//! Telling the relays that carry only some communities that we belong to one, and as staff, who else does.
+//!
+//! A member shows the current write key, and only when there is something to publish, so a rotation costs such a relay nothing
+//! for those who only read. Staff send their listing as soon as it changes, ahead of the rotation or grant that changed it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use folkmoot_feeds::{Listing, Pass};
+use folkmoot_protocol::crypto::SecretKey;
+use folkmoot_protocol::ids::{EventId, Scope};
+use folkmoot_protocol::wire::{EPHEMERAL_KIND, Envelope};
+
+use crate::Connection;
+use crate::core::Core;
+use crate::limits::{LISTING_DATED_BY, PASS_AGAIN};
+use crate::log::{invites, rules};
+use crate::net::RelayId;
+
+/// What a relay has been shown on one connection.
+#[derive(Debug)]
+struct Shown {
+    connection: Connection,
+    at: Duration,
+    epoch: Option<EventId>,
+    /// The value of [`Passes::listings`].
+    listing: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Passes {
+    listing: Option<Listing>,
+    /// How often that has changed.
+    listings: u64,
+    /// The size of the log, and the epoch whose key we held, when it was last worked out.
+    listed_for: Option<(usize, Option<EventId>)>,
+    shown: BTreeMap<RelayId, Shown>,
+}
+
+impl Passes {
+    /// To be called just before anything is sent, so that the passes go first.
+    pub fn show(&mut self, core: &mut Core) {
+        let relays = core.net.taking_passes();
+        if relays.is_empty() {
+            return;
+        }
+        let current = core.authority.epoch(Scope::Community);
+        let epoch = current.filter(|&epoch| core.keyring.text_key(epoch).is_some());
+        self.update_listing(core, epoch);
+        let (publishing, failing) = (core.net.publishing(), core.net.failing());
+        for relay in relays.iter() {
+            let Some(connection) = core.net.connection(relay) else { continue };
+            // A relay that refuses us may have refused the pass too, or have learned only since that we are staff.
+            let stands = |shown: &&Shown| {
+                shown.connection == connection
+                    && (!failing.contains(relay) || core.io.now < shown.at + PASS_AGAIN)
+            };
+            let shown = self.shown.get(&relay).filter(stands);
+            let owes_listing =
+                self.listing.is_some() && shown.is_none_or(|it| it.listing != self.listings);
+            let owes_key = epoch.is_some() && shown.is_none_or(|shown| shown.epoch != epoch);
+            if !(owes_listing || owes_key && publishing.contains(relay)) {
+                continue;
+            }
+            // A relay remembers the last two keys, so staff show both each time.
+            if let Some(text_key) = epoch.and_then(|epoch| core.keyring.text_key(epoch)) {
+                post(core, relay, &text_key.write_key(), None);
+            }
+            if self.listing.is_some() {
+                post(core, relay, &core.me.clone(), self.listing.clone());
+            }
+            let (at, listing) = (core.io.now, self.listings);
+            self.shown.insert(relay, Shown { connection, at, epoch, listing });
+        }
+    }
+
+    fn update_listing(&mut self, core: &Core, epoch: Option<EventId>) {
+        let state = Some((core.authority.events().len(), epoch));
+        if !core.is_informed() || std::mem::replace(&mut self.listed_for, state) == state {
+            return;
+        }
+        let listing = rules::has_powers(&core.authority, core.key()).then(|| listing(core, epoch));
+        let undated = |each: &Listing| Listing { version: (0, 0), ..each.clone() };
+        self.listings +=
+            u64::from(listing.as_ref().map(undated) != self.listing.as_ref().map(undated));
+        self.listing = listing;
+    }
+}
+
+fn listing(core: &Core, epoch: Option<EventId>) -> Listing {
+    let (authority, now) = (&*core.authority, core.io.unix_s());
+    let rank = authority.rank(core.key());
+    let mut juniors = authority.staff();
+    juniors.retain(|&(key, theirs)| theirs < rank && rules::has_powers(authority, key));
+    let juniors = juniors.into_iter().map(|(key, rank)| (key.into(), rank.0));
+    let dates = authority.events().rev().take(LISTING_DATED_BY).map(|event| event.at());
+    Listing {
+        version: (dates.max().unwrap_or(0).min(now), authority.frontier()),
+        rank: rank.0,
+        juniors: juniors.take(Listing::MAX_JUNIORS).collect(),
+        write_key: epoch.and_then(|epoch| core.keyring.write_key(epoch)).map(Into::into),
+        invites: invites::live_keys(authority, now).take(Listing::MAX_INVITES).collect(),
+    }
+}
+
+fn post(core: &mut Core, relay: RelayId, signer: &SecretKey, listing: Option<Listing>) {
+    let Some(url) = core.net.urls_of(relay.into()).pop() else { return };
+    let content = Pass { relay: url, listing }.to_content();
+    let envelope = Envelope::new(signer, EPHEMERAL_KIND, core.io.unix_s(), &[], &content);
+    core.net.post_first(envelope, relay, core.io.now + PASS_AGAIN);
+}
