@@ -302,7 +302,10 @@ class Extras:
         """He makes a relay that lost its disk look whole, with the log and marks from before the newest rotation, and new chat."""
         stage = self.stage
         newest = max((k for k, e in enumerate(stage.hoard) if stage.is_rotation(e)), default=0)
-        is_chat = lambda e: any(tag[0] == "w" for tag in e["tags"])
+        has_key = lambda e: any(tag[0] == "w" for tag in e["tags"])
+        # The staff's marks have a write key too.
+        staff = {e["pubkey"] for e in stage.hoard if not has_key(e)}
+        is_chat = lambda e: has_key(e) and e["pubkey"] not in staff
         old = [e for e in stage.hoard[:newest] if not is_chat(e)] + list(filter(is_chat, stage.hoard))[-30:]
         with contextlib.suppress(*ws.GONE, TimeoutError):
             accepted = await asyncio.wait_for(steps.publish(stage.fronts[i].backend, old), 2)

@@ -1,15 +1,13 @@
 # Many addresses together can exhaust a relay (open)
 
-**How it shows.** Strangers at several IP addresses each publish all that one address may, until the relay's quota or disk is full. It then refuses members' events too, with `error:`.
-It keeps and serves what it has, and never says OK to what it has not stored. Chat goes on while three of a community's relays still take messages, and staff actions while a majority does.
+**How it shows.** Strangers at several IP addresses each store all that one address may, until an open relay's quota or disk is full. It then refuses members' events too, with `error:`, and raises its alarm.
+It keeps and serves what it has. Chat goes on while three of a community's relays still take messages, and staff actions while a majority does.
 
-By reading, the same goes for its processor and its connections. And the limits are on rates, so one address can fill a disk alone: at the defaults it may publish about 25 MB a second.
+By reading, the same goes for the processor and the connections of any relay, open or not.
 
-**Cause.** [The limits](relay-stalls.md) are on each address. The relay has no authentication and knows nothing of communities, and members' envelopes are signed with keys that it cannot link to anyone.
+**Cause.** [The limits](relay-stalls.md) are on each address. A thousand strangers send an open relay the same frames as a thousand members.
 
-**Why it is not fixed.** A thousand strangers send such a relay the same frames as a thousand members. To tell them apart it needs something that is not built, such as a list of allowed communities, or payment. That has not been tried.
-An operator can lower `--publishers-per-client`, and block addresses at the proxy.
+**What is fixed.** One address can no longer fill the disk, and on a relay that lists its communities no number of addresses can: see [sharing a relay's disk](../sharing-a-relays-disk.md).
+Passes could also give members first claim on connections and processor time. That has not been tried. An operator can lower `--publishers-per-client`, and block addresses at the proxy.
 
-**Test.** `cargo test -p folkmoot-relay many_addresses` is expected to fail. After one address has spent its burst a member can still publish, and after three have the member is refused. No test shows the processor or the connections.
-
-**Cost.** None, since nothing was changed.
+**Test.** `cargo test -p folkmoot-relay --test relay shares` fills an open relay from many addresses, and requires the alarm. No test shows the processor or the connections.

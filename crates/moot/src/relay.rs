@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use folkmoot_protocol::invite::check_relays;
-use folkmoot_relay::{Carried, Config, FileLimits, Limits, MirrorError, Relay};
+use folkmoot_relay::{Carried, Config, FileLimits, Imported, Limits, MirrorError, Relay};
 use serde_json::json;
 
 use crate::cli::Options;
@@ -70,10 +70,17 @@ enum Transfer {
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
     },
-    /// Print a stopped relay's events, one a line, oldest first
+    /// Print a relay's events, one a line, oldest first
     Export {
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
+    },
+    /// Copy a relay's events, files and quotas to a new folder, on which a relay can start. The relay may be running
+    Backup {
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+        #[arg(long, value_name = "NEW_DIR")]
+        to: PathBuf,
     },
 }
 
@@ -251,6 +258,15 @@ pub async fn run(args: Args, options: &Options) -> anyhow::Result<()> {
         Some(Transfer::Export { data }) => {
             let count = folkmoot_relay::export(&data, io::stdout().lock())?;
             eprintln!("{count} exported");
+            Ok(())
+        }
+        Some(Transfer::Backup { data, to }) => {
+            let Imported { stored, invalid, .. } = folkmoot_relay::backup(&data, &to)?;
+            ensure!(
+                invalid == 0,
+                "{invalid} stored events are damaged; the backup has the other {stored}"
+            );
+            options.show(json!({ "stored": stored }), format_args!("{stored} events backed up"));
             Ok(())
         }
         None => serve(args, options).await,

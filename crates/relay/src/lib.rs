@@ -18,6 +18,7 @@
 //! ```
 
 mod allowance;
+mod backup;
 mod config;
 mod error;
 mod event;
@@ -51,6 +52,7 @@ mod tests;
 mod transfer;
 mod writer;
 
+pub use backup::backup;
 pub use config::Config;
 pub use error::Error;
 pub use files::FileLimits;

@@ -49,6 +49,7 @@ metrics! {
     gauge line_bytes_per_second "The rate that writes are held to, or 0."
     gauge stored_bytes "Event JSON in the store."
     gauge file_bytes "Files on the disk, as they count against their quota."
+    gauge file_quota_bytes "The most that files may take."
     gauge quota_bytes "The most that may be stored, or 0."
     gauge free_disk_bytes "What the disk has free beyond its reserve."
     gauge upkeep_timestamp_seconds "When the writer last looked at the disk."

@@ -30,6 +30,7 @@ pub fn metrics(shared: &Shared) -> String {
     let Shared { metrics, quotas, config, .. } = shared;
     metrics.stored_bytes.set(shared.pending.stored_bytes() as usize);
     metrics.file_bytes.set(shared.files.stored_bytes() as usize);
+    metrics.file_quota_bytes.set(config.files.storage_bytes as usize);
     metrics.quota_bytes.set(config.limits.max_storage_bytes.unwrap_or(0) as usize);
     metrics.refusing_events.set(trouble(shared).is_some().into());
     let mut page = metrics.render();

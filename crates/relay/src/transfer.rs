@@ -1,4 +1,4 @@
-//! Moves events in and out of a stopped relay's data directory, as JSON lines.
+//! Moves events in and out of a relay's data directory, as JSON lines.
 
 use std::fmt;
 use std::io::{self, BufRead, Write};
@@ -6,6 +6,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 
+use crate::backup::export_from_running;
 use crate::error::{Error, Refusal};
 use crate::event::Verified;
 use crate::store::{Outcome, Store, Txn, all_positions};
@@ -93,16 +94,23 @@ pub fn import(data: &Path, input: impl BufRead) -> Result<Imported, Error> {
     Ok(imported)
 }
 
-/// Writes every stored event to `output`, oldest first, and returns how many there were.
+/// Writes every stored event to `output`, oldest first, and returns how many there were. The relay may be running.
 pub fn export(data: &Path, output: impl Write) -> Result<u64, Error> {
-    let store = Store::open_existing(data)?;
     let mut output = io::BufWriter::with_capacity(1 << 20, output);
+    let count = match Store::open_existing(data) {
+        Err(Error::InUse(_)) => export_from_running(data, &mut output)?,
+        store => export_from(&store?, &mut output)?,
+    };
+    output.flush()?;
+    Ok(count)
+}
+
+fn export_from(store: &Store, output: &mut impl Write) -> Result<u64, Error> {
     let mut count = 0;
     for entry in store.tables()?.oldest_first(all_positions()) {
         output.write_all(&entry?.1)?;
         output.write_all(b"\n")?;
         count += 1;
     }
-    output.flush()?;
     Ok(count)
 }

@@ -271,7 +271,11 @@ fn comparing_the_relays_among_many_channels() {
     });
     let chat_on = |relay: usize| {
         let stored = moot.relays[relay].as_ref().unwrap().events();
-        BTreeSet::from_iter(stored.filter(|json| json.contains(r#"["w","#)))
+        // The owner's marks have a write key too, and differ from relay to relay.
+        let owner = moot.key(OWNER).to_string();
+        BTreeSet::from_iter(
+            stored.filter(|json| json.contains(r#"["w","#) && !json.contains(&owner)),
+        )
     };
     assert!(chat_on(0).len() > POSTS && chat_on(0) == chat_on(2));
     assert!(cost.lists < 230 && cost.bytes_out < 1_050_000);

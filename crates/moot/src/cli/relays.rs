@@ -119,7 +119,7 @@ async fn copy(session: &Session<'_>) -> Result<()> {
 
 async fn rescue(session: &Session<'_>, relays: Vec<String>, yes: bool) -> Result<()> {
     let community = &session.community;
-    let (status, view) = (community.status().await?, community.latest_view().await?);
+    let status = community.status().await?;
     ensure!(community.address().await?.owner == community.me(), Refusal::NotPermitted);
     let old = [status.relays, status.former_relays].concat();
     let in_reach: Vec<_> = old.iter().filter(|old| old.answered).map(|old| &*old.url).collect();

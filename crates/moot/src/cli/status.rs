@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use super::Session;
-use super::output::{remarks, table};
+use super::output::{count, remarks, table};
 
 /// How long the relays beyond the quorum have to answer before they are reported as they are.
 const STRAGGLERS: Duration = Duration::from_millis(500);

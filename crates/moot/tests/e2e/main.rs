@@ -9,6 +9,7 @@ mod incomplete;
 mod invites;
 mod links;
 mod names;
+mod operating;
 mod pending;
 mod promises;
 mod proxies;

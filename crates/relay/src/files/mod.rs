@@ -36,6 +36,9 @@ use crate::listener::{Clients, Seat};
 use crate::relay::Shared;
 use crate::tcp;
 
+/// In the data directory.
+pub const FOLDER: &str = "files";
+
 /// Its name among the `supported_extensions` of the NIP-11 document.
 pub const EXTENSION: &str = "blossom";
 
@@ -148,7 +151,7 @@ impl Files {
             (runtime.build()?, config.limits.connections_per_client.is_some());
         let (visits, queue) = unbounded_channel();
         let files = Self {
-            shelf: Arc::new(Shelf::open(config.data.join("files"))?),
+            shelf: Arc::new(Shelf::open(config.data.join(FOLDER))?),
             counted: SetOnce::new(),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
             clients: Clients::default(),

@@ -127,9 +127,12 @@ impl Ledger {
         if room < cost.bytes {
             return Err(Lack::Account);
         }
-        if cost.client.is_some_and(|(at, part)| narrow(room, Holder::Client(at), part) < cost.bytes)
+        if let Some((at, part)) = cost.client
+            && narrow(room, Holder::Client(at), part) < cost.bytes
         {
-            return Err(Lack::Client);
+            // Of the last few bytes nobody's part is enough, and that is no fault of the address.
+            let has_had_much = self.used_by(pool, Holder::Client(at)) > room;
+            return Err(if has_had_much { Lack::Client } else { Lack::Account });
         }
         self.disk_room = self.disk_room.saturating_sub(cost.bytes);
         for holder in holders(account, cost) {

@@ -21,6 +21,7 @@ pub use self::community::Carried;
 use self::community::{Community, Right};
 pub use self::ledger::Part;
 use self::ledger::{Account, Cost, Lack, Ledger, Pool};
+pub use self::saved::FILE_NAME;
 use self::saved::Saved;
 use crate::config::Config;
 use crate::error::{Error, Refusal};
@@ -287,7 +288,7 @@ impl Quotas {
             Some(refusal) => Err(refusal),
             None => spend(&self.anyone, cost).map_err(|lack| match lack {
                 _ if self.lists_communities() => Refusal::CommonShareFull,
-                Lack::Account if quota_left < cost.bytes => Refusal::QuotaFull,
+                Lack::Account if quota_left < self.ledger.lock().disk_room => Refusal::QuotaFull,
                 Lack::Account => Refusal::DiskFull,
                 Lack::Client => Refusal::ClientFull,
             }),

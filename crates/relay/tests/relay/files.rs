@@ -3,12 +3,15 @@
 use std::io::{Read, Write};
 use std::time::{Duration, Instant, SystemTime};
 
+use folkmoot_feeds::{Key, WriteProof};
 use folkmoot_relay::{Config, FileLimits, Limits, Relay};
 use nostr::Keys;
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 
 use crate::client::{Client, dial, envelope, metric, now, sign, wait_until};
+use crate::feed_client::keys;
+use crate::shares;
 
 struct Server {
     relay: Relay,
@@ -89,6 +92,32 @@ impl Server {
     fn unfinished(&self) -> usize {
         std::fs::read_dir(self.data.path().join("files/incoming")).map_or(0, Iterator::count)
     }
+}
+
+#[test]
+fn a_relay_that_lists_communities_takes_files_only_under_a_listed_write_key() {
+    let data = tempfile::tempdir().unwrap();
+    let server = Server { relay: shares::carrying(data.path(), Limits::DEFAULT), data };
+    shares::list(&server.relay, shares::OWNER, 1, &[], shares::EPOCH);
+    let (uploader, expiry) = (Keys::generate(), (now() + 600).to_string());
+    let upload = |named: u8, signing: u8| {
+        let text = |bytes: &[u8]| base64_simd::URL_SAFE_NO_PAD.encode_to_string(bytes);
+        let proof = WriteProof::new(&keys(signing), Key(uploader.public_key().to_bytes()));
+        let (key, proof) = (text(&Key::from(&keys(named)).0), text(proof.signature.as_bytes()));
+        let tags = [
+            ["t", "upload"],
+            ["x", &hash(b"a")],
+            ["expiration", &expiry],
+            ["w", &key],
+            ["proof", &proof],
+        ];
+        server.ask("PUT /upload", &header(&uploader, 24_242, now(), &tags), b"a").status
+    };
+    assert_eq!(
+        [server.upload(&uploader, b"a"), upload(99, 99), upload(shares::EPOCH, 99)],
+        [403; 3]
+    );
+    assert_eq!(upload(shares::EPOCH, shares::EPOCH), 201);
 }
 
 #[test]

@@ -16,9 +16,9 @@ const MEMBER: &str = "192.0.2.2";
 const LARGE: usize = 45_000;
 const SHARE_BYTES: u64 = 8_000_000;
 
-const OWNER: u8 = 1;
+pub const OWNER: u8 = 1;
 const MODERATOR: u8 = 2;
-const EPOCH: u8 = 10;
+pub const EPOCH: u8 = 10;
 const NEXT_EPOCH: u8 = 11;
 const INVITE: u8 = 20;
 
@@ -36,7 +36,7 @@ fn open(data: &Path, limits: Limits) -> Config {
     Config { limits, client_address_header, urls, ..Config::new(data) }
 }
 
-fn carrying(data: &Path, limits: Limits) -> Relay {
+pub fn carrying(data: &Path, limits: Limits) -> Relay {
     let carried = vec![Carried { owner: key(OWNER), staff: vec![], share_bytes: SHARE_BYTES }];
     Relay::start(Config { carried, ..open(data, Limits { common_share_bytes: 500_000, ..limits }) })
         .unwrap()
@@ -84,7 +84,7 @@ fn pass(signer: u8, relay: &str, listing: Option<Listing>) -> serde_json::Value 
     json(&Envelope { content, ..blank }.signed(&keys(signer)))
 }
 
-fn list(relay: &Relay, signer: u8, version: u64, juniors: &[u8], epoch: u8) -> Client {
+pub fn list(relay: &Relay, signer: u8, version: u64, juniors: &[u8], epoch: u8) -> Client {
     let juniors = juniors.iter().map(|&junior| (key(junior), 10)).collect();
     let (write_key, invites) = (Some(key(epoch)), vec![key(INVITE)]);
     let listing = Listing { version: (version, 0), rank: 0, juniors, write_key, invites };

@@ -43,9 +43,11 @@ fn an_import_takes_any_date_and_counts_what_it_passes_over() {
 }
 
 #[test]
-fn an_export_needs_a_stopped_relays_directory() {
-    let fixture = Fixture::new();
-    assert!(matches!(export(fixture.data.path(), vec![]), Err(Error::InUse(_))));
+fn an_export_needs_a_relays_directory_and_an_import_a_stopped_relay() {
+    let events = history(2_000);
+    let fixture = Fixture::open(seeded(&events), Limits::DEFAULT);
+    assert_eq!(exported(&fixture.data), events);
+    assert!(matches!(import(fixture.data.path(), &b""[..]), Err(Error::InUse(_))));
     let other = tempdir().unwrap();
     std::fs::write(other.path().join("notes.txt"), "").unwrap();
     assert!(matches!(export(other.path(), vec![]), Err(Error::NoDatabase(_))));

@@ -64,12 +64,13 @@ impl Trial {
         let mut trial = Self { url: url.into(), line, signer, address: new_address() };
         // A relay with feeds names its incarnation when one opens.
         trial.listen(StreamId(0), Class::Chat, new_address());
-        if let Some(owner) = owner.filter(|_| trial.line.takes_passes) {
+        let pass = owner.filter(|_| trial.line.takes_passes).map(|owner| {
             let pass = Pass { relay: url.into(), listing: None }.to_content();
-            trial.offer(&Envelope::new(owner, EPHEMERAL_KIND, trial.unix_s(), &[], &pass));
-        }
+            trial.offer(&Envelope::new(owner, EPHEMERAL_KIND, trial.unix_s(), &[], &pass))
+        });
         let mark = trial.envelope(KIND, trial.address, 0, trial.unix_s());
         trial.publish(&[mark]).await.map_err(RelayFault::RefusesWrites)?;
+        trial.line.accepted.retain(|&id| Some(id) != pass);
         Ok(trial)
     }
 

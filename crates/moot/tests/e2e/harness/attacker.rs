@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use folkmoot_client::keyring_record;
+use folkmoot_client::{Saved, keyring_record};
+use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::Scope;
 use folkmoot_protocol::invite::Address;
 use folkmoot_protocol::keys::Keyring;
@@ -12,17 +13,29 @@ use folkmoot_runtime::{Home, Sqlite};
 
 use super::{Member, World};
 
-impl World {
-    /// The texts of the posts that `member`'s keys open, once its client has got every key that it can.
-    pub fn readable_by(&self, member: &Member) -> BTreeSet<String> {
-        let address: Address = member.field(["address"], "address").parse().unwrap();
-        let home = Home::open(&member.home, None).unwrap();
-        let folder = member.home.join("communities").join(address.community.to_string());
-        let (store, saved) = Sqlite::open(&folder, home.identity().key(), &address, drop).unwrap();
-        store.close().unwrap();
+/// What `member`'s home holds, once its client has got every key that it can.
+fn stored(member: &Member) -> (Address, Saved, Keyring) {
+    let address: Address = member.field(["address"], "address").parse().unwrap();
+    let home = Home::open(&member.home, None).unwrap();
+    let folder = member.home.join("communities").join(address.community.to_string());
+    let (store, saved) = Sqlite::open(&folder, home.identity().key(), &address, drop).unwrap();
+    store.close().unwrap();
 
-        let records = saved.records.iter().filter_map(|(key, value)| keyring_record(key, value));
-        let keyring = Keyring::restore(records, &saved.log);
+    let records = saved.records.iter().filter_map(|(key, value)| keyring_record(key, value));
+    let keyring = Keyring::restore(records, &saved.log);
+    (address, saved, keyring)
+}
+
+impl World {
+    /// The community's current write key, as `member` holds it.
+    pub fn write_key_of(&self, member: &Member) -> SecretKey {
+        let (_, saved, keyring) = stored(member);
+        keyring.text_key(saved.log.epoch(Scope::Community).unwrap()).unwrap().write_key()
+    }
+
+    /// The texts of the posts that `member`'s keys open.
+    pub fn readable_by(&self, member: &Member) -> BTreeSet<String> {
+        let (address, saved, keyring) = stored(member);
         let epochs =
             Vec::from_iter(saved.log.events().filter_map(|event| keyring.secret(event.id())));
         assert!(saved.log.epoch(Scope::Community).is_some() && !epochs.is_empty());

@@ -1,7 +1,7 @@
 use std::fs;
 use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use nostr_lmdb::NostrLMDB;
@@ -40,7 +40,7 @@ pub struct Relay {
     url: String,
     data: PathBuf,
     /// More options for `moot relay`.
-    options: &'static [&'static str],
+    options: Vec<String>,
     server: Option<Server>,
     /// LMDB can be opened only once in a process.
     lmdb: Option<std::sync::Arc<NostrLMDB>>,
@@ -62,7 +62,7 @@ impl Relay {
             address,
             url: format!("ws://{address}"),
             data,
-            options: &[],
+            options: vec![],
             server: None,
             lmdb: None,
         };
@@ -78,6 +78,10 @@ impl Relay {
         self.address
     }
 
+    pub fn data(&self) -> &Path {
+        &self.data
+    }
+
     pub fn start(&mut self) {
         if self.server.is_some() {
             return;
@@ -86,7 +90,7 @@ impl Relay {
         self.server = Some(match (self.kind, std::env::var_os(NOSTR_RS_RELAY)) {
             (Kind::Ours, _) => {
                 let listen = self.address.to_string();
-                self.spawn(Command::new(MOOT).arg("relay").args(self.options).args([
+                self.spawn(Command::new(MOOT).arg("relay").args(&self.options).args([
                     "--threads",
                     "1",
                     "--allow-mirror=127.0.0.1",
@@ -144,9 +148,9 @@ impl Relay {
         }
     }
 
-    pub fn restart_with(&mut self, options: &'static [&'static str]) {
+    pub fn restart_with(&mut self, options: &[&str]) {
         self.kill();
-        self.options = options;
+        self.options = options.iter().map(ToString::to_string).collect();
         self.start();
     }
 
