@@ -134,7 +134,8 @@ pub struct Event {
     pub author: Author,
     pub kind: u16,
     pub class: Class,
-    /// Retention applies to it. It does to all but the stored envelopes with no write key, which hold a community's log and keys.
+    /// Retention applies to it. It does not to stored envelopes with no write key, which hold a community's log and keys,
+    /// nor to replaceable events, such as an account's list of its communities, nor to deletions.
     pub expires: bool,
     /// Sorted and distinct.
     pub terms: Vec<Term>,
@@ -255,16 +256,10 @@ impl Fields<'_> {
         terms.sort_unstable();
         terms.dedup();
         let position = Position::new(self.created_at, id);
-        let expires = self.kind != folkmoot_feeds::KIND || self.tags().any(|(name, _)| name == "w");
-        Ok(Event {
-            position,
-            author,
-            kind: self.kind,
-            class: self.class(&author),
-            expires,
-            terms,
-            json,
-        })
+        let class = self.class(&author);
+        let is_log = self.kind == folkmoot_feeds::KIND && self.tags().all(|(name, _)| name != "w");
+        let expires = !is_log && matches!(class, Class::Regular | Class::Ephemeral);
+        Ok(Event { position, author, kind: self.kind, class, expires, terms, json })
     }
 
     fn tags(&self) -> impl Iterator<Item = (&str, &str)> {

@@ -219,7 +219,7 @@ impl Quotas {
     pub fn is_by_listed_staff(&self, event: &Event) -> bool {
         let is_staff =
             |rights: &Vec<Right>| rights.iter().any(|each| matches!(each, Right::Staff { .. }));
-        !event.expires && self.rights.read().get(&Key(event.author)).is_some_and(is_staff)
+        is_of_a_log(event) && self.rights.read().get(&Key(event.author)).is_some_and(is_staff)
     }
 
     /// Whether whoever holds `write_key` may upload a file.
@@ -379,7 +379,7 @@ fn accounts_of<'a>(
     now: u64,
 ) -> impl Iterator<Item = (&'a Arc<Account>, bool)> + use<'a> {
     let accounts = match right {
-        Right::Staff { reserve, chat } => [(!event.expires).then_some(reserve), Some(chat)],
+        Right::Staff { reserve, chat } => [is_of_a_log(event).then_some(reserve), Some(chat)],
         Right::Members { chat, until } => [(now < *until).then_some(chat), None],
         Right::Invite { joins } => [Some(joins), None],
     };
@@ -387,6 +387,10 @@ fn accounts_of<'a>(
         .into_iter()
         .flatten()
         .map(move |account| (account, matches!(right, Right::Staff { .. })))
+}
+
+fn is_of_a_log(event: &Event) -> bool {
+    event.has_envelope_kind() && !event.expires
 }
 
 fn rights_in(communities: &[Community]) -> HashMap<Key, Vec<Right>> {

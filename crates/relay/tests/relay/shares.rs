@@ -8,7 +8,7 @@ use folkmoot_relay::{Carried, Config, Limits, Relay};
 use serde_json::json;
 use tungstenite::client::IntoClientRequest;
 
-use crate::client::{Client, dial, http, metric, now, wait_until};
+use crate::client::{Client, dial, http, metric, now, sign, wait_until};
 use crate::feed_client::{Draft, json, keys};
 
 const URL: &str = "wss://relay.example";
@@ -221,7 +221,14 @@ fn retention_keeps_the_log_and_gives_a_share_back_what_has_expired() {
     let relay = carrying(data.path(), kept_for(86_400));
     let mut owner = list(&relay, OWNER, 1, &[], EPOCH);
     let old = |draft| Draft { created_at: now() - 43_200, ..draft };
-    let log = Vec::from_iter(old(by(OWNER)).times(3).iter().map(json));
+    let mut log = Vec::from_iter(old(by(OWNER)).times(3).iter().map(json));
+    log.push(sign(
+        &nostr::Keys::generate(),
+        30_078,
+        now() - 43_200,
+        &[["d", "communities"]],
+        "a list",
+    ));
     owner.publish_all(&log);
     assert_eq!(fill(&mut owner, old(Draft::at(1).under(EPOCH))).1, SHARE_FULL);
 
@@ -232,7 +239,7 @@ fn retention_keeps_the_log_and_gives_a_share_back_what_has_expired() {
     let mut member = connect(&relay, MEMBER);
     assert_eq!(
         member.query(json!({ "ids": Vec::from_iter(log.iter().map(|event| &event["id"])) })).len(),
-        3
+        4
     );
     assert!(
         publish(&mut member, &old(Draft::at(1).under(EPOCH))).unwrap_err().contains("older than")
