@@ -11,14 +11,15 @@ Nothing that is stored changes its bytes or its verdict. Tag 0 of a message's bo
 | Space | Tag | What | Section |
 | --- | --- | --- | --- |
 | Body | 4 | A post with a thread or files | [Posts](#posts-with-a-thread-or-files) |
+| Body | 5 | A report in a direct message | [Reports](#reports) |
 | Body, action | 128 to 255 | Framed, for later versions | [Unknown things](#what-a-client-does-not-know) |
 | Action | 11 | A genesis with a recovery key | [Successions](#the-recovery-key-and-successions) |
-| Action | 12 | A rotation that a member dealt | [Dealt rotations](#a-private-channel-without-its-staff) |
-| Action | 13 | A succession | [Successions](#the-recovery-key-and-successions) |
+| Header | tail 1 | A rotation that a member dealt | [Dealt rotations](#a-private-channel-without-its-staff) |
+| Action | 12 | A succession | [Successions](#the-recovery-key-and-successions) |
 | Field | 7, 8 | File servers, the app's URL | [The owner's fields](#the-owners-two-fields) |
 | Field | 37, 38, 23 | A role's fields, a channel's posters | [Roles](#roles) |
 | Field | 67, 68 | Pinned, report closed | [Pins](#pins), [Reports](#reports) |
-| Header | tail | A new request key | [The request key](#the-request-key) |
+| Header | tail 0 | A new request key | [The request key](#the-request-key) |
 | Ask | 5, 6, 7 | Sign my deal, report, give or take a role | |
 | Place | 35 | Successions | |
 
@@ -35,12 +36,12 @@ the member was told nothing.
 
 The length makes the rest of the message, and the next entry of a pack, readable. Any other unknown tag stays malformed for ever.
 
-- **A later body** is opened and its signature checked like any other. It is copied by refills and moves, and it is not shown, stored or counted as junk.
+- **A later body** is opened and its signature checked like any other. It is copied by refills and moves, and it is not shown or stored. Beyond an allowance for each author it is junk.
 - **A later action** is well formed whatever its bytes are, *in every later version too*. It needs a term with some permission, or the owner, and
   is otherwise void like any other event. It changes nothing in the fold, so the fingerprint is the same with or without it.
 - A client **asks for an update** while it holds an authorised later action whose signer is the owner or still has a permission. It names the signer. So a
   member, a badge, a stranger and former staff cannot cause it, and demoting a moderator who does it for fun ends it.
-- If the signer is **the owner**, the client also seals no message and does no steward's work. So a later format that changes who is in, or
+- If the signer is **the present owner**, the client also seals no message and does no steward's work. So a later format that changes who is in, or
   which key is right, must be switched on by one action of the owner's. One that does not, such as pins, needs no switch.
 
 Considered: keeping any undecodable action as raw bytes, which needs no reserved tags. A moderator could then sign junk under a tag that is still free, have it cited, and
@@ -73,28 +74,13 @@ Requests were sealed to one key for ever, and every grant handed it on. So anyon
 
 Rule 8 already demands a rotation of the community after every ended term. So the new key rides on that rotation, in its opaque header, and the fold does not change.
 
-    header  = as before, and then nothing, or: renewal
-    renewal = K[32], E[32], wraps: list of (holder[32], wrap[32]), links: list of (earlier K[32], wrap[32])
+The header gains K, the name of a piece and usually one link: 82 bytes. The piece has 36 bytes for each of the staff, and only they fetch it. [The protocol](../docs/reference/protocol.md#the-request-key) has the bytes and the rules.
 
-    k       = a fresh secret key, whose public key is K          e = a throwaway key, whose public key is E
-    wrap    = k XOR derive(ecdh(e, holder), "request-wrap", E, holder)
-    link    = an earlier key's secret XOR derive(k, "request-link", that key's K)
+- Only requests to join, retractions and reports use the current key. The others come from members whom the log names anyway, and must reach a steward who lacks the asker's newest rotation.
+- An admission names an identity by its tag under the current key, and a steward looks under every key. So a ban goes on binding, and former staff cannot test a guess against later admissions.
+- A stored community with former staff has a stale key, which is itself a reason to rotate.
 
-The holders are the owner and everyone in a term with some permission, in the rotation's past: the 400 most senior at most, in the order of their keys. There are at most 8
-links, to the keys that the rotator knows and to which no known key links. A secret is used only if its public key is the K beside it.
-
-- The **current** request key is that of the first counting rotation of the community, in the order of rule 7, that has a renewal; or else the genesis's.
-- It is **stale** if one of its holders has no permission now, or if a term that had a permission or a key has ended and none of its endings is in that rotation's past.
-- A rotator adds a renewal if the key is stale, if it cannot open the key, or if someone with a permission has had it neither by a wrap nor by a later grant. Each of these is
-  a reason to rotate, so a stored community with former staff gets a new key when a steward next runs.
-- A grant's `request_key` is `seal_to(holder, "door-seal", the first key's secret, and then the current one's if that is another)`.
-- A request **to join** is sealed to the current key, only once the log of a quorum has been read, and not while the key is stale. It is repeated when the key changes. A retraction and a report
-  use the current key too. Under any key but the genesis's, `sealed` is preceded by the first 4 bytes of K.
-- Requests to leave, for keys or for help stay under the first key. They come from members whom the log names anyway, and must reach a steward who lacks the asker's newest rotation.
-- An admission names an identity by its tag under the **current** key. A steward looks an applicant up under every key that it knows, so a ban goes on binding, and former staff cannot test a
-  guess against later admissions.
-
-Costs: 64 bytes for each member of staff, once for each batch of ended terms. An applicant can no longer ask while it is still reading the log.
+The price is that an applicant can no longer ask while it is still reading the log.
 
 Considered: an edition for the key. It needs its own duty, turns and repair, and an audit entry, and leaves a window after the rotation. Putting the key in the
 invite link: it is stale after the next demotion, and the applicant cannot tell.
@@ -119,16 +105,8 @@ keeps clients agreed. The names in the log are pseudonyms, and the names behind 
 
 After a removal a private channel waits for a rotation, which only its own staff could make. Now any of its members may **deal** the keys, and any steward signs for them.
 
-    action 12 = scope, keys: bytes, dealer[32], signature[64]       by dealer, of hash_32("deal", community, parents, scope, keys)
-    ask 05    = scope, parents: list of id[32], keys: bytes, signature[64], pieces: list of (prefix, bytes)
-
-It is a rotation in every rule, of a private channel only. It needs only the rotate permission, since its signer learns no key. A wrong dealer's signature makes it malformed. The dealer
-takes the signer's place in the header's commitment and proof. Rule 8 gains one clause: **an epoch is not sendable if its dealer is outside its audience.** So a moderator
-cannot deal to himself, and cannot move an old deal to newer parents, where it would seem to shut out someone who holds its key.
-
-A member deals once a message of theirs has waited a few seconds for the rotation. The steward publishes the pieces and then signs, if the dealer is on the roster, the parents cover every pending
-removal, and the channel needs a key. It also does so if the current epoch was dealt by another member and this one has not dealt since, which mends rubbish and is bounded. The request waits
-on the relays, so the two need not be online together. The pieces must fit one request.
+The dealer and his signature go in the header's tail, so it is an ordinary rotation to everything but rule 1. [The protocol](../docs/reference/protocol.md#dealt-rotations) has the rules. The signature covers the parents, so a moderator cannot move an
+old deal past a removal, where it would seem to shut out someone who holds its key. Only a member whose message waits deals, so idle members do nothing. The request waits on the relays, so he and the steward need not be online together.
 
 Considered:
 - *Members sign rotations themselves, under their admission.* It needs no steward at all. But a member can sign any number of rival rotations, each of them authorised, and the next ban cites them all. A
@@ -147,13 +125,13 @@ author goes in the log. A client shows the 50 pins of a channel with the greates
 A conversation has no control event, trace or attestation. `lo` and `hi` are the two member keys in order.
 
     S         = derive(ecdh(own member secret, the other's key), "direct", community, lo, hi)
-    channel   = hash_16("direct-id", community, lo, hi), with its highest bit set
+    channel   = S.tag_16("direct-id"), with its highest bit set
     chat key  = derive(S, "direct-chat", the community's chat key)
     A         = derive(S, "direct-address")                       it never changes
 
 A message is an ordinary one with that `channel`. Its `key` is the community's epoch and 12 zeros, its write key is that epoch's, and its only address is `A.tag_16("address/channel", channel)`. A reader tells the
 conversation by the address, and drops a message whose `channel` is another or whose author is neither of the two. `mentions` and `thread` must be empty. The set bit makes any code that mistakes the id for a
-channel find an empty roster, and so show and send nothing.
+channel find an empty roster. A report reveals the id, and staff could then make a channel with it, so a known conversation always wins over a channel.
 
 The duties of a sender apply as in a public channel. Both ends also require the other to be on the roster, so a removal ends the conversation. Timeouts, lockdowns and slow mode do not apply inside one.
 
@@ -161,7 +139,7 @@ The duties of a sender apply as in a public channel. Both ends also require the 
     envelope = (the community's epoch[12], 12 bytes of ff) XOR the key mask, seal_to(to, "direct-note", pad(note))
 
 The **opening note** goes to the recipient's mentions address under the epoch's write key, signed by a throwaway key E. The mask's nonce is the first 24 bytes after it. A note holds no text. It is dropped, and counts as junk,
-unless `from` is on the roster. It is dropped silently if `from` is blocked, or is timed out or locked down. The sender repeats it with a message, at most once a day, until the other has written. A client keeps 100 requests, and listens to 200 conversations.
+unless `from` is on the roster. It is dropped silently if `from` is blocked, or is timed out or locked down. The sender repeats it with a message, unless either has written in the last day. A client keeps 100 requests, and listens to the 100 conversations that were last used, since relays are tried with 128 values in a filter. A note wakes any other.
 
 A member's own devices learn of conversations and blocks from records, `seal(M.derive("direct-list"), pad(peer[32], state: byte, at_ms: varint))`, at `M.tag_16("address/direct-list")`, under a throwaway key and the epoch's write key. M is the
 member's secret, and `state` is 0 for closed, 1 for open and 2 for blocked. The latest wins, and at one time the greatest. A second note, to oneself, would have shown the other members who talks to whom by its timing.
@@ -191,13 +169,13 @@ their own scopes. A channel for named people is made as today.
 
 Ask 07 is `role[16]`, `on`: flag, and its `round` counts the member's removals from that role. A steward who may admits for an open role, and kicks with `left` for any. At most 250 roles are shown.
 
-A post mentions a role by the key `role[16], 16 zero bytes` in `mentions`, and everyone by 32 zero bytes. Holders listen at those mentions addresses. A reader is notified only if the role is mentionable or the author may moderate, and
+A post mentions a role by the key `role[16], 16 zero bytes` in `mentions`, and everyone by 32 zero bytes. Holders listen at those mentions addresses. Anyone could make 40,000 members download a post there, so the address of everyone, and of a role that is not mentionable, is read only for the envelope keys of those who may moderate. The others have the budget for junk that mentions have. A reader is notified only if the role is mentionable or the author may moderate, and
 by everyone only if the author may moderate. That needs no new body and no new permission bit, which older stored grants would lack.
 
 ## The recovery key and successions
 
     action 11 = salt[16], request_key[32], keys: bytes, recovery[32], first_key: bytes      a genesis
-    action 13 = number: varint, heir[32], bans: list of key[32], request_key: bytes         a succession
+    action 12 = number: varint, heir[32], bans: list of key[32], request_key: bytes         a succession
 
 The paper holds 16 random bytes P and `hash_2("paper", P)`, in Crockford's base 32. The **recovery key** is `keypair(hash_32("recovery", P, salt))`. It is made at the founding, shown once, and can never be changed, so its holder has the last word.
 `first_key` is the first request key, sealed to it as to a holder, so that an heir can read requests though all the staff are gone. Under a genesis of tag 0 the founder's key stands in, which allows a hand-over and no recovery.
@@ -222,3 +200,19 @@ The first four are what the reported message's signature covers, so staff verify
 since the author can delete theirs. It is sealed to the current request key, and not while that is stale. A report about staff or from a private channel is sent as a direct message to one of the staff instead, as body 5 with the same fields.
 
 A steward keeps 1,000 reports, and 10 open ones for each reporter. Field 68 is followed by `hash_16("report", the sealed request's member, the message's id)` keyed by the request key that opened it, so the log does not show what was reported. It is a flag, needs moderate, and closes the report.
+
+## The review
+
+Someone who had not written this page reviewed its first draft. All nine findings were taken.
+
+| Finding | Answer |
+| --- | --- |
+| Wraps of the request key in the header are 15 KB among Tidewater's 231 staff. Every member would download that in a demotion's second, and a joiner 3 MB for past terms | The draft had guessed at 20 staff. The wraps are now a piece that only staff fetch, and staleness is read from the log |
+| Anyone can compute a conversation's id, so an admin can make a private channel with it | The id derives from the shared secret, and a conversation wins |
+| A deal by an outsider was only unsendable, so any moderator could stop any private channel by winning rule 7 again and again | It is void, by its own past. Bad keys are blamed on the dealer |
+| An unknown body is a flood that staff cannot see | It has an allowance, and beyond it is junk that names its author |
+| A thief's later action must not halt clients for good | Only the present owner's does |
+| Anyone can post to the address of everyone | It is read by author |
+| Body 5 was missing from the table | Added |
+| 200 conversations exceed the filters that relays are tried with | 100 |
+| 0.1.0 stalls on the new bytes | The changelog says that everyone must upgrade |

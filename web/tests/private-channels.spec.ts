@@ -1,8 +1,8 @@
 // What the app says of a private channel's key.
 
-import { expect, test } from "./world.ts";
+import { expect, promote, test } from "./world.ts";
 
-test("an owner who is outside a stopped channel is told so, and can mend it", async ({ world }) => {
+test("a channel without staff is stopped only until a member writes there", async ({ world }) => {
   const [ada, bede, cy] = await world.community("Ada", "Bede", "Cy");
   const channel = (await ada.bot.call("createChannel", { private: true, change: { name: "den" } })).channel ?? "";
   await ada.bot.call("addToChannel", { channel, members: [bede.key, cy.key] });
@@ -15,22 +15,38 @@ test("an owner who is outside a stopped channel is told so, and can mend it", as
 
   for (const member of [ada, bede]) {
     await expect(member.page.getByText("#den is stopped until it has a new key")).toBeVisible();
-    await expect(member.page.getByText("Nobody in it may change that key")).toBeVisible();
+    await expect(member.page.getByText("the next member who writes there makes one")).toBeVisible();
   }
   await expect(ada.bot.call("rotate", { channel })).rejects.toThrow();
-  await bede.bot.call("send", { channel, text: "After", mentions: [] });
-  await expect(bede.page.getByText("Queued: waiting for staff to change the key")).toBeVisible();
 
   await ada.menu("Raid tools");
   await ada.page.getByRole("button", { name: "Change the key now" }).click();
   await expect(ada.page.getByText("The community’s key has changed, but not that of #den.")).toBeVisible();
-
   await ada.menu("Channels");
   await ada.page.getByRole("button", { name: "Add people to #den" }).click();
-  const dialog = ada.page.getByRole("dialog");
-  await expect(dialog).toContainText("you cannot give its key");
-  await dialog.getByText("Ada", { exact: true }).click();
+  await expect(ada.page.getByRole("dialog")).toContainText("you cannot give its key");
+
+  await bede.bot.call("send", { channel, text: "After", mentions: [] });
+  await expect(bede.page.getByText("Queued: waiting for staff to change the key")).toBeVisible();
   await expect(bede.page.getByText("#den is stopped")).toBeHidden({ timeout: 30_000 });
   await expect(bede.page.getByText("Queued:")).toBeHidden();
   await expect(bede.post("After")).toBeVisible();
+});
+
+test("an owner outside a private channel sees neither its name nor its topic until she is let in", async ({
+  world,
+}) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  await promote(ada, bede, "Admin");
+  const change = { name: "surprise", topic: "Ada’s party" };
+  const channel = (await bede.bot.call("createChannel", { private: true, change })).channel ?? "";
+
+  await ada.menu("Channels");
+  await expect(ada.page.getByRole("button", { name: `Add people to #private-${channel.slice(0, 8)}` })).toBeVisible();
+  await expect(ada.page.getByText(/surprise|party/)).toHaveCount(0);
+  await expect(ada.bot.call("editChannel", { channel, change: { name: "mine" } })).rejects.toThrow("only someone in");
+
+  await bede.bot.call("addToChannel", { channel, members: [ada.key] });
+  await expect(ada.page.getByRole("button", { name: "Add people to #surprise" })).toBeVisible();
+  await expect(ada.page.getByText("Ada’s party")).toBeVisible();
 });

@@ -69,7 +69,7 @@ impl<'a> Loot<'a> {
         }
         for header in archive.events.values().filter_map(|(event, _)| SignedHeader::of(event).ok())
         {
-            loot.made.entry(header.signer).or_default().push((header.header.salt, Prefix::TOP));
+            loot.made.entry(header.maker).or_default().push((header.header.salt, Prefix::TOP));
         }
         loot
     }

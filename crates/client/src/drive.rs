@@ -101,12 +101,14 @@ impl Client {
             Part::Withdrawals => self.drive_withdrawals(),
             Part::Outbox => self.drive_outbox(pass),
             Part::Membership => {
-                let awaits_rotation = self.readiness(pass).1 == Some(Hold::AwaitingRotation);
+                let (readiness, hold) = self.readiness(pass);
+                let awaits_rotation = *hold == Some(Hold::AwaitingRotation);
                 let in_doubt = self.withdrawals.is_in_doubt();
-                self.standing.drive(&mut self.core, awaits_rotation, in_doubt);
+                self.standing.drive(&mut self.core, readiness, awaits_rotation, in_doubt);
             }
             Part::Steward => self.drive_steward(pass),
             Part::Staff => self.drive_staff(pass),
+            Part::Dealer => self.drive_dealer(pass),
             Part::Signer => self.signer.drive(core),
             Part::Pieces => self.pieces.drive(core),
             Part::Replication => self.drive_replication(pass),
@@ -231,6 +233,13 @@ impl Client {
         if self.core.news.in_fold() {
             self.core.io.raise(Change::Folded);
         }
+    }
+
+    fn drive_dealer(&mut self, pass: &mut Pass) {
+        let wanted =
+            self.outbox.queued_scopes().chain(self.staff.awaited_keys(&self.core)).collect();
+        let is_ready = self.readiness(pass).0.may_sign_unasked();
+        self.dealer.drive(&mut self.core, &self.epochs, &mut self.pieces, wanted, is_ready);
     }
 
     fn drive_replication(&mut self, pass: &mut Pass) {

@@ -28,6 +28,7 @@ pub enum Part {
     Membership,
     Steward,
     Staff,
+    Dealer,
     Signer,
     Pieces,
     Replication,
@@ -36,7 +37,7 @@ pub enum Part {
 }
 
 impl Part {
-    pub const ALL: [Self; 21] = {
+    pub const ALL: [Self; 22] = {
         use Part::*;
         [
             Intake,
@@ -55,6 +56,7 @@ impl Part {
             Membership,
             Steward,
             Staff,
+            Dealer,
             Signer,
             Pieces,
             Replication,
@@ -67,11 +69,13 @@ impl Part {
     fn readers(self) -> Parts {
         use Part::*;
         let readers: &[Self] = match self {
-            Net | Unread | Amendments | Outbox | Marks | Pieces | Status => &[],
+            Net | Unread | Amendments | Marks | Pieces | Status => &[],
+            Outbox => &[Dealer],
+            Dealer => &[Pieces],
             VoidSearch => &[History, Marks, Pieces, Moving],
             History => &[VoidSearch, Marks, Amendments],
             Steward => &[Staff, Signer, Pieces, Replication],
-            Staff => &[Sync, Steward, Signer],
+            Staff => &[Sync, Steward, Dealer, Signer],
             Signer => &[Steward, Staff, Moving],
             Replication => &[VoidSearch, Moving],
             Moving => &[VoidSearch, Replication],

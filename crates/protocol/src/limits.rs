@@ -103,6 +103,9 @@ pub const KEPT_COHORTS_PER_DEPTH: usize = 3;
 /// Links to earlier text keys in one header. What does not fit is mended by the next rotation.
 pub const MAX_LINKS: usize = 8;
 
+/// Staff to whom a renewal gives the request key, seniors first: as many as fit one piece.
+pub const MAX_REQUEST_KEY_HOLDERS: usize = 1_200;
+
 /// Epoch secrets in one delivery: as many as fit a payload, with room for the client's own framing.
 pub const MAX_DELIVERED: usize = 700;
 

@@ -3,8 +3,10 @@
 use rand::CryptoRng;
 
 use crate::codec::{Codec, DecodeError};
+use crate::control::KeyHeader;
 use crate::crypto::{self, CryptoError, SecretKey, Signature};
-use crate::ids::{CommunityId, EventId, IdentityTag, MemberKey, PublicKey};
+use crate::ids::{CommunityId, EventId, IdentityTag, MemberKey, PublicKey, Scope};
+use crate::keys::Prefix;
 use crate::limits::{MAX_EPOCHS_ASKED, MAX_NAME_BYTES, MAX_PARENTS};
 use crate::wire::EnvelopeError;
 use crate::{codec_enum, codec_struct};
@@ -50,9 +52,28 @@ pub enum Ask {
     },
     /// Takes back the asker's requests to join or to leave that have this round, and this date or an earlier one.
     Retract,
+    /// The asker has made new keys for a private channel, and needs a steward to sign the rotation.
+    Deal(Box<Deal>),
 }
 
-codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract });
+/// All of a rotation but its signature.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Deal {
+    pub scope: Scope,
+    pub parents: Vec<EventId>,
+    pub keys: KeyHeader,
+    /// Each with its route.
+    pub pieces: Vec<(Prefix, Box<[u8]>)>,
+}
+
+codec_struct!(Deal { scope, parents, keys, pieces });
+
+/// The start of a key, by which it is found among a few others.
+pub fn hint(key: PublicKey) -> [u8; 4] {
+    std::array::from_fn(|i| key.0[i])
+}
+
+codec_enum!(Ask { 0 => Join { invite, identity, name }, 1 => Leave, 2 => Keys { epochs, rubbish }, 3 => Stuck { events }, 4 => Retract, 5 => Deal(deal) });
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Request {
@@ -84,6 +105,19 @@ impl Request {
         request_key.seal_to(REQUEST_LABEL, community, &plaintext, rng).map(Into::into)
     }
 
+    /// The same under a key that has replaced the first.
+    pub fn seal_renewed(
+        &self,
+        member: &SecretKey,
+        community: CommunityId,
+        request_key: PublicKey,
+        rng: &mut impl CryptoRng,
+    ) -> Result<Box<[u8]>, CryptoError> {
+        Ok([&hint(request_key)[..], &self.seal(member, community, request_key, rng)?]
+            .concat()
+            .into())
+    }
+
     fn check(&self) -> Result<(), DecodeError> {
         match &self.ask {
             Ask::Join { name, .. } if name.len() > MAX_NAME_BYTES => {
@@ -100,44 +134,46 @@ impl Request {
     }
 }
 
-/// The secret with which staff read requests. Every grant hands it on.
+/// A secret with which staff read requests.
 #[derive(Debug, Clone)]
-pub struct RequestKey(SecretKey);
+pub struct RequestKey(pub(crate) SecretKey);
 
 impl RequestKey {
-    /// The owner can always derive it again.
+    /// The first, which the owner can always derive again.
     pub fn of_owner(owner: &SecretKey) -> Self {
         Self(SecretKey::from_seed(&owner.secret().derive("folkmoot/1/door", &[])))
     }
 
-    /// Opens the `request_key` of a grant, and checks it against the genesis.
-    pub fn from_grant(
-        holder: &SecretKey,
-        community: CommunityId,
-        sealed: &[u8],
-        request_key: PublicKey,
-    ) -> Option<Self> {
-        let key =
-            SecretKey::from_bytes(&holder.open_sealed(REQUEST_KEY_LABEL, community, sealed).ok()?)
-                .ok()?;
-        (key.public() == request_key).then_some(Self(key))
+    /// Opens the `request_key` of a grant. Nothing has yet checked what it holds against the log.
+    pub fn from_grant(holder: &SecretKey, community: CommunityId, sealed: &[u8]) -> Vec<Self> {
+        let secrets = holder.open_sealed(REQUEST_KEY_LABEL, community, sealed).unwrap_or_default();
+        let keys =
+            secrets.chunks(32).take(2).filter_map(|secret| SecretKey::from_bytes(secret).ok());
+        keys.map(Self).collect()
     }
 
     pub fn public(&self) -> PublicKey {
         self.0.public()
     }
 
+    /// `keys` are the first, and then the current one if that is another.
     pub fn for_grant(
-        &self,
+        keys: &[&Self],
         holder: MemberKey,
         community: CommunityId,
         rng: &mut impl CryptoRng,
     ) -> Result<Box<[u8]>, CryptoError> {
-        holder.seal_to(REQUEST_KEY_LABEL, community, &self.0.to_bytes(), rng).map(Into::into)
+        let secrets = Vec::from_iter(keys.iter().flat_map(|key| key.0.to_bytes()));
+        holder.seal_to(REQUEST_KEY_LABEL, community, &secrets, rng).map(Into::into)
     }
 
     pub fn identity_tag(&self, identity: PublicKey) -> IdentityTag {
         IdentityTag(self.0.even_secret().tag("folkmoot/1/identity", &[&identity.0]))
+    }
+
+    /// Opens what [`Request::seal_renewed`] sealed. One for another key costs nothing.
+    pub fn open_renewed(&self, community: CommunityId, sealed: &[u8]) -> Option<Request> {
+        self.open(community, sealed.strip_prefix(&hint(self.public()))?).ok()
     }
 
     /// Opens a request and checks every signature in it.

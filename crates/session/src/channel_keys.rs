@@ -21,7 +21,11 @@ pub fn notice(view: &View, keys: &ChannelKeys<'_>, channel: &Channel) -> Option<
              and who is mentioned there, but not what is said."
         ),
     };
-    Some(KeyNotice { stopped: need.stops_messages(), reason, remedy: remedy(view, keys, channel) })
+    let remedy = match need.stops_messages() {
+        true => "The app of the next member who writes there makes one, as soon as any moderator's app is online to sign it.".into(),
+        false => remedy(view, keys, channel),
+    };
+    Some(KeyNotice { stopped: need.stops_messages(), reason, remedy })
 }
 
 /// Who can change a private channel's key, or how to get someone who can.

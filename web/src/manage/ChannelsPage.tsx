@@ -30,7 +30,7 @@ export function ChannelsPage() {
   return (
     <Section
       title={count(all.length, "channel")}
-      about="Private ones are listed here even if you cannot read them."
+      about="Private ones are listed even if you are not in them, but only their members see their names."
       action={add}
     >
       <StoppedChannels />

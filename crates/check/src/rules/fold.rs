@@ -95,6 +95,7 @@ impl<'a> Fold<'a> {
             Action::Ban { .. } => has(Permissions::BAN),
             Action::Unban { .. } => has(Permissions::UNBAN) || has(Permissions::GRANT),
             Action::Rotate { scope: Scope::Community, .. } => has(Permissions::ROTATE),
+            Action::Rotate { .. } if action.dealer().is_some() => has(Permissions::ROTATE),
             Action::Rotate { .. } => has(Permissions::ROTATE | Permissions::CHANNELS),
             Action::Edit { edits } => edits
                 .iter()

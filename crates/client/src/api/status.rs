@@ -14,6 +14,8 @@ pub struct Status {
     pub caught_up: bool,
     /// The relays in reach may hold missed mentions, or messages of a followed channel, that have yet to be passed on.
     pub has_backlog: bool,
+    /// The key is on its way that opens the name of one of the member's private channels.
+    pub awaits_names: bool,
     /// Some relay has been reached since the start.
     pub has_been_online: bool,
     /// What former staff signed without a term is still being looked for. None of it counts, so no send waits for it.

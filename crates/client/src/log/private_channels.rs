@@ -1,12 +1,12 @@
 //! Who can read or watch a private channel without being in it, and who can put that right.
 
 use folkmoot_protocol::authority::{Authority, Removal, Unsendable};
-use folkmoot_protocol::control::Permissions;
+use folkmoot_protocol::control::{Field, Permissions};
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, Scope};
 use folkmoot_protocol::keys::Keyring;
 
 use super::rules;
-use crate::{RelayList, View};
+use crate::{RelayList, Setting, View};
 
 /// Why a private channel needs a new key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +37,11 @@ pub struct ChannelKeys<'a> {
 }
 
 impl View {
+    /// False for a private channel's name, topic or category, unless this member is in it.
+    pub fn can_seal(&self, field: Field, setting: &Setting) -> bool {
+        sealed_in(field, setting).is_none_or(|scope| self.authority().is_member(scope, self.me()))
+    }
+
     pub fn channel_keys(&self) -> ChannelKeys<'_> {
         let (authority, keyring) = (self.authority(), self.keyring());
         ChannelKeys { authority, keyring, last_move: last_move(authority) }
@@ -89,6 +94,31 @@ pub fn to_rotate(scope: Scope) -> Permissions {
         Scope::Community => Permissions::ROTATE,
         Scope::Channel(_) => Permissions::ROTATE | Permissions::CHANNELS,
     }
+}
+
+/// Whether nothing may be sealed under a private channel's present key. Anyone can tell that from the log.
+pub fn needs_key(authority: &Authority, scope: Scope) -> bool {
+    authority.sendable(scope).is_err()
+        || is_open_to_the_removed(authority, scope)
+        || authority.has_intruder(scope)
+}
+
+/// The private channel under whose key this edit is sealed. An empty text hides nothing, so anyone may set it.
+pub fn sealed_in(field: Field, setting: &Setting) -> Option<Scope> {
+    match (field, setting) {
+        (
+            Field::ChannelName(id) | Field::ChannelTopic(id) | Field::ChannelCategory(id),
+            Setting::Text(text),
+        ) if id.is_private() && !text.is_empty() => Some(id.scope()),
+        _ => None,
+    }
+}
+
+/// The epoch under which we may seal a private channel's texts now.
+pub fn sealing_epoch(authority: &Authority, keyring: &Keyring, scope: Scope) -> Option<EventId> {
+    authority
+        .epoch(scope)
+        .filter(|&epoch| keyring.text_key(epoch).is_some() && !needs_key(authority, scope))
 }
 
 /// Whether someone who is out of a private channel, or of the community, still holds the channel's key. The community's key does

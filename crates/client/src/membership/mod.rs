@@ -10,7 +10,7 @@ use folkmoot_pool::Backoff;
 use folkmoot_protocol::codec_enum;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::crypto::SecretKey;
-use folkmoot_protocol::ids::{InviteId, Scope};
+use folkmoot_protocol::ids::{InviteId, PublicKey, Scope};
 use folkmoot_protocol::invite::Invite;
 use folkmoot_protocol::limits::MAX_PARENTS;
 use folkmoot_protocol::request::{Ask, Endorsement};
@@ -21,6 +21,7 @@ use crate::core::Core;
 use crate::limits::*;
 use crate::log::{invites, rules};
 use crate::record::Key;
+use crate::sync::Readiness;
 use crate::wake::{Change, Part};
 use crate::withdrawals::{self, Name, Picks};
 use crate::{Joining, Membership, Refusal};
@@ -52,8 +53,8 @@ pub struct Standing {
     link_is_forged: bool,
     asks: u32,
     ask_at: Duration,
-    /// The round that we last asked in.
-    round: Option<u32>,
+    /// The round that we last asked in, and the request key that was current then.
+    round: Option<(u32, Option<PublicKey>)>,
     /// The envelope of the retraction that is on its way, and its date.
     retracting: Option<(NostrId, u64)>,
     /// Until then, a wish from the disk may have been read before our own last one was written.
@@ -135,7 +136,7 @@ impl Standing {
     pub fn is_asking(&self, core: &Core) -> bool {
         match (&self.wish, self.membership) {
             (Some(Wish::Join { .. }), Membership::Joining(joining)) => joining.is_waiting(),
-            (Some(Wish::Join { .. }), Membership::Unknown) => core.request_key().is_some(),
+            (Some(Wish::Join { .. }), Membership::Unknown) => core.authority.genesis().is_some(),
             (Some(Wish::Retract(retraction)), _) => {
                 !retraction.stays && retraction.saved_at.is_none()
             }
@@ -273,11 +274,17 @@ impl Standing {
     }
 
     /// `unsendable` says that a rotation is all that we are waiting for, and `in_doubt` that a wish to join may have been withdrawn.
-    pub fn drive(&mut self, core: &mut Core, unsendable: bool, in_doubt: bool) {
+    pub fn drive(
+        &mut self,
+        core: &mut Core,
+        readiness: &Readiness,
+        unsendable: bool,
+        in_doubt: bool,
+    ) {
         self.watch_retraction(core);
         // A request from before the first removal readmits nobody.
         if self.wish.is_some() && !(in_doubt && rules::round(&core.authority, core.key()) > 0) {
-            self.ask(core);
+            self.ask(core, readiness);
         }
         if !unsendable {
             return self.stuck = None;
@@ -319,19 +326,31 @@ impl Standing {
         self.set(core, Wish::Retract(saved));
     }
 
-    fn ask(&mut self, core: &mut Core) {
-        // A newcomer asks as soon as it knows where to, and reads the rest of the log while it waits.
+    /// Whether a request to join has yet to go out, and will once the slower relays have answered.
+    pub fn is_about_to_ask(&self, core: &Core) -> bool {
+        matches!(self.membership, Membership::Joining(joining) if joining.is_waiting())
+            && self.round.is_none()
+            && !core.authority.is_request_key_stale()
+    }
+
+    fn ask(&mut self, core: &mut Core, readiness: &Readiness) {
         let hopeless =
             matches!(self.membership, Membership::Joining(joining) if !joining.is_waiting());
-        if core.request_key().is_none() || core.net.open().is_empty() || hopeless {
+        if core.authority.genesis().is_none() || core.net.open().is_empty() || hopeless {
             return;
         }
-        let round = rules::round(&core.authority, core.key());
+        let round = (rules::round(&core.authority, core.key()), core.authority.request_key());
         let outdated = self.round.is_none_or(|asked| asked != round && core.is_settled());
         if !outdated && !core.io.due(self.ask_at) {
             return;
         }
         let (at, ask) = match &self.wish {
+            // It names the applicant, so it waits for a key that only the present staff have.
+            Some(Wish::Join { .. })
+                if !readiness.knows_request_key() || core.authority.is_request_key_stale() =>
+            {
+                return;
+            }
             // Every repeat has the date of the wish, so that we and the stewards agree on whether it was declined.
             Some(Wish::Join { invite, at }) if !core.is_member() => {
                 core.invite_key = Some(SecretKey::clone(invite));

@@ -135,7 +135,7 @@ fn take_back(core: &mut Core, signer: &mut Signer, members: &[MemberKey]) -> boo
     info!(count = members.len(), "taking back admissions for which an invite had no room");
     let (targets, reason) = (members.to_vec(), "The invite was used up.".into());
     let kick = StaffCommand::Kick { scope: Scope::Community, targets, reason };
-    let signed = actions(core, None, &kick)
+    let signed = actions(core, &kick)
         .map_err(|error| Refusal::Invalid(error.to_string()))
         .and_then(|kicks| kicks.into_iter().try_for_each(|kick| signer.sign(core, kick).map(drop)));
     signed.inspect_err(|refusal| warn!(%refusal, "cannot take an admission back")).is_ok()

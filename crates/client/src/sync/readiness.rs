@@ -91,6 +91,11 @@ impl Readiness {
         self.may_sign() && !self.gives_way && !self.is_digging && !self.is_outdated
     }
 
+    /// Whether the request key in our log is the newest, as surely as a sender knows that of an epoch.
+    pub fn knows_request_key(&self) -> bool {
+        !self.may_lack_rotation() && !self.is_behind_link && !self.is_outdated
+    }
+
     /// Why nothing may be sealed in any channel, short of asking the relays once more. `keys` says the same of a scope's keys.
     pub fn hold(&self, keys: impl FnOnce(Scope) -> Option<Hold>) -> Option<Hold> {
         if self.is_outdated {

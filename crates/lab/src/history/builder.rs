@@ -13,7 +13,7 @@ use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::invite::{Address, Invite};
 use folkmoot_protocol::keys::{
-    self, Forest, Keyring, Piece, PieceName, Prefix, Repairs, ScopeRoster,
+    self, Forest, Keyring, Piece, PieceName, Prefix, Repairs, ScopeRoster, Tail,
 };
 use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS};
 use folkmoot_protocol::request::RequestKey;
@@ -52,7 +52,7 @@ pub struct BuiltHistory {
     pub epochs: Vec<Epoch>,
     pub events: Vec<Dated<Arc<ControlEvent>>>,
     pub packs: Vec<Dated<Vec<Arc<ControlEvent>>>>,
-    pub pieces: Vec<Dated<(Prefix, Piece)>>,
+    pub pieces: Vec<Dated<(Option<Prefix>, Piece)>>,
 }
 
 struct HistoryBuilder<'a> {
@@ -77,6 +77,7 @@ pub fn write(plan: &Plan, until: u64) -> anyhow::Result<BuiltHistory> {
     let juniors = if moderators.is_empty() { &seniors } else { &moderators };
     let in_turn = |staff: &[MemberNo], turn: usize| staff[turn % staff.len()];
 
+    builder.built.keyring.learn_request_key(&builder.built.authority, builder.request_key.clone());
     builder.describe()?;
     let admitted = (0..).zip(&plan.members).skip(1).filter(|(_, m)| m.origin != Origin::New);
     let admitted: Vec<MemberNo> = admitted.map(|(number, _)| number).collect();
@@ -275,27 +276,44 @@ impl<'a> HistoryBuilder<'a> {
         permissions: Permissions,
     ) -> anyhow::Result<()> {
         let to = self.key(to);
+        let keys = [self.built.authority.first_request_key(), self.built.authority.request_key()];
+        let mut keys =
+            Vec::from_iter(keys.iter().filter_map(|&key| self.built.keyring.request_key(key?)));
+        keys.dedup_by_key(|key| key.public());
         let request_key =
-            self.request_key.for_grant(to, self.built.authority.community(), &mut self.rng)?;
+            RequestKey::for_grant(&keys, to, self.built.authority.community(), &mut self.rng)?;
         self.sign(by, Action::Grant { to, rank, permissions, role: None, request_key }).map(drop)
     }
 
     fn rotate(&mut self, by: MemberNo, renew_addresses: bool) -> anyhow::Result<()> {
         let scope = Scope::Community;
         let BuiltHistory { accounts, authority, keyring, .. } = &self.built;
-        let epoch = self.forest.rotate(
+        let renewal = authority
+            .is_request_key_stale()
+            .then(|| keyring.renew_request_key(authority, &mut self.rng));
+        let mut epoch = self.forest.rotate(
             &ScopeRoster(authority, scope),
             &accounts[by as usize].0,
             &Repairs::default(),
             &keyring.inheritance(authority, scope, renew_addresses),
             &mut self.rng,
         )?;
+        epoch.header.tail = renewal.as_ref().map(|(renewal, _)| Tail::Renewal(renewal.clone()));
         let rotation = self.sign(by, Action::Rotate { scope, keys: epoch.keys() })?;
 
-        let BuiltHistory { authority, keyring, pieces, packs, .. } = &mut self.built;
+        let BuiltHistory { accounts, authority, keyring, pieces, packs, .. } = &mut self.built;
         keyring.accept(authority, rotation.id(), &epoch.secret)?;
         self.pieces.extend(epoch.pieces.iter().map(|(_, piece)| (piece.name(), piece.clone())));
-        pieces.extend(epoch.pieces.into_iter().map(|piece| (piece, by, self.now)));
+        pieces.extend(
+            epoch.pieces.into_iter().map(|(route, piece)| ((Some(route), piece), by, self.now)),
+        );
+        if let Some((renewal, piece)) = renewal {
+            let key = renewal
+                .open(&accounts[by as usize].0, &piece)
+                .context("the rotator is not staff")?;
+            keyring.learn_request_key(authority, key);
+            pieces.push(((None, piece), by, self.now));
+        }
         self.forest.load(&rotation, &ScopeRoster(authority, scope), &self.pieces);
         if authority.unpacked_count() >= PACK_AT.0 || authority.unpacked_bytes() >= PACK_AT.1 {
             packs.push((authority.unpacked(), by, self.now));

@@ -36,7 +36,7 @@ pub fn print(
         publisher.packs(events, authority, rng)
     });
     let pieces = encoder.payloads("pieces", &built.pieces, |publisher, (route, piece), rng| {
-        vec![publisher.piece(piece, Some((Scope::Community, *route)), rng)]
+        vec![publisher.piece(piece, route.map(|route| (Scope::Community, route)), rng)]
     });
     write_lines(&payloads, [events, packs, pieces].into_iter().map(Ok))?;
 

@@ -205,7 +205,11 @@ impl World {
             }
             Deed::Invite => StaffCommand::Invite(InviteTerms::default()),
             &Deed::NameChannel(channel) => {
-                let name = Setting::Text(format!("channel-{channel}-{}", self.now.unsigned_abs()));
+                // A private channel has no key yet to seal a name with.
+                let name = Setting::Text(match script.channels[channel as usize].is_private() {
+                    true => String::new(),
+                    false => format!("channel-{channel}-{}", self.now.unsigned_abs()),
+                });
                 StaffCommand::Edit(vec![(
                     Field::ChannelName(script.channels[channel as usize]),
                     name,

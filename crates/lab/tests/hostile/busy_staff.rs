@@ -73,7 +73,7 @@ fn nothing_is_sent_under_the_old_key_because_the_rotator_has_rotated_a_lot() {
     only_run(&mut moot, &[ANN, YUL]);
     let channels = Vec::from_iter((0..40).map(|_| ChannelId::random(true, &mut moot.rng)));
     for &channel in &channels {
-        moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+        moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
         let members = vec![moot.key(ANN), moot.key(XAN)];
         moot.order(ANN, StaffCommand::AddToChannel { channel, members });
     }

@@ -102,7 +102,7 @@ fn a_withheld_parent_in_a_private_channel_does_not_hold_its_members_public_messa
     let is_sent = |is_private| {
         let mut moot = Moot::on(8, true);
         let channel = ChannelId::random(true, &mut moot.rng);
-        moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+        moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
         let members = vec![moot.key(ANN), moot.key(YUL)];
         moot.order(ANN, StaffCommand::AddToChannel { channel, members });
         moot.order(ANN, StaffCommand::Rotate(channel.scope()));

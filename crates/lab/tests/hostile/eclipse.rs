@@ -241,7 +241,7 @@ fn by_accident_among_the_rotations_of_many_private_channels() {
         (ANN..YUL).for_each(|member| moot.members[member].running = false);
         for _ in 0..channels {
             let channel = ChannelId::random(true, &mut moot.rng);
-            moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
+            moot.set(OWNER, Field::ChannelName(channel), Setting::Text(String::new()));
             let members = vec![moot.key(OWNER), moot.key(XAN)];
             moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
         }

@@ -97,3 +97,15 @@ fn only_the_owner_chooses_the_app_and_the_servers_of_files() {
     assert_eq!(view.app_url().as_deref(), Some("https://app.example/"));
     assert_eq!(view.file_servers(), ["https://app.example/"]);
 }
+
+#[test]
+fn a_flood_of_unknown_messages_is_junk_and_names_its_author() {
+    let mut moot = Moot::on(3, true);
+    for _ in 0..1_000 {
+        let body = Body::Unknown(Unknown::new(128, vec![0; 8_000].into()).unwrap());
+        moot.command(XAN, Command::Send { channel: moot.general(), body });
+        moot.tick();
+    }
+    let flood = moot.members[YUL].client.status().flood.unwrap();
+    assert_eq!(flood.signed_by, [moot.key(XAN)]);
+}

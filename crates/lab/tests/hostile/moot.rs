@@ -127,7 +127,7 @@ pub struct Moot {
     elapsed: Duration,
 }
 
-fn identity(member: usize) -> SecretKey {
+pub fn identity(member: usize) -> SecretKey {
     SecretKey::from_seed(&Secret([member as u8; 32]))
 }
 

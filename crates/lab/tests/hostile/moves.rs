@@ -105,7 +105,7 @@ pub fn stop(moot: &mut Moot, members: impl IntoIterator<Item = usize>) {
 /// Ann makes a private channel for herself and Yul, and writes in it under two keys.
 pub fn with_a_private_channel(feeds: bool) -> Moot {
     let mut moot = Moot::on(OLD.end, feeds);
-    moot.set(ANN, Field::ChannelName(VAULT), Setting::Text("vault".into()));
+    moot.set(ANN, Field::ChannelName(VAULT), Setting::Text(String::new()));
     let members = vec![moot.key(ANN), moot.key(YUL)];
     moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
     for text in ["first", "second"] {

@@ -133,7 +133,7 @@ fn nor_for_one_accident_in_several_channels() {
     let mut moot = Moot::on(8, true);
     let channels = [(); 3].map(|()| ChannelId::random(true, &mut moot.rng));
     for channel in channels {
-        moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
+        moot.set(OWNER, Field::ChannelName(channel), Setting::Text(String::new()));
         let members = vec![moot.key(OWNER), moot.key(ANN)];
         moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
     }

@@ -13,11 +13,11 @@ use crate::stolen_keys::readable_with;
 use crate::traffic::BOTH_KINDS;
 
 /// Everyone but the owner is in the vault, and Ann alone can change its key.
-fn vault(feeds: bool, is_ann_a_steward: bool) -> Moot {
+pub fn vault(feeds: bool, is_ann_a_steward: bool) -> Moot {
     let mut moot = Moot::on(3, feeds);
     moot.members[ANN].is_steward = is_ann_a_steward;
     moot.restart_with_records(ANN);
-    moot.set(ANN, Field::ChannelName(VAULT), Setting::Text("vault".into()));
+    moot.set(ANN, Field::ChannelName(VAULT), Setting::Text(String::new()));
     let members = Vec::from_iter((ANN..=YUL).map(|member| moot.key(member)));
     moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
     moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
@@ -25,20 +25,20 @@ fn vault(feeds: bool, is_ann_a_steward: bool) -> Moot {
     moot
 }
 
-fn remove(moot: &mut Moot, by: usize, member: usize) {
+pub fn remove(moot: &mut Moot, by: usize, member: usize) {
     let (scope, targets) = (VAULT.scope(), vec![moot.key(member)]);
     moot.order(by, StaffCommand::Kick { scope, targets, reason: String::new() });
 }
 
 /// Gives whether it is saved two seconds later.
-fn yul_says(moot: &mut Moot, text: &str) -> bool {
+pub fn yul_says(moot: &mut Moot, text: &str) -> bool {
     moot.command(YUL, Command::Send { channel: VAULT, body: Body::text(text) });
     moot.wait(2);
     moot.shown(YUL).contains(&text)
 }
 
 /// What the relays hold that opens with any of a member's keys of the vault.
-fn readable_by(moot: &Moot, member: usize) -> Vec<String> {
+pub fn readable_by(moot: &Moot, member: usize) -> Vec<String> {
     let view = moot.members[member].client.view();
     let epochs = view.authority().rotation_ids(VAULT.scope());
     let keys = epochs.filter_map(|epoch| view.keyring().chat_key(moot.epoch(), Some(epoch)));
@@ -79,8 +79,10 @@ fn messages_wait_while_nobody_is_online_who_can_change_the_key() {
     assert!(yul_says(&mut moot, "before"));
     stop(&mut moot, [ANN]);
     remove(&mut moot, OWNER, XAN);
+    stop(&mut moot, [OWNER]);
     assert!(!yul_says(&mut moot, "after"));
     moot.wait(120);
+    assert_eq!(moot.shown(YUL), ["before"]);
     moot.restart_with_records(ANN);
     moot.wait(5);
     assert_eq!(moot.shown(YUL), ["before", "after"]);

@@ -223,7 +223,7 @@ fn queued_work_on_a_private_channel_gives_way_to_newer_decisions() {
     let mut moot = Moot::new();
     let (channel, xan) = (ChannelId::random(true, &mut moot.rng), moot.key(XAN));
     let add = |members| StaffCommand::AddToChannel { channel, members };
-    moot.set(OWNER, Field::ChannelName(channel), Setting::Text("plans".into()));
+    moot.set(OWNER, Field::ChannelName(channel), Setting::Text(String::new()));
     moot.order(OWNER, add(vec![moot.key(OWNER), xan]));
     moot.wait(5);
     let kick =

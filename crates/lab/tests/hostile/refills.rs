@@ -133,7 +133,7 @@ pub fn stop_all_but(moot: &mut Moot, online: &[usize]) {
 
 /// Ann makes a private channel for Xan and Yul, of which the owner is no member.
 pub fn open_vault(moot: &mut Moot) {
-    moot.set(ANN, Field::ChannelName(VAULT), Setting::Text("vault".into()));
+    moot.set(ANN, Field::ChannelName(VAULT), Setting::Text(String::new()));
     let members = [ANN, XAN, YUL].map(|member| moot.key(member)).into();
     moot.order(ANN, StaffCommand::AddToChannel { channel: VAULT, members });
     moot.order(ANN, StaffCommand::Rotate(VAULT.scope()));
@@ -374,7 +374,7 @@ fn a_refill_from_far_away_stock_relays_is_not_slowed_by_the_other_comparisons() 
     let mut moot = Moot::on(8, false);
     for number in 0..4 {
         let channel = ChannelId([0x81 + number; 16]);
-        moot.set(OWNER, Field::ChannelName(channel), Setting::Text(number.to_string()));
+        moot.set(OWNER, Field::ChannelName(channel), Setting::Text(String::new()));
         moot.order(OWNER, StaffCommand::AddToChannel { channel, members: vec![moot.key(OWNER)] });
         moot.order(OWNER, StaffCommand::Rotate(channel.scope()));
     }

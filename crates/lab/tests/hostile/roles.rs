@@ -87,7 +87,8 @@ fn announcements_made_under_an_earlier_programs_grant_without_permissions_are_ke
     let mut moot = Moot::on(3, true);
     let (to, channel) = (moot.key(XAN), moot.general());
     let key = RequestKey::of_owner(&moot.secret_key(OWNER));
-    let request_key = key.for_grant(to, moot.address.community, &mut moot.rng).unwrap();
+    let request_key =
+        RequestKey::for_grant(&[&key], to, moot.address.community, &mut moot.rng).unwrap();
     let permissions = Permissions::empty();
     moot.forge(
         ANN,

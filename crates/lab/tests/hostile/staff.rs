@@ -105,7 +105,7 @@ fn a_demoted_moderator_cannot_shut_newcomers_out_by_deleting_her_events() {
 fn coming_back_to_the_community_does_not_reopen_a_private_channel() {
     let mut moot = Moot::new();
     let (channel, xan) = (ChannelId([0x80; 16]), moot.key(XAN));
-    moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+    moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
     let members = vec![moot.key(ANN), xan, moot.key(YUL)];
     moot.order(ANN, StaffCommand::AddToChannel { channel, members });
     moot.order(ANN, StaffCommand::Rotate(channel.scope()));
@@ -120,6 +120,8 @@ fn coming_back_to_the_community_does_not_reopen_a_private_channel() {
     let keyring = moot.members[XAN].client.view().keyring().clone();
     assert!(keyring.chat_key(moot.epoch(), moot.fold(YUL).epoch(channel.scope())).is_some());
 
+    // Nor is a steward left to sign keys that Yul deals.
+    moot.members[OWNER].running = false;
     moot.command(YUL, Command::Send { channel, body: Body::text("not for Xan") });
     moot.wait(5);
     let told = moot.members[YUL].events.iter().rev().find_map(|event| match event {

@@ -449,7 +449,7 @@ fn with_private_channels(channels: usize) -> Moot {
     only_run(&mut moot, &[OWNER, YUL]);
     for _ in 0..channels {
         let channel = ChannelId::random(true, &mut moot.rng);
-        moot.set(OWNER, Field::ChannelName(channel), Setting::Text("vault".into()));
+        moot.set(OWNER, Field::ChannelName(channel), Setting::Text(String::new()));
         let members = vec![moot.key(OWNER), moot.key(XAN)];
         moot.order(OWNER, StaffCommand::AddToChannel { channel, members });
     }

@@ -175,7 +175,7 @@ fn a_page_is_marked_while_three_relays_do_not_show_their_traces() {
 fn a_private_channels_deleted_rotation_marks_its_page() {
     let mut moot = Moot::on(8, false);
     let channel = ChannelId([0x80; 16]);
-    moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+    moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
     let members = [OWNER, ANN, XAN, YUL].map(|member| moot.key(member)).into();
     moot.order(ANN, StaffCommand::AddToChannel { channel, members });
     moot.wait(10);

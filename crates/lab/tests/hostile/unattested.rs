@@ -249,7 +249,8 @@ fn assert_is_marked_and_holds_a_move(moot: &mut Moot) {
 fn a_message_from_an_older_program_marks_its_page() {
     for feeds in BOTH_KINDS {
         let mut moot = Moot::on(3, feeds);
-        post_bare(&mut moot, XAN);
+        let epoch = post_bare(&mut moot, XAN);
+        drop_keys(&mut moot, epoch);
         assert_is_marked_and_holds_a_move(&mut moot);
     }
 }
@@ -258,7 +259,8 @@ fn a_message_from_an_older_program_marks_its_page() {
 fn a_message_by_a_removed_rotator_marks_its_page() {
     for feeds in BOTH_KINDS {
         let mut moot = Moot::on(3, feeds);
-        post_bare(&mut moot, MEG);
+        let epoch = post_bare(&mut moot, MEG);
+        drop_keys(&mut moot, epoch);
         assert_is_marked_and_holds_a_move(&mut moot);
     }
 }
@@ -267,7 +269,11 @@ fn a_message_by_a_removed_rotator_marks_its_page() {
 fn post_with_older_programs_alone(moot: &mut Moot) {
     let epoch = post_bare(moot, XAN);
     drop_envelopes_at(moot, Place::Attestations(epoch));
-    // A relay with a new store would push the keys to the owner again.
+    drop_keys(moot, epoch);
+}
+
+/// A relay with a new store would push them to the owner again.
+fn drop_keys(moot: &mut Moot, epoch: EventId) {
     let header = SignedHeader::of(moot.fold(XAN).event(epoch).unwrap()).unwrap().header;
     drop_envelopes_at(moot, Place::Piece(&header.top.unwrap().0));
 }

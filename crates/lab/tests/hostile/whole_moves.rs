@@ -759,7 +759,7 @@ fn is_void_vault_whole_again(meanwhile: impl FnOnce(&mut Moot)) -> bool {
     let mut moot = Moot::on(OLD.end, true);
     let demotion = moot.draft(OWNER, Action::Demote { target: moot.key(ANN) });
     let make = |moot: &mut Moot, by| {
-        moot.set(by, Field::ChannelName(VAULT), Setting::Text("vault".into()));
+        moot.set(by, Field::ChannelName(VAULT), Setting::Text(String::new()));
         let members = [by, XAN, YUL].map(|member| moot.key(member)).into();
         moot.order(by, StaffCommand::AddToChannel { channel: VAULT, members });
         moot.order(by, StaffCommand::Rotate(VAULT.scope()));

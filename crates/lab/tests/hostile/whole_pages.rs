@@ -286,7 +286,7 @@ fn a_second_that_two_stock_relays_cannot_list_is_read_past_and_marks_the_page() 
 fn a_page_of_a_channel_whose_key_nobody_has_given_ends_and_says_so() {
     let mut moot = Moot::on(3, true);
     let channel = ChannelId([0x80; 16]);
-    moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+    moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
     moot.order(ANN, StaffCommand::AddToChannel { channel, members: vec![moot.key(ANN)] });
     moot.order(ANN, StaffCommand::Rotate(channel.scope()));
     stop(&mut moot, [ANN]);
@@ -351,7 +351,7 @@ fn a_private_channel_is_marked_only_if_it_has_something_under_a_void_rotation_th
     for speaks in [false, true] {
         let mut moot = Moot::on(8, true);
         let channel = ChannelId([0x80; 16]);
-        moot.set(ANN, Field::ChannelName(channel), Setting::Text("vault".into()));
+        moot.set(ANN, Field::ChannelName(channel), Setting::Text(String::new()));
         let members = vec![moot.key(ANN), moot.key(YUL)];
         moot.order(ANN, StaffCommand::AddToChannel { channel, members });
         moot.order(ANN, StaffCommand::Rotate(channel.scope()));

@@ -52,7 +52,7 @@ fn old_relays_are_kept_until_a_member_has_copied_a_private_channel() {
     ana.ok(["send", "backroom", "in private"]);
 
     let new = world.spare_relay("new");
-    olive.fails(["relays", "set", new.url()], "#backroom");
+    olive.fails(["relays", "set", new.url()], "The private channel #private-");
     assert_eq!(olive.ok(["relays"]).trim_end(), new.url());
     ana.ok(["relays", "copy"]);
     olive.ok(["relays", "retire"]);

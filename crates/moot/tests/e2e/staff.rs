@@ -27,21 +27,28 @@ fn an_owner_outside_a_stopped_channel_is_told_who_can_mend_it() {
     olive.ok(["grant", "ada", "admin"]);
     ada.ok(["channel", "create", "den", "--private"]);
     ada.ok(["channel", "add", "den", "ana"]);
-    let said = olive.ok(["channel", "add", "den", "bo"]);
+    // She cannot read its name.
+    let den = &olive.list(["channels"], "name")[1];
+    assert!(den.starts_with("private-"), "{den}");
+    olive.fails(["channel", "set", den, "--topic", "mine"], "only someone in a private channel");
+    let said = olive.ok(["channel", "add", den, "bo"]);
     assert!(said.contains("you cannot give its key. They get it once ada"), "{said}");
 
     for said in [olive.ok(["kick", "ana"]), olive.ok(["rotate"])] {
-        assert!(said.contains("#den is stopped") && said.contains("that key: ada"), "{said}");
+        assert!(
+            said.contains(&format!("#{den} is stopped")) && said.contains("next member"),
+            "{said}"
+        );
     }
-    olive.fails(["rotate", "--channel", "den"], "that key: ada");
+    olive.fails(["rotate", "--channel", den], "that key: ada");
     olive.ok(["demote", "ada"]);
-    olive.fails(["rotate", "--channel", "den"], "must join the channel");
+    olive.fails(["rotate", "--channel", den], "must join the channel");
     assert!(olive.ok(["channels"]).contains("stopped"));
 
-    olive.ok(["channel", "add", "den", "olive"]);
-    olive.ok(["rotate", "--channel", "den"]);
+    olive.ok(["channel", "add", den, "olive"]);
+    olive.ok(["rotate", "--channel", den]);
     assert!(!olive.ok(["channels"]).contains("stopped"));
-    bo.ok(["send", "den", "after ana"]);
+    bo.ok(["send", den, "after ana"]);
     assert!(world.readable_by(&ana).is_empty());
 }
 
@@ -215,4 +222,21 @@ fn commands_on_roles_and_single_entries_say_what_they_take_and_leave() {
     let said = olive.ok(["undo", "--entry", ban["events"][0].as_str().unwrap()]);
     assert!(said.contains("Unban: mo") && said.contains("needs: an invite"), "{said}");
     assert!(olive.list(["members", "--banned"], "name").is_empty());
+}
+
+#[test]
+fn a_private_channel_goes_on_while_its_staff_are_away() {
+    let world = World::on(Kind::Ours, 3);
+    let (olive, [ada, ana, bo]) = (&world.owner, world.admit(["ada", "ana", "bo"]));
+    olive.ok(["grant", "ada", "admin"]);
+    ada.ok(["channel", "create", "den", "--private"]);
+    ada.ok(["channel", "add", "den", "ana", "bo"]);
+    ana.ok(["send", "den", "before"]);
+    olive.ok(["ban", "ana"]);
+
+    let _steward = olive.steward();
+    bo.ok(["send", "den", "after ana"]);
+    assert_eq!(ada.list(["read", "den"], "text"), ["before", "after ana"]);
+    assert_eq!(Vec::from_iter(world.readable_by(&ana)), ["before"]);
+    assert!(world.readable_by(olive).is_empty());
 }

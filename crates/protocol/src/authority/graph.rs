@@ -98,6 +98,9 @@ pub(super) struct Graph {
     pub owner: Option<MemberKey>,
     /// The community's rotations.
     pub rotations: EventSet,
+    /// Those of them that bring a request key.
+    pub renewals: EventSet,
+    pub all_grants: EventSet,
     pub merges: EventSet,
     /// The actions of later versions, by signer.
     pub unknown: OrdMap<MemberKey, EventSet>,
@@ -229,6 +232,7 @@ impl Graph {
             self.index_accounts(slot, &node);
             if let Action::Rotate { scope: Scope::Community, .. } = node.event.action() {
                 self.rotations.insert(slot);
+                self.renewals.set(slot, node.event.action().renewal().is_some());
                 self.staffing.insert(slot);
             }
             if let Action::Merge { .. } = node.event.action() {
@@ -245,6 +249,7 @@ impl Graph {
     fn index_accounts(&mut self, slot: Slot, node: &Node) {
         let only = Slots::from([slot]);
         if let Some((holder, _)) = node.grant() {
+            self.all_grants.insert(slot);
             if let (None, Some(earlier)) =
                 (self.grants.get(&holder.0), self.mentions.get(&holder.0))
             {

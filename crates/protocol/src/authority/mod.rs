@@ -9,6 +9,7 @@
 //! | `terms`, `view` | rules 2 to 4, which a later event can revise |
 //! | `roster`, `staff` | rules 5 and 6, for the accounts concerned |
 //! | `epochs` | rules 7 and 8 |
+//! | `request_keys` | the key that requests to join are sealed to |
 //! | `editions`, `heads` | the settings, and what to cite and pack next |
 
 mod editions;
@@ -19,6 +20,7 @@ mod heads;
 mod insert;
 mod lookups;
 mod quota;
+mod request_keys;
 mod roster;
 mod staff;
 mod terms;

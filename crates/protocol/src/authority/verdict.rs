@@ -52,6 +52,8 @@ pub enum Void {
     GrantOfAnother,
     #[error("it acts under a grant that does not count")]
     GrantIsVoid,
+    #[error("its keys were not made by a member of the channel")]
+    WrongDealer,
     #[error("its signer's term was ended by {0:.8}, which had not seen it")]
     TermEnded(EventId),
 }
@@ -99,6 +101,7 @@ impl Power {
             Action::Unban { .. } if self.permissions.contains(Permissions::GRANT) => return Ok(()),
             Action::Unban { .. } => Permissions::UNBAN,
             Action::Rotate { scope: Scope::Community, .. } => Permissions::ROTATE,
+            Action::Rotate { .. } if action.dealer().is_some() => Permissions::ROTATE,
             // Whoever makes a channel's key can read the channel, so must be one who could admit themselves.
             Action::Rotate { .. } => Permissions::ROTATE | Permissions::CHANNELS,
             Action::Edit { .. } if self == Self::OWNER => return Ok(()),

@@ -113,7 +113,7 @@ impl Forest {
         roster: &impl Roster,
         pieces: &impl Pieces,
     ) -> Vec<PieceName> {
-        self.signer = Some(rotation.signer());
+        self.signer = Some(rotation.key_maker());
         let top = SignedHeader::of(rotation).ok().and_then(|rotation| rotation.header.top);
         self.load_from(top, roster, pieces)
     }

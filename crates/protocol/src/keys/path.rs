@@ -141,12 +141,12 @@ impl<P: Pieces> Path<'_, P> {
 
     /// An honest maker names only signed pieces, so one that is not signed is the rotation's own fault.
     fn blame(&self, piece: PieceName) -> Opening {
-        let maker = self.maker(piece).unwrap_or(self.rotation.signer);
+        let maker = self.maker(piece).unwrap_or(self.rotation.maker);
         Opening::Refused(Refusal::Rubbish { maker })
     }
 
     fn blame_referrer(&self, referrer: Option<PieceName>) -> Opening {
-        let signer = Opening::Refused(Refusal::Rubbish { maker: self.rotation.signer });
+        let signer = Opening::Refused(Refusal::Rubbish { maker: self.rotation.maker });
         referrer.map_or(signer, |piece| self.blame(piece))
     }
 

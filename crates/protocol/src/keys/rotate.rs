@@ -101,6 +101,7 @@ fn header(
         top,
         address: text_key.wrap_address(&address),
         links: earlier.map(|(epoch, key)| text_key.link_to(*epoch, key)).collect(),
+        tail: None,
     };
     (header, secret)
 }

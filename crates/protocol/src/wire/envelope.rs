@@ -137,7 +137,7 @@ impl Envelope {
 }
 
 /// An envelope from a relay, with its true id. Its Nostr signature is unchecked: what counts is signed inside.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Received {
     pub id: NostrId,
     pub pubkey: PublicKey,
@@ -150,7 +150,7 @@ pub struct Received {
 }
 
 /// The outcome of a check that several parts of a client make of one envelope. It does not make two envelopes differ.
-#[derive(Debug, Default, Eq)]
+#[derive(Debug, Clone, Default, Eq)]
 struct Remembered(OnceLock<bool>);
 
 impl PartialEq for Remembered {

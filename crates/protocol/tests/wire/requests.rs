@@ -19,11 +19,11 @@ pub fn join(member: &SecretKey, endorsed: &SecretKey) -> Request {
 fn only_staff_read_a_request() {
     let (request_key, request) = (RequestKey::of_owner(&key(1)), join(&key(2), &key(2)));
     let sealed = request.seal(&key(2), COMMUNITY, request_key.public(), &mut rng()).unwrap();
-    let granted = request_key.for_grant(key(4).public(), COMMUNITY, &mut rng()).unwrap();
-    let moderator =
-        RequestKey::from_grant(&key(4), COMMUNITY, &granted, request_key.public()).unwrap();
+    let granted =
+        RequestKey::for_grant(&[&request_key], key(4).public(), COMMUNITY, &mut rng()).unwrap();
+    let moderator = RequestKey::from_grant(&key(4), COMMUNITY, &granted).remove(0);
     assert_eq!(moderator.open(COMMUNITY, &sealed), Ok(request));
-    assert!(RequestKey::from_grant(&key(5), COMMUNITY, &granted, request_key.public()).is_none());
+    assert!(RequestKey::from_grant(&key(5), COMMUNITY, &granted).is_empty());
     assert_eq!(
         RequestKey::of_owner(&key(5)).open(COMMUNITY, &sealed),
         Err(CryptoError::BadCiphertext.into())
@@ -106,11 +106,11 @@ fn a_relay_cannot_be_counted_twice() {
 fn a_grant_cannot_make_its_holder_blind_to_banned_identities() {
     let (request_key, holder, label) =
         (RequestKey::of_owner(&key(1)), key(4), "folkmoot/1/door-seal");
-    let granted = request_key.for_grant(holder.public(), COMMUNITY, &mut rng()).unwrap();
+    let granted =
+        RequestKey::for_grant(&[&request_key], holder.public(), COMMUNITY, &mut rng()).unwrap();
     let secret = holder.open_sealed(label, COMMUNITY, &granted).unwrap();
     let negated = secp256k1::SecretKey::from_slice(&secret).unwrap().negate().secret_bytes();
     let granted = holder.public().seal_to(label, COMMUNITY, &negated, &mut rng()).unwrap();
-    let theirs =
-        RequestKey::from_grant(&holder, COMMUNITY, &granted, request_key.public()).unwrap();
+    let theirs = RequestKey::from_grant(&holder, COMMUNITY, &granted).remove(0);
     assert_eq!(theirs.identity_tag(key(3).public()), request_key.identity_tag(key(3).public()));
 }

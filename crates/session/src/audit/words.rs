@@ -32,8 +32,10 @@ fn text(view: &View, field: Field) -> Option<String> {
 }
 
 pub(super) fn channel(view: &View, id: ChannelId) -> String {
-    let name = text(view, Field::ChannelName(id))
-        .filter(|_| !id.is_private() || view.channel(id).is_some());
+    let name = match id.is_private() {
+        true => view.channel(id).map(|channel| channel.name),
+        false => text(view, Field::ChannelName(id)),
+    };
     name.map_or("a private or unknown channel".into(), |name| format!("#{name}"))
 }
 

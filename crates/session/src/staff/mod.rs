@@ -46,11 +46,9 @@ pub fn create_channel(
         let last = view.channels().iter().map(|other| other.position).max().unwrap_or_default();
         edits.push((Field::ChannelPosition(channel), Setting::Number(last.saturating_add(1))));
     }
-    let mut commands = vec![StaffCommand::Edit(edits)];
-    if private {
-        commands.push(StaffCommand::AddToChannel { channel, members: vec![view.me()] });
-    }
-    Ok((channel, commands))
+    // The name is sealed under the channel's own key, which needs a member first.
+    let join = private.then(|| StaffCommand::AddToChannel { channel, members: vec![view.me()] });
+    Ok((channel, join.into_iter().chain([StaffCommand::Edit(edits)]).collect()))
 }
 
 /// Whether an invite is neither revoked nor used up.

@@ -1,0 +1,179 @@
+//! Signing the rotations that members of private channels have [dealt](crate::keys::dealer).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{Action, Draft, Permissions};
+use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::keys::Piece;
+use folkmoot_protocol::request::Deal;
+use folkmoot_protocol::wire::NostrId;
+
+use super::Tools;
+use super::presence::Presence;
+use crate::core::Core;
+use crate::limits::*;
+use crate::log::private_channels::needs_key;
+
+#[derive(Debug, Default)]
+pub struct Deals {
+    /// Each member's newest for each channel.
+    asked: BTreeMap<(Scope, MemberKey), Asked>,
+    /// Those whose pieces we have published, one for a channel.
+    saving: BTreeMap<Scope, Saving>,
+}
+
+#[derive(Debug)]
+struct Asked {
+    deal: Deal,
+    at: u64,
+    seen: Duration,
+}
+
+#[derive(Debug)]
+struct Saving {
+    deal: Deal,
+    pieces: Vec<NostrId>,
+    since: Duration,
+}
+
+impl Deals {
+    /// Returns whether an honest client may have sent it just now.
+    pub fn receive(&mut self, core: &Core, member: MemberKey, at: u64, deal: Deal) -> bool {
+        let (scope, seen) = (deal.scope, core.io.now);
+        let is_outsider = core.is_settled() && !core.authority.is_member(scope, member);
+        if is_outsider || action(&deal).dealer() != Some(member) {
+            return false;
+        }
+        let is_useful = !is_placed(core, &deal) || is_called_for(&core.authority, scope, member);
+        if self.asked.get(&(scope, member)).is_none_or(|known| known.at <= at) {
+            self.asked.insert((scope, member), Asked { deal, at, seen });
+        }
+        // Whoever is dropped asks again.
+        if self.asked.len() > KEPT_DEALS
+            && let Some((&oldest, _)) = self.asked.iter().min_by_key(|(_, asked)| asked.seen)
+        {
+            self.asked.remove(&oldest);
+        }
+        is_useful
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.saving.is_empty()
+    }
+
+    pub fn abandon(&mut self, core: &mut Core) {
+        let saving = std::mem::take(&mut self.saving).into_values();
+        saving.flat_map(|each| each.pieces).for_each(|piece| core.net.withdraw(&piece));
+    }
+
+    pub fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, presence: &Presence) {
+        if self.asked.is_empty() && self.saving.is_empty() {
+            return;
+        }
+        let Some(turn) = presence.turn(core, Scope::Community, Permissions::ROTATE) else { return };
+        self.asked.retain(|&(scope, member), Asked { deal, seen, .. }| {
+            match is_placed(core, deal) {
+                true => is_called_for(&core.authority, scope, member),
+                false => !core.io.due(*seen + CONTROL_LIFETIME),
+            }
+        });
+        let due = self.asked.iter().filter(|((scope, _), asked)| {
+            !self.saving.contains_key(scope)
+                && is_placed(core, &asked.deal)
+                && core.io.due(asked.seen + TURN * turn)
+        });
+        let due = Vec::from_iter(due.map(|(key, _)| *key));
+        if !due.is_empty() || self.is_busy() {
+            core.net.attend(&core.io);
+        }
+        if tools.ready {
+            self.sign_saved(core, tools);
+            due.into_iter().for_each(|key| self.begin(core, key));
+        }
+    }
+
+    fn begin(&mut self, core: &mut Core, key @ (scope, _): (Scope, MemberKey)) {
+        if !self.saving.contains_key(&scope)
+            && let Some(Asked { deal, .. }) = self.asked.remove(&key)
+            && would_mend(core, &deal)
+        {
+            let publish = |(route, bytes): &(_, Box<[u8]>)| {
+                let (publisher, rng) = core.as_staff();
+                let envelope = publisher.piece(&Piece::new(bytes), Some((scope, *route)), rng);
+                core.net.publish(Priority::Rotation, envelope)
+            };
+            let pieces = deal.pieces.iter().map(publish).collect();
+            self.saving.insert(scope, Saving { deal, pieces, since: core.io.now });
+        }
+    }
+
+    fn sign_saved(&mut self, core: &mut Core, tools: &mut Tools<'_>) {
+        let is_saved = |core: &Core, pieces: &[NostrId]| {
+            pieces.iter().all(|piece| core.net.acks(piece) >= core.quorum)
+        };
+        let over = self.saving.extract_if(.., |_, saving| {
+            is_saved(core, &saving.pieces) || core.io.due(saving.since + CONTROL_LIFETIME)
+        });
+        for (_, Saving { deal, pieces, .. }) in Vec::from_iter(over) {
+            let is_fit = is_saved(core, &pieces) && would_mend(core, &deal);
+            pieces
+                .into_iter()
+                .for_each(|piece| core.net.release(piece, core.io.now + CONTROL_LIFETIME));
+            if is_fit
+                && let Err(refusal) =
+                    tools.signer.sign_after(core, deal.parents.clone(), action(&deal))
+            {
+                tracing::warn!(%refusal, "cannot sign the keys that a member has dealt");
+            }
+        }
+    }
+}
+
+fn action(deal: &Deal) -> Action {
+    Action::Rotate { scope: deal.scope, keys: deal.keys.clone() }
+}
+
+fn is_placed(core: &Core, deal: &Deal) -> bool {
+    deal.parents.iter().all(|&parent| core.authority.is_placed(parent))
+}
+
+/// Nobody outside can tell whether one member dealt the others rubbish. So each may deal once more, for each removal.
+fn is_called_for(authority: &Authority, scope: Scope, dealer: MemberKey) -> bool {
+    let is_dealt = || {
+        let current = authority.epoch(scope).and_then(|epoch| authority.event(epoch));
+        current.is_some_and(|rotation| rotation.action().dealer().is_some_and(|by| by != dealer))
+    };
+    let has_dealt = || {
+        let counting =
+            authority.events().rev().filter(|event| authority.event_rank(event.id()).is_some());
+        counting.take_while(|event| !event.action().is_removal()).any(|event| {
+            matches!(event.action(), Action::Rotate { scope: of, .. } if *of == scope)
+                && event.action().dealer() == Some(dealer)
+        })
+    };
+    authority.is_member(scope, dealer)
+        && (needs_key(authority, scope) || is_dealt() && !has_dealt())
+}
+
+/// Tries the rotation on a copy of the fold.
+fn would_mend(core: &Core, deal: &Deal) -> bool {
+    let action = action(deal);
+    if action.dealer().is_none_or(|dealer| !is_called_for(&core.authority, deal.scope, dealer)) {
+        return false;
+    }
+    let Ok(under) = core.authority.term_for(core.key(), &action) else { return false };
+    let (community, parents) = (Some(core.address.community), deal.parents.clone());
+    let draft = Draft { community, under, parents, at: core.io.unix_s(), action };
+    let mut trial = Authority::clone(&core.authority);
+    draft.sign(&core.me).map(Arc::new).is_ok_and(|rotation| {
+        let id = rotation.id();
+        trial.insert(rotation).is_ok()
+            && core.authority.epoch(deal.scope).is_none_or(|epoch| trial.in_past(epoch, id))
+            && trial.epoch(deal.scope) == Some(id)
+            && !needs_key(&trial, deal.scope)
+    })
+}

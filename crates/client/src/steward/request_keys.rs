@@ -1,0 +1,234 @@
+//! Getting the request key whenever it changes, and saying when it must change again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use folkmoot_feeds::Priority;
+use folkmoot_protocol::control::Action;
+use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
+use folkmoot_protocol::keys::{Pieces, Renewal, Tail};
+use folkmoot_protocol::request::{Request, RequestKey};
+use folkmoot_protocol::wire::NostrId;
+
+use crate::core::Core;
+use crate::keys::pieces::PieceStore;
+use crate::limits::*;
+use crate::net::Incoming;
+use crate::record::Key;
+
+#[derive(Debug, Default)]
+pub struct RequestKeys {
+    /// The version of the staff, and the epoch, for which the log was last looked at.
+    surveyed: Option<([u8; 32], Option<EventId>)>,
+    current: Option<PublicKey>,
+    /// The log shows that the current key is known to former staff, or not to all of the present.
+    is_unfit: bool,
+    /// Our grants that have been opened.
+    grants: BTreeSet<EventId>,
+    wanted: BTreeMap<PublicKey, Wanted>,
+    /// The keys that their renewals did not give us.
+    refused: BTreeSet<PublicKey>,
+    unopened: VecDeque<Unopened>,
+    has_unjudged: bool,
+}
+
+/// A request that may be under a key which has yet to come.
+#[derive(Debug)]
+struct Unopened {
+    sealed: Box<[u8]>,
+    live: bool,
+    /// Its envelope, until that has been counted as junk.
+    unjudged: Option<Incoming>,
+}
+
+#[derive(Debug)]
+struct Wanted {
+    renewal: Renewal,
+    /// Every relay has been asked for its piece in vain.
+    is_late: bool,
+}
+
+impl RequestKeys {
+    /// Opens a request under any key that we hold.
+    pub fn open(core: &Core, sealed: &[u8]) -> Option<Request> {
+        let community = core.address.community;
+        let renewed =
+            core.keyring.request_keys().find_map(|key| key.open_renewed(community, sealed));
+        renewed.or_else(|| {
+            core.keyring
+                .request_key(core.authority.first_request_key()?)?
+                .open(community, sealed)
+                .ok()
+        })
+    }
+
+    /// The current key, or else the newest that we hold.
+    pub fn newest(core: &Core) -> Option<&RequestKey> {
+        let held = |key| core.keyring.request_key(key);
+        let earlier = || core.authority.renewals().find_map(|(_, renewal)| held(renewal.key));
+        held(core.authority.request_key()?)
+            .or_else(earlier)
+            .or_else(|| held(core.authority.first_request_key()?))
+    }
+
+    /// Keeps a request that did not open, in case its key has yet to come. Returns one that has turned out to be junk.
+    pub fn keep(&mut self, core: &Core, sealed: &[u8], incoming: &Incoming) -> Option<Incoming> {
+        if sealed.len() > JOIN_REQUEST_BYTES {
+            return Some(incoming.clone());
+        }
+        let is_junk = self.can_tell_junk(core);
+        let unjudged = (!is_junk).then(|| incoming.clone());
+        self.has_unjudged |= !is_junk;
+        self.unopened.push_back(Unopened { sealed: sealed.into(), live: incoming.live, unjudged });
+        let is_full = self.unopened.len() > REQUESTS_BACKLOG as usize;
+        let dropped = is_full.then(|| self.unopened.pop_front()?.unjudged).flatten();
+        is_junk.then(|| incoming.clone()).or(dropped)
+    }
+
+    /// The kept requests that no key has opened, once we have all the keys that we can expect.
+    pub fn take_junk(&mut self, core: &Core) -> Vec<Incoming> {
+        if !self.has_unjudged || !self.can_tell_junk(core) {
+            return Vec::new();
+        }
+        self.has_unjudged = false;
+        self.unopened.iter_mut().filter_map(|each| each.unjudged.take()).collect()
+    }
+
+    fn can_tell_junk(&self, core: &Core) -> bool {
+        core.is_settled() && self.current == core.authority.request_key() && !self.is_fetching()
+    }
+
+    /// Whether the current key is on its way. A request that we can read may have been taken back under it.
+    pub fn is_fetching(&self) -> bool {
+        self.current.and_then(|key| self.wanted.get(&key)).is_some_and(|wanted| !wanted.is_late)
+    }
+
+    pub fn needs_renewal(&self) -> bool {
+        self.is_unfit || self.current.is_some_and(|key| self.refused.contains(&key))
+    }
+
+    /// Returns the keys that are new to us.
+    pub fn drive(&mut self, core: &mut Core, pieces: &mut PieceStore) -> Vec<RequestKey> {
+        let mut new = Vec::new();
+        let now = (core.authority.staff_version(), core.authority.epoch(Scope::Community));
+        if self.surveyed.replace(now) != Some(now) || core.news.revised {
+            self.open_grants(core, &mut new);
+            self.survey(core);
+        }
+        // While we catch up, one key after another is current for a moment.
+        if core.is_informed() && !self.wanted.is_empty() {
+            self.fetch(core, pieces, &mut new);
+        }
+        new
+    }
+
+    /// The kept requests that `keys` open.
+    pub fn reopen(&mut self, core: &Core, keys: &[RequestKey]) -> Vec<(Request, bool)> {
+        let mut opened = Vec::new();
+        self.unopened.retain(|Unopened { sealed, live, .. }| {
+            let request =
+                keys.iter().find_map(|key| key.open_renewed(core.address.community, sealed));
+            request.map(|request| opened.push((request, *live))).is_none()
+        });
+        opened
+    }
+
+    fn open_grants(&mut self, core: &mut Core, new: &mut Vec<RequestKey>) {
+        let authority = core.authority.clone();
+        if authority.owner() == Some(core.key())
+            && self.grants.insert(authority.community().genesis())
+        {
+            learn(core, RequestKey::of_owner(&core.me), new);
+        }
+        for (grant, _) in
+            authority.grants(core.key()).filter(|(grant, _)| self.grants.insert(grant.id()))
+        {
+            let Action::Grant { request_key, .. } = grant.action() else { continue };
+            for key in RequestKey::from_grant(&core.me, authority.community(), request_key) {
+                learn(core, key, new);
+            }
+        }
+    }
+
+    fn survey(&mut self, core: &Core) {
+        let authority = &core.authority;
+        self.current = authority.request_key();
+        self.is_unfit = is_unfit(core);
+        // Beside the current key, someone may have asked under a rival that lost.
+        let renewals = authority.renewals().map(|(_, renewal)| renewal).enumerate();
+        let newest = renewals
+            .filter(|(place, renewal)| *place < RIVALS || Some(renewal.key) == self.current);
+        let lacking = newest.map(|(_, renewal)| renewal).filter(|renewal| {
+            core.keyring.request_key(renewal.key).is_none() && !self.refused.contains(&renewal.key)
+        });
+        self.wanted =
+            lacking.map(|renewal| (renewal.key, Wanted { renewal, is_late: false })).collect();
+    }
+
+    fn fetch(&mut self, core: &mut Core, pieces: &mut PieceStore, new: &mut Vec<RequestKey>) {
+        // The current key usually leads to all the others.
+        let mut keys = Vec::from_iter(self.wanted.keys().copied());
+        keys.sort_by_key(|&key| Some(key) != self.current);
+        for key in keys {
+            let Some(Wanted { renewal, is_late }) = self.wanted.get_mut(&key) else { continue };
+            if core.keyring.request_key(key).is_none() {
+                let opened = match pieces.cache.piece(&renewal.piece) {
+                    Some(piece) => renewal.open(&core.me, piece),
+                    None if pieces.is_denied(core, &renewal.piece) => None,
+                    None => return *is_late = pieces.need(core, renewal.piece),
+                };
+                match opened {
+                    Some(opened) => learn(core, opened, new),
+                    // Staff beyond the most that a renewal holds would ask for one without end.
+                    None if Renewal::holders(&core.authority)
+                        .all(|holder| holder != core.key()) => {}
+                    None => _ = self.refused.insert(key),
+                }
+            }
+            self.wanted.remove(&key);
+        }
+    }
+}
+
+fn is_unfit(core: &Core) -> bool {
+    let authority = &core.authority;
+    authority.is_request_key_stale() || authority.has_missed_renewal()
+}
+
+fn learn(core: &mut Core, key: RequestKey, new: &mut Vec<RequestKey>) {
+    if core.keyring.request_key(key.public()).is_none() {
+        let keyring = Arc::make_mut(&mut core.keyring);
+        new.extend(keyring.learn_request_key(&core.authority, key));
+        for record in keyring.take_records() {
+            core.io.put(Key::Keyring(record.key().into()), &record);
+        }
+    }
+}
+
+/// Makes a new key for a rotation that is being dealt, if one is called for, and publishes its piece.
+pub fn renew(
+    core: &mut Core,
+    pieces: &mut PieceStore,
+    is_refused: bool,
+) -> Option<(Tail, NostrId)> {
+    (is_refused || is_unfit(core)).then(|| {
+        let (renewal, piece) = core.keyring.renew_request_key(&core.authority, &mut core.io.rng);
+        let (publisher, rng) = core.as_staff();
+        let envelope = publisher.piece(&piece, None, rng);
+        pieces.insert(core, core.key(), piece);
+        (Tail::Renewal(renewal), core.net.publish(Priority::Rotation, envelope))
+    })
+}
+
+/// What a grant of some permission hands on. Empty if we have no key.
+pub fn for_grant(core: &mut Core, holder: PublicKey) -> Box<[u8]> {
+    let wanted = [core.authority.first_request_key(), core.authority.request_key()];
+    let mut keys =
+        Vec::from_iter(wanted.into_iter().filter_map(|key| core.keyring.request_key(key?)));
+    keys.dedup_by_key(|key| key.public());
+    match keys[..] {
+        [] => Box::default(),
+        _ => RequestKey::for_grant(&keys, holder, core.address.community, &mut core.io.rng)
+            .unwrap_or_default(),
+    }
+}

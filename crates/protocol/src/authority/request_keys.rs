@@ -1,0 +1,65 @@
+//! Which key requests to join are sealed to, and whether only the staff know it.
+
+use std::cell::LazyCell;
+use std::cmp::Reverse;
+
+use super::Authority;
+use super::event_set::{EventSet, Slot};
+use crate::control::Action;
+use crate::ids::{EventId, PublicKey};
+use crate::keys::Renewal;
+
+impl Authority {
+    /// The genesis's, which stays in use for all that is not about joining.
+    pub fn first_request_key(&self) -> Option<PublicKey> {
+        match self.genesis()?.action() {
+            Action::Genesis { request_key, .. } => Some(*request_key),
+            _ => None,
+        }
+    }
+
+    /// The current one.
+    pub fn request_key(&self) -> Option<PublicKey> {
+        let renewal =
+            self.last_renewal().and_then(|slot| self.graph[slot].event.action().renewal());
+        renewal.map(|renewal| renewal.key).or_else(|| self.first_request_key())
+    }
+
+    /// The renewals of the rotations that count or that staff cite, in the order of rule 7.
+    pub fn renewals(&self) -> impl Iterator<Item = (EventId, Renewal)> {
+        let mut slots = Vec::from_iter(self.graph.renewals.and(&self.heads.reached).iter());
+        slots.sort_by_cached_key(|&slot| Reverse(self.precedence(slot)));
+        let events = slots.into_iter().map(|slot| &self.graph[slot].event);
+        events.filter_map(|event| Some((event.id(), event.action().renewal()?)))
+    }
+
+    /// Whether someone who has no powers now was given the current request key.
+    pub fn is_request_key_stale(&self) -> bool {
+        let (graph, nothing) = (&self.graph, EventSet::default());
+        let past = self.last_renewal().map_or(&nothing, |slot| &graph[slot].past);
+        let then = LazyCell::new(|| self.terms.as_of(graph, past).0);
+        graph.all_grants.iter().any(|grant| {
+            let was_given = || match self.terms.get(grant) {
+                Some(term) => !term.endings.meets(past),
+                None => past.contains(grant) && then.is_sitting(grant),
+            };
+            matches!(graph[grant].event.action(), Action::Grant { to, permissions, request_key, .. }
+                if (!permissions.is_empty() || !request_key.is_empty()) && !self.has_powers(*to) && was_given())
+        })
+    }
+
+    /// Whether some of the staff were appointed without knowing of the current renewal, nor it of them.
+    pub fn has_missed_renewal(&self) -> bool {
+        let (graph, Some(renewal)) = (&self.graph, self.last_renewal()) else { return false };
+        graph.all_grants.minus(&graph[renewal].past).iter().any(|grant| {
+            !graph.in_past(renewal, grant)
+                && self.terms.is_sitting(grant)
+                && !graph.term(grant).1.permissions.is_empty()
+        })
+    }
+
+    fn last_renewal(&self) -> Option<Slot> {
+        let counting = self.graph.renewals.minus(&self.terms.void_rotations);
+        counting.iter().max_by_key(|&slot| self.precedence(slot))
+    }
+}

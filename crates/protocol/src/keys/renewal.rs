@@ -1,0 +1,118 @@
+//! Replacing the request key, so that former staff cannot read who asks to join.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::CryptoRng;
+
+use super::keyring::Name;
+use super::wrap::xor;
+use super::{Keyring, Piece, Renewal, Wrap};
+use crate::authority::Authority;
+use crate::codec::Codec;
+use crate::crypto::{Secret, SecretKey};
+use crate::ids::{MemberKey, PublicKey};
+use crate::limits::{MAX_LINKS, MAX_REQUEST_KEY_HOLDERS};
+use crate::request::{RequestKey, hint};
+
+/// A renewal's piece: a throwaway key, and each holder's wrap beside the start of their key.
+type Wraps = (PublicKey, Vec<([u8; 4], Wrap)>);
+
+fn holder_pad(agreed: &Secret, ephemeral: PublicKey, holder: MemberKey) -> Secret {
+    agreed.derive("folkmoot/1/request-wrap", &[&ephemeral.0, &holder.0])
+}
+
+fn link_pad(key: &RequestKey, place: usize) -> Secret {
+    key.0.secret().derive("folkmoot/1/request-link", &[&[place as u8]])
+}
+
+fn unwrap(pad: &Secret, wrap: &Wrap) -> Option<RequestKey> {
+    SecretKey::from_secret(&Secret(xor(&pad.0, wrap))).ok().map(RequestKey)
+}
+
+impl Renewal {
+    /// Those to whom a renewal made now gives its key, seniors first.
+    pub fn holders(authority: &Authority) -> impl Iterator<Item = MemberKey> {
+        let staff = authority.staff().into_iter().map(|(key, _)| key);
+        staff.filter(|&key| authority.has_powers(key)).take(MAX_REQUEST_KEY_HOLDERS)
+    }
+
+    /// Its key, if `piece` gives that to `me`.
+    pub fn open(&self, me: &SecretKey, piece: &Piece) -> Option<RequestKey> {
+        let (ephemeral, wraps) = Wraps::from_bytes(piece.bytes()).ok()?;
+        let pad = holder_pad(&me.agree(&ephemeral).ok()?, ephemeral, me.public());
+        let ours = wraps.iter().filter(|(start, _)| *start == hint(me.public()));
+        ours.filter_map(|(_, wrap)| unwrap(&pad, wrap)).find(|key| key.public() == self.key)
+    }
+
+    fn linked(&self, key: &RequestKey) -> Vec<RequestKey> {
+        let links = self.links.iter().enumerate();
+        links.filter_map(|(place, wrap)| unwrap(&link_pad(key, place), wrap)).collect()
+    }
+}
+
+impl Keyring {
+    pub fn request_key(&self, key: PublicKey) -> Option<&RequestKey> {
+        self.request_keys.get(&key)
+    }
+
+    /// In the order of their public halves.
+    pub fn request_keys(&self) -> impl ExactSizeIterator<Item = &RequestKey> {
+        self.request_keys.values()
+    }
+
+    /// Takes a request key if the log names it, and all those that it leads to. Returns the ones that are new.
+    pub fn learn_request_key(&mut self, authority: &Authority, key: RequestKey) -> Vec<RequestKey> {
+        let mut named: BTreeMap<_, Vec<_>> =
+            authority.first_request_key().map(|first| (first, Vec::new())).into_iter().collect();
+        for (_, renewal) in authority.renewals() {
+            named.entry(renewal.key).or_default().push(renewal);
+        }
+        let (mut unvisited, mut new) = (vec![key], Vec::new());
+        while let Some(key) = unvisited.pop() {
+            let public = key.public();
+            if let Some(renewals) = named.get(&public)
+                && self.request_keys.insert(public, key.clone()).is_none()
+            {
+                self.unsaved.insert(Name::RequestKey(public));
+                unvisited.extend(renewals.iter().flat_map(|renewal| renewal.linked(&key)));
+                new.push(key);
+            }
+        }
+        new
+    }
+
+    /// Makes a request key for the present staff. The piece must be saved before a rotation names it.
+    ///
+    /// It links to every key that we know and that no known one leads to. That is usually the current one alone.
+    pub fn renew_request_key(
+        &self,
+        authority: &Authority,
+        rng: &mut impl CryptoRng,
+    ) -> (Renewal, Piece) {
+        let (mut known, mut linked) = (Vec::new(), BTreeSet::new());
+        for (rotation, renewal) in authority.renewals() {
+            let Some(key) = self.request_key(renewal.key) else { continue };
+            known.push(key);
+            // Later staff need not hold a void rotation.
+            if authority.event_rank(rotation).is_some() {
+                linked.extend(renewal.linked(key).iter().map(RequestKey::public));
+            }
+        }
+        known.extend(authority.first_request_key().and_then(|first| self.request_key(first)));
+        let current = authority.request_key();
+        known.retain(|key| Some(key.public()) == current || !linked.contains(&key.public()));
+
+        let (new, ephemeral) = (RequestKey(SecretKey::random(rng)), SecretKey::random(rng));
+        let link =
+            |(place, key): (usize, &&RequestKey)| xor(&link_pad(&new, place).0, &key.0.secret().0);
+        let wrap = |holder: MemberKey| {
+            let pad = holder_pad(&ephemeral.agree(&holder).ok()?, ephemeral.public(), holder);
+            Some((hint(holder), xor(&pad.0, &new.0.secret().0)))
+        };
+        let wraps: Wraps =
+            (ephemeral.public(), Renewal::holders(authority).filter_map(wrap).collect());
+        let piece = Piece::new(&wraps.to_bytes());
+        let links = known.iter().take(MAX_LINKS).enumerate().map(link).collect();
+        (Renewal { key: new.public(), piece: piece.name(), links }, piece)
+    }
+}
