@@ -11,7 +11,7 @@ export default defineConfig({
     { name: "chromium" },
     {
       name: "firefox",
-      testMatch: "story.spec.ts",
+      testMatch: ["story.spec.ts", "files.spec.ts"],
       // This channel drives a stock Firefox, by WebDriver BiDi. From 1.65 on, Playwright needs a newer one than ESR 153.
       use: {
         browserName: "firefox",

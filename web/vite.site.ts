@@ -16,7 +16,7 @@ const POLICY = [
   "style-src 'self'",
   "font-src 'self'",
   "manifest-src 'self'",
-  "img-src 'self'",
+  "img-src 'self' blob:",
   `connect-src 'self' ${RELAYS}`,
   "base-uri 'none'",
   "form-action 'none'",

@@ -9,6 +9,7 @@ import "./styles/welcome.css";
 import "./styles/shell.css";
 import "./styles/timeline.css";
 import "./styles/composer.css";
+import "./styles/files.css";
 import "./styles/manage.css";
 import "./styles/phone.css";
 import { StrictMode } from "react";

@@ -8,8 +8,11 @@ use crate::{Error, Result};
 
 /// A name as a reader tells it from others: in lower case, and without the characters that draw nothing.
 fn as_seen(name: &str) -> String {
-    let invisible = CodePointSetData::new::<DefaultIgnorableCodePoint>();
-    name.replace(|c| invisible.contains(c), "").trim().to_lowercase()
+    name.replace(is_invisible, "").trim().to_lowercase()
+}
+
+pub(crate) fn is_invisible(c: char) -> bool {
+    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c)
 }
 
 /// Whether nothing of a name would show.

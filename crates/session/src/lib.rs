@@ -20,6 +20,7 @@ pub mod api;
 pub mod audit;
 pub mod channel_keys;
 mod error;
+pub mod files;
 pub mod history;
 pub mod label;
 mod limits;

@@ -42,6 +42,11 @@ pub enum Work {
         anyway: bool,
     },
     Rescue(Vec<String>),
+    FileServers {
+        servers: Vec<String>,
+        anyway: bool,
+    },
+    CopyFiles,
     RetireRelays {
         anyway: bool,
     },
@@ -72,6 +77,10 @@ pub fn staff(
             return Err(Error::invalid(crate::status::RESCUE_RISK));
         }
         StaffCall::RetireRelays { anyway } => return Ok(Work::RetireRelays { anyway }),
+        StaffCall::SetFileServers { servers, anyway } => {
+            return Ok(Work::FileServers { servers, anyway });
+        }
+        StaffCall::CopyFiles => return Ok(Work::CopyFiles),
         StaffCall::Grant { member, role, replace } => {
             let role = staff::roles(view).into_iter().find(|known| known.id == role.0);
             let role = role.ok_or_else(|| Error::invalid("there is no such role"))?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use folkmoot_client::Progress;
 use folkmoot_protocol::control::ControlEvent;
+use folkmoot_protocol::file::Attachment;
 use folkmoot_protocol::ids::{ChannelId, EventId, MemberKey, MessageId, Scope};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,9 @@ pub struct Post {
     pub text: String,
     pub reply_to: Option<MessageId>,
     pub mentions: Vec<MemberKey>,
+    /// Their names are safe to show and to save under. None once deleted.
+    #[serde(serialize_with = "crate::api::Attached::all")]
+    pub files: Vec<Attachment>,
     pub edited: bool,
     pub deleted: bool,
     /// Its author had been removed or restricted when this home fetched it. It claims to be from before that, but they
@@ -50,6 +54,11 @@ impl Post {
     /// in history it may be a removed account's.
     pub fn is_news(&self) -> bool {
         self.live || !self.unverified
+    }
+
+    /// Its text, or without any the name of its first file.
+    pub fn gist(&self) -> &str {
+        self.files.first().filter(|_| self.text.is_empty()).map_or(&self.text, |file| &file.name)
     }
 
     pub fn cursor(&self) -> Cursor {
@@ -164,6 +173,7 @@ impl Post {
             text: String::new(),
             reply_to: None,
             mentions: Vec::new(),
+            files: Vec::new(),
             edited: false,
             deleted: false,
             unverified: false,

@@ -1,6 +1,7 @@
 // The transport to `moot app`: a WebSocket on loopback.
 
-import { attach, detach, GRACE_MS, type Link, receive } from "./connection";
+import { attach, detach, GRACE_MS, type Link, LOST, receive } from "./connection";
+import { type Carrier, carryFiles } from "./files";
 
 const WRONG_TOKEN = 4401;
 const RETRY_MS = 500;
@@ -37,11 +38,13 @@ export function connect(watcher: Watcher, server?: string) {
     hasOpened = true;
     isOpen = true;
     attach((text) => attempt.send(text));
+    carryFiles(byHttp(token));
     onLink("open");
     onOpen(claim);
   };
   attempt.onclose = ({ code }) => {
     detach();
+    carryFiles();
     onLink(code === WRONG_TOKEN ? "unauthorised" : "lost");
     clearTimeout(patience);
     if (isOpen) connect(watcher, server);
@@ -49,3 +52,21 @@ export function connect(watcher: Watcher, server?: string) {
     else onStopped();
   };
 }
+
+const byHttp =
+  (token: string): Carrier =>
+  async ({ community, about, file }, signal) => {
+    const given = Object.entries(about).filter(([, value]) => value !== undefined);
+    const query = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
+    const request = {
+      method: file ? "POST" : "GET",
+      headers: { authorization: `Bearer ${token}` },
+      body: file,
+      signal,
+    };
+    const response = await fetch(`${origin}/files/${community}?${query}`, request).catch(() => {
+      throw new Error(file ? "That could not be read. It may be a folder, or have changed." : LOST);
+    });
+    if (!response.ok) throw new Error((await response.json()).message);
+    return file ? response.text() : response.blob();
+  };

@@ -20,9 +20,13 @@ export type ChatCall = { "method": "follow", channel: string, } | { "method": "u
 /**
  * The date of the first post that was on screen. Mentions before it stay unread.
  */
-from: number | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" };
+from: number | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, 
+/**
+ * The `record` of each uploaded file.
+ */
+files: Array<string> | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
-export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" };
+export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -52,7 +56,11 @@ acceptRisk: boolean, } | { "method": "retireRelays",
 /**
  * They go even if not all of the history can be copied.
  */
-anyway: boolean, } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
+anyway: boolean, } | { "method": "setFileServers", servers: Array<string>, 
+/**
+ * Even if the new servers take no files, or not all can be copied.
+ */
+anyway: boolean, } | { "method": "copyFiles" } | { "method": "reissue", action: string, } | { "method": "undo", by: string, since: number, 
 /**
  * Also reverses the entries that `planUndo` gives as `late`.
  */
@@ -60,7 +68,7 @@ includeLate: boolean | null, } | { "method": "undoEntry", action: string, };
 
 export type Failure = { message: string, };
 
-export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
+export type Push = { "event": "account", account: Account, } | { "event": "community", community: Community, } | { "event": "layout", community: string, layout: Layout, } | { "event": "unread", community: string, channels: Array<Unread>, } | { "event": "posts", community: string, channel: string, new: Array<Post>, changed: Array<Post>, } | { "event": "mention", community: string, post: Post, } | { "event": "delivery", community: string, delivery: Delivery, } | { "event": "transfer", transfer: string, done: number, total: number, } | { "event": "stale", community: string, } | { "event": "gap", community: string, } | { "event": "gapsChanged", community: string, channel: string, };
 
 export type Account = { "state": "absent" } | { "state": "locked" } | { "state": "ready", name: string, npub: string, protected: boolean, communities: Array<string>, 
 /**
@@ -288,7 +296,7 @@ unverified: boolean,
 /**
  * It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
  */
-unchecked: boolean, replyTo: Quote | null, mentions: Array<Person>, reactions: Array<Reaction>, 
+unchecked: boolean, replyTo: Quote | null, mentions: Array<Person>, files: Array<Attached>, reactions: Array<Reaction>, 
 /**
  * For the member's own posts, if this device sent them.
  */
@@ -330,6 +338,10 @@ export type Delivery = { id: string, channel: string,
  */
 text: string | null, 
 /**
+ * Given along with `text`.
+ */
+files: Array<Attached>, 
+/**
  * Given in place of `text` for those.
  */
 change: Change | null, progress: Progress, };
@@ -352,6 +364,40 @@ relays: Array<string>,
 firm: boolean, };
 
 export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired";
+
+export type Attached = { name: string, type: string, size: number, picture: Pixels | null, };
+
+export type Pixels = { width: number, height: number, };
+
+export type Upload = { name: string, type: string | null, 
+/**
+ * Sends the exact bytes, with whatever a camera wrote into them.
+ */
+keepMetadata: boolean | null, 
+/**
+ * The caller's own name for this transfer, under which its progress is pushed.
+ */
+transfer: string | null, };
+
+export type Uploaded = { 
+/**
+ * For `send`. It holds the file's key.
+ */
+record: string, file: Attached, };
+
+export type Download = { post: string, 
+/**
+ * Its place among the post's files, from 0.
+ */
+index: number, part: FilePart, transfer: string | null, };
+
+export type FilePart = "file" | "picture" | "preview";
+
+export type FileServers = { servers: Array<string>, 
+/**
+ * If not, these are the relays, and only those that take files are used.
+ */
+listed: boolean, };
 
 export type Progress = { "state": "queued", reason: string, } | { "state": "sending" } | { "state": "saved", acks: number, relays: number, } | { "state": "refused", reason: string, } | { "state": "unconfirmed", reason: string, } | { "state": "cancelled" };
 
@@ -385,7 +431,7 @@ link: string | null,
  */
 channel: string | null, 
 /**
- * What an undo has not put back, a sentence for each.
+ * What an undo has not put back, or a copying has not found, a sentence for each.
  */
 remains: Array<string>, };
 

@@ -1,8 +1,18 @@
 // The transport to a client in the browser. `site/messages.ts` says how tabs share one.
 
-import { type Breakdown, DOOR, type Greeting, gone, hold, type Knock } from "../site/messages";
+import {
+  type Breakdown,
+  DOOR,
+  type FileOrder,
+  type FileOutcome,
+  type Greeting,
+  gone,
+  hold,
+  type Knock,
+} from "../site/messages";
 import script from "../site/worker?worker&url";
-import { attach, detach, type Link, receive } from "./connection";
+import { attach, detach, type Link, LOST, receive } from "./connection";
+import { type Carrier, carryFiles } from "./files";
 import { ownScript } from "./scripts";
 
 const VERSION = new URL(script, location.href).href;
@@ -11,6 +21,8 @@ const VERSION = new URL(script, location.href).href;
 const RESTARTS_MS = [50, 200, 500, 1000, 2000];
 /** A worker that lasted this long was not failing as it started, so the count of restarts begins again. */
 const STEADY_MS = 60_000;
+
+let nextTransfer = 0;
 
 interface Watcher {
   onLink(link: Link): void;
@@ -55,21 +67,39 @@ function keepWorker(stop: AbortSignal, giveUp: Watcher["onBreakdown"], failures 
 function keepLine(stop: AbortSignal, watcher: Watcher) {
   const [tab, closed] = [crypto.randomUUID(), Promise.withResolvers<void>()];
   const [door, line] = [new BroadcastChannel(DOOR), new BroadcastChannel(tab)];
+  const transfers = new Map<number, (outcome: Omit<FileOutcome, "number">) => void>();
+  const carrier: Carrier = (job, signal) =>
+    new Promise((resolve, reject) => {
+      const number = nextTransfer++;
+      transfers.set(number, ({ result, error }) => {
+        transfers.delete(number);
+        result === undefined ? reject(new Error(error)) : resolve(result);
+      });
+      signal?.addEventListener(
+        "abort",
+        () => transfers.has(number) && line.postMessage({ number } satisfies FileOrder),
+      );
+      line.postMessage({ number, job } satisfies FileOrder);
+    });
   const close = () => {
     stop.removeEventListener("abort", close);
     door.close();
     line.close();
     closed.resolve();
     detach();
+    carryFiles();
+    for (const end of transfers.values()) end({ error: LOST });
     watcher.onLink("connecting");
   };
   stop.addEventListener("abort", close);
 
-  line.onmessage = async ({ data }: MessageEvent<Greeting | string>) => {
+  line.onmessage = async ({ data }: MessageEvent<Greeting | string | FileOutcome>) => {
     if (typeof data === "string") return receive(data);
+    if ("number" in data) return transfers.get(data.number)?.(data);
     if (data.version !== VERSION) return watcher.onBreakdown({ cause: "otherVersion" });
     door.close();
     attach((text) => line.postMessage(text));
+    carryFiles(carrier);
     watcher.onLink("open");
     await gone(data.worker);
     if (stop.aborted) return;

@@ -13,6 +13,8 @@ import { EmojiButton } from "./EmojiPicker";
 import type { Feed } from "./feed";
 import { prose } from "./markup";
 import { useMentionChoices } from "./mentions";
+import { AttachButton, DropZone, Outgoing, Tray, useStaged } from "./Tray";
+import { attach, sendWhenReady } from "./uploads";
 
 const TYPING_MS = 5000;
 
@@ -38,6 +40,7 @@ export function Composer(props: Props) {
   const reason = barrier(useCommunity(), props.channel, useNow(1000));
   return (
     <div className="composer">
+      <Outgoing draft={props.channel.id} />
       {reason ? (
         <p className="barrier">
           <Lock /> {reason}
@@ -59,6 +62,8 @@ function Editor({ channel, feed, onIntent }: Props) {
   const { intent, named, text: unsent } = useChannelDraft(channel.id);
   const editing = intent?.kind === "edit" ? intent.post : undefined;
   const text = editing?.text ?? unsent;
+  const staged = useStaged(channel.id);
+  const isEmpty = text.trim() === "" && (editing !== undefined || staged.length === 0);
   const purpose = intent && intent.kind + intent.post.id;
   const [caret, setCaret] = useState(0);
   const [highlighted, setHighlighted] = useState(0);
@@ -100,7 +105,7 @@ function Editor({ channel, feed, onIntent }: Props) {
 
   const send = () => {
     const said = text.trim();
-    if (said === "") return;
+    if (isEmpty) return;
     const edited = () => feed.store.getState().posts.find(({ id }) => id === editing?.id);
     const isUnsaved = ({ change, progress }: Delivery) => change?.post === editing?.id && progress.state !== "saved";
     const isBeingChanged = () => [...(useStore.getState().seats[community]?.deliveries.values() ?? [])].some(isUnsaved);
@@ -111,21 +116,27 @@ function Editor({ channel, feed, onIntent }: Props) {
       ...(answered ? [answered.author] : []),
     ];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
-    const sent = editing
-      ? ask("edit", { channel: channel.id, post: editing.id, text: said })
-      : ask("send", { channel: channel.id, text: said, replyTo: answered?.id, mentions });
-    lastSent.current = sent.then(
-      (id) => ({ id: editing?.id ?? id, text: said }),
-      () => undefined,
-    );
+    const restore = () => giveBack(channel.id, text, editing ? [] : named);
+    const deliver = (files?: string[]) => {
+      const sent = editing
+        ? ask("edit", { channel: channel.id, post: editing.id, text: said })
+        : ask("send", { channel: channel.id, text: said, replyTo: answered?.id, mentions, files });
+      lastSent.current = sent.then(
+        (id) => ({ id: editing?.id ?? id, text: said }),
+        () => undefined,
+      );
+      sent.catch((error) => {
+        complain(error);
+        // As a draft, a refused edit would be posted as a new message. That is right only if the old one is gone.
+        if (editing && !edited()?.deleted) write(said);
+        else restore();
+      });
+      return sent;
+    };
+    if (editing || staged.length === 0) deliver();
+    else sendWhenReady(channel.id, { text: said, send: deliver, giveBack: restore });
     amend(channel.id, editing ? { intent: undefined } : { intent: undefined, text: "", named: [] });
     if (!editing && !feed.pinned) feed.showNewest();
-    sent.catch((error) => {
-      complain(error);
-      // As a draft, a refused edit would be posted as a new message. That is right only if the old one is gone.
-      if (editing && !edited()?.deleted) write(said);
-      else giveBack(channel.id, text, editing ? [] : named);
-    });
   };
 
   /** The last message sent may not be in the timeline yet, and the one before must not be taken for it. */
@@ -172,6 +183,7 @@ function Editor({ channel, feed, onIntent }: Props) {
           ))}
         </div>
       )}
+      <DropZone draft={channel.id} place={`#${channel.name}`} />
       <div className="composer-box">
         {intent && (
           <p className="intent">
@@ -183,6 +195,7 @@ function Editor({ channel, feed, onIntent }: Props) {
             <IconButton icon={X} label="Cancel" onPress={() => onIntent(undefined)} />
           </p>
         )}
+        {!editing && <Tray files={staged} />}
         <textarea
           ref={box}
           rows={1}
@@ -198,6 +211,13 @@ function Editor({ channel, feed, onIntent }: Props) {
             if (action) event.preventDefault();
             action?.();
           }}
+          onPaste={(event) => {
+            const { files, types } = event.clipboardData;
+            // An office program puts a picture of the copied text beside it.
+            if (files.length === 0 || (types.includes("text/html") && types.includes("text/plain"))) return;
+            event.preventDefault();
+            attach(community, channel.id, files);
+          }}
           onBlur={() => setCaret(0)}
           onChange={({ target }) => {
             write(target.value);
@@ -209,14 +229,9 @@ function Editor({ channel, feed, onIntent }: Props) {
             ask("typing", {}).catch(() => {});
           }}
         />
+        <AttachButton draft={channel.id} />
         <EmojiButton label="Add an emoji" onPick={(emoji) => insert(emoji)} />
-        <IconButton
-          icon={SendHorizontal}
-          label="Send"
-          className="send"
-          isDisabled={text.trim() === ""}
-          onPress={send}
-        />
+        <IconButton icon={SendHorizontal} label="Send" className="send" isDisabled={isEmpty} onPress={send} />
       </div>
       {channel.slowModeSeconds > 0 && (
         <p className="slow-mode">

@@ -6,6 +6,7 @@ import { useSeat } from "../state/community";
 import { closeDialog, openDialog } from "../state/overlays";
 import { count } from "../ui/format";
 import { Dialog } from "../ui/Overlay";
+import { FileNames } from "./Attachments";
 import { ChangeLine, Waiting } from "./PostRow";
 
 function useGivenUp() {
@@ -38,7 +39,7 @@ function GivenUpDialog() {
   return (
     <Dialog title="Messages that were given up">
       <ol className="card rows">
-        {givenUp.map(({ id, text, change, progress }) => (
+        {givenUp.map(({ id, text, files, change, progress }) => (
           <li key={id} className="entry">
             <div className="grow">
               {change ? (
@@ -48,6 +49,7 @@ function GivenUpDialog() {
                   <bdi>{text}</bdi>
                 </p>
               )}
+              <FileNames files={files} />
               <Waiting id={id} progress={progress} />
             </div>
           </li>

@@ -8,13 +8,14 @@ import { IconButton } from "../ui/Button";
 import { FormDialog, Menu, MenuItem } from "../ui/Overlay";
 import type { Intent } from "./drafts";
 import { EmojiButton } from "./EmojiPicker";
+import { gist } from "./markup";
 
 export function PostActions({ post, onIntent }: { post: Post; onIntent(intent: Intent): void }) {
   const community = useCommunity();
   const ask = useAsk();
   const mine = post.author.key === community.me.key;
   const about = { channel: post.channel, post: post.id };
-  const excerpt = <blockquote className="excerpt">{post.text}</blockquote>;
+  const excerpt = <blockquote className="excerpt">{gist(post)}</blockquote>;
   const remove = () => ask("removePost", { author: post.author.key, post: post.id }).then(report("Message removed."));
   const deleting = (
     <FormDialog title="Delete your message?" submit="Delete" tone="danger" onSubmit={() => ask("delete", about)}>

@@ -10,6 +10,7 @@ import { Boundary } from "../ui/Boundary";
 import { moment, number, time } from "../ui/format";
 import { Arms, Name, RoleBadge } from "../ui/Person";
 import { Ring, Spinner } from "../ui/Ring";
+import { Attachments, FileNames } from "./Attachments";
 import type { Intent } from "./drafts";
 import { Markdown } from "./Markdown";
 import { plain } from "./markup";
@@ -97,6 +98,7 @@ function Row({ post, me, continued, progress, changes, latestOwn, sought, onInte
         ) : (
           <Markdown text={post.text} mentions={post.mentions} edited={post.edited} />
         )}
+        {post.files.length > 0 && <Attachments post={post} />}
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
         {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}
         {changes?.map(({ id, change, progress }) => (
@@ -192,6 +194,7 @@ export function PendingRow({ delivery, continued }: { delivery: Delivery; contin
         <Boundary fallback={unshowable}>
           <Markdown text={delivery.text ?? ""} />
         </Boundary>
+        <FileNames files={delivery.files} />
         <Waiting id={delivery.id} progress={delivery.progress} />
       </div>
     </article>

@@ -14,6 +14,7 @@ import { Failed, Loading } from "../ui/States";
 import type { Intent } from "./drafts";
 import type { Feed, FeedState } from "./feed";
 import { GapNote } from "./GapNote";
+import { gist } from "./markup";
 import { PendingRow, PostRow } from "./PostRow";
 import { Scroller } from "./Scroller";
 import { Unseen } from "./Unseen";
@@ -97,7 +98,7 @@ export function Timeline({
       <Unseen channel={channel.id} feed={feed} scroller={scroller} newAfter={readAt} onNewAfter={setReadAt} />
       {!pinned && <Jump feed={feed} />}
       <p className="unseen" aria-live="polite">
-        {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${spoken.text.slice(0, 300)}`}
+        {pinned && spoken && spoken.author.key !== me && `${spoken.author.name}: ${gist(spoken).slice(0, 300)}`}
       </p>
     </div>
   );

@@ -91,3 +91,6 @@ export function prose(text: string): string {
   };
   return parse(text).flatMap(words).join("\n");
 }
+
+/** A post's text, or without any the name of its first file. */
+export const gist = ({ text, files }: { text: string; files: { name: string }[] }) => text || (files[0]?.name ?? "");

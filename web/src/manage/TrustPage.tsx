@@ -9,6 +9,7 @@ import { count, host, moment, number, words } from "../ui/format";
 import { FormDialog } from "../ui/Overlay";
 import { Name } from "../ui/Person";
 import { Loaded } from "../ui/States";
+import { FileServers } from "./FileServers";
 import { OWNER_RANK } from "./permissions";
 import { FormerRelays, RescueDialog, STILL_MOVING } from "./Rescue";
 import { Section } from "./Section";
@@ -25,6 +26,7 @@ export function TrustPage() {
           <CurrentKey trust={trust} />
           <Relays relays={trust.relays} />
           <FormerRelays relays={trust.formerRelays} stillOwed={trust.stillOwed} />
+          <FileServers />
         </>
       )}
     </Loaded>

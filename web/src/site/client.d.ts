@@ -5,6 +5,8 @@ declare module "folkmoot-browser" {
 
   export interface App {
     accept(line: BroadcastChannel): Caller;
+    upload(community: string, about: string, file: Blob, stop: Promise<unknown>): Promise<string>;
+    download(community: string, about: string, stop: Promise<unknown>): Promise<[type: string, file: Blob]>;
   }
 
   export interface Caller {

@@ -3,6 +3,8 @@
 // Every tab starts a worker. The one that gets the home's lock serves all the tabs, and when its tab closes the next
 // takes over. Each tab and each worker also holds a lock under its own id, which is how others learn that it has gone.
 
+import type { FileJob } from "../api/files";
+
 /** The channel on which tabs and the serving worker find each other. A tab's own channel is named by its id. */
 export const DOOR = "door";
 
@@ -11,11 +13,24 @@ export interface Knock {
   tab?: string;
 }
 
-/** The first message on a tab's own channel. All others are the API's text. */
+/** The first message on a tab's own channel. The others are the API's text, or about a file. */
 export interface Greeting {
   worker: string;
   /** The address of the worker's script, which has a hash of the whole client in it. */
   version: string;
+}
+
+/** A tab begins a transfer, or without `job` stops it. */
+export interface FileOrder {
+  number: number;
+  job?: FileJob;
+}
+
+/** How a transfer ended. A `Blob` crosses between tab and worker without being copied. */
+export interface FileOutcome {
+  number: number;
+  result?: string | Blob;
+  error?: string;
 }
 
 /** Why the client cannot run. A worker sends it to the tab that started it. */

@@ -1,7 +1,16 @@
 // The whole client. It is a dedicated worker because no other kind may use files synchronously, as SQLite must.
 
 import init, { type App, open } from "folkmoot-browser";
-import { type Breakdown, DOOR, type Greeting, gone, hold, type Knock } from "./messages";
+import {
+  type Breakdown,
+  DOOR,
+  type FileOrder,
+  type FileOutcome,
+  type Greeting,
+  gone,
+  hold,
+  type Knock,
+} from "./messages";
 
 const HOME_LOCK = "home";
 
@@ -13,6 +22,27 @@ function breakDown(error: unknown) {
   postMessage({ cause, detail: error instanceof Error ? error.message : String(error) } satisfies Breakdown);
 }
 
+/** `transfers` has what stops each of the tab's. */
+async function transfer(
+  app: App,
+  { number, job }: FileOrder,
+  transfers: Map<number, () => void>,
+  line: BroadcastChannel,
+) {
+  if (!job) return transfers.get(number)?.();
+  const [about, stop] = [JSON.stringify(job.about), Promise.withResolvers<void>()];
+  transfers.set(number, stop.resolve);
+  const work = job.file
+    ? app.upload(job.community, about, job.file, stop.promise)
+    : app.download(job.community, about, stop.promise).then(([type, file]) => file.slice(0, file.size, type));
+  const outcome = await work.then(
+    (result) => ({ result }),
+    ({ message }) => ({ error: message }),
+  );
+  stop.resolve();
+  if (transfers.delete(number)) line.postMessage({ number, ...outcome } satisfies FileOutcome);
+}
+
 function serveTabs(app: App, greeting: Greeting) {
   const [door, served] = [new BroadcastChannel(DOOR), new Set<string>()];
   door.onmessage = async ({ data: { tab } }: MessageEvent<Knock>) => {
@@ -21,8 +51,12 @@ function serveTabs(app: App, greeting: Greeting) {
     const line = new BroadcastChannel(tab);
     line.postMessage(greeting);
     const caller = app.accept(line);
-    line.onmessage = ({ data }: MessageEvent<string>) => caller.call(data);
+    const transfers = new Map<number, () => void>();
+    line.onmessage = ({ data }: MessageEvent<string | FileOrder>) =>
+      typeof data === "string" ? caller.call(data) : transfer(app, data, transfers, line);
     await gone(tab);
+    for (const stop of transfers.values()) stop();
+    transfers.clear();
     served.delete(tab);
     line.close();
     caller.free();

@@ -31,3 +31,9 @@ export const short = (id: string) => id.slice(0, 6);
 export const host = (url: string) => url.replace(/^wss?:\/\//, "").replace(/\/$/, "");
 export const hexColour = (rgb: number) => `#${(rgb & 0xffffff).toString(16).padStart(6, "0")}`;
 export const words = (text: string) => text.split(/[\s,]+/).filter(Boolean);
+
+export function bytes(size: number): string {
+  if (size < 1024) return count(size, "byte");
+  const [kilobytes, megabytes] = [Math.round(size / 1024), Math.round(size / 104_857.6) / 10];
+  return kilobytes < 1024 ? `${number(kilobytes)} KB` : `${number(megabytes)} MB`;
+}

@@ -3,6 +3,7 @@
 
 import { LOST } from "../api/connection";
 import { takeDrafts } from "../chat/drafts";
+import { waitingTexts } from "../chat/uploads";
 
 export function leave() {
   const page = document.implementation.createHTMLDocument("Folkmoot is out of touch");
@@ -14,7 +15,7 @@ export function leave() {
   // It may only have been slow, or the computer asleep.
   add("p", "If “moot app” is still running, open the link that it printed. If not, run it again for a new link.");
   add("p", "Do not go back to the old address.");
-  const drafts = takeDrafts();
+  const drafts = [...waitingTexts().filter(Boolean), ...takeDrafts()];
   if (drafts.length > 0) add("h2", "What you had typed and not sent");
   for (const text of drafts) add("pre", text);
   const html = `<!doctype html>${page.documentElement.outerHTML}`;

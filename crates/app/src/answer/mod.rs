@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use folkmoot_client::Command;
-use folkmoot_protocol::message::Body;
-use folkmoot_session::api::{ChatCall, bare};
+use folkmoot_protocol::message::{Body, PostParts};
+use folkmoot_session::api::{ChatCall, Uploaded, bare};
 use folkmoot_session::plan;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
@@ -38,19 +38,26 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
             let shown = from.unwrap_or(0)..=at;
             return Ok(async move { Ok(json!(seat.mark_read(channel.0, shown).await?)) }.boxed());
         }
+        ChatCall::Discard { record } => {
+            let file = Uploaded::parse(&record)?;
+            return Ok(async move { Ok(json!(seat.community.discard(&file).await?)) }.boxed());
+        }
         ChatCall::Typing => return command(Command::Typing).await,
         ChatCall::Cancel { post } => return command(Command::Cancel(post.0)).await,
         ChatCall::Dismiss { post } => return command(Command::Dismiss(post.0)).await,
         ChatCall::DismissAtRisk => return command(Command::DismissAtRisk).await,
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,
-        ChatCall::Send { channel, text, reply_to, mentions } => {
+        ChatCall::Send { channel, text, reply_to, mentions, files } => {
+            let files = files.iter().flatten().map(|record| Uploaded::parse(record));
+            let files = &files.collect::<Result<Vec<_>, _>>()?;
             let mut mentions = bare(mentions);
             if text.contains('@') {
                 let view = seat.community.latest_view().await?;
                 mentions = plan::mentions(&view, &seat.roster(), channel.0, &text, mentions)?;
             }
-            (channel, Body::Post { text, reply_to: reply_to.map(|id| id.0), mentions })
+            let (text, reply_to, mentions) = (&text, reply_to.map(|id| id.0), &mentions);
+            (channel, PostParts { text, reply_to, mentions, thread: None, files }.into())
         }
         ChatCall::React { channel, post, emoji, on } => {
             (channel, Body::React { to: post.0, emoji, on })

@@ -5,14 +5,15 @@ use std::io;
 use anyhow::{Context, Result, ensure};
 use folkmoot_client::{Command as Order, Status};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
-use folkmoot_protocol::message::Body;
-use folkmoot_runtime::Sent;
+use folkmoot_protocol::message::{Body, PostParts};
+use folkmoot_runtime::{Error, Sent};
 use folkmoot_session::names;
 use folkmoot_session::status::obstacle;
 use folkmoot_session::timeline::{Acks, Post};
 use futures_util::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 
+use super::files::{Attach, discard};
 use super::output::{count, note};
 use super::{Queued, Session};
 
@@ -25,17 +26,21 @@ pub enum Command {
     Send {
         channel: String,
         /// @name mentions a member. A lone - reads standard input
-        #[arg(allow_hyphen_values = true)]
-        text: String,
+        #[arg(allow_hyphen_values = true, required_unless_present = "files")]
+        text: Option<String>,
         /// Send each line as a message of its own
-        #[arg(long)]
+        #[arg(long, conflicts_with = "files")]
         lines: bool,
+        #[command(flatten)]
+        attach: Attach,
     },
     /// Reply to a message, named by the start of the id that `read` shows
     Reply {
         message: String,
-        #[arg(allow_hyphen_values = true)]
-        text: String,
+        #[arg(allow_hyphen_values = true, required_unless_present = "files")]
+        text: Option<String>,
+        #[command(flatten)]
+        attach: Attach,
     },
     /// React to a message
     React {
@@ -58,8 +63,13 @@ pub enum Command {
 impl Command {
     pub async fn run(self, session: &Session<'_>) -> Result<()> {
         let (channel, body) = match self {
-            Self::Send { channel, text, lines } => {
-                let (channel, text) = (session.channel(&channel).await?.id, given(text)?);
+            Self::Send { channel, text, attach, .. } if !attach.files.is_empty() => {
+                let channel = session.channel(&channel).await?.id;
+                (channel, post_with(session, text, None, &attach).await?)
+            }
+            Self::Send { channel, text, lines, .. } => {
+                let (channel, text) =
+                    (session.channel(&channel).await?.id, given(text.unwrap_or_default())?);
                 let texts = match lines {
                     true => text.lines().filter(|line| !line.trim().is_empty()).collect(),
                     false => vec![text.as_str()],
@@ -74,9 +84,9 @@ impl Command {
                 session.options.show(answer, "");
                 return Ok(());
             }
-            Self::Reply { message, text } => {
+            Self::Reply { message, text, attach } => {
                 let to = find(session, &message).await?;
-                (to.channel, post(session, &given(text)?, Some(to.id)).await?)
+                (to.channel, post_with(session, text, Some(to.id), &attach).await?)
             }
             Self::React { message, emoji, remove } => {
                 let to = find(session, &message).await?;
@@ -92,12 +102,30 @@ impl Command {
                 (own.channel, Body::Delete { of: own.id })
             }
         };
-        session.options.show(send(session, channel, vec![body]).await?.pop(), "");
+        let sent = send(session, channel, vec![body.clone()]).await;
+        if let (Err(error), Some(post)) = (&sent, body.post())
+            && matches!(error.downcast_ref(), Some(Error::Refused(_)))
+        {
+            discard(session, post.files).await;
+        }
+        session.options.show(sent?.pop(), "");
+        if matches!(body, Body::Delete { .. }) && !session.community.discard_deleted_files().await?
+        {
+            note(
+                "warning: a server did not answer, and may still have a deleted message's files. It is asked again at your next deletion, or while the app runs",
+            );
+        }
         Ok(())
     }
 }
 
 fn given(text: String) -> Result<String> {
+    let text = read_text(text)?;
+    ensure!(!text.trim().is_empty(), "the message is empty");
+    Ok(text)
+}
+
+fn read_text(text: String) -> Result<String> {
     let text = match text.as_str() {
         "-" => {
             let input = io::read_to_string(io::stdin()).context("cannot read standard input")?;
@@ -105,7 +133,6 @@ fn given(text: String) -> Result<String> {
         }
         _ => text,
     };
-    ensure!(!text.trim().is_empty(), "the message is empty");
     Ok(text.replace("\r\n", "\n"))
 }
 
@@ -130,6 +157,18 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
     let mentions = Vec::from_iter(names::mentioned(accounts, text));
     names::check_mentions(&mentions)?;
     Ok(Body::Post { text: text.into(), reply_to, mentions })
+}
+
+async fn post_with(
+    session: &Session<'_>,
+    text: Option<String>,
+    reply_to: Option<MessageId>,
+    attach: &Attach,
+) -> Result<Body> {
+    let text = if attach.files.is_empty() { given } else { read_text }(text.unwrap_or_default())?;
+    let plain = post(session, &text, reply_to).await?;
+    let Some(parts) = plain.post().filter(|_| !attach.files.is_empty()) else { return Ok(plain) };
+    Ok(PostParts { files: &attach.upload(session).await?, ..parts }.into())
 }
 
 /// Returns what to say of each message in JSON, once all are saved. In text, each is reported as soon as it is.

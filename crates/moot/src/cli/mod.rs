@@ -4,6 +4,7 @@ mod audit;
 mod channels;
 mod chat;
 mod communities;
+mod files;
 mod identity;
 mod invites;
 mod moderation;
@@ -45,6 +46,8 @@ pub enum Inside {
     #[command(flatten)]
     Read(read::Command),
     #[command(flatten)]
+    Files(files::Command),
+    #[command(flatten)]
     Status(status::Command),
     #[command(flatten)]
     Channels(channels::Command),
@@ -85,6 +88,7 @@ impl Inside {
             Self::Chat(command) => command.run(session).await,
             Self::Outbox(args) => args.run(session).await,
             Self::Read(command) => command.run(session).await,
+            Self::Files(command) => command.run(session).await,
             Self::Status(command) => command.run(session).await,
             Self::Channels(command) => command.run(session).await,
             Self::Invites(command) => command.run(session).await,

@@ -76,6 +76,9 @@ pub async fn run(session: &Session<'_>, change: Option<Change>, anyway: bool) ->
              Make new invites, and ask the members to save a new backup or `moot address`.",
         );
     }
+    if view.file_servers().is_empty() && before.iter().any(|url| !view.relays().contains(url)) {
+        super::files::warn_of_private_files(session).await?;
+    }
     session.answer(view.relays(), view.relays().join("\n"))
 }
 

@@ -6,13 +6,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use folkmoot_protocol::ids::ChannelId;
 use folkmoot_protocol::invite::Invite;
-use folkmoot_protocol::message::Body;
+use folkmoot_protocol::message::{Body, PostParts};
+use folkmoot_runtime::files::NewFile;
 use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
 use folkmoot_session::names;
 use folkmoot_session::timeline::Update;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
+const PICTURE: &[u8] = include_bytes!("harbour.png");
 const SPAMMER: &str = "Spammer (demo bot)";
 
 #[derive(Debug, Clone, Copy)]
@@ -76,25 +78,34 @@ impl Bot {
                 sleep(Duration::from_secs(seconds)).await;
             }
         }
-        self.say(Body::text(
-            "Welcome! Say something, and I will answer. The relays see only ciphertext.",
-        ))
-        .await?;
+        self.welcome().await?;
         while let Some(update) = updates.next().await {
             if let Update::Posted { post, live: true } = update
                 && post.author != self.community.me()
             {
                 self.say(Body::React { to: post.id, emoji: "👋".into(), on: true }).await?;
-                let text = format!(
-                    "Heard you, {}: that was {} characters.",
-                    post.name,
-                    post.text.chars().count()
-                );
+                let what = match post.files.first() {
+                    Some(file) => {
+                        format!("`{}`, of {} bytes", file.name.replace('`', "'"), file.blob.size)
+                    }
+                    None => format!("{} characters", post.text.chars().count()),
+                };
+                let text = format!("Heard you, {}: that was {what}.", post.name);
                 self.say(Body::Post { text, reply_to: Some(post.id), mentions: vec![post.author] })
                     .await?;
             }
         }
         Ok(())
+    }
+
+    async fn welcome(&self) -> Result<()> {
+        let mut spool = self.community.spool(PICTURE.len() as u64).await?;
+        spool.write(PICTURE)?;
+        let picture = NewFile::named("harbour.png", spool.finish().await?);
+        let files = &[self.community.upload(picture, |_| ()).await?];
+        let text = "Welcome! Say something or drop in a picture, and I will answer. The relays see only ciphertext.";
+        self.say(PostParts { text, reply_to: None, mentions: &[], thread: None, files }.into())
+            .await
     }
 
     /// Bans, timeouts and lockdowns are there to be tried, so a refusal is no error.

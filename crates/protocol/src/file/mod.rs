@@ -6,6 +6,7 @@ mod token;
 pub use cipher::{BadFile, CHUNK_BYTES, Opener, Sealer, sealed_size};
 pub use token::{Verb, authorization};
 
+use crate::codec::Codec;
 use crate::codec_struct;
 use crate::crypto::{self, Secret, SecretKey};
 use crate::ids::id;
@@ -32,6 +33,11 @@ pub struct Blob {
 codec_struct!(Blob { key, hash, size });
 
 impl Blob {
+    /// The hash alone would not do: anyone can put it in a record with another key.
+    pub fn id(&self) -> [u8; 32] {
+        crypto::hash("folkmoot/1/blob", &[&self.to_bytes()])
+    }
+
     /// The key under which `member` uploads and deletes this. Servers cannot link it to any other.
     pub fn uploader(&self, member: &SecretKey) -> SecretKey {
         SecretKey::from_seed(&member.secret().derive("folkmoot/1/uploader", &[&self.key.0]))

@@ -16,12 +16,14 @@ pub enum Verb {
     Delete,
 }
 
-/// The value of an `Authorization` header. `host` is the server's name, without a port.
+/// The value of an `Authorization` header. With `write_key`, it shows a relay that the bearer is of a community that it carries.
+///
+/// It names no server: behind a proxy one may not know its own name, and another gains nothing by a replay.
 pub fn authorization(
     key: &SecretKey,
     verb: Verb,
     hash: FileHash,
-    host: &str,
+    write_key: Option<&SecretKey>,
     now_s: u64,
 ) -> String {
     let (verb, content) = match verb {
@@ -31,8 +33,13 @@ pub fn authorization(
     // To the minute, so that a token does not show how its author's clock is set.
     let now_s = now_s - now_s % 60;
     let (author, date) = (key.public(), now_s.saturating_sub(SLACK_S));
-    let (expiry, host) = ((now_s + SLACK_S).to_string(), host.to_ascii_lowercase());
-    let tags = json!([["t", verb], ["x", hash], ["expiration", expiry], ["server", host]]);
+    let expiry = (now_s + SLACK_S).to_string();
+    let mut tags = vec![json!(["t", verb]), json!(["x", hash]), json!(["expiration", expiry])];
+    if let Some(write_key) = write_key {
+        let text = |bytes: &[u8]| base64_simd::URL_SAFE_NO_PAD.encode_to_string(bytes);
+        tags.push(json!(["w", text(&write_key.public().0)]));
+        tags.push(json!(["proof", text(write_key.write_proof(author).signature.as_bytes())]));
+    }
     let id: [u8; 32] =
         Sha256::digest(json!([0, author, date, KIND, tags, content]).to_string()).into();
     let event = json!({

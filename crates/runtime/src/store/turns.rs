@@ -65,8 +65,14 @@ impl Reader {
             "DELETE FROM posts WHERE substr(id, 17) = substr(?1, 17) AND id = ?1 AND deleted = ?2
             AND serial > ?3 AND serial < (SELECT max(serial) FROM posts)";
         archive.run(forget, params![id.0, DISPLACED, announced])?;
-        let (text, reactions) = Default::default();
-        Ok(shown.filter(|_| is_hidden).map(|post| Post { deleted: true, text, reactions, ..post }))
+        let (text, reactions, files) = Default::default();
+        Ok(shown.filter(|_| is_hidden).map(|post| Post {
+            deleted: true,
+            text,
+            reactions,
+            files,
+            ..post
+        }))
     }
 }
 

@@ -115,6 +115,12 @@ pub enum ChatCall {
         reply_to: Option<Id<MessageId>>,
         #[serde(default)]
         mentions: Vec<Id<MemberKey>>,
+        /// The `record` of each uploaded file.
+        files: Option<Vec<String>>,
+    },
+    /// Has the servers delete an uploaded file that will not be sent.
+    Discard {
+        record: String,
     },
     React {
         channel: Id<ChannelId>,
@@ -230,6 +236,7 @@ pub enum ReadCall {
         role: Id<RoleId>,
     },
     Trust,
+    FileServers,
 }
 
 /// Signed actions, which every client judges for itself.
@@ -343,6 +350,15 @@ pub enum StaffCall {
         #[serde(default)]
         anyway: bool,
     },
+    /// Only the owner may. With none, the relays keep the files. It answers once they are copied, however long that takes.
+    SetFileServers {
+        servers: Vec<String>,
+        /// Even if the new servers take no files, or not all can be copied.
+        #[serde(default)]
+        anyway: bool,
+    },
+    /// Any member may. Gives every file that they can read to the servers that should have it, however long that takes.
+    CopyFiles,
     /// Does a void action again under this member's own grant.
     Reissue {
         action: Id<EventId>,

@@ -5,7 +5,7 @@ use folkmoot_protocol::message::Body;
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use super::{Gap, Id, Person};
+use super::{Attached, Gap, Id, Person};
 use crate::timeline;
 
 /// A message with its edits and reactions applied. Hidden ones are never given.
@@ -26,6 +26,7 @@ pub struct Post {
     pub unchecked: bool,
     pub reply_to: Option<Quote>,
     pub mentions: Vec<Person>,
+    pub files: Vec<Attached>,
     pub reactions: Vec<Reaction>,
     /// For the member's own posts, if this device sent them.
     pub progress: Option<Progress>,
@@ -106,6 +107,8 @@ pub struct Delivery {
     pub channel: Id<ChannelId>,
     /// Given while a post waits, and once it is given up. Absent for a reaction, an edit or a deletion.
     pub text: Option<String>,
+    /// Given along with `text`.
+    pub files: Vec<Attached>,
     /// Given in place of `text` for those.
     pub change: Option<Change>,
     pub progress: Progress,

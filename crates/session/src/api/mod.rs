@@ -4,6 +4,7 @@
 mod calls;
 mod chat;
 mod community;
+mod files;
 mod gaps;
 mod pushes;
 mod staff;
@@ -11,6 +12,7 @@ mod staff;
 pub use calls::*;
 pub use chat::*;
 pub use community::*;
+pub use files::*;
 pub use gaps::*;
 pub use pushes::*;
 use serde::{Deserialize, Serialize};
@@ -62,7 +64,7 @@ mod tests {
             BackupSaved, Preview,
             Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
-            Gap, GapCause,
+            Gap, GapCause, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );

@@ -40,6 +40,12 @@ pub enum Push {
         community: Id<CommunityId>,
         delivery: Delivery,
     },
+    /// How far an upload or a download that its caller has named has got. It can go back.
+    Transfer {
+        transfer: String,
+        done: u64,
+        total: u64,
+    },
     /// Posts already given may have been hidden or shown since, or some were not pushed: read them again.
     Stale {
         community: Id<CommunityId>,

@@ -50,7 +50,7 @@ pub struct Done {
     pub link: Option<String>,
     /// A new channel.
     pub channel: Option<Id<ChannelId>>,
-    /// What an undo has not put back, a sentence for each.
+    /// What an undo has not put back, or a copying has not found, a sentence for each.
     pub remains: Vec<String>,
 }
 

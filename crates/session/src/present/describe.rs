@@ -99,7 +99,7 @@ impl Describer {
             Some(first) if first.channel == post.channel && !first.deleted => api::Quote::Known {
                 cursor: api::Cursor { at: first.at_ms, id: Id(id) },
                 author: self.named(first.author, first.name.clone()),
-                text: first.text.chars().take(QUOTE_CHARS).collect(),
+                text: first.gist().chars().take(QUOTE_CHARS).collect(),
             },
             _ => api::Quote::Missing,
         };
@@ -120,6 +120,7 @@ impl Describer {
             unverified: post.unverified,
             unchecked: post.unchecked,
             mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),
+            files: post.files.iter().map(Into::into).collect(),
             reactions: reactions.collect(),
             progress: post
                 .saved
@@ -134,7 +135,9 @@ pub fn delivery(
     content: Option<&Content>,
     progress: Progress,
 ) -> api::Delivery {
-    let text = content.and_then(|content| content.body.post()).map(|post| post.text.to_owned());
+    let post = content.and_then(|content| content.body.post());
+    let text = post.map(|post| post.text.to_owned());
+    let files = post.iter().flat_map(|post| post.files).map(Into::into).collect();
     let progress = match progress {
         Progress::Queued(hold) => api::Progress::Queued { reason: hold.to_string() },
         Progress::Sending { .. } => api::Progress::Sending,
@@ -144,7 +147,7 @@ pub fn delivery(
         Progress::Refused(refusal) => api::Progress::Refused { reason: refusal.to_string() },
     };
     let change = content.and_then(|content| api::Change::of(&content.body));
-    api::Delivery { id: Id(id), channel: Id(channel), text, change, progress }
+    api::Delivery { id: Id(id), channel: Id(channel), text, files, change, progress }
 }
 
 pub fn hold(hold: Hold) -> api::Hold {

@@ -82,6 +82,16 @@ impl Relay {
         &self.data
     }
 
+    /// How many files it holds.
+    pub fn files(&self) -> usize {
+        let groups = std::fs::read_dir(self.data.join("files")).into_iter().flatten();
+        groups.map(|group| group.unwrap().path().read_dir().unwrap().count()).sum()
+    }
+
+    pub fn lose_files(&mut self) {
+        std::fs::remove_dir_all(self.data.join("files")).unwrap();
+    }
+
     pub fn start(&mut self) {
         if self.server.is_some() {
             return;

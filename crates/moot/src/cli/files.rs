@@ -1,0 +1,239 @@
+//! Files: uploading those of a message, downloading them, and the community's servers.
+
+use std::io::{self, IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use folkmoot_protocol::file::Attachment;
+use folkmoot_protocol::limits::MAX_ATTACHMENTS;
+use folkmoot_runtime::Error;
+use folkmoot_runtime::files::{Copied, NewFile, Spool, Transferred, Watcher};
+use folkmoot_session::files::fit;
+use futures_util::TryStreamExt;
+use futures_util::future::join_all;
+use serde_json::json;
+
+use super::output::{count, note};
+use super::session::EXPLAIN;
+use super::{Session, chat};
+
+#[derive(Debug, clap::Args)]
+pub struct Attach {
+    /// Attach a file of up to 100 MB. May be given ten times
+    #[arg(long = "file", value_name = "PATH")]
+    pub files: Vec<PathBuf>,
+    /// Send the exact bytes, with the place, time and device that a camera wrote into them
+    #[arg(long, requires = "files")]
+    keep_metadata: bool,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Save the files of a message, named by the start of the id that `read` shows
+    Download {
+        message: String,
+        /// A file to write, a folder to save them in under their own names, or - for standard output
+        #[arg(long, value_name = "PATH", default_value = ".")]
+        to: PathBuf,
+        /// Only this one of the message's files, counting from 1
+        #[arg(long, value_name = "N")]
+        number: Option<usize>,
+    },
+    /// List the servers that keep files, or change them (the owner only). Files are copied to new ones
+    Servers {
+        #[command(subcommand)]
+        change: Option<Change>,
+    },
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Change {
+    /// Replace the list with these Blossom servers. With none, the relays keep the files
+    Set {
+        #[arg(value_name = "URL")]
+        urls: Vec<String>,
+        /// Even if the new servers take no files, or not all can be copied
+        #[arg(long)]
+        anyway: bool,
+    },
+    /// Give every file that you can read to the servers that should have it and do not
+    Copy,
+}
+
+impl Attach {
+    /// Uploads all of them or none.
+    pub async fn upload(&self, session: &Session<'_>) -> Result<Vec<Attachment>> {
+        ensure!(
+            self.files.len() <= MAX_ATTACHMENTS,
+            "a message can have at most {MAX_ATTACHMENTS} files"
+        );
+        let about = |path: &Path| format!("cannot send {}", path.display());
+        let open = |path: &PathBuf| match NewFile::open(path) {
+            Err(Error::File { error, .. }) => Err(error).context(about(path)),
+            opened => opened.context(about(path)),
+        };
+        let files = self.files.iter().map(open).collect::<Result<Vec<_>>>()?;
+        let mut uploaded = Vec::new();
+        for (file, path) in files.into_iter().zip(&self.files) {
+            let watch = progress("uploading", &file.name);
+            match session
+                .community
+                .upload(NewFile { keep_metadata: self.keep_metadata, ..file }, watch)
+                .await
+            {
+                Ok(file) => uploaded.push(file),
+                Err(error) => {
+                    discard(session, &uploaded).await;
+                    return Err(error).context(about(path));
+                }
+            }
+        }
+        Ok(uploaded)
+    }
+}
+
+/// If this fails, the servers are only left with bytes that nobody can read.
+pub async fn discard(session: &Session<'_>, files: &[Attachment]) {
+    join_all(files.iter().map(|file| session.community.discard(file))).await;
+}
+
+impl Command {
+    pub async fn run(self, session: &Session<'_>) -> Result<()> {
+        match self {
+            Self::Download { message, to, number } => {
+                download(session, &message, &to, number).await
+            }
+            Self::Servers { change } => servers(session, change).await,
+        }
+    }
+}
+
+async fn download(
+    session: &Session<'_>,
+    message: &str,
+    to: &Path,
+    number: Option<usize>,
+) -> Result<()> {
+    let post = chat::find(session, message).await?;
+    ensure!(!post.deleted, "that message has been deleted");
+    ensure!(!post.files.is_empty(), "that message has no files");
+    let has = format!("that message has {}", count(post.files.len(), "file"));
+    let files = match number {
+        Some(number) => post.files.get(number.wrapping_sub(1)..number).context(has.clone())?,
+        None => &post.files,
+    };
+    let is_output = to == Path::new("-");
+    let is_folder =
+        !is_output && (to.is_dir() || to.as_os_str().as_encoded_bytes().ends_with(b"/"));
+    ensure!(
+        is_folder || files.len() == 1,
+        "{has}: give --to a folder, or choose one with --number"
+    );
+    let is_shown = session.options.json || io::stdout().is_terminal();
+    ensure!(!is_output || !is_shown, "--to - needs a pipe or a redirection, and no --json");
+    if is_folder {
+        std::fs::create_dir_all(to).with_context(|| format!("cannot make {}", to.display()))?;
+    }
+    if post.unverified {
+        note("warning: its author had been removed or restricted when this message was fetched");
+    }
+    let (mut saved, mut lines) = (Vec::new(), Vec::new());
+    for file in files {
+        let contents = session.community.download(file, progress("downloading", &file.name)).await;
+        let contents = contents.with_context(|| format!("cannot download {}", file.name))?;
+        let path = if is_output {
+            return print(&contents).await;
+        } else if is_folder {
+            save_beside_others(&contents, to, &file.name).await?
+        } else {
+            contents.save(to, true).await.map(|()| to.into())?
+        };
+        lines.push(format!("{} ({})", path.display(), size(contents.size())));
+        saved.push(
+            json!({ "name": file.name, "path": path.to_string_lossy(), "size": contents.size() }),
+        );
+    }
+    session.options.show(json!({ "files": saved }), lines.join("\n"));
+    Ok(())
+}
+
+async fn print(contents: &Spool) -> Result<()> {
+    let mut blocks = pin!(contents.blocks());
+    while let Some(block) = blocks.try_next().await? {
+        io::stdout().write_all(&block)?;
+    }
+    Ok(io::stdout().flush()?)
+}
+
+/// A name that someone else chose never replaces a file.
+async fn save_beside_others(contents: &Spool, folder: &Path, name: &str) -> Result<PathBuf> {
+    let later = (2..).map(|number| fit(name, &format!(" ({number})")));
+    let mut paths = [name.into()].into_iter().chain(later).map(|name: String| folder.join(name));
+    let path =
+        paths.find(|path| path.symlink_metadata().is_err()).expect("there is no last number");
+    contents.save(&path, false).await?;
+    Ok(path)
+}
+
+async fn servers(session: &Session<'_>, change: Option<Change>) -> Result<()> {
+    let community = &session.community;
+    if let Some(change) = change {
+        ensure!(
+            community.status().await?.caught_up,
+            "too few relays are in reach to know of every file"
+        );
+        let Copied { checked, copied, lost } = match change {
+            Change::Set { urls, anyway } => community.set_file_servers(urls, anyway).await?,
+            Change::Copy => community.copy_files().await?,
+        };
+        note(format_args!("Checked {checked} files and thumbnails, and copied {copied}."));
+        if lost > 0 {
+            note(format_args!("warning: no server has {lost} of them"));
+        }
+        warn_of_private_files(session).await?;
+    }
+    let servers = community.file_servers().await?;
+    if community.view().await?.file_servers().is_empty() {
+        note("No servers are listed, so files go to those of the relays that take them.");
+    }
+    session.answer(&servers, servers.join("\n"))
+}
+
+/// For an owner who has just changed where files are kept.
+pub async fn warn_of_private_files(session: &Session<'_>) -> Result<()> {
+    let view = session.community.view().await?;
+    let channels = view.channels();
+    let closed =
+        channels.iter().filter(|one| !view.authority().is_member(one.id.scope(), view.me()));
+    if let (closed @ 1.., true) = (closed.count(), view.authority().owner() == Some(view.me())) {
+        note(format_args!(
+            "You cannot read {}. Keep the old servers running until a member of each has run `moot servers copy`.",
+            count(closed, "private channel")
+        ));
+    }
+    Ok(())
+}
+
+/// Says nothing of a transfer that is quick.
+fn progress(doing: &'static str, name: &str) -> impl Watcher + use<> {
+    let (name, told) = (name.to_owned(), Mutex::new(Instant::now()));
+    move |Transferred { done, total }| {
+        if let Ok(mut told) = told.lock()
+            && told.elapsed() >= EXPLAIN
+        {
+            *told = Instant::now();
+            note(format_args!("{doing} {name}: {}%", done * 100 / total));
+        }
+    }
+}
+
+pub fn size(bytes: u64) -> String {
+    match bytes {
+        ..1_024 => count(bytes as usize, "byte"),
+        1_024..1_048_064 => format!("{:.0} KB", bytes as f64 / 1_024.0),
+        _ => format!("{:.1} MB", bytes as f64 / 1_048_576.0),
+    }
+}

@@ -1,0 +1,148 @@
+//! Uploading a member's files, downloading those of posts, and deleting them.
+
+use folkmoot_client::{Membership, Refusal};
+use folkmoot_protocol::file::{Attachment, Blob};
+use folkmoot_protocol::limits::MAX_THUMBNAIL_BYTES;
+use futures_util::future::{join_all, try_join};
+
+use super::Community;
+use crate::files::{
+    FileError, Format, Keep, NewFile, Prepared, REMEMBERED_UPLOADS, Server, Signer, Spool,
+    SpoolWriter, Watcher, prepare, sniff,
+};
+use crate::host::{Instant, UNIX_EPOCH};
+use crate::store::{Job, Reader};
+use crate::{Result, blocking, lock};
+
+/// A PNG, JPEG, WebP or GIF by its own bytes, with few enough pixels to decode.
+#[derive(Debug, Clone)]
+pub struct SafePicture {
+    pub media_type: &'static str,
+    pub contents: Spool,
+}
+
+impl Community {
+    /// Encrypts a file without its camera metadata, and returns once three of the community's servers have it, or all of fewer.
+    ///
+    /// Send what it gives in the `files` of a post. Dropping the future stops the upload.
+    pub async fn upload(&self, file: NewFile, watch: impl Watcher) -> Result<Attachment> {
+        if self.0.handle.call(|client, _| client.status().membership).await? != Membership::Member {
+            return Err(Refusal::Invalid("only members can upload files".into()).into());
+        }
+        let blossom = &self.0.blossom;
+        let Prepared { attachment, file, thumbnail } = prepare(file, &blossom.folder).await?;
+        let mut servers = Vec::new();
+        // The owner may change the list while an upload runs.
+        while servers.is_empty() || servers != Server::listed(&self.latest_view().await?) {
+            servers = Server::listed(&self.latest_view().await?);
+            let signer = self.signer().await?;
+            let thumbnail = async {
+                let Some(thumbnail) = &thumbnail else { return Ok(()) };
+                blossom.put(thumbnail, &signer, &servers, &[], |_| ()).await
+            };
+            try_join(blossom.put(&file, &signer, &servers, &[], &watch), thumbnail).await?;
+        }
+        let mut uploaded = lock(&blossom.uploaded);
+        uploaded.extend(attachment.blobs().cloned());
+        let forgotten = uploaded.len().saturating_sub(REMEMBERED_UPLOADS);
+        uploaded.drain(..forgotten);
+        Ok(attachment)
+    }
+
+    /// Room on this home's disk for a file that comes as a stream, and is likely to have `about` so many bytes.
+    pub async fn spool(&self, about: u64) -> Result<SpoolWriter> {
+        SpoolWriter::new(&self.0.folder, about).await
+    }
+
+    /// Fetches and decrypts one of a post's `files`. It gives nothing until all of it is known to be what the author sent.
+    pub async fn download(&self, file: &Attachment, watch: impl Watcher) -> Result<Spool> {
+        self.fetch(&file.blob, watch).await
+    }
+
+    /// The same, for showing it.
+    pub async fn picture(&self, file: &Attachment, watch: impl Watcher) -> Result<SafePicture> {
+        checked(self.download(file, watch).await?, |_| true).await
+    }
+
+    /// A picture's thumbnail, or the picture itself if it is as small as one. Either is safe to show unasked.
+    pub async fn preview(&self, file: &Attachment) -> Result<SafePicture> {
+        let blob = file.thumbnail().unwrap_or(&file.blob);
+        if blob.size > MAX_THUMBNAIL_BYTES as u64 {
+            return Err(FileError::NotAPicture.into());
+        }
+        checked(self.fetch(blob, |_| ()).await?, Format::may_be_preview).await
+    }
+
+    async fn fetch(&self, blob: &Blob, watch: impl Watcher) -> Result<Spool> {
+        let servers = Server::read(&self.latest_view().await?);
+        self.0.blossom.get(blob, &servers, Keep::Plaintext, watch).await
+    }
+
+    /// Has the servers delete what this member uploaded and will not send, unless a post has it. Says whether all answered.
+    pub async fn discard(&self, file: &Attachment) -> Result<bool> {
+        let hash = file.blob.hash;
+        if self.queued_blobs().await?.iter().any(|blob| blob.hash == hash)
+            || self.read_stored(move |reader| reader.has_own_file(hash)).await?
+        {
+            return Ok(true);
+        }
+        lock(&self.0.blossom.uploaded).retain(|blob| file.blobs().all(|gone| gone != blob));
+        let (signer, servers) = (self.signer().await?, Server::read(&self.latest_view().await?));
+        let all = servers.iter().flat_map(|server| file.blobs().map(move |blob| (server, blob)));
+        let all = all.map(|(server, blob)| self.0.blossom.delete(server, blob, &signer));
+        Ok(join_all(Vec::from_iter(all)).await.into_iter().all(|answered| answered))
+    }
+
+    /// The same for the files of the posts that this member has deleted. A client that stays online does it unasked.
+    pub async fn discard_deleted_files(&self) -> Result<bool> {
+        let mut is_done = true;
+        for (post, files) in self.read_stored(Reader::own_deleted_files).await? {
+            let answers =
+                join_all(Vec::from_iter(files.iter().map(|file| self.discard(file)))).await;
+            match answers
+                .into_iter()
+                .try_fold(true, |all, answered| answered.map(|one| all && one))?
+            {
+                true => {
+                    self.0.dispatch.store.message_writer.store(Job::FilesDiscarded(post)).await?
+                }
+                false => is_done = false,
+            }
+        }
+        Ok(is_done)
+    }
+
+    /// Ask for these before the stored ones, or a post that is saved meanwhile is among neither.
+    pub(super) async fn queued_blobs(&self) -> Result<Vec<Blob>> {
+        let unsaved = self.unsaved_contents().await?;
+        let files = unsaved.iter().filter_map(|one| one.body.post()).flat_map(|post| post.files);
+        Ok(files.flat_map(Attachment::blobs).cloned().collect())
+    }
+
+    /// Reads the archive once it has all that has come so far.
+    pub(super) async fn read_stored<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Reader) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.0.dispatch.store.message_writer.flush().await?;
+        self.read(query).await
+    }
+
+    pub(super) async fn signer(&self) -> Result<Signer> {
+        let keys =
+            self.0.handle.call(|client, _| (client.file_keys(), client.clock_correction_ms()));
+        let ((member, write_key), correction_ms) = keys.await?;
+        let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+        let now_s = now_ms.saturating_add_signed(correction_ms) / 1000;
+        Ok(Signer { member, write_key, now_s, since: Instant::now() })
+    }
+}
+
+async fn checked(contents: Spool, suits: fn(Format) -> bool) -> Result<SafePicture> {
+    blocking(move || {
+        let format =
+            sniff(&contents).filter(|&format| suits(format)).ok_or(FileError::NotAPicture)?;
+        Ok(SafePicture { media_type: format.media_type, contents })
+    })
+    .await
+}

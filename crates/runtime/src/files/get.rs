@@ -1,0 +1,112 @@
+//! Fetching a file from whichever server has it, and is quick.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::mem::take;
+
+use folkmoot_protocol::file::{BadFile, Blob, Opener, sealed_size};
+
+use super::limits::{BLOCK_BYTES, BRISK_DOWNLOAD};
+use super::race::{Meter, Outcome, Race, Runner};
+use super::servers::{in_order, unreachable};
+use super::{Blossom, Fault, Faults, FileError, Server, Spool, SpoolWriter, Transferred, Watcher};
+use crate::{Result, blocking};
+
+/// What to keep of a file. It is checked in full either way.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Keep {
+    Plaintext,
+    Ciphertext,
+}
+
+impl Blossom {
+    pub async fn get(
+        &self,
+        blob: &Blob,
+        servers: &[Server],
+        keep: Keep,
+        watch: impl Watcher,
+    ) -> Result<Spool> {
+        let (mut untried, mut set_aside) = (in_order(blob, servers), VecDeque::new());
+        let (mut race, mut faults) = (Race::new(BRISK_DOWNLOAD), Faults::default());
+        loop {
+            if race.runners.iter().all(Runner::lags) {
+                // They may all be sharing one slow link. Those that have sent nothing take none of it.
+                race.runners.sort_by_key(|runner| Reverse(runner.bytes));
+                let rivals = 1.min(race.runners.len())..;
+                let rivals = race.runners.extract_if(rivals, |runner| runner.bytes > 0);
+                set_aside.extend(rivals.map(|runner| runner.server));
+                let again = || race.runners.is_empty().then(|| set_aside.pop_front())?;
+                if let Some(server) = untried.next().or_else(again) {
+                    race.start(server, |meter| self.download_from(server, blob, keep, meter));
+                }
+            }
+            let Some(done) = race.runners.iter().map(|runner| runner.bytes).max() else {
+                return Err(FileError::Unavailable(faults).into());
+            };
+            let total = sealed_size(blob.size);
+            watch(Transferred { done: done.min(total), total });
+            let Some((runner, outcome)) = race.next().await else { continue };
+            match outcome? {
+                Ok(spool) => return Ok(spool),
+                Err(fault) => faults.0.push((runner.server.name().into(), fault)),
+            }
+        }
+    }
+
+    async fn download_from(
+        &self,
+        server: &Server,
+        blob: &Blob,
+        keep: Keep,
+        meter: Meter,
+    ) -> Outcome<Spool> {
+        let mut reply = match self.open(server, blob).await {
+            Ok(reply) => reply,
+            Err(fault) => return Ok(Err(fault)),
+        };
+        let expected = sealed_size(blob.size);
+        let spool = SpoolWriter::new(&self.folder, expected).await?;
+        let mut sink = Box::new(Sink { opener: Opener::new(blob), spool, keep });
+        let (mut block, mut received, mut is_over) = (Vec::new(), 0, false);
+        while !is_over {
+            match reply.chunk().await {
+                Ok(Some(chunk)) => {
+                    meter.add(chunk.len() as u64);
+                    received += chunk.len() as u64;
+                    block.extend_from_slice(&chunk);
+                }
+                Ok(None) => is_over = true,
+                Err(error) => return Ok(Err(unreachable(error))),
+            }
+            if is_over || block.len() >= BLOCK_BYTES || received > expected {
+                let block = take(&mut block);
+                let Ok(fed) = blocking(move || sink.feed(&block)).await? else {
+                    return Ok(Err(Fault::Altered));
+                };
+                sink = fed;
+            }
+        }
+        match sink.opener.finish() {
+            Ok(()) => Ok(Ok(sink.spool.finish().await?)),
+            Err(_) => Ok(Err(Fault::Altered)),
+        }
+    }
+}
+
+struct Sink {
+    opener: Opener,
+    spool: SpoolWriter,
+    keep: Keep,
+}
+
+impl Sink {
+    fn feed(mut self: Box<Self>, sealed: &[u8]) -> Result<Result<Box<Self>, BadFile>> {
+        let mut opened = Vec::with_capacity(sealed.len());
+        if let Err(bad) = self.opener.push(sealed, &mut opened) {
+            return Ok(Err(bad));
+        }
+        self.spool.write(if self.keep == Keep::Plaintext { &opened } else { sealed })?;
+        Ok(Ok(self))
+    }
+}

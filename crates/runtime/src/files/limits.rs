@@ -1,0 +1,63 @@
+//! Every limit of a transfer, each with its reason.
+
+use std::time::Duration;
+
+/// A file counts as sent once so many servers have it, or all of fewer.
+pub const COPIES: usize = 3;
+
+/// Read, encrypted or written at a time. In a browser that holds up the client for about 10 ms.
+pub const BLOCK_BYTES: usize = 1 << 20;
+
+/// How often a transfer reports its progress, and looks for servers that lag.
+pub const TRANSFER_TICK: Duration = Duration::from_millis(100);
+
+/// A rate, and how far behind it a server may fall. No speed earns more time than that.
+#[derive(Debug, Clone, Copy)]
+pub struct Pace {
+    pub bytes_per_s: u64,
+    pub grace: Duration,
+}
+
+/// Below this a further server is tried beside it. Downloading twice costs little, since the slower is soon dropped.
+pub const BRISK_DOWNLOAD: Pace = Pace { bytes_per_s: 1 << 20, grace: Duration::from_secs(1) };
+/// A member's own link is usually what slows an upload, and a further one would only take a share of it.
+pub const BRISK_UPLOAD: Pace = Pace { bytes_per_s: 8 << 10, grace: Duration::from_secs(5) };
+/// Below this a server is given up.
+pub const LEAST_PACE: Pace = Pace { bytes_per_s: 2 << 10, grace: Duration::from_secs(30) };
+
+/// Once one server has a file, the others get as long again, and at least this, before a further one is tried.
+pub const LEAST_HEAD_START: Duration = Duration::from_secs(1);
+
+/// For an answer that carries no file.
+pub const SERVER_PATIENCE: Duration = Duration::from_secs(15);
+
+/// A server's answer to an upload. Real ones are under 1 KB.
+pub const MAX_DESCRIPTOR_BYTES: usize = 64 << 10;
+
+/// A server is asked first whether it will take more than this. A browser does not show a refusal that comes mid-upload.
+pub const ASK_FIRST_BYTES: u64 = 256 << 10;
+
+/// How long it is remembered whether a relay takes files.
+pub const RELAY_OFFER_LIFETIME: Duration = Duration::from_secs(600);
+
+/// The longer side of a thumbnail, of which the first that fits is taken. The last fits even uncompressed.
+pub const THUMBNAIL_SIDES: [u32; 3] = [640, 400, 200];
+/// A picture of up to this size is its own thumbnail.
+pub const SMALL_PICTURE_BYTES: u64 = 64 << 10;
+
+/// Of what is shown unasked, and of what is shown or scaled at all. A few kilobytes can otherwise decode to gigabytes.
+pub const MAX_PREVIEW_PIXELS: u64 = 2 << 20;
+pub const MAX_PICTURE_PIXELS: u64 = 64 << 20;
+
+/// Places in one file that hold metadata. A camera writes a few dozen.
+pub const MAX_METADATA_EDITS: usize = 10_000;
+
+/// Files and thumbnails that are remembered after their upload: those of ten drafts.
+pub const REMEMBERED_UPLOADS: usize = 200;
+
+/// Files that are copied to other servers at once.
+pub const COPIES_AT_ONCE: usize = 4;
+
+/// How often a client that stays online looks for files to delete or to copy, and how long it leaves that after a failure.
+pub const TENDING_INTERVAL: Duration = Duration::from_secs(3);
+pub const TENDING_RETRY: Duration = Duration::from_secs(600);

@@ -1,0 +1,156 @@
+//! Takes out of a file what a camera wrote into it: the place, the time and the device. No pixel is decoded or changed.
+//!
+//! Each format's module lists edits, which are applied as the file is read. Whatever cannot be parsed is left as it is.
+
+mod boxes;
+mod exif;
+mod pictures;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use super::limits::{BLOCK_BYTES, MAX_METADATA_EDITS};
+use super::{FileError, Spool};
+use crate::{Error, Result};
+
+/// Small reads come from a window of this size.
+const WINDOW_BYTES: u64 = 256 << 10;
+
+/// Puts `with` in place of `bytes`, and then `zeros` zeros.
+#[derive(Debug)]
+struct Edit {
+    bytes: Range<u64>,
+    with: Vec<u8>,
+    zeros: u64,
+}
+
+/// A file that is being looked through. Reading gives nothing beyond its end, or once something has failed.
+struct Scan<'a> {
+    spool: &'a Spool,
+    window: (u64, Vec<u8>),
+    edits: Vec<Edit>,
+    failure: Option<Error>,
+}
+
+impl Scan<'_> {
+    fn size(&self) -> u64 {
+        self.spool.size()
+    }
+
+    /// At least `least` bytes, and whatever else is at hand.
+    fn from(&mut self, at: u64, least: u64) -> Option<&[u8]> {
+        let end =
+            at.checked_add(least).filter(|&end| end <= self.size() && self.failure.is_none())?;
+        if at < self.window.0 || end > self.window.0 + self.window.1.len() as u64 {
+            let read = self.spool.read(at..self.size().min(at + least.max(WINDOW_BYTES)));
+            self.window = (at, read.map_err(|error| self.failure = Some(error)).ok()?);
+        }
+        Some(&self.window.1[(at - self.window.0) as usize..])
+    }
+
+    fn array<const N: usize>(&mut self, at: u64) -> Option<[u8; N]> {
+        self.from(at, N as u64)?.first_chunk().copied()
+    }
+
+    fn has(&mut self, at: u64, bytes: &[u8]) -> bool {
+        self.from(at, bytes.len() as u64).is_some_and(|found| found.starts_with(bytes))
+    }
+
+    /// A big-endian number of up to eight bytes.
+    fn number(&mut self, at: u64, length: u64) -> Option<u64> {
+        let bytes = self.from(at, length)?.get(..usize::try_from(length).ok()?.min(8))?;
+        Some(bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+    }
+
+    fn edit(&mut self, edit: Edit) {
+        if self.edits.len() == MAX_METADATA_EDITS {
+            self.failure = Some(FileError::Tangled.into());
+        } else if edit.bytes.start < edit.bytes.end {
+            self.edits.push(edit);
+        }
+    }
+
+    /// `with` is left out if it is longer, so that a file never grows past its limit.
+    fn replace(&mut self, bytes: Range<u64>, with: Vec<u8>) {
+        let bytes = bytes.start..bytes.end.min(self.size());
+        let with = if bytes.start + with.len() as u64 <= bytes.end { with } else { Vec::new() };
+        self.edit(Edit { bytes, with, zeros: 0 });
+    }
+
+    /// Keeps the length, for formats that hold offsets. `with` is left out if it does not fit.
+    fn blank(&mut self, bytes: Range<u64>, with: &[u8]) {
+        let bytes = bytes.start..bytes.end.min(self.size());
+        let length = bytes.end.saturating_sub(bytes.start);
+        let with = if with.len() as u64 <= length { with.to_vec() } else { Vec::new() };
+        self.edit(Edit { bytes, zeros: length - with.len() as u64, with });
+    }
+}
+
+/// The blocks of a file without its metadata. Making it and reading from it both block.
+#[derive(Debug)]
+pub(super) struct Cleaned {
+    spool: Spool,
+    at: u64,
+    /// The next is last.
+    edits: Vec<Edit>,
+    zeros: u64,
+}
+
+impl Cleaned {
+    pub fn untouched(spool: Spool) -> Self {
+        Self { spool, at: 0, edits: Vec::new(), zeros: 0 }
+    }
+
+    pub fn new(spool: Spool) -> Result<Self> {
+        let mut scan =
+            Scan { spool: &spool, window: (0, Vec::new()), edits: Vec::new(), failure: None };
+        match &scan.array::<12>(0).unwrap_or_default() {
+            [0xff, 0xd8, 0xff, ..] => pictures::jpeg(&mut scan),
+            [0x89, b'P', b'N', b'G', ..] => pictures::png(&mut scan),
+            [b'R', b'I', b'F', b'F', .., b'W', b'E', b'B', b'P'] => pictures::webp(&mut scan),
+            [b'G', b'I', b'F', b'8', ..] => pictures::gif(&mut scan),
+            [b'I', b'I', 42, 0, ..] | [b'M', b'M', 0, 42, ..] => exif::tiff(&mut scan),
+            start if boxes::begins(start) => boxes::file(&mut scan),
+            _ => None,
+        };
+        let Scan { mut edits, failure, .. } = scan;
+        edits.sort_by_key(|edit| std::cmp::Reverse(edit.bytes.start));
+        failure.map_or(Ok(Self { edits, ..Self::untouched(spool) }), Err)
+    }
+
+    fn fill(&mut self, block: &mut Vec<u8>) -> Result<()> {
+        while let Some(room @ 1..) = (BLOCK_BYTES as u64).checked_sub(block.len() as u64) {
+            if self.zeros > 0 {
+                block.resize(block.len() + self.zeros.min(room) as usize, 0);
+                self.zeros = self.zeros.saturating_sub(room);
+            } else if let Some(edit) = self.edits.pop_if(|edit| edit.bytes.start <= self.at) {
+                if edit.bytes.start == self.at {
+                    block.extend(edit.with);
+                    self.zeros = edit.zeros;
+                } else {
+                    // It overlaps the last one.
+                    self.zeros = edit.bytes.end.saturating_sub(self.at);
+                }
+                self.at = self.at.max(edit.bytes.end);
+            } else if self.at < self.spool.size() {
+                let next = self.edits.last().map_or(self.spool.size(), |edit| edit.bytes.start);
+                let bytes = self.at..next.min(self.at + room);
+                self.at = bytes.end;
+                block.append(&mut self.spool.read(bytes)?);
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Iterator for Cleaned {
+    type Item = Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut block = Vec::new();
+        self.fill(&mut block).map(|()| (!block.is_empty()).then_some(block)).transpose()
+    }
+}

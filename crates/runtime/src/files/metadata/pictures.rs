@@ -1,0 +1,111 @@
+//! JPEG, PNG, WebP and GIF. Their colour profile stays, and so does which way up they are.
+
+use super::{Scan, exif};
+
+/// Whatever follows the picture goes too: phones put a second picture or a video there, with metadata of its own.
+pub fn jpeg(scan: &mut Scan<'_>) -> Option<()> {
+    const END: u8 = 0xd9;
+    let mut at = 2;
+    loop {
+        let window = scan.from(at, 2)?;
+        // Within the picture's data, ff is followed by 00 or a restart marker. A marker may be preceded by any number of ff.
+        let is_marker =
+            |pair: &[u8]| pair[0] == 0xff && !matches!(pair[1], 0 | 1 | 0xd0..=0xd8 | 0xff);
+        let Some(skipped) = window.windows(2).position(is_marker) else {
+            at += window.len() as u64 - 1;
+            continue;
+        };
+        let marker = window[skipped + 1];
+        at += skipped as u64;
+        if marker == END {
+            scan.replace(at + 2..scan.size(), Vec::new());
+            return Some(());
+        }
+        let (body, end) = (at + 4, at + 2 + scan.number(at + 2, 2)?);
+        let stays = match marker {
+            0xe0 => scan.has(body, b"JFIF\0"),
+            0xe2 => scan.has(body, b"ICC_PROFILE\0"),
+            0xee => scan.has(body, b"Adobe"),
+            _ => !matches!(marker, 0xe1..=0xef | 0xfe),
+        };
+        if !stays {
+            let is_exif = marker == 0xe1 && scan.has(body, b"Exif\0\0");
+            let kept = is_exif.then(|| exif::orientation_only(scan, body)).flatten();
+            let segment = |kept: Vec<u8>| {
+                [&[0xff, 0xe1, 0, kept.len() as u8 + 8], &b"Exif\0\0"[..], &kept].concat()
+            };
+            let kept = kept.map(segment);
+            scan.replace(at..end, kept.unwrap_or_default());
+        }
+        at = end;
+    }
+}
+
+pub fn png(scan: &mut Scan<'_>) -> Option<()> {
+    let mut at = 8;
+    loop {
+        let end = at + 12 + scan.number(at, 4)?;
+        match &scan.array(at + 4)? {
+            b"tEXt" | b"zTXt" | b"iTXt" | b"tIME" | b"caBX" => scan.replace(at..end, Vec::new()),
+            b"eXIf" => {
+                let chunk = |kept: Vec<u8>| {
+                    let (length, named) = (kept.len() as u32, [&b"eXIf"[..], &kept].concat());
+                    [&length.to_be_bytes()[..], &named, &crc32fast::hash(&named).to_be_bytes()]
+                        .concat()
+                };
+                let kept = exif::orientation_only(scan, at + 8).map(chunk);
+                scan.replace(at..end, kept.unwrap_or_default());
+            }
+            b"IEND" => {
+                scan.replace(end..scan.size(), Vec::new());
+                return Some(());
+            }
+            _ => {}
+        }
+        at = end;
+    }
+}
+
+pub fn webp(scan: &mut Scan<'_>) -> Option<()> {
+    const HAS_XMP: u8 = 0x04;
+    let mut at = 12;
+    loop {
+        let length = u64::from(u32::from_le_bytes(scan.array(at + 4)?));
+        let body = at + 8..at + 8 + length;
+        match &scan.array(at)? {
+            b"VP8X" => {
+                let [flags] = scan.array(body.start)?;
+                scan.blank(body.start..body.start + 1, &[flags & !HAS_XMP]);
+            }
+            b"EXIF" => {
+                let kept = exif::orientation_only(scan, body.start);
+                scan.blank(body.clone(), kept.as_deref().unwrap_or(exif::EMPTY));
+            }
+            b"XMP " | b"C2PA" => {
+                scan.blank(at..at + 4, b"JUNK");
+                scan.blank(body.clone(), &[]);
+            }
+            _ => {}
+        }
+        at = body.end + length % 2;
+    }
+}
+
+pub fn gif(scan: &mut Scan<'_>) -> Option<()> {
+    let palette_bytes = |flags: u64| (flags >> 7) * (6 << (flags & 7));
+    let mut at = 13 + palette_bytes(scan.number(10, 1)?);
+    loop {
+        let (mut end, goes) = match scan.array(at)? {
+            [b',', _] => (at + 11 + palette_bytes(scan.number(at + 9, 1)?), false),
+            [b'!', kind] => (at + 2, kind == 0xfe || scan.has(at + 3, b"XMP DataXMP")),
+            _ => return Some(()),
+        };
+        while let length @ 1.. = scan.number(end, 1)? {
+            end += 1 + length;
+        }
+        if goes {
+            scan.replace(at..end + 1, Vec::new());
+        }
+        at = end + 1;
+    }
+}

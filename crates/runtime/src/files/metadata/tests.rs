@@ -1,0 +1,163 @@
+//! Each file here has `SECRET` wherever a camera would put the place or the device.
+
+use std::io::Cursor;
+
+use image::metadata::Orientation;
+use image::{DynamicImage, ImageDecoder, ImageFormat, ImageReader, RgbImage};
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::files::NewFile;
+
+const SECRET: &[u8] = b"SECRET 51.5N 0.1W";
+
+fn cleaned(bytes: &[u8]) -> Result<Vec<u8>> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    Ok(Cleaned::new(NewFile::open(&file)?.contents)?.collect::<Result<Vec<_>>>()?.concat())
+}
+
+fn secrets(bytes: &[u8]) -> usize {
+    bytes.windows(SECRET.len()).filter(|found| *found == SECRET).count()
+}
+
+/// Noise, so that the picture's data holds everything that looks like a marker, and spans several windows.
+fn encoded(format: ImageFormat) -> Vec<u8> {
+    let (mut rng, mut bytes) = (rand::rngs::StdRng::seed_from_u64(1), Cursor::new(Vec::new()));
+    RgbImage::from_fn(900, 700, |_, _| image::Rgb(rng.random()))
+        .write_to(&mut bytes, format)
+        .unwrap();
+    bytes.into_inner()
+}
+
+fn decoded(bytes: &[u8]) -> (Orientation, DynamicImage) {
+    let reader = ImageReader::new(Cursor::new(bytes)).with_guessed_format().unwrap();
+    let mut decoder = reader.into_decoder().unwrap();
+    (decoder.orientation().unwrap(), DynamicImage::from_decoder(decoder).unwrap())
+}
+
+/// Little-endian, turned a quarter, and with a folder of GPS data.
+fn exif() -> Vec<u8> {
+    let entry = |tag: u16, kind: u16, count: u32, value: u32| {
+        [&tag.to_le_bytes()[..], &kind.to_le_bytes(), &count.to_le_bytes(), &value.to_le_bytes()]
+            .concat()
+    };
+    let first = [&[2, 0][..], &entry(0x112, 3, 1, 6), &entry(0x8825, 4, 1, 38), &[0; 4]].concat();
+    let gps = [&[1, 0][..], &entry(0x1c, 7, SECRET.len() as u32, 56), &[0; 4]].concat();
+    [b"II*\0\x08\0\0\0", &first[..], &gps, SECRET].concat()
+}
+
+fn jpeg() -> Vec<u8> {
+    let segment = |marker: u8, body: &[u8]| {
+        [&[0xff, marker][..], &(body.len() as u16 + 2).to_be_bytes(), body].concat()
+    };
+    let plain = encoded(ImageFormat::Jpeg);
+    let before = [
+        segment(0xe1, &[b"Exif\0\0", &exif()[..]].concat()),
+        segment(0xe1, &[b"http://ns.adobe.com/xap/1.0/\0", SECRET].concat()),
+        segment(0xe2, b"ICC_PROFILE\0\x01\x01colours"),
+        segment(0xed, SECRET),
+    ];
+    let data = &plain[2..plain.len() - 2];
+    [&plain[..2], &before.concat(), data, &segment(0xfe, SECRET), &[0xff, 0xd9], SECRET].concat()
+}
+
+fn png() -> Vec<u8> {
+    let chunk = |name: &[u8], body: &[u8]| {
+        let named = [name, body].concat();
+        [&(body.len() as u32).to_be_bytes()[..], &named, &crc32fast::hash(&named).to_be_bytes()]
+            .concat()
+    };
+    let plain = encoded(ImageFormat::Png);
+    let (data, end) = plain[33..].split_at(plain.len() - 45);
+    let text = chunk(b"tEXt", &[b"Place\0", SECRET].concat());
+    [&plain[..33], &chunk(b"eXIf", &exif()), data, &text, end, SECRET].concat()
+}
+
+fn webp() -> Vec<u8> {
+    let chunk = |name: &[u8], body: &[u8]| {
+        [name, &(body.len() as u32).to_le_bytes(), body, &[0][..body.len() % 2]].concat()
+    };
+    let header = chunk(b"VP8X", &[0x0c, 0, 0, 0, 0x83, 3, 0, 0xbb, 2, 0]);
+    let rest =
+        [&encoded(ImageFormat::WebP)[12..], &chunk(b"EXIF", &exif()), &chunk(b"XMP ", SECRET)];
+    chunk(b"RIFF", &[b"WEBP", &header[..], &rest.concat()].concat())
+}
+
+fn gif() -> Vec<u8> {
+    let mut plain = Cursor::new(Vec::new());
+    RgbImage::new(9, 7).write_to(&mut plain, ImageFormat::Gif).unwrap();
+    let (plain, block) = (plain.into_inner(), [&[SECRET.len() as u8], SECRET, &[0]].concat());
+    [&plain[..plain.len() - 1], b"!\xfe", &block, b"!\xff\x0bXMP DataXMP", &block, b";"].concat()
+}
+
+fn boxed(name: &[u8], parts: &[&[u8]]) -> Vec<u8> {
+    [&(parts.concat().len() as u32 + 8).to_be_bytes()[..], name, &parts.concat()].concat()
+}
+
+fn video(brand: &[u8]) -> Vec<u8> {
+    let track =
+        boxed(b"trak", &[&boxed(b"tkhd", &[b"\0\0\0\0DATEDATE"]), &boxed(b"meta", &[SECRET])]);
+    let movie = boxed(b"moov", &[&track, &boxed(b"udta", &[&boxed(b"\xa9xyz", &[SECRET])])]);
+    [boxed(b"ftyp", &[brand]), boxed(b"mdat", &[b"frames"]), movie].concat()
+}
+
+/// Its data begins at 20, with the picture and then the Exif.
+fn heic() -> Vec<u8> {
+    let name = |id, kind: &[u8]| boxed(b"infe", &[&[2, 0, 0, 0, 0, id, 0, 0], kind, &[0]]);
+    let names = boxed(b"iinf", &[&[0, 0, 0, 0, 0, 2], &name(1, b"hvc1"), &name(2, b"Exif")]);
+    let place = |id, start, length| [0, id, 0, 0, 0, 0, 0, 1, 0, 0, 0, start, 0, 0, 0, length];
+    let (first, second) = (place(1, 20, 6), place(2, 26, exif().len() as u8));
+    let places = boxed(b"iloc", &[&[1, 0, 0, 0, 0x44, 0, 0, 2], &first, &second]);
+    let meta = boxed(b"meta", &[&[0; 4], &names, &places]);
+    [boxed(b"ftyp", &[b"heic"]), boxed(b"mdat", &[b"frames", &exif()]), meta].concat()
+}
+
+#[test]
+fn a_picture_loses_its_metadata_and_keeps_its_pixels_and_which_way_is_up() {
+    for (file, count) in [(jpeg(), 5), (png(), 3), (webp(), 2)] {
+        let clean = cleaned(&file).unwrap();
+        assert_eq!((secrets(&file), secrets(&clean)), (count, 0));
+        assert_eq!(decoded(&clean).0, Orientation::Rotate90);
+        assert!(decoded(&clean) == decoded(&file) && cleaned(&clean).unwrap() == clean);
+    }
+    let clean = cleaned(&gif()).unwrap();
+    assert!(secrets(&clean) == 0 && decoded(&clean) == decoded(&gif()));
+    assert!(cleaned(&jpeg()).unwrap().windows(7).any(|found| found == b"colours"));
+}
+
+#[test]
+fn a_format_with_offsets_loses_its_metadata_and_nothing_in_it_moves() {
+    for file in [video(b"qt  "), heic(), [&exif()[..], b"frames"].concat()] {
+        let clean = cleaned(&file).unwrap();
+        let place = |bytes: &[u8], of: &[u8]| bytes.windows(of.len()).position(|found| found == of);
+        assert!(secrets(&file) > 0 && secrets(&clean) == 0 && place(&clean, b"DATE").is_none());
+        assert_eq!((clean.len(), place(&clean, b"frames")), (file.len(), place(&file, b"frames")));
+    }
+}
+
+#[test]
+fn any_other_file_is_left_exactly_as_it_is() {
+    let plain = [ImageFormat::Jpeg, ImageFormat::Png, ImageFormat::WebP].map(encoded);
+    let others = [vec![], SECRET.repeat(200_000), b"the wide world".to_vec(), video(b"M4A ")];
+    for file in plain.into_iter().chain(others) {
+        assert!(cleaned(&file).unwrap() == file);
+    }
+}
+
+#[test]
+fn a_damaged_file_never_grows_or_panics() {
+    let mut rng = rand::rngs::StdRng::seed_from_u64(2);
+    for file in [jpeg(), png(), webp(), gif(), video(b"isom"), heic(), exif()] {
+        for _ in 0..1_500 {
+            let mut damaged = file[..rng.random_range(1..=file.len().min(300))].to_vec();
+            for _ in 0..3 {
+                let at = rng.random_range(0..damaged.len());
+                damaged[at] = [0, 1, 0xff, rng.random()][rng.random_range(0..4)];
+            }
+            assert!(cleaned(&damaged).unwrap().len() <= damaged.len());
+        }
+    }
+    let comments = [&[0xff, 0xd8][..], &[0xff, 0xfe, 0, 2].repeat(MAX_METADATA_EDITS + 1)].concat();
+    assert!(matches!(cleaned(&comments), Err(Error::Files(FileError::Tangled))));
+}

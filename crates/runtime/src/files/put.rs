@@ -1,0 +1,95 @@
+//! Giving a file to as many servers as it needs.
+
+use folkmoot_protocol::file::Blob;
+use futures_util::TryFutureExt;
+use futures_util::future::join_all;
+
+use super::limits::{BRISK_UPLOAD, COPIES, LEAST_HEAD_START, LEAST_PACE};
+use super::prepare::seal;
+use super::race::{Meter, Race, Runner};
+use super::servers::in_order;
+use super::{Blossom, Fault, Faults, FileError, Server, Signer, Spool, Transferred, Watcher};
+use crate::Result;
+use crate::host::{Instant, timeout};
+
+impl Blossom {
+    /// Fails unless each of `servers` takes a small file, apart from relays that say that they take none.
+    pub async fn try_out(&self, servers: &[Server], signer: &Signer) -> Result<()> {
+        let (blob, sealed) = &seal(std::iter::empty(), 0, &self.folder).await?;
+        let trials = servers.iter().map(|server| async move {
+            let outcome = self.upload_to(server, blob, sealed, signer, Meter::default()).await;
+            if outcome.is_ok() {
+                self.delete(server, blob, signer).await;
+            }
+            outcome
+        });
+        let trials = trials
+            .map(|trial| timeout(LEAST_PACE.grace, trial).unwrap_or_else(|_| Err(Fault::Slow)));
+        let outcomes = join_all(Vec::from_iter(trials)).await;
+        let faults = servers.iter().zip(&outcomes).filter_map(|(server, outcome)| {
+            let fault = outcome.clone().err().filter(|fault| *fault != Fault::NotAServer)?;
+            Some((server.name().into(), fault))
+        });
+        match Faults(faults.collect()) {
+            faults if !faults.0.is_empty() => Err(FileError::Unfit(faults).into()),
+            _ if !outcomes.contains(&Ok(())) => Err(FileError::NoServers.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns once [`COPIES`] of `servers` have it, or all of fewer. The `holders` among them have it already.
+    pub async fn put(
+        &self,
+        (blob, sealed): &(Blob, Spool),
+        signer: &Signer,
+        servers: &[Server],
+        holders: &[&Server],
+        watch: impl Watcher,
+    ) -> Result<()> {
+        let mut untried = in_order(blob, servers).filter(|server| !holders.contains(server));
+        let (mut stored, mut serving) = (holders.len(), servers.len());
+        let (mut race, mut faults, mut head_start) =
+            (Race::new(BRISK_UPLOAD), Faults::default(), None);
+        loop {
+            let needed = serving.min(COPIES);
+            if needed == 0 {
+                return Err(FileError::NoServers.into());
+            } else if stored >= needed {
+                return Ok(());
+            }
+            let keeps_up = |runner: &&Runner<'_, ()>| {
+                !runner.lags() && head_start.is_none_or(|most| runner.began.elapsed() < most)
+            };
+            while stored + race.runners.iter().filter(keeps_up).count() < needed
+                && let Some(server) = untried.next()
+            {
+                race.start(server, |meter| async move {
+                    Ok(self.upload_to(server, blob, sealed, signer, meter).await)
+                });
+            }
+            if race.runners.is_empty() {
+                return Err(FileError::NotStored { stored, needed, faults }.into());
+            }
+
+            let mut moved = Vec::from_iter(race.runners.iter().map(|runner| runner.bytes));
+            moved.sort_unstable();
+            let under_way: u64 = moved.iter().rev().take(needed - stored).sum();
+            let total = needed as u64 * sealed.size();
+            watch(Transferred {
+                done: total.min(stored as u64 * sealed.size() + under_way),
+                total,
+            });
+
+            let Some((runner, outcome)) = race.next().await else { continue };
+            match outcome? {
+                Ok(()) => {
+                    stored += 1;
+                    let took = Instant::now() - runner.began;
+                    head_start.get_or_insert(took + took.max(LEAST_HEAD_START));
+                }
+                Err(Fault::NotAServer) => serving -= 1,
+                Err(fault) => faults.0.push((runner.server.name().into(), fault)),
+            }
+        }
+    }
+}

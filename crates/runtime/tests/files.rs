@@ -1,0 +1,340 @@
+//! Files through real Blossom servers, each behind a front that can be told to misbehave.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use folkmoot_relay::{Config, Relay};
+use folkmoot_runtime::files::{Fault, FileError, NewFile, Spool, Transferred};
+use folkmoot_runtime::protocol::file::{Attachment, Blob, Picture};
+use folkmoot_runtime::protocol::ids::MessageId;
+use folkmoot_runtime::protocol::message::{Body, PostParts};
+use folkmoot_runtime::session::names;
+use folkmoot_runtime::session::timeline::Post;
+use folkmoot_runtime::{Community, Duty, Error, Home, Identity};
+use image::{ImageFormat, RgbImage};
+use rand::RngCore;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+/// Well under the 30 s after which a silent server is given up, so a transfer that waited for one fails the test.
+const UNHINDERED: Duration = Duration::from_secs(25);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Mood {
+    Honest,
+    Down,
+    /// Takes a request, and never answers.
+    Silent,
+    /// Passes on a byte of its answer now and then.
+    Trickles,
+    /// Flips a bit far into its answer.
+    Alters,
+    /// Answers with zeros for ever.
+    Endless,
+    /// Says "200 OK" to everything, as a web server might.
+    Agrees,
+}
+
+struct Server {
+    url: String,
+    mood: Arc<Mutex<Mood>>,
+    data: TempDir,
+    relay: Relay,
+}
+
+async fn front(
+    mut client: TcpStream,
+    relay: std::net::SocketAddr,
+    mood: Mood,
+) -> std::io::Result<()> {
+    match mood {
+        Mood::Down => return Ok(()),
+        Mood::Silent => std::future::pending().await,
+        Mood::Agrees | Mood::Endless => {
+            _ = client.read(&mut [0; 4096]).await?;
+            let length = if mood == Mood::Agrees { "Content-Length: 2\r\n\r\n{}" } else { "\r\n" };
+            client.write_all(format!("HTTP/1.1 200 OK\r\n{length}").as_bytes()).await?;
+            if mood == Mood::Endless {
+                tokio::io::copy(&mut tokio::io::repeat(0), &mut client).await?;
+            }
+            return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
+        }
+        _ => {}
+    }
+    let ((mut from_client, mut to_client), (mut from_relay, mut to_relay)) =
+        (client.into_split(), TcpStream::connect(relay).await?.into_split());
+    tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_relay).await });
+    let mut answer = Vec::new();
+    from_relay.read_to_end(&mut answer).await?;
+    if let Some(byte) = answer.get_mut(100_000).filter(|_| mood == Mood::Alters) {
+        *byte ^= 1;
+    }
+    let (start, rest) = answer.split_at(if mood == Mood::Trickles {
+        answer.len().min(2_000)
+    } else {
+        answer.len()
+    });
+    to_client.write_all(start).await?;
+    for byte in rest {
+        sleep(Duration::from_millis(50)).await;
+        to_client.write_u8(*byte).await?;
+    }
+    Ok(())
+}
+
+impl Server {
+    async fn start() -> Self {
+        let (data, mood) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(Mood::Honest)));
+        let relay = Relay::start(Config::new(data.path())).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, address) =
+            (format!("http://{}", listener.local_addr().unwrap()), relay.address());
+        let told = mood.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(front(client, address, *told.lock().unwrap()));
+            }
+        });
+        Self { url, mood, data, relay }
+    }
+
+    fn be(&self, mood: Mood) {
+        *self.mood.lock().unwrap() = mood;
+    }
+
+    fn folder(&self, blob: &Blob) -> std::path::PathBuf {
+        self.data.path().join(format!("files/{:.2}/{0}", blob.hash))
+    }
+
+    fn has(&self, blob: &Blob) -> bool {
+        self.folder(blob).exists()
+    }
+}
+
+struct World {
+    owner: Community,
+    servers: Vec<Server>,
+    relay: Server,
+    folder: TempDir,
+}
+
+impl World {
+    async fn new(servers: usize) -> Self {
+        let (folder, relay) = (tempfile::tempdir().unwrap(), Server::start().await);
+        let home =
+            Home::create(folder.path().join("home"), "olive", Identity::generate(), None).unwrap();
+        let owner = home.found("Commons", vec![relay.relay.url()], Duty::Steward).await.unwrap();
+        let servers = futures_util::future::join_all((0..servers).map(|_| Server::start())).await;
+        owner.set_file_servers(urls(&servers), false).await.unwrap();
+        Self { owner, servers, relay, folder }
+    }
+
+    async fn upload(&self, bytes: &[u8]) -> Result<Attachment, Error> {
+        let path = self.folder.path().join("a file.bin");
+        std::fs::write(&path, bytes).unwrap();
+        self.owner.upload(NewFile::open(path)?, |_| ()).await
+    }
+
+    async fn send(&self, body: Body) -> MessageId {
+        let general = names::channel(&self.owner.view().await.unwrap(), "general").unwrap().id;
+        let mut sent = self.owner.send_tracked(general, body).await.unwrap();
+        sent.saved().await.unwrap();
+        sent.id
+    }
+
+    async fn post(&self, files: &[Attachment]) -> Post {
+        let post = PostParts { text: "", reply_to: None, mentions: &[], thread: None, files };
+        let id = self.send(post.into()).await;
+        loop {
+            match self.owner.post(id).await.unwrap() {
+                Some(post) => return post,
+                None => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    }
+
+    async fn download(&self, file: &Attachment) -> Result<Vec<u8>, Error> {
+        self.owner.download(file, |_| ()).await.map(bytes)
+    }
+
+    /// The servers in the order in which they are tried.
+    fn order(&self, blob: &Blob) -> Vec<&Server> {
+        let mut servers = Vec::from_iter(&self.servers);
+        servers.sort_by_key(|server| blob.place_of(&server.url));
+        servers
+    }
+}
+
+fn urls(servers: &[Server]) -> Vec<String> {
+    servers.iter().map(|server| server.url.clone()).collect()
+}
+
+fn bytes(spool: Spool) -> Vec<u8> {
+    spool.read(0..spool.size()).unwrap()
+}
+
+fn random(size: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size];
+    rand::rng().fill_bytes(&mut bytes[size.min(12)..]);
+    bytes
+}
+
+fn picture(width: u32, height: u32, format: ImageFormat) -> Vec<u8> {
+    let mut bytes = std::io::Cursor::new(Vec::new());
+    RgbImage::from_pixel(width, height, image::Rgb([0, 90, 160]))
+        .write_to(&mut bytes, format)
+        .unwrap();
+    bytes.into_inner()
+}
+
+async fn until(what: &str, holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(120), "gave up waiting until {what}");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_sent_once_three_servers_have_it_whatever_the_others_do() {
+    let world = World::new(6).await;
+    let moods = [Mood::Down, Mood::Silent, Mood::Agrees];
+    world.servers.iter().zip(moods).for_each(|(server, mood)| server.be(mood));
+    for size in [0, 1, 3_000_000] {
+        let (sent, began) = (random(size), Instant::now());
+        let file = world.upload(&sent).await.unwrap();
+        assert!(world.servers[3..].iter().all(|server| server.has(&file.blob)));
+        assert!(world.download(&file).await.unwrap() == sent && began.elapsed() < UNHINDERED);
+    }
+    world.servers[1].be(Mood::Down);
+    world.servers[3].be(Mood::Agrees);
+    let Err(Error::Files(FileError::NotStored { stored: 2, needed: 3, faults })) =
+        world.upload(b"x").await
+    else {
+        panic!("two servers were taken for enough");
+    };
+    assert_eq!(faults.0.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_fewer_than_three_servers_all_must_have_it() {
+    let world = World::new(2).await;
+    let file = world.upload(b"x").await.unwrap();
+    assert!(
+        world.servers.iter().all(|server| server.has(&file.blob)) && !world.relay.has(&file.blob)
+    );
+    world.servers[0].be(Mood::Down);
+    let refusal = world.upload(b"x").await.unwrap_err().to_string();
+    assert!(refusal.contains(&format!("{} is out of reach", world.servers[0].url)), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_loses_alters_or_holds_up_a_file_is_passed_over() {
+    let (world, sent) = (World::new(3).await, random(3_000_000));
+    let file = world.upload(&sent).await.unwrap();
+    let order = world.order(&file.blob);
+    for mood in
+        [Mood::Alters, Mood::Endless, Mood::Agrees, Mood::Silent, Mood::Trickles, Mood::Down]
+    {
+        order[..2].iter().for_each(|server| server.be(mood));
+        let (began, told) = (Instant::now(), Mutex::new(Vec::new()));
+        let got = world.owner.download(&file, |step| told.lock().unwrap().push(step)).await;
+        assert!(bytes(got.unwrap()) == sent && began.elapsed() < UNHINDERED, "{mood:?}");
+        assert!(told.into_inner().unwrap().iter().all(|Transferred { done, total }| done <= total));
+    }
+    order[0].be(Mood::Alters);
+    std::fs::remove_dir_all(order[2].folder(&file.blob)).unwrap();
+    let Err(Error::Files(FileError::Unavailable(faults))) = world.download(&file).await else {
+        panic!("a file was given that no honest server has");
+    };
+    let fault = |at: usize| &faults.0.iter().find(|(url, _)| *url == order[at].url).unwrap().1;
+    assert!(matches!(
+        [0, 1, 2].map(fault),
+        [Fault::Altered, Fault::Unreachable(_), Fault::Missing]
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_small_picture_by_its_own_bytes_is_shown_unasked() {
+    let world = World::new(0).await;
+    let large = world.upload(&picture(3_000, 1_500, ImageFormat::Png)).await.unwrap();
+    assert!(matches!(
+        large.picture,
+        Some(Picture { width: 3_000, height: 1_500, thumbnail: Some(_) })
+    ));
+    let preview = world.owner.preview(&large).await.unwrap();
+    let shown = image::load_from_memory(&bytes(preview.contents)).unwrap();
+    assert_eq!((preview.media_type, shown.width(), shown.height()), ("image/jpeg", 640, 320));
+    let small = world.upload(&picture(30, 15, ImageFormat::Png)).await.unwrap();
+    assert_eq!((&*small.media_type, small.thumbnail()), ("image/png", None));
+    assert_eq!(world.owner.preview(&small).await.unwrap().media_type, "image/png");
+
+    let page =
+        world.upload(b"<svg xmlns='http://www.w3.org/2000/svg' onload='alert(1)'/>").await.unwrap();
+    let animation = world.upload(&picture(30, 15, ImageFormat::Gif)).await.unwrap();
+    assert!(large.blob.size < 200_000);
+    for blob in [&page.blob, &large.blob, &animation.blob] {
+        let picture = Some(Picture { width: 1, height: 1, thumbnail: Some(blob.clone()) });
+        let forged = world.owner.preview(&Attachment { picture, ..small.clone() }).await;
+        assert!(matches!(forged, Err(Error::Files(FileError::NotAPicture))));
+    }
+    assert!(world.owner.picture(&Attachment { blob: page.blob, ..small }, |_| ()).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_servers_copies_every_file_first_and_a_forged_one_does_not_stop_it() {
+    let (world, sent) = (World::new(3).await, random(300_000));
+    let file = world.upload(&sent).await.unwrap();
+    let key = folkmoot_runtime::protocol::crypto::Secret([1; 32]);
+    let (name, media_type) = ("../.bashrc".into(), "<b>".into());
+    let forged =
+        Attachment { name, media_type, blob: Blob { key, ..file.blob.clone() }, picture: None };
+    let post = world.post(&[forged, file.clone()]).await;
+    assert_eq!(
+        [&post.files[0].name, &post.files[0].media_type],
+        ["_.bashrc", "application/octet-stream"]
+    );
+
+    let new = [Server::start().await, Server::start().await];
+    new[0].be(Mood::Agrees);
+    let refused = world.owner.set_file_servers(urls(&new), false).await;
+    assert!(matches!(refused, Err(Error::Files(FileError::Unfit(_)))));
+    new[0].be(Mood::Honest);
+    world.servers.iter().for_each(|server| server.be(Mood::Down));
+    let refused = world.owner.set_file_servers(urls(&new), false).await;
+    assert!(matches!(refused, Err(Error::Files(FileError::NotCopied(_)))));
+    assert_eq!(world.owner.file_servers().await.unwrap(), urls(&world.servers));
+
+    world.servers.iter().for_each(|server| server.be(Mood::Alters));
+    world.order(&file.blob)[2].be(Mood::Honest);
+    assert_eq!(world.owner.set_file_servers(urls(&new), false).await.unwrap().checked, 2);
+    world.servers.iter().for_each(|server| server.be(Mood::Down));
+    assert!(new.iter().all(|server| server.has(&file.blob)));
+    assert!(world.download(&file).await.unwrap() == sent);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_client_copies_its_own_files_after_a_change_and_deletes_them_with_their_last_post()
+ {
+    let world = World::new(1).await;
+    let file = world.upload(&picture(3_000, 1_500, ImageFormat::Png)).await.unwrap();
+    let posts = [
+        world.post(std::slice::from_ref(&file)).await,
+        world.post(std::slice::from_ref(&file)).await,
+    ];
+    let (unsent, new) = (world.upload(b"still in a draft").await.unwrap(), Server::start().await);
+    world.servers[0].be(Mood::Down);
+    world.owner.set_file_servers(vec![new.url.clone()], true).await.unwrap();
+    world.servers[0].be(Mood::Honest);
+    // The servers that it fetches from are no longer listed.
+    until("the files are copied", || file.blobs().chain([&unsent.blob]).all(|blob| new.has(blob)))
+        .await;
+
+    world.send(Body::Delete { of: posts[0].id }).await;
+    assert!(world.owner.discard_deleted_files().await.unwrap() && new.has(&file.blob));
+    assert_eq!(world.owner.post(posts[0].id).await.unwrap().unwrap().files, []);
+    world.send(Body::Delete { of: posts[1].id }).await;
+    until("the files are deleted", || !file.blobs().any(|blob| new.has(blob))).await;
+}

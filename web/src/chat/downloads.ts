@@ -1,0 +1,80 @@
+// Fetching the files of posts: pictures to show, and anything to save.
+
+import { useEffect, useState } from "react";
+import { create } from "zustand";
+import { download } from "../api/files";
+import { complain, messageOf } from "../state/overlays";
+
+/** One file of one post. */
+export interface Place {
+  community: string;
+  post: string;
+  index: number;
+}
+
+/** Thumbnails kept for scrolling back: 50 MB at the very most, and usually a fifth of that. */
+const KEPT_PREVIEWS = 200;
+/** The browser has this long to begin saving a file. */
+const SAVING_MS = 60_000;
+
+export const keyOf = ({ post, index }: Place) => `${post}/${index}`;
+
+const previews = new Map<string, Blob>();
+
+export interface Picture {
+  address?: string;
+  error?: string;
+  done?: number;
+  retry(): void;
+}
+
+/** Fetches while it is `wanted`. */
+export function usePicture({ community, post, index }: Place, part: "preview" | "picture", wanted = true): Picture {
+  const key = keyOf({ community, post, index });
+  const [state, setState] = useState<{ blob?: Blob; error?: string; done?: number }>({
+    blob: part === "preview" ? previews.get(key) : undefined,
+  });
+  const [address, setAddress] = useState<string>();
+  const isDue = wanted && !state.blob && !state.error;
+  useEffect(() => {
+    if (!isDue) return;
+    const stop = new AbortController();
+    const onProgress = part === "picture" ? (done: number) => setState({ done }) : undefined;
+    download(community, { post, index, part }, { signal: stop.signal, onProgress }).then(
+      (blob) => {
+        setState({ blob });
+        if (part === "preview") previews.set(key, blob);
+        if (previews.size > KEPT_PREVIEWS) previews.delete(previews.keys().next().value ?? key);
+      },
+      (error) => stop.signal.aborted || setState({ error: messageOf(error) }),
+    );
+    return () => stop.abort();
+  }, [community, post, index, part, key, isDue]);
+  useEffect(() => {
+    const made = state.blob && URL.createObjectURL(state.blob);
+    setAddress(made);
+    return () => URL.revokeObjectURL(made ?? "");
+  }, [state.blob]);
+  return { address, error: state.error, done: state.done, retry: () => setState({}) };
+}
+
+/** Files that are being saved. That goes on when their post scrolls away. */
+export const useSaving = create<Record<string, { done: number; stop: AbortController } | undefined>>(() => ({}));
+
+export async function save(place: Place, name: string) {
+  const [key, stop] = [keyOf(place), new AbortController()];
+  if (useSaving.getState()[key]) return;
+  const onProgress = (done: number) => useSaving.setState({ [key]: { done, stop } });
+  onProgress(0);
+  try {
+    const { community, post, index } = place;
+    const blob = await download(community, { post, index, part: "file" }, { signal: stop.signal, onProgress });
+    const href = URL.createObjectURL(blob);
+    Object.assign(document.createElement("a"), { href, download: name }).click();
+    setTimeout(() => URL.revokeObjectURL(href), SAVING_MS);
+  } catch (error) {
+    if (!stop.signal.aborted) complain(`Cannot download ${name}. ${messageOf(error)}`);
+  } finally {
+    useSaving.setState({ [key]: undefined });
+  }
+}

@@ -1,0 +1,120 @@
+// Images and files in the app that `moot app` serves. site/files.spec.ts has the static site.
+
+import { randomBytes } from "node:crypto";
+import { truncateSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { expectPixels, filesOf, forged, given, hand, PAGE, PLACE, photo, pick, saved, tray } from "./files.ts";
+import { expect, test } from "./world.ts";
+
+test("files are picked, pasted and dropped, and others see and save them", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const archive = given("tide tables 2027.zip", randomBytes(5_000_000), "application/zip");
+  await pick(ada, [await photo(ada.page), archive]);
+  await hand(ada, "paste", given("pasted.txt", "low water"));
+  await hand(ada, "dragover", given("dropped.txt", ""));
+  await expect(ada.text("Drop to attach in #general")).toBeVisible();
+  await ada.inspect("files-dropping");
+  await hand(ada, "drop", given("dropped.txt", ""));
+  await expect(tray(ada).locator("[data-state=ready]")).toHaveCount(4);
+  await ada.inspect("files-attached");
+  await ada.button("Remove pasted.txt").click();
+  await ada.say("From this morning");
+  await expect(ada.post("From this morning")).toContainText("Saved on");
+  await expect(tray(ada)).toBeHidden();
+
+  const post = bede.post("From this morning");
+  await expectPixels(post.locator("img"), [480, 640]);
+  await expect(post).not.toContainText("pasted.txt");
+  await bede.inspect("files-post");
+  const [name, contents] = await saved(bede.button(`Download ${archive.name}`));
+  expect([name, contents.equals(archive.buffer)]).toEqual([archive.name, true]);
+  await bede.button("Open harbour.jpg").click();
+  await expectPixels(bede.dialog.locator("img"), [1500, 2000]);
+  await bede.inspect("files-viewer");
+  expect((await saved(bede.button(/^Download [\d.]+ [KM]B$/)))[1].includes(PLACE)).toBe(false);
+  await bede.page.setViewportSize({ width: 390, height: 780 });
+  await bede.inspect("files-viewer-phone");
+  await bede.page.keyboard.press("Escape");
+
+  await hand(bede, "paste", await photo(bede.page));
+  await expect(tray(bede).locator("img")).toBeVisible();
+  await bede.inspect("files-post-phone");
+  await bede.button("Send").click();
+  await expect(ada.button("Open harbour.jpg")).toHaveCount(2);
+});
+
+test("a message waits for its upload, which can be retried or taken back", async ({ world }) => {
+  const [ada, bede] = await world.community("Ada", "Bede");
+  const down = world.relays.slice(2);
+  await Promise.all(down.map((relay) => relay.kill()));
+  await pick(ada, [given("minutes.txt", "nothing was decided")]);
+  await expect(tray(ada)).toContainText("The file needs 3 of the servers, and 2 took it");
+  await ada.say("The minutes");
+  await expect(ada.text("Goes out once its files are uploaded: The minutes")).toBeVisible();
+  await ada.inspect("files-failed");
+  await ada.page.setViewportSize({ width: 390, height: 780 });
+  await ada.inspect("files-failed-phone");
+  await ada.button("Take the message back").click();
+  await expect(ada.box).toHaveValue("The minutes");
+  await ada.box.press("Enter");
+
+  await Promise.all(down.map((relay) => relay.start()));
+  await ada.say("Meanwhile");
+  await expect(bede.post("Meanwhile")).toBeVisible();
+  await expect(bede.post("The minutes")).toBeHidden();
+  await ada.button("Retry").click();
+  expect(String((await saved(bede.button("Download minutes.txt")))[1])).toBe("nothing was decided");
+});
+
+test("a forged, oversized or removed member's file does no harm", async ({ world }) => {
+  const [ada, xan] = await world.community("Ada", "Xan");
+  const [community, channel] = [ada.bot.community?.id ?? "", ada.bot.channel("general")];
+  const [adas, xans] = [filesOf(ada.app, community), filesOf(xan.app, community)];
+  const page = await xans.upload(PAGE);
+  const files = [forged(page, "../..\u202egnp.<b>html"), page.record];
+  const post = await xan.bot.call("send", { channel, text: "Look", mentions: [], files });
+
+  const claimed = ada.button("Open _..gnp._b_html");
+  await expect(claimed).toHaveText("No preview");
+  expect((await claimed.boundingBox())?.width).toBeLessThanOrEqual(400);
+  await claimed.click();
+  await expect(ada.dialog).toContainText("That is not a picture that can be shown.");
+  await ada.inspect("files-forged");
+  await ada.page.keyboard.press("Escape");
+  await expect(ada.post("Look").locator("img")).toHaveCount(0);
+  const { headers } = await adas.download({ post, index: 1, part: "file" });
+  expect(headers.get("content-type")).toBe("application/octet-stream");
+  expect((await adas.ask({ post, index: 1, part: "file" }, undefined, xan.app.token)).status).toBe(401);
+
+  const huge = join(world.folder, "huge.bin");
+  writeFileSync(huge, "");
+  truncateSync(huge, (100 << 20) + 1);
+  await pick(xan, huge);
+  await expect(xan.text("is too large. A file may have at most 100 MB.")).toBeVisible();
+  const eleven = { channel, text: "", mentions: [], files: Array(11).fill(page.record) };
+  await expect(xan.bot.call("send", eleven)).rejects.toThrow("over its limit of 10");
+
+  await ada.bot.call("ban", { members: [xan.key], purge: true, reason: "" });
+  await expect(ada.post("Look")).toBeHidden();
+  expect(await (await adas.download({ post, index: 1, part: "file" })).text()).toContain("no such file");
+  await expect(xan.box).toBeHidden();
+  expect(await (await xans.ask({ name: "again" }, PAGE.buffer)).text()).toContain("only members");
+});
+
+test("the owner lists other servers, and the files go with them", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await pick(ada, [given("minutes.txt", "nothing was decided")]);
+  await ada.button("Send").click();
+  await expect(ada.post("minutes.txt")).toContainText("Saved on");
+  const server = world.relays[0]?.url.replace("ws", "http") ?? "";
+  await ada.menu("Trust");
+  await ada.button("Change servers").click();
+  await ada.page.getByLabel("Blossom servers").fill(server);
+  await ada.inspect("files-servers-dialog");
+  await ada.submit("Copy files and save");
+  await ada.text(server).scrollIntoViewIfNeeded();
+  await ada.inspect("files-servers");
+  await Promise.all(world.relays.slice(1).map((relay) => relay.kill()));
+  await ada.text("Back to channels").click();
+  expect(String((await saved(ada.button("Download minutes.txt")))[1])).toBe("nothing was decided");
+});
