@@ -32,6 +32,9 @@ Every member of a private channel now attests to its epoch on opening it, as sta
 - In a move, the owner finds a private channel's traces only once she has been lent its keys, without which she copies nothing anyway.
 - Release 0.1.0 does not find the new traces.
 
+A refill at first copied the traces of the ten minutes before each page, with each page. In seed 9109 of the check under load, on eight stock relays and a busy machine, pages stayed at 16 messages and each took the same 100 traces with it.
+A comparison now remembers what it has given each relay. Over six pages, that took one trace from seven offers to two.
+
 ## What is left
 
 - A former member can read traces until the owner next signs anything.

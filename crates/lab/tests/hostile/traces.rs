@@ -1,5 +1,7 @@
 //! Staff cannot hide what was said under a rotation by having stock relays delete it.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use folkmoot_client::{Command, Event, Outcome, Setting, StaffCommand};
@@ -16,7 +18,7 @@ use crate::flooder::Flooder;
 use crate::held_messages::gaps;
 use crate::moot::*;
 use crate::moves::{Move, VAULT, stop, with_a_private_channel};
-use crate::refills::wipe;
+use crate::refills::{posts_on, wipe};
 use crate::traffic::*;
 use crate::whole_copies::visit;
 use crate::whole_pages::{is_doubted, read_afresh, whole};
@@ -685,4 +687,30 @@ fn so_does_a_private_one_if_a_member_of_its_channel_is_online() {
     delete_since(&mut moot, ANN, since);
     wipe_each_relay(&mut moot, YUL);
     assert!(doubts_the_vault(&mut moot));
+}
+
+#[test]
+fn a_refill_does_not_copy_the_same_traces_with_every_page() {
+    let mut moot = Moot::on(3, false);
+    moot.order(MEG, StaffCommand::Rotate(Scope::Community));
+    say(&mut moot, XAN, "first");
+    stop(&mut moot, ANN..=YUL);
+    for number in 1..3_000 {
+        moot.post(XAN, &number.to_string(), moot.now().unix_ms);
+        moot.tick();
+    }
+    let address = moot.address.control.address(Place::Traces(moot.general()));
+    let trace = stored(&moot).into_iter().find(|each| each.addresses.contains(&address)).unwrap();
+    let offers = Rc::new(Cell::new(0));
+    let (counted, id) = (offers.clone(), trace.id.to_string());
+    moot.tamper = Box::new(move |passing| {
+        counted.update(|count| {
+            count + u32::from(passing.frame.is_ok() && passing.frame.text().contains(&id))
+        });
+        vec![passing.frame]
+    });
+    wipe(&mut moot, 0);
+    moot.wait(60);
+    assert_eq!(posts_on(&mut moot, 0), 3_000);
+    assert!((1..=2).contains(&offers.get()), "{offers:?} in six pages");
 }

@@ -3,6 +3,7 @@
 //! They carry no write key, so they are not listed with the chat. A relay that lacks chat from some span of time is instead given all
 //! the traces of that span. They go ahead of the chat, so a refill that is interrupted still finds that span lacking.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use folkmoot_protocol::ids::Scope;
@@ -12,9 +13,9 @@ use crate::core::Core;
 use crate::keys::attestations::is_owners;
 use crate::keys::mention_groups;
 use crate::keys::traces::TraceSearch;
-use crate::limits::COMPARISON_SEARCH;
+use crate::limits::{COMPARISON_SEARCH, TRACE_AGAIN};
 use crate::log::rules;
-use crate::net::{Incoming, RelaySet};
+use crate::net::{Incoming, RelayId, RelaySet};
 use crate::replication::refill_chat::post;
 
 #[derive(Debug)]
@@ -80,6 +81,29 @@ impl EvidenceCopy {
 
     pub fn end(self, core: &mut Core) {
         self.search.end(core);
+    }
+}
+
+/// The Unix seconds of chat for which each relay has last been given the traces.
+///
+/// A page needs those of the ten minutes before it, and may itself cover a second. So one copy serves many pages.
+#[derive(Debug, Default)]
+pub struct TracedSpans(BTreeMap<RelayId, (u64, u64)>);
+
+impl TracedSpans {
+    /// For a page of which `targets` lack some chat, gives the span to copy the traces of, and those who still need that.
+    pub fn cover(
+        &mut self,
+        (since, until): (u64, Option<u64>),
+        targets: RelaySet,
+    ) -> ((u64, Option<u64>), RelaySet) {
+        let (first, last) =
+            (since.saturating_sub(TRACE_AGAIN.as_secs()), until.unwrap_or(u64::MAX));
+        let has_it =
+            |relay| self.0.get(&relay).is_some_and(|&(from, to)| from <= since && last <= to);
+        let untraced: RelaySet = targets.iter().filter(|&relay| !has_it(relay)).collect();
+        self.0.extend(untraced.iter().map(|relay| (relay, (first, last))));
+        ((first, until), untraced)
     }
 }
 
