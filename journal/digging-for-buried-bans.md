@@ -60,5 +60,5 @@ All three are now listed afterwards, by `dig/backlog.rs`, which keeps on disk wh
 ## What can still hide
 
 - A ban whose own signer has put 16 KiB of junk in one page. Only an altered client does that, and it could as well not publish the ban.
-- A junior's ban under the mark of a sitting senior, until one of the first two stewards next connects. The senior could lift it anyway.
+- A junior's ban under the mark of a sitting senior, until one of the first two stewards next connects. A review noted that a senior without the channels permission gained a power by that, in private channels. So her mark now speaks only for herself, unless she could undo the ban everywhere.
 - For the seconds between a start and the end of the backlog, any of the three above.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use folkmoot_protocol::control::{Action, Draft};
+use folkmoot_client::StaffCommand;
+use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::publish::Publisher;
 
@@ -205,20 +206,43 @@ fn under_megabytes_of_its_own_signers_real_bans() {
     assert!(yul_has_the_ban(&moot));
 }
 
+fn ann_marks_over_megs_events(moot: &mut Moot) {
+    (0..40).for_each(|_| sign(moot, MEG, Action::Merge { packed: false }, 0));
+    moot.wait(100);
+    sign(moot, ANN, Action::Merge { packed: false }, 0);
+    sign(moot, ANN, Action::Merge { packed: true }, 0);
+    moot.wait(100);
+}
+
 #[test]
 fn a_steward_finds_a_juniors_ban_under_a_seniors_mark() {
     for feeds in BOTH_KINDS {
         let mut moot = with_yul_alone(3, feeds);
         let ban = unseen_ban(&mut moot, MEG);
-        (0..40).for_each(|_| sign(&mut moot, MEG, Action::Merge { packed: false }, 0));
-        moot.wait(100);
-        sign(&mut moot, ANN, Action::Merge { packed: false }, 0);
-        sign(&mut moot, ANN, Action::Merge { packed: true }, 0);
-        moot.wait(100);
+        ann_marks_over_megs_events(&mut moot);
         stop_everyone(&mut moot);
         everywhere(&mut moot, &ban);
         [OWNER, YUL].into_iter().for_each(|member| moot.restart_with_records(member));
         moot.wait(30);
+        assert!(yul_has_the_ban(&moot), "feeds: {feeds}");
+    }
+}
+
+/// She outranks Meg, but could not put Xan back into a private channel.
+#[test]
+fn under_the_mark_of_a_senior_who_could_not_overrule_it() {
+    for feeds in BOTH_KINDS {
+        let mut moot = Moot::on(3, feeds);
+        let (to, rank, permissions) = (moot.key(ANN), Rank::ADMIN, Permissions::MODERATOR);
+        moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+        moot.wait(10);
+        only_run(&mut moot, &[YUL]);
+        moot.wait(100);
+        let ban = unseen_ban(&mut moot, MEG);
+        ann_marks_over_megs_events(&mut moot);
+        stop_everyone(&mut moot);
+        everywhere(&mut moot, &ban);
+        ticks_until_yul_sends(&mut moot);
         assert!(yul_has_the_ban(&moot), "feeds: {feeds}");
     }
 }

@@ -1,13 +1,14 @@
 //! Whose removals and rotations must be listed, and over what time.
 //!
 //! A steward cites all that it knows when it marks the log as packed. But any of the staff can sign such a mark. So it speaks only
-//! for its signer's own events, and for those of juniors, which the signer could overrule anyway.
+//! for its signer's own events, and for those of juniors if the signer could overrule them anyway: lift a ban, and let its target
+//! back into any private channel.
 
 use std::collections::BTreeMap;
 
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::codec_struct;
-use folkmoot_protocol::control::{Action, ControlEvent, Rank};
+use folkmoot_protocol::control::{Action, ControlEvent, Permissions};
 use folkmoot_protocol::ids::MemberKey;
 
 use crate::limits::{FEW_REMOVALS, RACE_S, UNCORRECTED_SLACK_S};
@@ -36,16 +37,20 @@ impl Marks {
                 *latest = date.min(now).max(*latest);
             }
         }
-        Self::new(rules::rank_tiers(authority).concat(), &latest, |key| authority.rank(key))
+        let powers = Permissions::UNBAN | Permissions::ADMIT | Permissions::CHANNELS;
+        let overrules = |senior, junior| {
+            authority.rank(senior) > authority.rank(junior) && rules::may(authority, senior, powers)
+        };
+        Self::new(rules::rank_tiers(authority).concat(), &latest, overrules)
     }
 
     fn new(
         staff: Vec<MemberKey>,
         latest: &BTreeMap<MemberKey, u64>,
-        rank: impl Fn(MemberKey) -> Rank,
+        overrules: impl Fn(MemberKey, MemberKey) -> bool,
     ) -> Self {
         let known_until = |key| {
-            let speaking = latest.iter().filter(|&(&by, _)| by == key || rank(by) > rank(key));
+            let speaking = latest.iter().filter(|&(&by, _)| by == key || overrules(by, key));
             speaking.map(|(_, &date)| date).max().unwrap_or(0)
         };
         Self(staff.into_iter().map(|key| (key, known_until(key))).collect())
@@ -128,7 +133,9 @@ mod tests {
     }
 
     fn marks<const N: usize>(latest: [(MemberKey, u64); N]) -> Marks {
-        Marks::new(vec![OWNER, ANN, ABE, MEG], &latest.into(), |key| Rank(key.0[0]))
+        Marks::new(vec![OWNER, ANN, ABE, MEG], &latest.into(), |senior, junior| {
+            senior.0[0] > junior.0[0]
+        })
     }
 
     fn between(staff: &[MemberKey], mark: u64, next: u64) -> Span {
