@@ -53,6 +53,9 @@ Two of the staff could still pass it together, by approving within a round trip 
 If both simply gave way, nobody would get in. So the one with the lower id first waits 5 s for the other's kick. A newcomer by an invite with a limit now gets the keys two round trips later.
 The test is `hostile::invites::nor_do_two_approvals`.
 
+**What is left.** Only the admitter knows that her newcomer has no keys yet. If she goes offline before she has looked, or may not kick, he stays. A third steward could restore the count, but might throw out the one who was told that he is in.
+A rotation in those seconds wraps its key to the whole roster, and cannot wait for every admission that its signer has not heard of.
+
 ## Other invites that the banned may have
 
 Holding only the invite that a banned member came by left every other link that he had seen in the chat. Now a standing ban of a former member holds every earlier invite with a limit.
