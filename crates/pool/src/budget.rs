@@ -50,8 +50,11 @@ pub struct Backoff {
 impl Backoff {
     /// Less a random part, so that clients who failed together do not try again together.
     pub fn wait(&self, earlier_failures: u32, rng: &mut impl Rng) -> Duration {
-        let doubled = self.first.saturating_mul(2_u32.saturating_pow(earlier_failures));
-        doubled.min(self.longest).mul_f64(rng.random_range(0.6..1.0))
+        self.longest_wait(earlier_failures).mul_f64(rng.random_range(0.6..1.0))
+    }
+
+    pub(crate) fn longest_wait(&self, earlier_failures: u32) -> Duration {
+        self.first.saturating_mul(2_u32.saturating_pow(earlier_failures)).min(self.longest)
     }
 }
 

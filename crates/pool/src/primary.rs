@@ -1,93 +1,81 @@
-//! Choosing the relay that sends envelopes whole. The only score is how many envelopes came late while a relay was the
-//! primary, so nothing that a relay announces or claims can win it the place.
+//! Choosing the relay that sends envelopes whole. A relay's score is only what went wrong while it was the primary, so
+//! nothing that it announces or claims can win it the place.
 //!
-//! A clock cannot tell a relay that has stalled from one that drops envelopes. A sync can, since the answer comes after all
-//! that the relay had for us. So the primary is asked for one when chat is late, and what it has not sent by then counts
-//! for far more. Otherwise a few stalls would make honest relays look as bad as liars, and readers would go back to those.
+//! Lateness scores by how long it lasts, so a stall costs an honest relay little however busy the chat is. A conviction for
+//! [dropping envelopes](crate::drops) scores far more, so that readers do not go back to liars when honest relays are slow.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use folkmoot_feeds::ShortId;
 use rand::Rng;
 use tracing::debug;
 
-use crate::budget::Retry;
+use crate::budget::{Backoff, Retry};
 use crate::context::Context;
 use crate::{RelayId, RelaySet};
 
-/// A primary is convicted once it has dropped this many envelopes. Each then counts as so many late ones.
-const DROPS_TO_CONVICT: u32 = 16;
-const LATE_PER_DROP: u32 = 32;
+/// Late envelopes score a point each, but only so many at once, and as many again in each second.
+const POINTS_PER_SECOND: u32 = 16;
+const POINT_TIME: Duration = Duration::from_micros(1_000_000 / POINTS_PER_SECOND as u64);
 
-/// So many envelopes in time make up for one that was dropped, since its sender may have been slow to reach that relay.
-const PROMPT_PER_DROP: u32 = 16;
-/// And so many for one that was late. A primary that is late less often does not move the 99th percentile.
-const PROMPT_PER_LATE: u32 = 128;
+/// So many envelopes in time take a point off. A primary that is late less often does not move the 99th percentile.
+const PROMPT_PER_POINT: u32 = 128;
 
-/// Late envelopes that may wait to be asked about.
-const MAX_DOUBTS: usize = 128;
+/// A convicted relay is tried again once each of the others has been late for a quarter of a minute.
+const CONVICTION: u32 = 16 * POINTS_PER_SECOND;
 
-/// Lateness that lasts this long, with no pause as long, is more than a stall.
-const LASTING: Duration = Duration::from_secs(1);
-/// It is taken to be over this long after its last sign. Each change of pace opens the feeds of chat again.
-const OVER_AFTER: Duration = Duration::from_secs(5);
-
-/// So many envelopes that were fetched elsewhere are watched for the primary's own copy, each for [`LASTING`].
-const WATCHED: usize = 16;
+/// A relay has this long to take an envelope in before it is asked about it, since one of its threads may be behind another.
+/// The time doubles with each recent eviction, so that relays which are all slow at that soon stop being convicted.
+const BENEFIT_OF_THE_DOUBT: Backoff =
+    Backoff { first: Duration::from_millis(200), longest: Duration::from_secs(8) };
 
 #[derive(Debug)]
 pub struct Primary {
     current: Option<RelayId>,
     /// From when the current one has had our request for whole envelopes.
     responsible_from: Duration,
-    /// When it may next be replaced for being late.
-    change: Retry,
-    scores: [Score; RelayId::COUNT],
-    /// The part of each score that stands for lost connections and convictions.
-    penalties: [u32; RelayId::COUNT],
-    /// Late chat, with the primary that has yet to be asked about it.
-    doubts: Vec<(RelayId, ShortId)>,
-    /// What each relay has dropped since it was last convicted.
-    dropped: [u32; RelayId::COUNT],
-    /// The current one has been convicted, and when it may be replaced for that.
     is_convicted: bool,
+    /// When it may next be replaced for being late, and when for a conviction. Only convictions put off the second, so that an overload shelters no liar.
+    change: Retry,
     eviction: Retry,
+    records: [Record; RelayId::COUNT],
+    /// When the points that lateness has scored will have been earned at their rate.
+    scored_until: Duration,
     /// Counts the envelopes that primaries have sent in time.
     prompt: u32,
-    /// With when each came from another relay.
-    watched: Vec<(ShortId, Duration)>,
-    /// The first and the last of the latest run of envelopes that primaries have sent late. What they never send is no sign of load.
-    spell: Range<Duration>,
-    /// Until when the last such run that was more than a stall counts.
-    slow_until: Duration,
 }
 
-/// The lowest is the best.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Score {
+#[derive(Debug, Clone, Copy, Default)]
+struct Record {
+    /// Envelopes that came late.
     late: u32,
+    /// For those, and for lost connections and convictions. Only the first kind wears off.
+    points: u32,
+    penalties: u32,
     /// Random, so that readers spread over the relays.
     tie_break: u32,
 }
 
+impl Record {
+    /// The lowest is the best.
+    fn score(&self) -> u32 {
+        self.points.saturating_add(self.penalties)
+    }
+}
+
 impl Primary {
     pub fn new(rng: &mut impl Rng) -> Self {
-        let scores = std::array::from_fn(|_| Score { late: 0, tie_break: rng.random() });
         Self {
             current: None,
             responsible_from: Duration::ZERO,
-            change: Retry::default(),
-            scores,
-            penalties: [0; _],
-            doubts: Vec::new(),
-            dropped: [0; _],
             is_convicted: false,
+            change: Retry::default(),
             eviction: Retry::default(),
+            records: std::array::from_fn(|_| Record {
+                tie_break: rng.random(),
+                ..Record::default()
+            }),
+            scored_until: Duration::ZERO,
             prompt: 0,
-            watched: Vec::new(),
-            spell: Range::default(),
-            slow_until: Duration::ZERO,
         }
     }
 
@@ -95,106 +83,65 @@ impl Primary {
         self.current
     }
 
+    /// The primary, if it was there to deliver what another relay announced at this time.
+    pub fn owing(&self, announced: Duration) -> Option<RelayId> {
+        self.current.filter(|_| announced >= self.responsible_from)
+    }
+
     /// How many envelopes came late while this relay was the primary.
     pub fn late(&self, relay: RelayId) -> u32 {
-        self.scores[relay.index()].late.saturating_sub(self.penalties[relay.index()])
+        self.records[relay.index()].late
     }
 
     /// A relay's place in an order that is random, and stays the same.
     pub fn tie_break(&self, relay: RelayId) -> u32 {
-        self.scores[relay.index()].tie_break
+        self.records[relay.index()].tie_break
     }
 
-    /// Counts a late envelope against the primary, if that relay was there to deliver it. Returns that relay.
-    pub fn count_late(&mut self, announced: Duration) -> Option<RelayId> {
-        let relay = self.current.filter(|_| announced >= self.responsible_from)?;
-        self.scores[relay.index()].late = self.scores[relay.index()].late.saturating_add(1);
-        Some(relay)
-    }
-
-    /// The primary has sent an envelope in time.
-    pub fn count_prompt(&mut self) {
-        let Some(index) = self.current.map(RelayId::index) else { return };
-        self.prompt = self.prompt.wrapping_add(1);
-        if self.prompt.is_multiple_of(PROMPT_PER_DROP) {
-            self.dropped[index] = self.dropped[index].saturating_sub(1);
+    /// Counts a late envelope against a relay. Returns whether it scored a point.
+    pub fn count_late(&mut self, relay: RelayId, now: Duration) -> bool {
+        let record = &mut self.records[relay.index()];
+        record.late = record.late.saturating_add(1);
+        let until = self.scored_until.max(now) + POINT_TIME;
+        let scores = until <= now + POINT_TIME * POINTS_PER_SECOND;
+        if scores {
+            (self.scored_until, record.points) = (until, record.points.saturating_add(1));
         }
-        let late = &mut self.scores[index].late;
-        if self.prompt.is_multiple_of(PROMPT_PER_LATE) && *late > self.penalties[index] {
-            *late -= 1;
-        }
-    }
-
-    /// The primary is to be asked about a late envelope. Returns whether it is the first to wait for that.
-    pub fn doubt(&mut self, id: ShortId) -> bool {
-        let relay = self.current.filter(|_| self.doubts.len() < MAX_DOUBTS);
-        self.doubts.extend(relay.map(|relay| (relay, id)));
-        self.doubts.len() == 1
-    }
-
-    pub fn drop_doubt(&mut self, id: ShortId) {
-        self.doubts.retain(|&(_, doubted)| doubted != id);
-    }
-
-    pub fn take_doubts(&mut self, relay: RelayId) -> Vec<ShortId> {
-        self.doubts.extract_if(.., |(owing, _)| *owing == relay).map(|(_, id)| id).collect()
-    }
-
-    /// A relay has answered a sync without having sent so many envelopes that it owed.
-    pub fn count_dropped(&mut self, relay: RelayId, count: u32) {
-        let index = relay.index();
-        self.dropped[index] += count;
-        if self.dropped[index] >= DROPS_TO_CONVICT {
-            let penalty = std::mem::take(&mut self.dropped[index]) * LATE_PER_DROP;
-            for count in [&mut self.scores[index].late, &mut self.penalties[index]] {
-                *count = count.saturating_add(penalty);
-            }
-            self.is_convicted |= self.current == Some(relay);
-        }
+        scores
     }
 
     /// A late envelope was junk, which an honest primary may never have had.
-    pub fn forgive(&mut self, relay: RelayId) {
-        self.scores[relay.index()].late = self.scores[relay.index()].late.saturating_sub(1);
-    }
-
-    /// Another relay has delivered what the primary owed.
-    pub fn note_overtaken(&mut self, id: ShortId, now: Duration) {
-        self.watched.retain(|&(_, at)| now < at + LASTING);
-        self.watched.extend((self.watched.len() < WATCHED).then_some((id, now)));
-    }
-
-    /// Holds more than its lateness against a relay.
-    pub fn penalise(&mut self, relay: RelayId, points: u32) {
-        for count in [&mut self.scores[relay.index()].late, &mut self.penalties[relay.index()]] {
-            *count = count.saturating_add(points);
+    pub fn forgive(&mut self, relay: RelayId, has_scored: bool) {
+        let record = &mut self.records[relay.index()];
+        record.late = record.late.saturating_sub(1);
+        if has_scored {
+            record.points = record.points.saturating_sub(1);
+            self.scored_until = self.scored_until.saturating_sub(POINT_TIME);
         }
     }
 
-    /// A feed has sent an envelope that we had.
-    pub fn note_copy(&mut self, id: ShortId, relay: RelayId, now: Duration) {
-        if self.current == Some(relay) && self.watched.iter().any(|&(each, _)| each == id) {
-            self.note_slow(now);
-        }
+    /// The primary has sent an envelope in time.
+    pub fn count_prompt(&mut self, relay: RelayId) {
+        self.prompt = self.prompt.wrapping_add(1);
+        let points = &mut self.records[relay.index()].points;
+        *points = points.saturating_sub(self.prompt.is_multiple_of(PROMPT_PER_POINT).into());
     }
 
-    /// The primary has sent an envelope later than it may at the usual pace.
-    pub fn note_slow(&mut self, now: Duration) {
-        let began = if now < self.spell.end + LASTING { self.spell.start } else { now };
-        self.spell = began..now;
-        if began + LASTING <= now {
-            self.slow_until = now + OVER_AFTER;
-        }
+    pub fn benefit_of_the_doubt(&self, context: &Context) -> Duration {
+        let evictions =
+            if has_calmed(&self.eviction, context) { 0 } else { self.eviction.failures };
+        BENEFIT_OF_THE_DOUBT.longest_wait(evictions)
     }
 
-    /// Whether more primaries have lately been replaced for being late than there can be liars among so many relays, and
-    /// the present one is late too.
-    pub fn are_all_late(&self, relays: usize, context: &Context) -> bool {
-        let are_many = |change: &Retry| {
-            change.failures as usize > relays.saturating_sub(1) / 2 && !has_calmed(change, context)
-        };
-        // A relay that is slow to take envelopes in is convicted too.
-        (are_many(&self.change) || are_many(&self.eviction)) && context.now < self.slow_until
+    pub fn convict(&mut self, relay: RelayId) {
+        debug!(?relay, "a relay has dropped what it owed us");
+        self.penalise(relay, CONVICTION);
+        self.is_convicted |= self.current == Some(relay);
+    }
+
+    fn penalise(&mut self, relay: RelayId, points: u32) {
+        let penalties = &mut self.records[relay.index()].penalties;
+        *penalties = penalties.saturating_add(points);
     }
 
     /// `candidates` are the connected relays that have feeds.
@@ -203,34 +150,33 @@ impl Primary {
         if let Some(lost) = self.current.take_if(|current| !candidates.contains(*current)) {
             // Otherwise a relay could stay the favourite by hanging up before it is found out.
             self.penalise(lost, margin);
-            self.doubts.clear();
         }
-        let score = |relay: RelayId| self.scores[relay.index()];
-        let Some(best) = candidates.iter().min_by_key(|&relay| score(relay)) else { return };
-        // While no relay is known to be worse, the order of connecting must not decide, or the nearest would get everyone.
-        let lead = self.current.map(|current| score(current).late - score(best).late);
-        let change = if self.is_convicted { &mut self.eviction } else { &mut self.change };
+        let score = |relay: RelayId| self.records[relay.index()].score();
+        let rank = |&relay: &RelayId| (score(relay), self.tie_break(relay));
+        let Some(best) = candidates.iter().min_by_key(rank) else { return };
+        let lead = self.current.map(|current| score(current) - score(best));
+        let retry = if self.is_convicted { self.eviction } else { self.change };
         let is_replaced = match lead {
+            // While no relay is known to be worse, the order of connecting must not decide, or the nearest would get everyone.
             None | Some(0) => self.current != Some(best),
-            Some(lead) => lead >= margin && change.at <= context.now,
+            Some(lead) => lead >= margin && retry.at <= context.now,
         };
         if is_replaced {
-            let late = self.current.map(|current| score(current).late);
-            if lead > Some(0) {
-                let backoff = context.config.primary_change;
-                if has_calmed(change, context) {
-                    *change = Retry::default();
+            let retries = [Some(&mut self.change), self.is_convicted.then_some(&mut self.eviction)];
+            for retry in retries.into_iter().flatten().filter(|_| lead > Some(0)) {
+                if has_calmed(retry, context) {
+                    *retry = Retry::default();
                 }
-                change.failed(backoff, context.now, &mut context.rng);
+                retry.failed(context.config.primary_change, context.now, &mut context.rng);
             }
-            debug!(from = ?self.current, ?late, to = ?best, "changing the primary relay");
+            debug!(from = ?self.current, ?lead, to = ?best, "changing the primary relay");
             (self.current, self.is_convicted) = (Some(best), false);
             self.responsible_from =
-                context.now + context.round_trip + context.pace().chat_ids_interval;
+                context.now + context.round_trip + context.config.chat_ids_interval;
         }
     }
 }
 
-fn has_calmed(change: &Retry, context: &Context) -> bool {
-    change.at + 2 * context.config.primary_change.longest < context.now
+fn has_calmed(retry: &Retry, context: &Context) -> bool {
+    retry.at + 2 * context.config.primary_change.longest < context.now
 }

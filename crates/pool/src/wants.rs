@@ -24,12 +24,30 @@ const SLOWER_THAN_ANOTHER: u32 = 3;
 /// A slower answer than this was an outage, and says nothing of what the next will take.
 const LONGEST_USUAL_ANSWER: Duration = Duration::from_secs(2);
 
+/// The shortest timer.
+const AT_ONCE: Duration = Duration::from_millis(1);
+
 /// Whether an envelope is worth downloading twice, to have it sooner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
     Urgent,
     /// When every relay is slow, a second copy would only add to the load.
     Thrifty,
+}
+
+/// How sparing a fetch must be.
+#[derive(Debug, Clone, Copy)]
+pub struct Terms {
+    /// How much longer each id has to come by itself.
+    pub wait: Duration,
+    pub most: usize,
+    /// See [`crate::context::Looks`].
+    pub takes_a_second_look: bool,
+}
+
+impl Terms {
+    pub const FREE: Self =
+        Self { wait: Duration::ZERO, most: usize::MAX, takes_a_second_look: false };
 }
 
 #[derive(Debug, Default)]
@@ -82,8 +100,13 @@ impl Wants {
         }
     }
 
-    /// Adds to the next fetch the ids that are due, and that no relay has been asked for.
-    pub fn ask_new(&mut self, arrivals: &mut Arrivals, context: &mut Context) {
+    /// Adds to the next fetch the ids that are due, and that no relay has been asked for. Returns the fetch's size.
+    pub fn ask_new(
+        &mut self,
+        terms: Terms,
+        arrivals: &mut Arrivals,
+        context: &mut Context,
+    ) -> usize {
         while self.asked_elsewhere.pop_front_if(|want| arrivals.has(&want.id)).is_some() {}
         if std::mem::replace(&mut self.releases, arrivals.releases()) != self.releases {
             let (released, asked) =
@@ -92,20 +115,23 @@ impl Wants {
             let later = std::mem::replace(&mut self.new, released);
             self.new.extend(later);
         }
-        while self.asked.len() < self.fetch_size(context)
+        let as_of = if terms.takes_a_second_look { context.looks.before } else { context.now };
+        while self.asked.len() < self.fetch_size(context).min(terms.most)
             && let Some(want) = self.new.pop_front()
         {
             if arrivals.has(&want.id) {
                 continue;
-            } else if want.due > context.now {
-                context.timers.set(Timer::Late, want.due);
-                return self.new.push_front(want);
+            } else if want.due + terms.wait > as_of {
+                context.timers.set(Timer::Late, (want.due + terms.wait).max(context.now + AT_ONCE));
+                self.new.push_front(want);
+                break;
             } else if arrivals.asked(&want.id).is_some() {
                 self.asked_elsewhere.push_back(want);
             } else {
                 self.ask(want, arrivals, context);
             }
         }
+        self.asked.len()
     }
 
     fn fetch_size(&self, context: &Context) -> usize {
@@ -125,6 +151,10 @@ impl Wants {
     pub fn ask_again(&mut self, haste: Haste, arrivals: &mut Arrivals, context: &mut Context) {
         let patience = match haste {
             Haste::Urgent => context.patience(),
+            // One that has answered before goes first, or an id could pass through every relay that stalls.
+            Haste::Thrifty if self.took.is_zero() => {
+                context.patience() + context.round_trip + context.config.late_after
+            }
             Haste::Thrifty => {
                 context.patience().max(self.took.min(LONGEST_USUAL_ANSWER) * SLOWER_THAN_ANOTHER)
             }
@@ -158,7 +188,7 @@ impl Wants {
             std::mem::swap(&mut one.asked_elsewhere, &mut other.asked_elsewhere);
         };
         swap(self, other);
-        self.ask_new(arrivals, context);
+        self.ask_new(Terms::FREE, arrivals, context);
         if self.asked.is_empty() {
             self.ask_again(Haste::Thrifty, arrivals, context);
         }
@@ -195,11 +225,15 @@ impl Wants {
     ) -> usize {
         let was_full = self.asked.len() == self.fetch_size(context);
         self.took = context.now - self.asked_at;
-        let was_prompt = self.took <= context.round_trip + context.config.prompt_within
+        let prompt_within = match priority {
+            Priority::Chat | Priority::LateChat => context.config.chat_prompt_within,
+            _ => context.config.prompt_within,
+        };
+        let was_prompt = self.took <= context.round_trip + prompt_within
             || priority == Priority::History
             || (priority <= Priority::Control && bytes <= context.config.small_fetch_bytes);
         let unserved = self.asked.drain(..).filter(|want| arrivals.release(&want.id)).count();
-        if unserved == 0 && !was_prompt && priority <= Priority::Control {
+        if unserved == 0 && !was_prompt && priority <= Priority::LateChat {
             self.doublings = self.doublings.saturating_sub(1);
         } else if unserved > 0 || !was_prompt {
             self.doublings = 0;

@@ -6,6 +6,7 @@ mod dropped;
 mod habits;
 mod liars;
 mod overload;
+mod pacing;
 mod polling;
 mod publishing;
 mod queries;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use folkmoot_feeds::{
-    Address, Envelope, Filter, Incarnation, NostrId, Priority, Reply, Request, WriteProof, decode,
-    encode, model,
+    Address, Envelope, Filter, Incarnation, Key, NostrId, Priority, Reply, Request, WriteProof,
+    decode, encode, model,
 };
 use folkmoot_pool::*;
 use secp256k1::{Keypair, SECP256K1};
@@ -30,6 +30,8 @@ pub const MESSAGE_BYTES: usize = 352;
 
 /// An envelope whose content starts with this is reported as junk.
 pub const JUNK: u8 = 0xff;
+/// Those that start with this are by one member. Any others are by many members in turn.
+pub const FRAMER: u8 = 0xfe;
 pub const JUNK_ALLOWANCE: Allowance = Allowance { bytes_per_second: 128, burst_bytes: 64 << 10 };
 
 pub const fn ms(count: u64) -> Duration {
@@ -67,6 +69,9 @@ pub struct Reader {
     /// All but the deliveries.
     pub events: Vec<Event>,
     pub bytes: usize,
+    /// It takes in no frames and is not flushed, as when its thread is waiting for a core.
+    pub is_stopped: bool,
+    unread: Vec<(Connection, Frame)>,
     woken: bool,
 }
 
@@ -177,6 +182,8 @@ impl World {
             live_deliveries: 0,
             events,
             bytes: 0,
+            is_stopped: false,
+            unread: Vec::new(),
             woken: true,
         });
     }
@@ -330,12 +337,8 @@ impl World {
             }
             Packet::Down(frame) => {
                 (reader.bytes, reader.woken) = (reader.bytes + frame.size(), true);
-                match frame {
-                    Frame::Text(text) => reader.pool.handle_text(now, link.connection, &text),
-                    Frame::Binary(message) => {
-                        reader.pool.handle_binary(now, link.connection, &message)
-                    }
-                }
+                reader.unread.push((link.connection, frame));
+                reader.read(now);
             }
             Packet::Up(Frame::Binary(message)) => {
                 for request in decode::<Request>(&message).map(Result::unwrap) {
@@ -437,6 +440,10 @@ impl World {
     /// A pool is flushed only when it has had input or has asked to be, so a timer that it fails to set shows.
     fn drive(&mut self, index: usize) {
         let (now, reader) = (self.clocks(), &mut self.readers[index]);
+        if reader.is_stopped {
+            return;
+        }
+        reader.read(now);
         let is_due = reader.pool.poll_timeout().is_some_and(|at| at <= self.now);
         if !std::mem::take(&mut reader.woken) && !is_due {
             return;
@@ -481,6 +488,15 @@ static AUTHOR: std::sync::LazyLock<folkmoot_feeds::Key> =
     std::sync::LazyLock::new(|| (&keys(1)).into());
 
 impl Reader {
+    fn read(&mut self, now: Now) {
+        for (connection, frame) in self.unread.extract_if(.., |_| !self.is_stopped) {
+            match frame {
+                Frame::Text(text) => self.pool.handle_text(now, connection, &text),
+                Frame::Binary(message) => self.pool.handle_binary(now, connection, &message),
+            }
+        }
+    }
+
     fn take_events(&mut self, now: Duration) {
         while let Some(event) = self.pool.poll_event() {
             match event {
@@ -488,6 +504,9 @@ impl Reader {
                     self.pool.report_junk(delivery.receipt)
                 }
                 Event::Delivered(delivery) => {
+                    let (content, bucket) = (&delivery.envelope.content, delivery.envelope.bucket);
+                    let member = if content[0] == FRAMER { 0 } else { bucket };
+                    self.pool.report_author(delivery.receipt, Key([member; 32]));
                     self.delivered.entry(delivery.id).or_insert(now);
                     self.deliveries += 1;
                     self.live_deliveries += usize::from(delivery.live);
