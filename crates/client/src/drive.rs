@@ -4,6 +4,7 @@ use folkmoot_protocol::ids::Scope;
 
 use crate::chat::marks::{self, Unshown};
 use crate::history::page::LogSearches;
+use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
 use crate::steward::Tools;
 use crate::sync::Readiness;
@@ -42,6 +43,7 @@ impl Client {
         let (mut pass, now) = (Pass::default(), self.core.io.now);
         self.core.io.agenda.expire(now);
         for part in Part::ALL {
+            self.hand_over_notices();
             let core = &mut self.core;
             core.io.agenda.wake(core.net.take_woken());
             // News is there for one pass, so no part may sleep through it.
@@ -60,6 +62,15 @@ impl Client {
             self.audit(part, is_woken);
         }
         self.core.io.agenda.end_pass();
+    }
+
+    pub(crate) fn hand_over_notices(&mut self) {
+        while let Some(notice) = self.core.io.notices.pop_front() {
+            match notice {
+                Notice::HeadNamed(event) => self.catch_up.hear_of(&mut self.core, event),
+                Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
+            }
+        }
     }
 
     pub(crate) fn take_turn(&mut self, part: Part, pass: &mut Pass) {
@@ -82,7 +93,7 @@ impl Client {
             }
             Part::Following => self.following.drive(core, &mut self.epochs),
             Part::Reader => {
-                self.reader.drive(core, &mut self.catch_up, &mut self.epochs);
+                self.reader.drive(core, &mut self.epochs);
                 self.reader.live_guard.drive(core, &self.following);
             }
             Part::VoidSearch => self.drive_void_search(),
@@ -95,7 +106,7 @@ impl Client {
             Part::Amendments => {
                 if self.amendments.is_wanted() {
                     let now_s = core.io.unix_s().min(marks::confirmed_time(core, &self.reader, 0));
-                    self.amendments.drive(core, &self.reader, now_s);
+                    self.amendments.drive(core, &mut self.reader, now_s);
                 }
             }
             Part::Withdrawals => self.drive_withdrawals(),
@@ -187,11 +198,12 @@ impl Client {
 
     fn drive_withdrawals(&mut self) {
         // A snapshot can hold a running process too, which then reads nothing back from its disk.
-        if self.staff.len() > 0 && self.core.net.open().len() < self.core.quorum {
+        if self.staff.len() > 0 && self.core.net.open().len() < self.core.net.quorum() {
             self.withdrawals.doubt(&mut self.core);
         }
         if self.withdrawals.drive(&mut self.core) {
-            self.give_up_work(&withdrawals::refusal(), |core, name| core.withdrawn.contains(name));
+            let withdrawn = self.withdrawals.withdrawn.clone();
+            self.give_up_work(&withdrawals::refusal(), &|name| withdrawn.contains(name));
         }
     }
 
@@ -217,18 +229,18 @@ impl Client {
         let tools = Tools { signer, epochs, pieces, junk, ready, ends_a_flood, withholding };
         self.steward.drive(&mut self.core, tools);
         // What is signed from here on is news for the next pass.
-        self.core.news = std::mem::take(&mut self.core.signed);
+        self.core.news = std::mem::take(&mut self.signer.log.signed);
     }
 
     fn drive_staff(&mut self, pass: &mut Pass) {
         if !self.core.news.in_fold() {
             let ready = self.readiness(pass).0.may_sign() && !self.withdrawals.is_in_doubt();
             self.staff.drive(&mut self.core, &mut self.signer, &mut self.steward, ready);
-            self.core.news = std::mem::take(&mut self.core.signed);
+            self.core.news = std::mem::take(&mut self.signer.log.signed);
         }
         if !self.core.news.in_fold() {
             self.rescue.drive(&mut self.core, &self.catch_up, &mut self.signer);
-            self.core.news = std::mem::take(&mut self.core.signed);
+            self.core.news = std::mem::take(&mut self.signer.log.signed);
         }
         if self.core.news.in_fold() {
             self.core.io.raise(Change::Folded);

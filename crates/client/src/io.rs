@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use folkmoot_pool::Backoff;
 use folkmoot_protocol::codec::Codec;
+use folkmoot_protocol::ids::EventId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -15,6 +16,15 @@ use crate::{Event, Now, Output, Write};
 
 /// For tables that are only looked into. Whatever is iterated is ordered, so that a seed replays a run exactly.
 pub type Map<K, V> = foldhash::HashMap<K, V>;
+
+/// What a part has found out for another, whose state it may not touch. It is handed over before any other part runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Notice {
+    /// A message or a request has named a control event, which we may lack.
+    HeadNamed(EventId),
+    /// The queued work of this name must never be done.
+    Withdrawn([u8; 16]),
+}
 
 #[derive(Debug)]
 pub struct Io {
@@ -27,6 +37,7 @@ pub struct Io {
     /// When the client last ran again after being suspended, or starved of processor time.
     pub resumed: Option<Duration>,
     pub agenda: Agenda,
+    pub notices: VecDeque<Notice>,
     local_ms: u64,
     paused: bool,
 }
@@ -39,6 +50,7 @@ impl Io {
             outputs: VecDeque::new(),
             correction_ms: 0,
             resumed: None,
+            notices: VecDeque::new(),
             local_ms: now.unix_ms,
             agenda: Agenda::new(now.elapsed),
             paused: false,
@@ -92,6 +104,10 @@ impl Io {
     /// For a part that waits for something of which no [`Change`] tells. It runs whenever any part does.
     pub fn look_again(&mut self) {
         self.agenda.set_lazily(self.now);
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.notices.push_back(notice);
     }
 
     /// Wakes the parts that must act on this.

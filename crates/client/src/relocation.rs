@@ -5,7 +5,8 @@ use std::time::Duration;
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::ids::EventId;
 
-use crate::sync::LogState;
+use crate::log::LogState;
+use crate::log::derived;
 use crate::wake::Change;
 use crate::{Client, Now, RelayList};
 
@@ -41,7 +42,7 @@ impl Client {
     pub(crate) fn follow_relay_list(&mut self) {
         let edit = self.core.relay_list_edit();
         let core = &mut self.core;
-        if edit == core.relays_from {
+        if edit == core.net.list_edit() {
             return;
         }
         // Any part's envelopes may be the last to go.
@@ -55,14 +56,15 @@ impl Client {
         }
         let announced =
             edit.is_some_and(|id| self.signer.is_saved(id)) && !core.net.is_publishing();
-        let since = *core.relays_changed.get_or_insert(core.io.now);
+        let since = *self.leaving_since.get_or_insert(core.io.now);
         if announced || core.io.due(since + LONGEST_FAREWELL) {
             self.move_to_listed_relays();
         }
     }
 
     fn move_to_listed_relays(&mut self) {
-        (self.core.relays_from, self.core.relays_changed) = (self.core.relay_list_edit(), None);
+        self.leaving_since = None;
+        self.core.net.set_list_edit(self.core.relay_list_edit());
         let core = &mut self.core;
         core.io.raise(Change::Relays);
         let is_new = |list: &RelayList| {
@@ -71,8 +73,8 @@ impl Client {
         if let Some(list) = RelayList::of(&core.authority).filter(is_new) {
             core.net.set_relays(&list.listed, &list.former, &mut core.io);
             core.address.relays = list.listed;
-            core.update_quorum();
-            core.short_lists.forget_marks();
+            derived::update_quorum(core);
+            self.reader.history_guard.copy_marks = Default::default();
             self.replication.reset();
             // Their searches have been cut off, which must pass neither for silence nor for an empty answer.
             self.void_search = Default::default();

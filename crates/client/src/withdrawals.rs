@@ -18,6 +18,7 @@ use folkmoot_protocol::wire::{Envelope, NostrId, Payload, Place, Received};
 use tracing::debug;
 
 use crate::core::Core;
+use crate::io::Notice;
 use crate::keys::attester::attestation_key;
 use crate::limits::{CONTROL_LIFETIME, SEARCH_AGAIN, WITHDRAWALS_IN_A_LIST};
 use crate::log::rules;
@@ -30,7 +31,7 @@ use crate::{Connection, Refusal};
 pub type Name = [u8; 16];
 
 /// Chooses pieces of work.
-pub type Picks = fn(&Core, Name) -> bool;
+pub type Picks<'a> = &'a dyn Fn(Name) -> bool;
 
 pub fn name(core: &Core, work: &impl Codec) -> Name {
     core.me.secret().tag("folkmoot/1/withdrawal", &[&work.to_bytes()])
@@ -39,7 +40,7 @@ pub fn name(core: &Core, work: &impl Codec) -> Name {
 /// Notes that some work must never be done.
 pub fn withdraw(core: &mut Core, name: Name) {
     core.io.put(Key::Withdrawn(name), &true);
-    core.withdrawn.note(name);
+    core.io.notify(Notice::Withdrawn(name));
     core.io.raise(Change::Progress(Part::Withdrawals));
 }
 
@@ -130,7 +131,7 @@ fn open(core: &Core, event: &Received) -> Vec<Name> {
 }
 
 /// The withdrawals that this client knows of.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Clone)]
 pub struct Withdrawn {
     all: BTreeSet<Name>,
     /// Those that are not on their way to the relays yet.
@@ -174,6 +175,7 @@ struct Audit {
 
 #[derive(Debug, Default)]
 pub struct Withdrawals {
+    pub withdrawn: Withdrawn,
     /// The names that the relays have had, and must go on having.
     pub told: BTreeSet<Name>,
     /// The connection on which each relay was last asked for them, or had nothing to be asked for.
@@ -204,7 +206,7 @@ impl Withdrawals {
     /// The pool has checked the envelope's signature.
     pub fn receive(&mut self, core: &mut Core, event: &Received) {
         for name in open(core, event) {
-            core.withdrawn.all.insert(name);
+            self.withdrawn.all.insert(name);
             self.keep(core, name);
         }
     }
@@ -250,17 +252,17 @@ impl Withdrawals {
         }
     }
 
-    /// Returns true when a check ends. Queued work must then be compared with [`Core::withdrawn`] before any is done.
+    /// Returns true when a check ends. Queued work must then be compared with [`Self::withdrawn`] before any is done.
     pub fn drive(&mut self, core: &mut Core) -> bool {
         self.audit(core);
         self.tell(core);
         match self.check {
-            Check::Due(at) if core.net.open().len() >= core.quorum && core.io.due(at) => {
-                let search = search(core, Purpose::Withdrawals).enough(core.quorum);
+            Check::Due(at) if core.net.open().len() >= core.net.quorum() && core.io.due(at) => {
+                let search = search(core, Purpose::Withdrawals).enough(core.net.quorum());
                 self.check = Check::Asking(core.net.search(search, &core.io));
             }
             Check::Asking(search) => match core.net.finished(search) {
-                Some(found) if found.answered.len() >= core.quorum => {
+                Some(found) if found.answered.len() >= core.net.quorum() => {
                     (self.check, self.failures) = (Check::Done, 0);
                     return true;
                 }
@@ -286,16 +288,16 @@ impl Withdrawals {
                 core.net.release(envelope, expires);
             } else if core.io.due(expires) {
                 core.net.withdraw(&envelope);
-                core.withdrawn.untold.extend(names);
+                self.withdrawn.untold.extend(names);
             } else {
                 return self.telling = Some(Telling { envelope, names, expires });
             }
         }
         // Until then we may have the wrong time, or the wrong relays.
-        if core.withdrawn.untold.is_empty() || !core.is_informed() || core.net.open().is_empty() {
+        if self.withdrawn.untold.is_empty() || !core.is_informed() || core.net.open().is_empty() {
             return;
         }
-        let untold = std::iter::from_fn(|| core.withdrawn.untold.pop_first());
+        let untold = std::iter::from_fn(|| self.withdrawn.untold.pop_first());
         let names = Vec::from_iter(untold.take(WITHDRAWALS_IN_A_LIST));
         let expires = core.io.now + CONTROL_LIFETIME;
         if rules::is_staff(&core.authority, core.key()) {

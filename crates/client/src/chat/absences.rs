@@ -76,7 +76,7 @@ impl Absences {
 
     pub fn drive(&mut self, core: &mut Core, following: &Following) {
         let is_new_list =
-            std::mem::replace(&mut self.relays_from, core.relays_from) != core.relays_from;
+            std::mem::replace(&mut self.relays_from, core.net.list_edit()) != core.net.list_edit();
         if is_new_list || !core.is_settled() {
             self.interrupt(core);
         }

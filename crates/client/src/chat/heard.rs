@@ -100,7 +100,7 @@ impl Heard {
         let listed = dates.iter().filter(|&(&relay, _)| core.net.all().contains(relay));
         let mut newest_first: Vec<u64> = listed.map(|(_, &date)| date).collect();
         newest_first.sort_unstable_by(|a, b| b.cmp(a));
-        let Some(&quorum) = newest_first.get(core.quorum.saturating_sub(1)) else { return };
+        let Some(&quorum) = newest_first.get(core.net.quorum().saturating_sub(1)) else { return };
         let prompt = dates.values().copied().filter(|date| date + LAGGING_S >= quorum);
         let until = prompt.min().unwrap_or(quorum);
         let heard: BTreeMap<_, _> =

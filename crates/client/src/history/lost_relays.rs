@@ -9,8 +9,8 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::ChannelId;
 
-use crate::core::saved_acks_among;
 use crate::limits::RESUME_SLACK_S;
+use crate::net::saved_acks_among;
 use crate::{Cause, Gap, RelayList};
 
 struct Rescue<'a> {

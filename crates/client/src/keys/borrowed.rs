@@ -54,7 +54,7 @@ impl Borrowed {
     /// Whether an epoch is one that is never lent, since nothing was saved under it on the former relays.
     pub fn is_withheld(core: &Core, scope: Scope, epoch: EventId) -> bool {
         !core.scopes.contains(&scope)
-            && core.relays_from.is_some_and(|list| core.authority.in_past(list, epoch))
+            && core.net.list_edit().is_some_and(|list| core.authority.in_past(list, epoch))
     }
 
     pub fn text_key(&self, epoch: EventId) -> Option<&TextKey> {

@@ -162,7 +162,7 @@ impl PieceStore {
             let relays = if retry { core.net.all() } else { core.net.thrifty(turn) };
             let thrifty_since = (relays != core.net.all()).then_some(core.io.now);
             // Most pieces are by sitting staff, whom no junk can bury.
-            let search = if retry { search } else { search.by(core.authors.clone()) };
+            let search = if retry { search } else { search.by(core.net.staff().to_vec()) };
             let search = core.net.search(search.at(Priority::Rotation).on(relays), &core.io);
             self.fetches.push(Fetch {
                 search,

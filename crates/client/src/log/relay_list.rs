@@ -90,7 +90,7 @@ impl RelayList {
 /// list, it holds every message that it will ever have saved, and a copy of it leaves nothing behind.
 pub(crate) fn saving_relays(core: &Core) -> RelaySet {
     let authority = &core.authority;
-    let is_followed = core.relay_list_edit() == core.relays_from;
+    let is_followed = core.relay_list_edit() == core.net.list_edit();
     let unfollowed = if is_followed { None } else { RelayList::of(authority) };
     let mut saving = core.net.answered_since(core.io.now.saturating_sub(FRESH));
     for list in unfollowed.into_iter().chain(RelayList::unplaced(core)) {

@@ -176,8 +176,8 @@ impl Standing {
     }
 
     /// For a disk that is old: the member may have been admitted since, and have left again.
-    pub fn give_up_joining(&mut self, core: &mut Core, picks: Picks) {
-        if self.joining_name(core).is_some_and(|name| picks(core, name)) {
+    pub fn give_up_joining(&mut self, core: &mut Core, picks: Picks<'_>) {
+        if self.joining_name(core).is_some_and(picks) {
             self.wish = None;
             core.io.delete(Key::Wish);
             self.assess(core);
@@ -311,7 +311,7 @@ impl Standing {
         else {
             return;
         };
-        if core.net.acks(&envelope) < core.quorum.min(core.net.most_liars() + 1) {
+        if core.net.acks(&envelope) < core.net.quorum().min(core.net.most_liars() + 1) {
             return;
         }
         // Until its date has passed, it would end the member's next request too. Only a wrong clock dates it further ahead.

@@ -95,7 +95,7 @@ impl Receipts {
 
     /// The pool has checked the envelope's signature. Its key is good for this list alone.
     pub fn receive(&mut self, core: &mut Core, event: &Received) {
-        let receipts = core.relays_from.map(|list| core.at(Place::Receipts(list)));
+        let receipts = core.net.list_edit().map(|list| core.at(Place::Receipts(list)));
         for &address in event.addresses.iter().filter(|&&address| Some(address) != receipts) {
             let envelopes = self.loans.entry((event.pubkey, address)).or_default();
             if envelopes.len() < LOANS_OF_ONE {

@@ -8,8 +8,8 @@ use folkmoot_protocol::invite::check_relays;
 
 use crate::core::Core;
 use crate::limits::SLOWER_RELAYS_WAIT;
+use crate::log::LogState;
 use crate::signing::Signer;
-use crate::sync::LogState;
 use crate::sync::catch_up::CatchUp;
 use crate::{Event, Outcome, Refusal, RelayList, Task};
 

@@ -60,7 +60,7 @@ impl Flight {
     /// to talk with fewer in reach, and no more are, or where the others have said that they will not take it.
     fn reach(&self, core: &Core) -> usize {
         let open = core.net.open().len();
-        let wanted = open.max(core.quorum).min(core.net.majority());
+        let wanted = open.max(core.net.quorum()).min(core.net.majority());
         match core.net.unwilling(&self.envelope) {
             0 => wanted,
             unwilling => wanted.min(open - unwilling),

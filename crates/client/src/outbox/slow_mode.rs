@@ -242,7 +242,7 @@ fn in_use(core: &Core, scope: Scope, from: u64) -> Vec<EventId> {
 /// A post that has left an outbox is on a majority of the relays, so no straggler is waited for.
 fn has_ended(core: &mut Core, search: SearchId) -> bool {
     let has_quorum =
-        core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.quorum);
+        core.net.so_far(search).is_some_and(|found| found.answered.len() >= core.net.quorum());
     if has_quorum {
         core.net.cancel(search);
     }

@@ -14,9 +14,10 @@ use folkmoot_protocol::request::Ask;
 use tracing::debug;
 
 use crate::RelayList;
-use crate::core::{Core, saved_acks_among};
+use crate::core::Core;
 use crate::limits::*;
 use crate::log::rules;
+use crate::net::saved_acks_among;
 use crate::net::{Found, RelayId, RelaySet};
 use crate::replication::holding::Look;
 use crate::replication::pass_on::PassOn;

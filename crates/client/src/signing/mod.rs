@@ -1,5 +1,6 @@
 //! Signing control events, and answering for them until a majority of the relays has them.
 
+pub mod actions;
 pub mod confirmation;
 
 use std::sync::Arc;
@@ -135,7 +136,10 @@ impl Signer {
 
     /// Signs one merge after the restrictions that have been saved.
     pub fn confirm(&mut self, core: &mut Core) {
-        if self.unconfirmed.is_empty() || self.has_unsaved_restriction() || !core.on_listed_relays {
+        if self.unconfirmed.is_empty()
+            || self.has_unsaved_restriction()
+            || !core.net.is_on_listed_relays()
+        {
             return;
         }
         if let Err(refusal) = self.sign(core, Action::Merge { packed: false }) {

@@ -11,9 +11,9 @@ use folkmoot_protocol::control::{Action, ControlEvent, Field};
 use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use super::actions::only_takes_away;
 use crate::StaffCommand;
 use crate::core::Core;
+use crate::signing::actions::only_takes_away;
 
 /// The control events that a command's author had taken into account.
 #[derive(Debug, Clone)]

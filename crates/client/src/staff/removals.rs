@@ -3,9 +3,9 @@
 use folkmoot_protocol::ids::{MemberKey, Scope};
 use folkmoot_protocol::limits::MAX_BATCH;
 
-use super::actions::ended_terms;
 use crate::StaffCommand::{self, Ban, Kick};
 use crate::core::Core;
+use crate::signing::actions::ended_terms;
 
 /// A removal of staff goes alone and at once, because it holds everyone's sends until its rotation.
 pub fn can_share(core: &Core, command: &StaffCommand) -> bool {

@@ -113,7 +113,7 @@ impl Deals {
 
     fn sign_saved(&mut self, core: &mut Core, tools: &mut Tools<'_>) {
         let is_saved = |core: &Core, pieces: &[NostrId]| {
-            pieces.iter().all(|piece| core.net.acks(piece) >= core.quorum)
+            pieces.iter().all(|piece| core.net.acks(piece) >= core.net.quorum())
         };
         let over = self.saving.extract_if(.., |_, saving| {
             is_saved(core, &saving.pieces) || core.io.due(saving.since + CONTROL_LIFETIME)

@@ -17,7 +17,7 @@ use crate::core::Core;
 use crate::limits::*;
 use crate::log::{invites, rules};
 use crate::signing::Signer;
-use crate::staff::actions;
+use crate::signing::actions::actions;
 use crate::wake::{Change, Part};
 use crate::{Refusal, StaffCommand};
 
@@ -96,7 +96,7 @@ impl Claim {
             core.net.sync(&core.io);
             core.io.now
         });
-        (core.net.read_since(saved).len() >= core.quorum).then_some(())?;
+        (core.net.read_since(saved).len() >= core.net.quorum()).then_some(())?;
         let authority = &*core.authority;
         let rivals = Vec::from_iter(self.rivals(authority));
         let mut others = BTreeSet::from_iter(rivals.iter().flat_map(|&rival| admitted(rival)));

@@ -35,7 +35,7 @@ struct Unsaved {
 impl Unsaved {
     /// Says whether all are saved.
     fn drive(&mut self, core: &mut Core, tools: &mut Tools<'_>, scope: Scope) -> bool {
-        if self.sent.iter().any(|piece| core.net.acks(piece) < core.quorum) {
+        if self.sent.iter().any(|piece| core.net.acks(piece) < core.net.quorum()) {
             return false;
         }
         let mut bytes = 0;
@@ -80,7 +80,7 @@ impl Precomputer {
                     .into_iter()
                     .for_each(|piece| core.net.release_at_leisure(piece, expires));
                 self.rest_until = now + (now - began).max(PRECOMPUTE_REST);
-            } else if !core.net.may_reach(&unsaved.sent, core.quorum) {
+            } else if !core.net.may_reach(&unsaved.sent, core.net.quorum()) {
                 // A rotation that built on it would never be signed.
                 self.abandon(core);
                 self.rest_until = now + CONTROL_LIFETIME;

@@ -39,7 +39,7 @@ impl Idle {
         let mut released = Vec::new();
         if let Some(at) = self.synced.filter(|_| !self.covered.is_empty()) {
             let answers = core.net.read_since(at).len();
-            if answers < core.quorum && !core.io.due(at + SLOWER_RELAYS_WAIT) {
+            if answers < core.net.quorum() && !core.io.due(at + SLOWER_RELAYS_WAIT) {
                 return released;
             }
             debug!(answers, messages = self.covered.len(), "reading chat that came while idle");

@@ -9,19 +9,7 @@ use folkmoot_protocol::ids::Scope;
 
 use super::first_answers::FirstAnswers;
 use crate::Hold;
-
-/// How far the control log has been read. Each stage includes the ones before it.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum LogState {
-    #[default]
-    Unread,
-    /// The relays in reach have been read, and what they showed has been placed or given up on.
-    Read,
-    /// They are the relays that the owner lists. Enough to read chat by, though not to send.
-    Informed,
-    /// They are a quorum.
-    Settled,
-}
+use crate::log::LogState;
 
 /// What the relays have told us, at one moment.
 #[derive(Debug)]

@@ -189,7 +189,7 @@ impl List {
         self.is_unsure |= found.answered.len() < core.net.majority();
         let unanswered = RelaySet::ALL - found.answered - found.former_answered;
         self.unanswered = self.unanswered | unanswered;
-        if found.answered.len() >= core.quorum {
+        if found.answered.len() >= core.net.quorum() {
             self.late = unanswered;
         }
         // A relay that ran out of room has sent at least this many, so none has stopped before this one's date.

@@ -1,0 +1,35 @@
+//! What is worked out from the fold once, for every part to read.
+
+use folkmoot_protocol::control::{Action, Field};
+use folkmoot_protocol::ids::Scope;
+
+use super::rules;
+use crate::RelayList;
+use crate::core::Core;
+
+pub fn take_in_news(core: &mut Core) {
+    if core.news.has(|action| matches!(action, Action::Edit { .. })) {
+        update_quorum(core);
+    }
+    if core.news.in_fold() {
+        let (authority, me) = (&core.authority, core.me.public());
+        core.scopes.clear();
+        let scopes =
+            [Scope::Community].into_iter().chain(authority.private_channels().map(Scope::Channel));
+        core.scopes.extend(scopes.filter(|&scope| authority.is_member(scope, me)));
+    }
+}
+
+/// Never above a majority: staff need a quorum too, so with one relay down nobody could undo the setting.
+pub fn update_quorum(core: &mut Core) {
+    let edit = core.relay_list_edit();
+    core.earlier_lists.follow(&core.authority, core.address.owner, edit);
+    let is_listed =
+        RelayList::of(&core.authority).is_some_and(|list| list.listed == core.address.relays);
+    core.net.set_on_listed_relays(is_listed);
+    let quorum = match rules::number(&core.authority, Field::SendQuorum) {
+        0 => core.net.majority(),
+        set => set.clamp(core.saved_acks() as u64, core.net.majority() as u64) as usize,
+    };
+    core.net.set_quorum(quorum, &mut core.io);
+}

@@ -1,0 +1,111 @@
+//! No module of the client imports one above it, or changes what another has lent it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// From the bottom up. Those on one line may use each other.
+const LAYERS: &[&[&str]] = &[
+    &["api", "record", "limits"],
+    &["wake"],
+    &["io"],
+    &["net"],
+    // `Core` lends every part the state of `log` and `keys`, which in turn work through it.
+    &["core", "shared", "log", "keys"],
+    &["sync"],
+    &["passes"],
+    &["withdrawals"],
+    &["replication"],
+    &["chat"],
+    &["history"],
+    &["outbox"],
+    &["membership"],
+    &["signing"],
+    &["steward"],
+    &["staff"],
+    &["moving"],
+    &["client", "drive", "start", "relocation", "audit", "lib"],
+];
+
+/// What `Core` lends to every part, each with the modules that may change it.
+const LENT: &[(&str, &[&str])] = &[
+    ("authority", &["log"]),
+    ("scopes", &["log"]),
+    ("earlier_lists", &["log"]),
+    ("arrivals", &["log", "start"]),
+    ("log_state", &["sync"]),
+    ("keyring", &["keys", "start"]),
+    ("unplaced", &["keys"]),
+    ("attestations", &["keys"]),
+    ("borrowed", &["keys"]),
+];
+
+fn layer(module: &str) -> Option<usize> {
+    LAYERS.iter().position(|layer| layer.contains(&module))
+}
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("src")
+}
+
+/// Each file's name and text.
+fn sources(path: &Path) -> Vec<(String, String)> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| sources(&entry.unwrap().path())).collect(),
+        Err(_) => {
+            let name = path.strip_prefix(root()).unwrap().display().to_string();
+            vec![(name, fs::read_to_string(path).unwrap())]
+        }
+    }
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| !word.is_empty())
+}
+
+/// What follows each `crate::` outside comments: a module, or items that `lib.rs` exports.
+fn names_in(source: &str) -> Vec<String> {
+    let code = String::from_iter(source.lines().filter(|line| !line.trim().starts_with("//")));
+    let names = code.split("crate::").skip(1).flat_map(|rest| match rest.strip_prefix('{') {
+        Some(group) => Vec::from_iter(words(group.split('}').next().unwrap())),
+        None => Vec::from_iter(words(rest).take(1)),
+    });
+    names.map(str::to_owned).collect()
+}
+
+#[test]
+fn no_module_imports_one_above_it() {
+    let lib = fs::read_to_string(root().join("lib.rs")).unwrap();
+    let mut exported = BTreeMap::new();
+    for export in lib.split("pub use ").skip(1).map(|rest| rest.split(';').next().unwrap()) {
+        let module = words(export).next().unwrap();
+        exported.extend(words(export.rsplit("::").next().unwrap()).map(|item| (item, module)));
+    }
+    let mut faults = Vec::new();
+    for (file, source) in sources(&root()) {
+        let module = words(&file).next().unwrap();
+        let own = layer(module).unwrap_or_else(|| panic!("give {module} a place in LAYERS"));
+        for name in names_in(&source) {
+            let used = exported.get(&*name).copied().unwrap_or(&name);
+            if layer(used) > Some(own) || (module, used) == ("log", "keys") {
+                faults.push(format!("{file} uses {used}"));
+            }
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
+#[test]
+fn only_its_owner_changes_what_is_lent() {
+    let mut faults = Vec::new();
+    for (file, source) in sources(&root()) {
+        let (module, source) = (words(&file).next().unwrap(), source.replace("mut self.", "mut "));
+        for (field, _) in LENT.iter().filter(|(_, owners)| !owners.contains(&module)) {
+            let changes = ["&mut core.@", "core.@ = ", "core.@.clear(", "core.@.push("];
+            if changes.iter().any(|change| source.contains(&change.replace('@', field))) {
+                faults.push(format!("{file} changes {field}"));
+            }
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
