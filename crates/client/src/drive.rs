@@ -8,6 +8,7 @@ use crate::io::Notice;
 use crate::keys::unplaced::Unplaced;
 use crate::steward::Tools;
 use crate::sync::Readiness;
+use crate::sync::floods::Floods;
 use crate::wake::{Change, Part, Parts};
 use crate::withdrawals;
 use crate::{Client, Command, Hold};
@@ -155,15 +156,15 @@ impl Client {
         }
         let ends_a_term = self.staff.ends_a_term(&self.core);
         for (author, bytes) in self.core.net.take_odd_events() {
-            self.staff.floods.count_signed(&self.core, author, bytes, true);
+            Floods::count_signed(&self.core, &mut self.ledger, author, bytes, true);
         }
-        let mut ignored = self.staff.floods.ignored(&mut self.core, ends_a_term);
+        let mut ignored = self.floods.ignored(&mut self.core, &self.ledger, ends_a_term);
         ignored.extend(self.catch_up.outgoing_flooders(&self.core));
         self.catch_up.drive(&mut self.core, &mut self.signer.log, &ignored, ends_a_term);
         self.epochs.unjudged = self.catch_up.unjudged_scopes().collect();
         self.epochs.is_resuming = self.catch_up.is_resuming(&self.core);
         self.listen_to_staff(&ignored);
-        self.staff.floods.clear_line(&mut self.core);
+        self.floods.clear_line(&mut self.core);
         self.busy_staff.drive(&mut self.core);
         let is_caught_up = self.catch_up.readiness(&self.core).has_heard_all();
         self.backdated.drive(&mut self.core, is_caught_up);

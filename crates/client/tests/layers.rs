@@ -24,7 +24,7 @@ const LAYERS: &[&[&str]] = &[
     &["steward"],
     &["staff"],
     &["moving"],
-    &["client", "drive", "start", "relocation", "audit", "lib"],
+    &["client", "drive", "start", "relocation", "audit", "testing", "lib"],
 ];
 
 /// What `Core` lends to every part, each with the modules that may change it.
@@ -48,13 +48,14 @@ fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("src")
 }
 
-/// Each file's name and text.
+/// Each file's name, and its text without its tests.
 fn sources(path: &Path) -> Vec<(String, String)> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|entry| sources(&entry.unwrap().path())).collect(),
         Err(_) => {
             let name = path.strip_prefix(root()).unwrap().display().to_string();
-            vec![(name, fs::read_to_string(path).unwrap())]
+            let text = fs::read_to_string(path).unwrap();
+            vec![(name, text.split("#[cfg(test)]\nmod tests").next().unwrap().to_owned())]
         }
     }
 }

@@ -13,23 +13,16 @@ use folkmoot_protocol::ids::EventId;
 use folkmoot_protocol::request::Ask;
 use tracing::debug;
 
+use super::ensure::{Ensure, Turn};
 use crate::RelayList;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::rules;
 use crate::net::saved_acks_among;
 use crate::net::{Found, RelayId, RelaySet};
-use crate::replication::holding::Look;
 use crate::replication::pass_on::PassOn;
 use crate::replication::refill::{Extent, Refills};
 use crate::wake::{Change, Part};
-
-/// A check that is waiting for its time, or for the relays' answers.
-#[derive(Debug, Clone, Copy)]
-enum Check {
-    Due(Duration),
-    Asking(Look),
-}
 
 /// The events that are neither before the move nor after it.
 #[derive(Debug, Default)]
@@ -39,7 +32,7 @@ pub struct LeftBehind {
     /// Those that the listed relays may lack, parents first.
     unchecked: VecDeque<EventId>,
     /// For the first of them.
-    check: Option<Check>,
+    check: Option<Ensure>,
 }
 
 impl LeftBehind {
@@ -54,30 +47,23 @@ impl LeftBehind {
                 // Of the many members who have it, a few are enough.
                 let is_staff = rules::is_staff(&core.authority, core.key());
                 let wait = core.crowd_delay(SEARCH_AGAIN.longest);
-                Check::Due(core.io.now + if is_staff { Duration::ZERO } else { wait })
+                Ensure::at(core.io.now + if is_staff { Duration::ZERO } else { wait })
             });
-            match check {
-                Check::Due(time) if !core.io.due(*time) => return,
-                Check::Due(_) if is_left_to_staff(core, id, moved_by) => {}
-                Check::Due(_) => {
-                    *check = Check::Asking(Look::start(core, id, core.net.open()));
-                    return;
-                }
-                Check::Asking(look) => {
-                    let Some(found) = look.finished(core) else { return };
-                    let lacking = found.answered - found.holders;
-                    if found.holders.len() < core.net.majority() {
-                        if lacking.is_empty() {
-                            *check = Check::Due(core.io.now + CITED_AGAIN);
-                            continue;
-                        }
-                        bring_over(core, id, core.net.all() - found.holders, pass_on);
+            let whom =
+                |core: &Core| (!is_left_to_staff(core, id, moved_by)).then(|| core.net.open());
+            match check.poll(core, id, whom) {
+                Turn::Waiting => return,
+                Turn::Answered(found) if found.holders.len() < core.net.majority() => {
+                    if (found.answered - found.holders).is_empty() {
+                        return check.ask_again_in(&mut core.io, CITED_AGAIN);
                     }
+                    bring_over(core, id, core.net.all() - found.holders, pass_on);
                 }
+                Turn::Answered(_) | Turn::Spared => {}
             }
             self.unchecked.pop_front();
-            self.check = self.unchecked.front().map(|_| Check::Due(core.io.now));
-            core.io.raise(Change::Progress(Part::Moving));
+            self.check = self.unchecked.front().map(|_| Ensure::at(core.io.now));
+            core.io.raise(Change::Progress(Part::Replication));
         }
     }
 
@@ -127,7 +113,7 @@ enum Told {
 
 /// Which former relays hold the move.
 #[derive(Debug, Default)]
-pub struct Offers(BTreeMap<RelayId, (Told, Check)>);
+pub struct Offers(BTreeMap<RelayId, (Told, Ensure)>);
 
 impl Offers {
     pub fn drive(
@@ -139,17 +125,10 @@ impl Offers {
     ) {
         for relay in (core.net.former() & core.net.reachable()).iter() {
             let (told, check) =
-                self.0.entry(relay).or_insert((Told::Unasked, Check::Due(Duration::ZERO)));
-            let found = match check {
-                Check::Due(time) => {
-                    if core.io.due(*time) {
-                        *check = Check::Asking(Look::start(core, moved_by, relay.into()));
-                    }
-                    continue;
-                }
-                Check::Asking(look) => look.finished(core),
+                self.0.entry(relay).or_insert((Told::Unasked, Ensure::at(Duration::ZERO)));
+            let Turn::Answered(found) = check.poll(core, moved_by, |_| Some(relay.into())) else {
+                continue;
             };
-            let Some(found) = found else { continue };
             let holds = !found.holders.is_empty();
             match (*told, holds) {
                 (Told::Unasked, true) => pass_on.past(core, moved_by, relay.into()),
@@ -169,8 +148,7 @@ impl Offers {
                 ),
                 Told::Unasked | Told::Yes => LONGEST_ROTATION_CHECK,
             };
-            *check = Check::Due(core.io.now + wait);
-            core.io.wake_at(core.io.now + wait);
+            check.ask_again_in(&mut core.io, wait);
         }
     }
 }

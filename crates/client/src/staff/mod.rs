@@ -1,6 +1,5 @@
 //! What staff ask for: checking it, queueing it, and reporting how it ended.
 
-mod floods;
 mod overtaken;
 mod queue;
 mod removals;

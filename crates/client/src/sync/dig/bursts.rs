@@ -11,11 +11,11 @@ use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::Place;
 
-use super::stragglers::Stragglers;
 use crate::core::Core;
 use crate::limits::*;
 use crate::log::payload::DecodedPayload;
 use crate::log::{self, rules};
+use crate::net::Patience;
 use crate::net::{Incoming, Purpose, Search, SearchId};
 use crate::wake::{Change, Part};
 
@@ -49,7 +49,7 @@ struct Burst {
 struct List {
     burst: Burst,
     search: SearchId,
-    stragglers: Stragglers,
+    patience: Patience,
     bytes: usize,
 }
 
@@ -155,7 +155,8 @@ impl Signer {
 
     fn drive(&mut self, core: &mut Core, key: MemberKey) {
         let has_ended = |list: &mut List| {
-            list.stragglers.are_late(core, list.search) || !core.net.is_running(list.search)
+            list.patience.is_past_majority(&core.net, &mut core.io, list.search)
+                || !core.net.is_running(list.search)
         };
         if let Some(list) = self.list.take_if(has_ended) {
             core.net.cancel(list.search);
@@ -167,7 +168,7 @@ impl Signer {
             let search = Search::new(Purpose::Control, vec![core.at(Place::Rotations)]);
             let search = search.by(vec![key]).since(burst.since).sample(BURST_LISTED).checked();
             let search = core.net.search(search.at(Priority::Rotation), &core.io);
-            self.list = Some(List { burst, search, stragglers: Stragglers::default(), bytes: 0 });
+            self.list = Some(List { burst, search, patience: Patience::default(), bytes: 0 });
         }
     }
 }

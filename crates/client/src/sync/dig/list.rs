@@ -14,9 +14,9 @@ use folkmoot_protocol::ids::{EventId, MemberKey, Scope};
 use folkmoot_protocol::wire::{NostrId, Place};
 
 use super::spans::Span;
-use super::stragglers::Stragglers;
 use crate::core::Core;
 use crate::limits::*;
+use crate::net::Patience;
 use crate::net::{Found, Incoming, Purpose, RelaySet, Search, SearchId};
 use crate::wake::{Change, Part};
 
@@ -64,7 +64,7 @@ struct Page {
     is_short: bool,
     /// It went out before the slower relays had answered.
     is_early: bool,
-    stragglers: Stragglers,
+    patience: Patience,
     /// The newest first. Only those whose signatures hold, or a relay could have anyone left out.
     envelopes: BTreeMap<(Reverse<u64>, NostrId), Sent>,
 }
@@ -247,7 +247,7 @@ impl List {
             held: held.len(),
             is_short,
             is_early: false,
-            stragglers: Stragglers::default(),
+            patience: Patience::default(),
             envelopes: BTreeMap::new(),
         })
     }
@@ -269,7 +269,8 @@ impl Page {
             && core
                 .net
                 .can_spare((core.net.read() | so_far.holders) - so_far.answered, so_far.answered);
-        let is_over = has_all || self.stragglers.are_late(core, self.search);
+        let is_over =
+            has_all || self.patience.is_past_majority(&core.net, &mut core.io, self.search);
         is_over.then_some(so_far).or_else(|| core.net.finished(self.search))
     }
 

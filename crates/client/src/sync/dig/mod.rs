@@ -11,7 +11,6 @@ mod backlog;
 mod bursts;
 mod list;
 mod spans;
-mod stragglers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -8,18 +8,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use folkmoot_pool::Budget;
 use folkmoot_protocol::ids::MemberKey;
 use folkmoot_protocol::wire::NostrId;
 use tracing::info;
 
+use super::ledger::{Ledger, Meter};
 use crate::core::Core;
 use crate::limits::*;
 use crate::net::{Incoming, Topic};
 
 #[derive(Debug, Default)]
 pub struct Floods {
-    published: BTreeMap<MemberKey, Published>,
+    /// The dates and sizes of each junior's newest envelopes, which each stock relay sends again on every new connection.
+    newest: BTreeMap<MemberKey, BTreeMap<(u64, NostrId), usize>>,
     ignored: BTreeSet<MemberKey>,
     /// Since when an ending has been queued.
     ending_since: Option<Duration>,
@@ -28,27 +29,17 @@ pub struct Floods {
     cleared: Option<usize>,
 }
 
-#[derive(Debug, Default)]
-struct Published {
-    /// Among control events, against [`STAFF_FLOOD`].
-    flood: Budget,
-    /// On any stream, against [`STAFF_BUSY`].
-    busy: Budget,
-    /// The dates and sizes of the newest envelopes, which each stock relay sends again on every new connection.
-    newest: BTreeMap<(u64, NostrId), usize>,
-}
-
 impl Floods {
     /// Counts an envelope from a stream. Its signature must hold, or a relay could frame anyone.
-    pub fn count(&mut self, core: &Core, incoming: &Incoming) {
+    pub fn count(&mut self, core: &Core, ledger: &mut Ledger, incoming: &Incoming) {
         let (envelope, is_control) =
             (&incoming.event, matches!(incoming.topic, Some(Topic::Control(_))));
         if incoming.topic.is_some()
             && core.is_junior(envelope.pubkey)
             && envelope.authenticate().is_ok()
         {
-            self.count_signed(core, envelope.pubkey, envelope.content.len(), is_control);
-            let newest = &mut self.published.entry(envelope.pubkey).or_default().newest;
+            Self::count_signed(core, ledger, envelope.pubkey, envelope.content.len(), is_control);
+            let newest = self.newest.entry(envelope.pubkey).or_default();
             newest.insert((envelope.created_at, envelope.id), envelope.content.len());
             if newest.len() > NEWEST_CONTROL as usize {
                 newest.pop_first();
@@ -57,18 +48,28 @@ impl Floods {
     }
 
     /// The same for anything that is known to be by `author`.
-    pub fn count_signed(&mut self, core: &Core, author: MemberKey, bytes: usize, is_control: bool) {
+    pub fn count_signed(
+        core: &Core,
+        ledger: &mut Ledger,
+        author: MemberKey,
+        bytes: usize,
+        is_control: bool,
+    ) {
         if core.is_junior(author) {
-            let published = self.published.entry(author).or_default();
-            published.busy.charge(bytes, STAFF_BUSY, core.io.now);
+            ledger.charge(author, Meter::Busy, bytes, core.io.now);
             if is_control {
-                published.flood.charge(bytes, STAFF_FLOOD, core.io.now);
+                ledger.charge(author, Meter::Flood, bytes, core.io.now);
             }
         }
     }
 
     /// The juniors whom we should not read, if we are about to end a term. Its holder may have appointed the flooder.
-    pub fn ignored(&mut self, core: &mut Core, ends_a_term: bool) -> BTreeSet<MemberKey> {
+    pub fn ignored(
+        &mut self,
+        core: &mut Core,
+        ledger: &Ledger,
+        ends_a_term: bool,
+    ) -> BTreeSet<MemberKey> {
         if !ends_a_term {
             self.ignored.clear();
             (self.ending_since, self.has_waited) = (None, false);
@@ -81,11 +82,12 @@ impl Floods {
         let since = *self.ending_since.get_or_insert(core.io.now);
         self.has_waited = core.io.due(since + FED_GAP);
         let has_stock = !(core.net.open() - core.net.with_feeds()).is_empty();
-        for (&flooder, Published { flood, busy, newest }) in &self.published {
-            let is_busy = busy.available_at(STAFF_BUSY) > core.io.now
-                || (has_stock && newest.values().sum::<usize>() > STAFF_HEAP_BYTES);
+        for flooder in ledger.authors(Meter::Busy) {
+            let newest = self.newest.get(&flooder).into_iter().flat_map(BTreeMap::values);
+            let is_busy = ledger.is_over(flooder, Meter::Busy, core.io.now)
+                || (has_stock && newest.sum::<usize>() > STAFF_HEAP_BYTES);
             let is_in_the_way =
-                flood.available_at(STAFF_FLOOD) > core.io.now || (self.has_waited && is_busy);
+                ledger.is_over(flooder, Meter::Flood, core.io.now) || (self.has_waited && is_busy);
             if is_in_the_way && core.is_junior(flooder) && self.ignored.insert(flooder) {
                 info!(%flooder, "ending a term without reading the rest of a flood");
             }
