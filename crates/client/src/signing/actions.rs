@@ -10,11 +10,11 @@ use folkmoot_protocol::limits::{MAX_BATCH, MAX_EDITS, MAX_NAME_BYTES};
 use folkmoot_protocol::text;
 
 use crate::core::Core;
+use crate::keys::request_keys;
 use crate::limits::*;
 use crate::log::private_channels::{sealed_in, sealing_epoch};
 use crate::log::{rules, urls};
 use crate::signing::seal_text;
-use crate::steward::request_keys;
 use crate::{InviteTerms, Refusal, RelayList, Setting, StaffCommand, View};
 
 /// Whether the fold, as we have it, lets us do this.
