@@ -51,8 +51,13 @@ Two failures there looked like ours and were the driver's: `fill` left React's f
 ## What is left
 
 - The client has one thread. Banning 3,000 stopped it for 3.2 s. scrypt takes 0.6 to 0.9 s, against 0.2 natively, and the module keeps its 64 MB. A throwaway worker would cure the second.
-- A damaged community cannot be forgotten, since `forget` needs it open, and the error speaks of `moot`.
 - Chromium buffered an unfinished WebSocket message of 500 MB, unseen by any script. A streamed `fetch` could bound that for our own relay, but a hostile one would not offer it.
 - The relay check does not warn of a relay without CORS headers. Chat worked on those.
 - WebKitGTK 2.50 refused the private file system, and chatted with files faked in memory. We refuse to run instead, since the key would go with the tab.
 - Safari, real phones and power cuts are untested.
+
+## What the module is made of
+
+With files and linked devices it had grown to 8.4 MB: 2.91 with gzip, and 2.09 with Brotli. By the names of its functions, with gzip: the client 0.53 MB, SQLite 0.36, B-tree maps 0.32,
+sorting 0.22 (1.4 MB before compression, most of it from collecting into those maps), and data 0.29. `opt-level = "z"` for all but the hashes and the curve gave 6.5, 2.53 and 1.92.
+With the scripts and fonts that still misses 2 MB, so it was not taken. The standard library's own `optimize_for_size` would remove most of the sorting, but needs an unstable build.

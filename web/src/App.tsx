@@ -8,7 +8,7 @@ import { useStore } from "./state/store";
 import { dropRepeatedClicks } from "./ui/aim";
 import { Boundary } from "./ui/Boundary";
 import { Button } from "./ui/Button";
-import { Toasts } from "./ui/Overlay";
+import { DialogHost, Toasts } from "./ui/Overlay";
 import { Loading } from "./ui/States";
 import { AddCommunity } from "./welcome/AddCommunity";
 import { BackupStep, FirstRun, Unlock } from "./welcome/FirstRun";
@@ -56,6 +56,7 @@ function Screen() {
     <Welcome step={3} title="Find your people">
       <UnopenedNotice />
       <AddCommunity />
+      <DialogHost />
     </Welcome>
   );
 }

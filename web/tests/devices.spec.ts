@@ -1,6 +1,7 @@
 // One member on several devices.
 
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import type { Backup } from "../src/api/types.ts";
 import { expect, invite, type Member, test, type World } from "./world.ts";
 
@@ -161,4 +162,22 @@ test("a community that the member has left and removed does not come back", asyn
   const device = await restore(world, file);
   expect(await device.bot.call("restore", { from: await invite(ada.bot) })).toEqual([stays]);
   for (const each of [bede, device]) expect(ready(each)?.communities).toEqual([stays]);
+});
+
+test("a community whose files are damaged is fetched again from the list", async ({ world }) => {
+  const [ada] = await world.community("Ada");
+  await ada.say("Before the damage");
+  await expect(ada.post("Before the damage")).toContainText("Saved on");
+  await ada.bot.call("backup", { passphrase: SECRET });
+  await expect.poll(() => ready(ada)?.restorable).toHaveLength(1);
+  await ada.bot.call("prefer", { key: "theme", value: "dark" });
+  const folder = join(ada.app.home, "communities", ada.bot.community?.id ?? "");
+  await ada.app.kill();
+  rmSync(join(folder, "state.db-wal"), { force: true });
+  writeFileSync(join(folder, "state.db"), "not a database ".repeat(1000));
+  await ada.restart();
+  await ada.button("fetch it again").click();
+  await ada.inspect("refetch");
+  await ada.submit("Delete and fetch");
+  await expect(ada.post("Before the damage")).toBeVisible();
 });

@@ -9,15 +9,18 @@ import { type Frame, records } from "./records.ts";
 export class Front {
   /** Is shown each frame and each binary record on its way to a client, and says whether to hold it back. */
   holds: (frame: Frame) => boolean = () => false;
+  /** Whether a page may read the relay's `Date`. */
+  exposesDate = true;
   private held: (() => void)[] = [];
   private readonly server = createServer();
   private readonly sockets = new WebSocketServer({ server: this.server });
 
   private constructor(relay: string) {
     this.server.on("request", ({ headers }, reply) => {
-      request(relay.replace(/^ws/, "http"), { headers }, (answer) =>
-        answer.pipe(reply.writeHead(answer.statusCode ?? 502, answer.headers)),
-      )
+      request(relay.replace(/^ws/, "http"), { headers }, (answer) => {
+        if (!this.exposesDate) delete answer.headers["access-control-expose-headers"];
+        answer.pipe(reply.writeHead(answer.statusCode ?? 502, answer.headers));
+      })
         .on("error", () => reply.destroy())
         .end();
     });

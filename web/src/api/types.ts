@@ -10,7 +10,7 @@ addresses: Array<string> | null, } | { "method": "unlock", passphrase: string,
  */
 key: string | null, } | { "method": "rename", name: string, } | { "method": "protect", passphrase: string | null, current: string | null, } | { "method": "backup", passphrase: string, current: string | null, } | { "method": "preview", link: string, } | { "method": "join", link: string, } | { "method": "create", name: string, relays: Array<string>, } | { "method": "forget", target: string, 
 /**
- * Even if the relays cannot be told of that.
+ * Even if the relays cannot be told of that, or its files cannot be opened.
  */
 force: boolean | null, };
 
@@ -75,6 +75,10 @@ export type Account = { "state": "absent" } | { "state": "locked" } | { "state":
  * Why each of the home's other communities could not be opened.
  */
 unopened: Array<string>, 
+/**
+ * Their ids, in the same order.
+ */
+unopenedIds: Array<string>, 
 /**
  * The communities in the last backup that this home wrote, or was restored from.
  */

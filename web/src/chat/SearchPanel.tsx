@@ -121,8 +121,7 @@ function Unsearched({ gaps, searchFurther }: { gaps: Gap[]; searchFurther(): Pro
   const open = gaps.filter(({ cause }) => cause !== "lost" && cause !== "expired");
   const channels = new Set(open.map(({ channel }) => channel));
   if (gaps.length === 0) return null;
-  if (channels.size === 0)
-    return <p className="help">Messages that the relays no longer have cannot be searched.</p>;
+  if (channels.size === 0) return <p className="help">Messages that the relays no longer have cannot be searched.</p>;
   return (
     <>
       <p className="help">

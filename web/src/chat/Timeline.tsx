@@ -119,7 +119,9 @@ function Jump({ feed }: { feed: Feed }) {
 function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; state: Omit<FeedState, "missed"> }) {
   const { posts, hasOlder, locked, partial, gaps, error } = state;
   const hasExpired = gaps.some(({ cause }) => cause === "expired");
-  const start = hasExpired ? `The kept history of #${channel.name} begins here` : `This is where #${channel.name} begins`;
+  const start = hasExpired
+    ? `The kept history of #${channel.name} begins here`
+    : `This is where #${channel.name} begins`;
   const community = useCommunity();
   const Icon = channelIcon(channel);
   if (error) return <Failed error={error} retry={() => feed.retry()} />;

@@ -20,12 +20,13 @@ import { BackupReminder } from "../site/BackupReminder";
 import { isSite } from "../site/mode";
 import { UpdateOffer } from "../site/UpdateOffer";
 import { useCommunity } from "../state/community";
-import { messageOf } from "../state/overlays";
+import { messageOf, openDialog } from "../state/overlays";
 import { prefer, usePreferences } from "../state/preferences";
 import { useStore } from "../state/store";
 import { useSettled } from "../state/time";
 import { short } from "../ui/format";
 import { Tagged } from "../ui/Person";
+import { RefetchDialog } from "./Leave";
 
 interface Notice {
   icon: LucideIcon;
@@ -168,11 +169,17 @@ function VoidNotice() {
 /** A community that is missing from the list must not look as if it had never been there. */
 export function UnopenedNotice() {
   const account = useStore((store) => store.account);
-  return (account?.state === "ready" ? account.unopened : []).map((why) => (
-    <p key={why} className="banner trouble">
+  if (account?.state !== "ready") return null;
+  return account.unopenedIds.map((id, i) => (
+    <p key={id} className="banner trouble">
       <HardDrive />
       <span>
-        {messageOf(why)} {isSite ? "Then reload this page." : "Then start “moot app” again."}
+        {isSite
+          ? `${account.unopened[i]?.split(": ")[0]}. Reload this page, and if that does not help,`
+          : `${messageOf(account.unopened[i])} Then start “moot app” again. Or`}{" "}
+        <button type="button" className="link" onClick={() => openDialog(<RefetchDialog id={id} />)}>
+          fetch it again
+        </button>
       </span>
     </p>
   ));

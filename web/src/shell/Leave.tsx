@@ -38,3 +38,15 @@ export function ForgetDialog() {
     </FormDialog>
   );
 }
+
+export function RefetchDialog({ id }: { id: string }) {
+  const refetch = () => call("forget", { target: id, force: true });
+  return (
+    <FormDialog title="Fetch this community again?" submit="Delete and fetch" tone="danger" onSubmit={refetch}>
+      <p>
+        This deletes its files from this device, with whatever was still queued. All that the relays hold then comes
+        back. If it does not, paste any invite to it.
+      </p>
+    </FormDialog>
+  );
+}

@@ -116,6 +116,12 @@ impl Devices {
         self.wish(|wishes| wishes.is_changed = true);
     }
 
+    /// Its files were damaged, and are gone. It is opened afresh if it is in the list.
+    pub fn fetch_again(&self, id: CommunityId) {
+        lock(&self.notes).release(id);
+        self.wish(|wishes| wishes.is_changed = true);
+    }
+
     /// The communities that the last backup would find, in the list on one of its relays that is still `in_use`.
     pub fn restorable(&self, in_use: &BTreeSet<String>) -> BTreeSet<CommunityId> {
         let named = self.home.backed_up_relays().into_values().flatten();

@@ -87,8 +87,12 @@ impl Notes {
 
     pub fn unlist(&mut self, id: CommunityId, now_ms: u64) {
         self.account.set(format!("{COMMUNITY}{id}"), Value::Null, now_ms);
-        self.held.remove(&id);
+        self.release(id);
         self.marks.remove(&id);
+    }
+
+    pub fn release(&mut self, id: CommunityId) {
+        self.held.remove(&id);
     }
 
     /// Returns whether this device has not had it before.

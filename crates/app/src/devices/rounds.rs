@@ -95,7 +95,7 @@ impl Rounds {
         for (url, communities) in tour {
             visits.push(visit(url, communities));
         }
-        let mut outcome = Ok(());
+        let mut outcome = devices.apply(account).await;
         while let Some(served) = visits.next().await {
             unserved.retain(|id| !served.iter().flatten().any(|served| served == id));
             outcome = outcome.and(devices.apply(account).await);

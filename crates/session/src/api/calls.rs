@@ -53,7 +53,7 @@ pub enum AccountCall {
     /// Deletes a community's files from this home, after taking back any request to join it.
     Forget {
         target: Id<CommunityId>,
-        /// Even if the relays cannot be told of that.
+        /// Even if the relays cannot be told of that, or its files cannot be opened.
         force: Option<bool>,
     },
 }

@@ -74,6 +74,9 @@ pub enum Account {
         communities: Vec<Id<CommunityId>>,
         /// Why each of the home's other communities could not be opened.
         unopened: Vec<String>,
+        /// Their ids, in the same order.
+        #[serde(rename = "unopenedIds")]
+        unopened_ids: Vec<Id<CommunityId>>,
         /// The communities in the last backup that this home wrote, or was restored from.
         #[serde(rename = "backedUp")]
         backed_up: Vec<Id<CommunityId>>,
