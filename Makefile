@@ -226,10 +226,10 @@ test-wasm: tools
 	CARGO_TARGET_WASM32_UNKNOWN_UNKNOWN_RUNNER=$(WASM_BINDGEN)-test-runner \
 		nice -n 19 scripts/wasm-cargo test --tests -p folkmoot-protocol -p folkmoot-hash
 
-# Frame times and waits in a community of 40,000, with a channel at 400 messages a second.
-bench-web: browser build
+# Frame times and waits in a community of 40,000, in `moot app` and in the site on a slow line.
+bench-web: browser build web
 	cargo build --release --locked -p moot-lab
-	cd web && MOOT=$(TARGET)/release/moot MOOT_LAB=$(TARGET)/release/moot-lab npx playwright test --project measure
+	cd web && MOOT=$(TARGET)/release/moot MOOT_LAB=$(TARGET)/release/moot-lab npx playwright test --project measure --workers 1
 
 # Retakes the pictures in docs/screenshots.
 screenshots: browser

@@ -219,3 +219,27 @@ An independent review went through every change to an existing test, checker or 
 | The check under load counts former relays at fault when it asks for a whole page, and asks for what only a former relay holds | Accepted | Its author wrote none of the product, and another reviewer read it. It newly excuses only a page beside three or more faulty relays, which must call itself incomplete. No deadline changed, and three cases were added to the self-test |
 | The ban wave in `peak.rs` can cut the member off, and withholds a ban only while she has a primary | Accepted | The old cases have the same wave and limit. Having no primary used to panic and is now passed over, which the new case needs |
 | The new test of a void channel in a move also has many such channels | Stricter | Its two old cases and their assertion stay |
+
+## Changes that came with stored gaps, other people's relays and the new formats
+
+A reviewer who wrote none of these changes read every removed or altered line of an existing test, checker or scenario from 0cd9c06 on, and judged from the diffs. No scenario's limit or seed changed.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| Open bugs that became plain assertions, in `traces`, `witnesses`, `whole_pages` and `whole_moves` | Stricter | The scenes and limits are the same |
+| Tests of `slow-holders`, a replay on wiped stock relays, `older-program-unmarked`, `made-up-ban-closes-an-invite` and a rolled-back snapshot assert the limit | Accepted | Each limit is in the threat model with a checked argument. They no longer show a wish, only what happens |
+| `held_messages`, `junk`, `invites` and `holes.spec.ts` expect a gap to be filled | Stricter | They still require the gap to be reported first |
+| The open test of `page-leaves-two-slow-relays` is gone | As strict | `filled_gaps` has the same relays, and requires both the warning and the later message |
+| Reads after a rescue must exit with 4 | Stricter | They had to exit with 0, which hid a real gap. Any other warning still fails |
+| The slow line's open bug is tried at five moments | Stricter | One moment had begun to pass by chance |
+| `saved_at_three` judges every saved message | Stricter | It skipped those near a restriction |
+| The self-test's calm record may break `put_out_reads_nothing` | Accepted | It was recorded by a program with that fault, and must break exactly that |
+| The check under load lets the owner go on with a move until 90 s after the faults | Accepted | That is the documented time. It was changed after seed 9102 failed, where a set-up of 74 s had eaten 30 s of it. Seeds with a short set-up are judged as before |
+| The replay in the check under load, and `costs`, tell chat by its author as well as its write key | As strict | Staff's marks gained a write key. The same events are replayed and compared |
+| A private channel is first named with an empty text, in 16 set-ups and the simulator | Accepted | A name now needs the channel's key. No test read it. The simulator no longer tries names there, which `dealt_keys` and the command line's tests do |
+| Two tests of a stopped private channel stop the last steward too | As strict | With one online the channel now goes on, which has its own test |
+| Two tests in `unattested` drop the key piece | Accepted | Their premise is that the owner cannot get that key |
+| The relay's test of junk in a list has 33,000 envelopes, not 300 among 2,000 addresses | As strict | It still exceeds what one page may look at |
+| The relay's test of a full quota uses notes, with the rule for one address off | As strict | Keyless envelopes no longer expire. `shares` tests the other rule |
+| `send --lines` is matched by the first eight digits of each id | As strict, nearly | Its JSON is now one value at the end, which a killed sender never prints |
+| The lab's histories renew the request key after each demotion | Harder | A steward now does so. Times from before and after are of slightly different histories |

@@ -1,9 +1,10 @@
 // Builds the static site: the same app, with the client that `make web` has compiled into `wasm/`.
 
 import { hash } from "node:crypto";
-import { readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join, relative } from "node:path";
 import { fileURLToPath } from "node:url";
+import { brotliCompressSync } from "node:zlib";
 import { build, defaultClientConditions, mergeConfig, type Plugin, type UserConfig } from "vite";
 import app from "./vite.config.ts";
 
@@ -69,6 +70,9 @@ const installable: Plugin = {
         },
       },
     });
+    // A host that compresses as it serves makes the module over a third larger than this.
+    for (const path of paths.filter((path) => /\.(wasm|js|css|json)$/.test(path)))
+      writeFileSync(join(dir, `${path}.br`), brotliCompressSync(readFileSync(join(dir, path))));
   },
 };
 

@@ -33,8 +33,9 @@ function caddyfile({ folder, relays }: World, host: string): string {
     bind 127.0.0.1
     tls internal
     root * ${resolve("site")}
-    encode zstd gzip
-    file_server
+    file_server {
+      precompressed br
+    }
     ${Array.from(headers, ([, name, value]) => `header ${name} "${value}"`).join("\n")}
     ${relays.map(({ url }, i) => `reverse_proxy /relay-${i} ${new URL(url).host}`).join("\n")}
   }`;
