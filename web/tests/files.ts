@@ -72,11 +72,11 @@ export async function expectPixels(picture: Locator, size: [number, number]) {
 
 /** The route for files, as docs/reference/local-api.md describes it. */
 export function filesOf({ api, token }: App, community: string) {
-  const ask = (query: object, body?: Buffer, bearer = token) =>
+  const ask = (query: object, body?: Buffer | Blob, bearer = token) =>
     fetch(`http://${new URL(api).host}/files/${community}?${new URLSearchParams({ ...query })}`, {
       method: body ? "POST" : "GET",
       headers: { authorization: `Bearer ${bearer}` },
-      body: body && new Uint8Array(body),
+      body: body && new Blob([body as BlobPart]),
     });
   return {
     ask,

@@ -112,6 +112,17 @@ fn files_follow_a_change_of_relays_or_of_servers_and_those_of_a_private_channel_
 }
 
 #[test]
+fn a_relay_that_carries_one_community_takes_its_files_after_a_rotation_too() {
+    let mut world = World::on(Kind::Ours, 1);
+    let carry = format!("--carry={}=4MB", world.owner.ok(["relays", "key"]).trim());
+    world.relays[0].restart_with(&[&carry]);
+    let [ann] = world.admit(["ann"]);
+    world.owner.ok(["rotate"]);
+    let post = ann.field(["send", "general", "--file", &write(&ann, "file", b"hello")], "id");
+    assert_eq!(download(&world.owner, &post), "hello");
+}
+
+#[test]
 fn a_stock_relay_is_not_counted_among_the_servers() {
     let world = World::on(Kind::Ours, 1);
     let (olive, stock) = (&world.owner, world.spare_relay_of(Kind::Stock, "stock"));
