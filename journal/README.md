@@ -43,6 +43,8 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## The client, the command line and the app
 
 - [Taking back a request to join or to leave](taking-a-request-back.md)
+- [Images and files](files.md)
+- [Threads, pins and links](threads.md)
 - [Slow mode on two devices](slow-mode-on-two-devices.md)
 - [Listing a post after what its author had seen](order-follows-causes.md)
 - [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)

@@ -33,6 +33,9 @@ pub const MAX_REACTIONS_PER_MEMBER: usize = 20;
 /// Members that one message notifies. Each is a tag, and relays limit tags.
 pub const MAX_MENTIONS: usize = 16;
 
+/// Pins that a channel shows: those of the newest posts. A reader may have to fetch a page for each.
+pub const MAX_PINS: usize = 50;
+
 /// Files of one post. Their records fit a payload beside the longest text.
 pub const MAX_ATTACHMENTS: usize = 10;
 

@@ -191,9 +191,11 @@ impl Publisher<'_> {
     ) -> Envelope {
         let amended =
             content.body.amends().map(|_| Tag::amendments(address_secret, content.channel));
+        let root = content.body.post().and_then(|post| post.thread);
+        let thread = root.map(|root| Tag::thread(address_secret, content.channel, root));
         let mentioned = mentioned.iter().map(|&member| Tag::mentions(address_secret, member));
         // Relays take no more mentions than a post can have.
-        let further = amended.into_iter().chain(mentioned.take(MAX_MENTIONS));
+        let further = amended.or(thread).into_iter().chain(mentioned.take(MAX_MENTIONS));
         let addresses: Vec<_> =
             [Tag::channel(address_secret, content.channel)].into_iter().chain(further).collect();
         Envelope::with_proof(Some(proof), self.key, KIND, self.date, &addresses, sealed)

@@ -24,6 +24,7 @@ pub mod files;
 pub mod history;
 pub mod label;
 mod limits;
+pub mod link;
 pub mod names;
 pub mod plan;
 pub mod present;

@@ -2,7 +2,8 @@
 
 use folkmoot_client::{InviteTerms, Setting, StaffCommand, View};
 use folkmoot_protocol::control::{Field, Rank};
-use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
+use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, Scope};
+use folkmoot_protocol::limits::MAX_PINS;
 use rand::CryptoRng;
 
 use crate::api::{ChannelChange, Done, Id, RoleChange, SettingsChange, StaffCall, bare};
@@ -108,6 +109,9 @@ pub fn staff(
         StaffCall::Timeout { member, seconds } => {
             set(Field::Timeout(member.0), Setting::Number(now_s + u64::from(seconds)))
         }
+        StaffCall::Pin { channel, post, at, on } => {
+            pin(view, channel.0, post.0, on.then_some(at / 1000))?
+        }
         StaffCall::RemovePost { author, post } => raise(Field::MessageRemoved(author.0, post.0)),
         StaffCall::Rotate { channel } => {
             StaffCommand::Rotate(channel.map_or(Scope::Community, |id| Scope::Channel(id.0)))
@@ -168,6 +172,25 @@ pub fn staff(
         }
     };
     Ok(Work::Commands(vec![command]))
+}
+
+/// Pins the post of this Unix `second`, or without one takes its pin away.
+pub fn pin(
+    view: &View,
+    channel: ChannelId,
+    post: MessageId,
+    second: Option<u64>,
+) -> Result<StaffCommand> {
+    let last = view.pins(channel).get(MAX_PINS - 1).copied();
+    if last.zip(second).is_some_and(|((_, oldest), second)| second < oldest) {
+        return Err(Error::invalid(format!(
+            "a channel shows the pins of {MAX_PINS} messages, and this one is older than all of them"
+        )));
+    }
+    Ok(StaffCommand::Edit(vec![(
+        Field::Pinned(channel, post),
+        Setting::Number(second.map_or(0, |second| second.max(1))),
+    )]))
 }
 
 fn undoing(undo: audit::Undo, done: &mut Done) -> Work {

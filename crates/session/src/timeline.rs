@@ -21,6 +21,10 @@ pub struct Post {
     /// Empty once deleted.
     pub text: String,
     pub reply_to: Option<MessageId>,
+    /// The root of the thread that it is in.
+    pub thread: Option<MessageId>,
+    /// If it is such a root.
+    pub replies: Option<Replies>,
     pub mentions: Vec<MemberKey>,
     /// Their names are safe to show and to save under. None once deleted.
     #[serde(serialize_with = "crate::api::Attached::all")]
@@ -61,6 +65,11 @@ impl Post {
         self.files.first().filter(|_| self.text.is_empty()).map_or(&self.text, |file| &file.name)
     }
 
+    /// The root of the thread that it is in, or would begin.
+    pub fn root(&self) -> MessageId {
+        self.thread.unwrap_or(self.id)
+    }
+
     pub fn cursor(&self) -> Cursor {
         Cursor { at_ms: self.at_ms, id: self.id }
     }
@@ -70,6 +79,32 @@ impl Post {
 pub struct Reaction {
     pub emoji: String,
     pub by: Vec<MemberKey>,
+}
+
+/// Those of a thread's replies that this home has. The counts stop at 100.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Replies {
+    pub count: usize,
+    /// Others' replies since the member last read the thread on this device, or answered in it.
+    pub unread: usize,
+    pub last: MessageId,
+    pub last_ms: u64,
+}
+
+/// Which posts of a channel are meant.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    All,
+    /// Those that are in no thread.
+    Main,
+    /// This root, and the replies in its thread.
+    Thread(MessageId),
+}
+
+impl Part {
+    pub fn of(thread: Option<MessageId>, without_threads: bool) -> Self {
+        thread.map_or(if without_threads { Self::Main } else { Self::All }, Self::Thread)
+    }
 }
 
 /// How many of the community's relays have acknowledged a message.
@@ -172,6 +207,8 @@ impl Post {
             at_ms,
             text: String::new(),
             reply_to: None,
+            thread: None,
+            replies: None,
             mentions: Vec::new(),
             files: Vec::new(),
             edited: false,

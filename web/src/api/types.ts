@@ -20,13 +20,33 @@ export type ChatCall = { "method": "follow", channel: string, } | { "method": "u
 /**
  * The date of the first post that was on screen. Mentions before it stay unread.
  */
-from: number | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, 
+from: number | null, 
+/**
+ * Only this root and its replies.
+ */
+thread: string | null, 
+/**
+ * Only the posts that are in no thread.
+ */
+withoutThreads: boolean | null, } | { "method": "typing" } | { "method": "send", channel: string, text: string, replyTo: string | null, mentions: Array<string>, 
+/**
+ * The root of the thread to post in.
+ */
+thread: string | null, 
 /**
  * The `record` of each uploaded file.
  */
 files: Array<string> | null, } | { "method": "discard", record: string, } | { "method": "react", channel: string, post: string, emoji: string, on: boolean, } | { "method": "edit", channel: string, post: string, text: string, } | { "method": "delete", channel: string, post: string, } | { "method": "cancel", post: string, } | { "method": "dismiss", post: string, } | { "method": "dismissAtRisk" } | { "method": "cancelWork", work: string, } | { "method": "leave" };
 
-export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, limit: number, fetch: boolean, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" };
+export type ReadCall = { "method": "posts", channel: string, anchor: Anchor, 
+/**
+ * Only this root and its replies.
+ */
+thread: string | null, 
+/**
+ * Only the posts that are in no thread.
+ */
+withoutThreads: boolean | null, limit: number, fetch: boolean, } | { "method": "post", channel: string, post: Cursor, } | { "method": "threads", channel: string, limit: number, } | { "method": "pins", channel: string, } | { "method": "search", text: string, channel: string | null, limit: number, } | { "method": "unsearched", channel: string | null, fetch: boolean, } | { "method": "members", channel: string | null, query: string | null, offset: number, limit: number, } | { "method": "banned", query: string | null, offset: number, limit: number, } | { "method": "member", member: string, } | { "method": "select", since: number | null, until: number | null, invite: string | null, } | { "method": "arrivals", since: number, until: number, steps: number, } | { "method": "lockout" } | { "method": "invites" } | { "method": "applicants" } | { "method": "queuedWork" } | { "method": "audit", by: string | null, voidOnly: boolean, offset: number, limit: number, } | { "method": "planUndo", by: string, since: number, includeLate: boolean | null, } | { "method": "planUndoEntry", action: string, } | { "method": "auditItems", action: string, } | { "method": "channelMembers", channel: string, } | { "method": "holders", role: string, } | { "method": "trust" } | { "method": "fileServers" };
 
 export type StaffCall = { "method": "grant", member: string, role: string, 
 /**
@@ -36,7 +56,7 @@ replace: boolean | null, } | { "method": "demote", member: string, } | { "method
 /**
  * Also revokes the invites that they came by.
  */
-revokeInvites: boolean | null, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
+revokeInvites: boolean | null, reason: string, } | { "method": "unban", members: Array<string>, } | { "method": "timeout", member: string, seconds: number, } | { "method": "pin", channel: string, post: string, at: number, on: boolean, } | { "method": "removePost", author: string, post: string, } | { "method": "rotate", 
 /**
  * A private channel, to change its key and not the community's.
  */
@@ -300,7 +320,15 @@ unverified: boolean,
 /**
  * It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
  */
-unchecked: boolean, replyTo: Quote | null, mentions: Array<Person>, files: Array<Attached>, reactions: Array<Reaction>, 
+unchecked: boolean, replyTo: Quote | null, 
+/**
+ * The root of the thread that it is in.
+ */
+thread: string | null, 
+/**
+ * If it is such a root.
+ */
+replies: Replies | null, pinned: boolean, mentions: Array<Person>, files: Array<Attached>, reactions: Array<Reaction>, 
 /**
  * For the member's own posts, if this device sent them.
  */
@@ -344,6 +372,10 @@ text: string | null,
 /**
  * Given along with `text`.
  */
+thread: string | null, 
+/**
+ * So is this.
+ */
 files: Array<Attached>, 
 /**
  * Given in place of `text` for those.
@@ -368,6 +400,24 @@ relays: Array<string>,
 firm: boolean, };
 
 export type GapCause = "unfetched" | "skipped" | "unread" | "noKey" | "unknownAddress" | "buried" | "lost" | "expired";
+
+export type Replies = { count: number, unread: number, lastAt: number, };
+
+export type Thread = { root: string, 
+/**
+ * The root, or the latest reply if the root is deleted, hidden or not on this device.
+ */
+post: Post, replies: Replies, };
+
+export type Pins = { 
+/**
+ * Newest first.
+ */
+posts: Array<Post>, 
+/**
+ * How many more are pinned, and are hidden or could not be fetched.
+ */
+missing: number, };
 
 export type Attached = { name: string, type: string, size: number, picture: Pixels | null, };
 

@@ -1,7 +1,7 @@
-import { Bell, BellOff, Search, Settings2, Users } from "lucide-react";
+import { Bell, BellOff, Pin, Search, Settings2, Users } from "lucide-react";
 import { use, useCallback, useEffect, useState } from "react";
 import { onPush } from "../api/connection";
-import type { Channel } from "../api/types";
+import type { Channel, Post } from "../api/types";
 import { ChannelDialog } from "../manage/ChannelDialog";
 import { MemberPanel } from "../people/MemberPanel";
 import { Banner } from "../shell/Banner";
@@ -9,8 +9,8 @@ import { channelIcon } from "../shell/ChannelList";
 import { ChannelKeyNotices } from "../shell/KeyNotices";
 import { Topbar } from "../shell/Topbar";
 import { CommunityId, may, useAsk, useSeat } from "../state/community";
-import { complain, openDialog, setPanel, useOverlays } from "../state/overlays";
-import { useRoute } from "../state/route";
+import { complain, openDialog, setPanel, toast, useOverlays } from "../state/overlays";
+import { redirect, threadHref, useRoute } from "../state/route";
 import { isMuted, mute, settingsOf } from "../state/settings";
 import { useStore } from "../state/store";
 import { nowIn, useLongHidden } from "../state/time";
@@ -19,12 +19,14 @@ import { Composer } from "./Composer";
 import { amend, type Intent } from "./drafts";
 import { Feed } from "./feed";
 import { SearchPanel } from "./SearchPanel";
+import { PinsAndThreads, ThreadBar } from "./Threads";
 import { Timeline } from "./Timeline";
+import { threadMarked } from "./Unseen";
 
-function useFeed(channel: string): Feed {
+function useFeed(channel: string, thread?: string): Feed {
   const community = use(CommunityId);
   const ask = useAsk();
-  const [feed] = useState(() => new Feed(ask, channel, nowIn(community)));
+  const [feed] = useState(() => new Feed(ask, channel, nowIn(community), thread));
   const member = useSeat((seat) => seat.community.membership === "member");
   const held = useSeat((seat) => seat.community.hold !== null);
   const sought = useRoute((route) => route.post);
@@ -45,21 +47,41 @@ function useFeed(channel: string): Feed {
     };
   }, [ask, channel, linked, member]);
   useEffect(() => {
-    if (linked) sought ? feed.show(sought) : feed.showNewest();
-  }, [feed, linked, sought]);
+    if (!linked) return;
+    threadMarked.then(() => (sought ? feed.show(sought) : feed.showNewest()));
+    if (!sought) return;
+    // Whatever names a post need not know whether it is in a thread.
+    const leadOn = (post: Post | null) => {
+      if (useRoute.getState().post !== sought) return;
+      if (!post) toast("That message is hidden, or could not be fetched.", "trouble");
+      else if (post.thread && !feed.holds(post)) redirect(threadHref(community, channel, post.thread, post));
+    };
+    ask("post", { channel, post: { at: sought.at, id: sought.id } }).then(leadOn, complain);
+  }, [ask, community, channel, feed, linked, sought]);
   useEffect(() => {
     if (!held) feed.mend();
   }, [feed, held]);
   return feed;
 }
 
+function Conversation({ channel, thread }: { channel: Channel; thread?: string }) {
+  const feed = useFeed(channel.id, thread);
+  const setIntent = useCallback((intent?: Intent) => amend(feed.draft, { intent }), [feed]);
+  return (
+    <div className="conversation">
+      {thread && <ThreadBar channel={channel} />}
+      <Timeline channel={channel} feed={feed} onIntent={setIntent} />
+      <Composer channel={channel} feed={feed} onIntent={setIntent} />
+    </div>
+  );
+}
+
 export function ChannelView({ channel }: { channel: Channel }) {
-  const feed = useFeed(channel.id);
-  const setIntent = useCallback((intent?: Intent) => amend(channel.id, { intent }), [channel.id]);
+  const thread = useRoute((route) => route.thread);
   const panel = useOverlays((overlays) => overlays.panel);
   const manages = useSeat(({ community }) => may(community, "channels") || may(community, "moderate"));
   const muted = useStore((store) => isMuted(settingsOf(store), channel.id));
-  const toggle = (which: "search" | "members") => ({
+  const toggle = (which: NonNullable<typeof panel>) => ({
     "aria-pressed": panel === which,
     onPress: () => setPanel(panel === which ? null : which),
   });
@@ -79,16 +101,15 @@ export function ChannelView({ channel }: { channel: Channel }) {
           aria-pressed={muted}
           onPress={() => mute(channel.id, !muted)}
         />
+        <IconButton icon={Pin} label="Pins and threads" {...toggle("kept")} />
         <IconButton icon={Search} label="Search" {...toggle("search")} />
         <IconButton icon={Users} label="Members" {...toggle("members")} />
       </Topbar>
       <Banner />
       <ChannelKeyNotices channel={channel} />
       <div className="columns">
-        <div className="conversation">
-          <Timeline channel={channel} feed={feed} onIntent={setIntent} />
-          <Composer channel={channel} feed={feed} onIntent={setIntent} />
-        </div>
+        <Conversation key={thread} channel={channel} thread={thread} />
+        {panel === "kept" && <PinsAndThreads channel={channel} />}
         {panel === "members" && <MemberPanel channel={channel} />}
         {panel === "search" && <SearchPanel channel={channel} />}
       </div>

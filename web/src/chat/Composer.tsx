@@ -40,7 +40,7 @@ export function Composer(props: Props) {
   const reason = barrier(useCommunity(), props.channel, useNow(1000));
   return (
     <div className="composer">
-      <Outgoing draft={props.channel.id} />
+      <Outgoing draft={props.feed.draft} />
       {reason ? (
         <p className="barrier">
           <Lock /> {reason}
@@ -59,11 +59,12 @@ function Editor({ channel, feed, onIntent }: Props) {
   const listId = useId();
   const typedAt = useRef(0);
   const lastSent = useRef<Promise<Editable | undefined>>(undefined);
-  const { intent, named, text: unsent } = useChannelDraft(channel.id);
+  const { intent, named, text: unsent } = useChannelDraft(feed.draft);
   const editing = intent?.kind === "edit" ? intent.post : undefined;
   const text = editing?.text ?? unsent;
-  const staged = useStaged(channel.id);
+  const staged = useStaged(feed.draft);
   const isEmpty = text.trim() === "" && (editing !== undefined || staged.length === 0);
+  const place = `#${channel.name}${feed.thread ? ", in this thread" : ""}`;
   const purpose = intent && intent.kind + intent.post.id;
   const [caret, setCaret] = useState(0);
   const [highlighted, setHighlighted] = useState(0);
@@ -80,7 +81,7 @@ function Editor({ channel, feed, onIntent }: Props) {
   const choice = choices[highlighted % choices.length];
 
   const write = (text: string, people = named) =>
-    editing ? onIntent({ kind: "edit", post: { id: editing.id, text } }) : amend(channel.id, { text, named: people });
+    editing ? onIntent({ kind: "edit", post: { id: editing.id, text } }) : amend(feed.draft, { text, named: people });
 
   useEffect(() => {
     // On a phone, focus would raise the keyboard over the channel just opened.
@@ -116,11 +117,11 @@ function Editor({ channel, feed, onIntent }: Props) {
       ...(answered ? [answered.author] : []),
     ];
     const mentions = [...new Set(people.map(({ key }) => key))].filter((key) => key !== me.key);
-    const restore = () => giveBack(channel.id, text, editing ? [] : named);
+    const restore = () => giveBack(feed.draft, text, editing ? [] : named);
     const deliver = (files?: string[]) => {
       const sent = editing
         ? ask("edit", { channel: channel.id, post: editing.id, text: said })
-        : ask("send", { channel: channel.id, text: said, replyTo: answered?.id, mentions, files });
+        : ask("send", { channel: channel.id, text: said, replyTo: answered?.id, mentions, thread: feed.thread, files });
       lastSent.current = sent.then(
         (id) => ({ id: editing?.id ?? id, text: said }),
         () => undefined,
@@ -134,8 +135,8 @@ function Editor({ channel, feed, onIntent }: Props) {
       return sent;
     };
     if (editing || staged.length === 0) deliver();
-    else sendWhenReady(channel.id, { text: said, send: deliver, giveBack: restore });
-    amend(channel.id, editing ? { intent: undefined } : { intent: undefined, text: "", named: [] });
+    else sendWhenReady(feed.draft, { text: said, send: deliver, giveBack: restore });
+    amend(feed.draft, editing ? { intent: undefined } : { intent: undefined, text: "", named: [] });
     if (!editing && !feed.pinned) feed.showNewest();
   };
 
@@ -183,7 +184,7 @@ function Editor({ channel, feed, onIntent }: Props) {
           ))}
         </div>
       )}
-      <DropZone draft={channel.id} place={`#${channel.name}`} />
+      <DropZone draft={feed.draft} place={place} />
       <div className="composer-box">
         {intent && (
           <p className="intent">
@@ -201,8 +202,8 @@ function Editor({ channel, feed, onIntent }: Props) {
           rows={1}
           dir="auto"
           value={text}
-          aria-label={`Message #${channel.name}`}
-          placeholder={`Message #${channel.name}`}
+          aria-label={`Message ${place}`}
+          placeholder={`Message ${place}`}
           aria-autocomplete="list"
           aria-controls={choice && listId}
           aria-activedescendant={choice && `${listId}${choice.key}`}
@@ -216,7 +217,7 @@ function Editor({ channel, feed, onIntent }: Props) {
             // An office program puts a picture of the copied text beside it.
             if (files.length === 0 || (types.includes("text/html") && types.includes("text/plain"))) return;
             event.preventDefault();
-            attach(community, channel.id, files);
+            attach(community, feed.draft, files);
           }}
           onBlur={() => setCaret(0)}
           onChange={({ target }) => {
@@ -229,7 +230,7 @@ function Editor({ channel, feed, onIntent }: Props) {
             ask("typing", {}).catch(() => {});
           }}
         />
-        <AttachButton draft={channel.id} />
+        <AttachButton draft={feed.draft} />
         <EmojiButton label="Add an emoji" onPick={(emoji) => insert(emoji)} />
         <IconButton icon={SendHorizontal} label="Send" className="send" isDisabled={isEmpty} onPress={send} />
       </div>

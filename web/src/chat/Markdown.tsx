@@ -4,6 +4,7 @@
 import { createElement, Fragment, memo, type ReactNode, useState } from "react";
 import type { Person } from "../api/types";
 import { showProfile } from "../people/Profile";
+import { withMessageLinks } from "./links";
 import { type Markup, parse } from "./markup";
 
 /** What is drawn of a long message until the reader asks for the rest, so that nobody can take over the screen. */
@@ -16,7 +17,7 @@ const draw = (nodes: Markup[], mentions: Person[]) => group(nodes.map((node) => 
 function element(node: Markup, mentions: Person[]): ReactNode {
   switch (node.kind) {
     case "text":
-      return withMentions(node.text, mentions);
+      return withMessageLinks(node.text, (text) => withMentions(text, mentions));
     case "code":
     case "pre":
       return createElement(node.kind, null, node.text);

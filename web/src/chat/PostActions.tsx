@@ -1,22 +1,47 @@
-import { Copy, Ellipsis, Pencil, Reply, ShieldX, Trash2, UserRound } from "lucide-react";
+import {
+  Copy,
+  Ellipsis,
+  Link2,
+  MessagesSquare,
+  Pencil,
+  Pin,
+  PinOff,
+  Reply,
+  ShieldX,
+  Trash2,
+  UserRound,
+} from "lucide-react";
 import { Toolbar } from "react-aria-components";
 import type { Post } from "../api/types";
 import { showProfile } from "../people/Profile";
 import { may, report, useAsk, useCommunity } from "../state/community";
 import { complain, openDialog } from "../state/overlays";
+import { goTo, threadHref } from "../state/route";
 import { IconButton } from "../ui/Button";
 import { FormDialog, Menu, MenuItem } from "../ui/Overlay";
 import type { Intent } from "./drafts";
 import { EmojiButton } from "./EmojiPicker";
+import { linkTo } from "./links";
 import { gist } from "./markup";
 
-export function PostActions({ post, onIntent }: { post: Post; onIntent(intent: Intent): void }) {
+interface Props {
+  post: Post;
+  inThread: boolean;
+  onIntent(intent: Intent): void;
+}
+
+export function PostActions({ post, inThread, onIntent }: Props) {
   const community = useCommunity();
   const ask = useAsk();
   const mine = post.author.key === community.me.key;
   const about = { channel: post.channel, post: post.id };
   const excerpt = <blockquote className="excerpt">{gist(post)}</blockquote>;
   const remove = () => ask("removePost", { author: post.author.key, post: post.id }).then(report("Message removed."));
+  const pin = () =>
+    ask("pin", { ...about, at: post.at, on: !post.pinned }).then(
+      report(post.pinned ? "Unpinned." : "Pinned."),
+      complain,
+    );
   const deleting = (
     <FormDialog title="Delete your message?" submit="Delete" tone="danger" onSubmit={() => ask("delete", about)}>
       {excerpt}
@@ -34,11 +59,29 @@ export function PostActions({ post, onIntent }: { post: Post; onIntent(intent: I
     <Toolbar className="post-actions" aria-label="Message actions">
       <EmojiButton label="React" onPick={(emoji) => ask("react", { ...about, emoji, on: true }).catch(complain)} />
       <IconButton icon={Reply} label="Reply" onPress={() => onIntent({ kind: "reply", post })} />
+      {!inThread && (
+        <IconButton
+          icon={MessagesSquare}
+          label="Reply in a thread"
+          onPress={() => goTo(threadHref(community.id, post.channel, post.id))}
+        />
+      )}
       {mine && <IconButton icon={Pencil} label="Edit" onPress={() => onIntent({ kind: "edit", post })} />}
       <Menu trigger={<IconButton icon={Ellipsis} label="More" />}>
         <MenuItem icon={Copy} onAction={() => navigator.clipboard.writeText(post.text).catch(complain)}>
           Copy text
         </MenuItem>
+        <MenuItem
+          icon={Link2}
+          onAction={() => navigator.clipboard.writeText(linkTo(community.id, post)).catch(complain)}
+        >
+          Copy link
+        </MenuItem>
+        {may(community, "moderate") && (
+          <MenuItem icon={post.pinned ? PinOff : Pin} onAction={pin}>
+            {post.pinned ? "Unpin" : "Pin"}
+          </MenuItem>
+        )}
         <MenuItem icon={UserRound} onAction={() => showProfile(post.author)}>
           About the author
         </MenuItem>

@@ -15,6 +15,7 @@ import type { Intent } from "./drafts";
 import { Markdown } from "./Markdown";
 import { plain } from "./markup";
 import { PostActions } from "./PostActions";
+import { ThreadLine } from "./Threads";
 
 /** Anyone can add any number, and must not be able to fill the screen that way. */
 const MOST_REACTIONS = 20;
@@ -27,6 +28,7 @@ interface Props {
   progress: Progress | null;
   /** The member's edits, reactions and deletion that the relays have not saved. */
   changes?: Delivery[];
+  inThread: boolean;
   latestOwn: boolean;
   sought: boolean;
   onIntent(intent: Intent): void;
@@ -53,7 +55,7 @@ export const PostRow = memo(function PostRow(props: Props) {
 });
 
 /** Hundreds are made each second in a busy channel, so a row is plain elements until it is pointed at or focused. */
-function Row({ post, me, continued, progress, changes, latestOwn, sought, onIntent }: Props) {
+function Row({ post, me, continued, progress, changes, inThread, latestOwn, sought, onIntent }: Props) {
   const [hovered, setHovered] = useState(false);
   const [focused, setFocused] = useState(false);
   const tabIndex = focused ? 0 : -1;
@@ -82,6 +84,7 @@ function Row({ post, me, continued, progress, changes, latestOwn, sought, onInte
       ) : (
         <Heading author={post.author} tabIndex={tabIndex}>
           <time title={hovered ? moment(post.at) : undefined}>{time(post.at)}</time>
+          {post.pinned && !post.deleted && <span className="chip">Pinned</span>}
           {post.unverified && (
             <span
               className="chip waiting"
@@ -100,6 +103,7 @@ function Row({ post, me, continued, progress, changes, latestOwn, sought, onInte
         )}
         {post.files.length > 0 && <Attachments post={post} />}
         {post.reactions.length > 0 && !post.deleted && <Reactions post={post} tabIndex={tabIndex} />}
+        {post.replies && !inThread && <ThreadLine post={post} replies={post.replies} />}
         {progress && progress.state !== "saved" && <Waiting id={post.id} progress={progress} />}
         {changes?.map(({ id, change, progress }) => (
           <div key={id} className="change">
@@ -116,7 +120,7 @@ function Row({ post, me, continued, progress, changes, latestOwn, sought, onInte
           </span>
         </span>
       )}
-      {(hovered || focused) && !post.deleted && <PostActions post={post} onIntent={onIntent} />}
+      {(hovered || focused) && !post.deleted && <PostActions post={post} inThread={inThread} onIntent={onIntent} />}
     </article>
   );
 }

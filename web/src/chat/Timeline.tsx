@@ -26,6 +26,8 @@ const continues = (before: Post | undefined, post: Post) =>
   before.author.name === post.author.name &&
   before.unverified === post.unverified &&
   post.at - before.at < GROUP_MS &&
+  before.thread === post.thread &&
+  !post.pinned &&
   !post.replyTo;
 
 export function Timeline({
@@ -45,7 +47,9 @@ export function Timeline({
   const { posts, atEnd, target } = state;
   const me = useSeat((seat) => seat.community.me.key);
   const deliveries = useSeat((seat) => seat.deliveries);
-  const [readAt, setReadAt] = useState(useSeat((seat) => seat.unread.get(channel.id)?.readAt));
+  const [readAt, setReadAt] = useState(
+    useSeat((seat) => (feed.thread ? undefined : seat.unread.get(channel.id)?.readAt)),
+  );
   const [pinned, setPinned] = useState(true);
   const newest = posts.at(-1);
   const scroller = useRef<Scroller>(null);
@@ -53,7 +57,8 @@ export function Timeline({
   const spoken = useSettled(newest, 600);
 
   const pending = [...deliveries.values()].filter(
-    ({ id, channel: where, text }) => where === channel.id && text !== null && !posts.some((post) => post.id === id),
+    (one) =>
+      one.channel === channel.id && one.text !== null && feed.holds(one) && !posts.some(({ id }) => id === one.id),
   );
   const unsaved = [...deliveries.values()].filter(({ change, progress }) => change && progress.state !== "saved");
   const changes = (post: Post) => {
@@ -85,6 +90,7 @@ export function Timeline({
                 continued={!newDay && !news && continues(before, post)}
                 progress={deliveries.get(post.id)?.progress ?? post.progress}
                 changes={changes(post)}
+                inThread={feed.thread !== undefined}
                 latestOwn={post === latestOwn}
                 sought={post.id === target?.id}
                 onIntent={onIntent}
@@ -129,6 +135,10 @@ function Beginning({ channel, feed, state }: { channel: Channel; feed: Feed; sta
     <>
       {hasOlder ? (
         <Loading>{posts.length > 0 ? "Looking for earlier messages…" : "Loading messages…"}</Loading>
+      ) : feed.thread ? (
+        posts.every(({ id }) => id !== feed.thread) && (
+          <p className="note locked">The message that began this thread is hidden, or could not be fetched.</p>
+        )
       ) : (
         <div className="beginning">
           <Icon />

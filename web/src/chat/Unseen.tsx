@@ -4,6 +4,7 @@ import { ArrowUp, AtSign } from "lucide-react";
 import { type RefObject, use, useEffect, useState } from "react";
 import type { Cursor } from "../api/types";
 import { CommunityId, useAsk, useSeat } from "../state/community";
+import { go } from "../state/route";
 import { useStore } from "../state/store";
 import { Button } from "../ui/Button";
 import { count } from "../ui/format";
@@ -12,6 +13,9 @@ import type { Scroller } from "./Scroller";
 
 const LOOK_MS = 500;
 const LOWEST_ID = "0".repeat(40);
+
+/** Leaving a thread marks it. A page that was read before that is stored would still count its replies as new. */
+export let threadMarked: Promise<unknown> = Promise.resolve();
 
 interface Props {
   channel: string;
@@ -35,7 +39,7 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
     let hasReached = false;
     const look = () => {
       const unread = useStore.getState().seats[community]?.unread.get(channel);
-      if (!document.hasFocus()) return unread && onNewAfter(unread.readAt);
+      if (!document.hasFocus()) return unread && !feed.thread && onNewAfter(unread.readAt);
       const seen = scroller.current?.postsInView() ?? [];
       const [first, last] = [seen[0], seen.at(-1)];
       const { posts, hasOlder, loading, partial } = feed.store.getState();
@@ -50,7 +54,10 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
       const view = JSON.stringify([seen.map(({ id }) => id), unread]);
       if (view === marked || (!last && (loading || partial))) return;
       marked = view;
-      ask("markRead", { channel, from: first?.at ?? 0, at: last?.at ?? 0 }).catch(() => (marked = ""));
+      const marking = ask("markRead", { channel, ...feed.part, from: first?.at ?? 0, at: last?.at ?? 0 }).catch(
+        () => (marked = ""),
+      );
+      if (feed.thread) threadMarked = marking;
     };
     const timer = setInterval(look, LOOK_MS);
     // Whatever takes the member elsewhere begins with one of these, while the posts are still on screen.
@@ -70,7 +77,7 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
         </Button>
       )}
       {hidden && unread && unread.mentions > 0 && (
-        <Button tone="primary" icon={AtSign} onPress={() => feed.show(hidden)}>
+        <Button tone="primary" icon={AtSign} onPress={() => go(community, channel, hidden)}>
           {count(unread.mentions, "unseen mention")}
         </Button>
       )}

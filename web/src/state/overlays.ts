@@ -14,7 +14,7 @@ interface Overlays {
   toasts: Toast[];
   /** Whether the channel list covers the screen, which it does only at phone width. */
   drawer: boolean;
-  panel: "members" | "search" | null;
+  panel: "members" | "search" | "kept" | null;
 }
 
 const TOAST_MS = { good: 4000, trouble: 9000 };

@@ -1,4 +1,4 @@
-// Where the member is, kept in the address bar: #/COMMUNITY/CHANNEL or #/COMMUNITY/PAGE, or an invite.
+// Where the member is, kept in the address bar: #/COMMUNITY/CHANNEL, with /thread/ROOT after it in a thread, or #/COMMUNITY/PAGE, or an invite.
 
 import { create } from "zustand";
 import type { Cursor } from "../api/types";
@@ -7,6 +7,8 @@ import { setDrawer } from "./overlays";
 interface Route {
   community?: string;
   place?: string;
+  /** The root of the thread to show. */
+  thread?: string;
   /** A post to show, in place of the newest. */
   post?: Cursor;
   /** The invite that the page was opened with. */
@@ -17,8 +19,10 @@ function read(): Route {
   // Some programs escape the punctuation of a link that they pass on.
   const [, code] = /^#folkmoot(?::|%3A)invite(?:\/|%2F)(.*)/i.exec(location.hash) ?? [];
   if (code !== undefined) return { invite: `folkmoot:invite/${code}` };
-  const [, community, place, at, id] = location.hash.split("/");
-  return { community: community || undefined, place, post: id ? { at: Number(at), id } : undefined };
+  const [, community, place, ...rest] = location.hash.split("/");
+  const thread = rest[0] === "thread" ? rest.splice(0, 2)[1] : undefined;
+  const [at, id] = rest;
+  return { community: community || undefined, place, thread, post: id ? { at: Number(at), id } : undefined };
 }
 
 export const useRoute = create<Route>(read);
@@ -27,6 +31,15 @@ addEventListener("hashchange", () => useRoute.setState(read(), true));
 
 export function href(community: string, place?: string, post?: Cursor): string {
   return ["#", community, place, post?.at, post?.id].filter((part) => part !== undefined).join("/");
+}
+
+export const threadHref = (community: string, channel: string, root: string, post?: Cursor) =>
+  href(community, `${channel}/thread/${root}`, post);
+
+/** Goes on to where the present address really leads, so that the Back button skips it. */
+export function redirect(target: string) {
+  history.replaceState(null, "", location.href.replace(/#.*|$/, target));
+  useRoute.setState(read(), true);
 }
 
 /** Takes the invite out of the address bar, and out of reach of the Back button. */

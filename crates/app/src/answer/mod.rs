@@ -11,6 +11,7 @@ use folkmoot_client::Command;
 use folkmoot_protocol::message::{Body, PostParts};
 use folkmoot_session::api::{ChatCall, Uploaded, bare};
 use folkmoot_session::plan;
+use folkmoot_session::timeline::Part;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use serde_json::{Value, json};
@@ -34,9 +35,12 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
     let (channel, body) = match call {
         ChatCall::Follow { channel } => return seat.follow(channel.0).await.map(|()| ended()),
         ChatCall::Unfollow { channel } => return seat.unfollow(channel.0).await.map(|()| ended()),
-        ChatCall::MarkRead { channel, at, from } => {
+        ChatCall::MarkRead { channel, at, from, thread, without_threads } => {
+            let part = Part::of(thread.map(|id| id.0), without_threads == Some(true));
             let shown = from.unwrap_or(0)..=at;
-            return Ok(async move { Ok(json!(seat.mark_read(channel.0, shown).await?)) }.boxed());
+            return Ok(
+                async move { Ok(json!(seat.mark_read(channel.0, part, shown).await?)) }.boxed()
+            );
         }
         ChatCall::Discard { record } => {
             let file = Uploaded::parse(&record)?;
@@ -48,7 +52,7 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
         ChatCall::DismissAtRisk => return command(Command::DismissAtRisk).await,
         ChatCall::CancelWork { work } => return command(Command::CancelWork(work.parse()?)).await,
         ChatCall::Leave => return command(Command::Leave).await,
-        ChatCall::Send { channel, text, reply_to, mentions, files } => {
+        ChatCall::Send { channel, text, reply_to, mentions, thread, files } => {
             let files = files.iter().flatten().map(|record| Uploaded::parse(record));
             let files = &files.collect::<Result<Vec<_>, _>>()?;
             let mut mentions = bare(mentions);
@@ -57,7 +61,10 @@ pub async fn chat(seat: Arc<Seat>, call: ChatCall) -> Result<Ending> {
                 mentions = plan::mentions(&view, &seat.roster(), channel.0, &text, mentions)?;
             }
             let (text, reply_to, mentions) = (&text, reply_to.map(|id| id.0), &mentions);
-            (channel, PostParts { text, reply_to, mentions, thread: None, files }.into())
+            (
+                channel,
+                PostParts { text, reply_to, mentions, thread: thread.map(|id| id.0), files }.into(),
+            )
         }
         ChatCall::React { channel, post, emoji, on } => {
             (channel, Body::React { to: post.0, emoji, on })

@@ -7,6 +7,7 @@ use folkmoot_client::{Command as Order, Status};
 use folkmoot_protocol::ids::{ChannelId, MessageId};
 use folkmoot_protocol::message::{Body, PostParts};
 use folkmoot_runtime::{Error, Sent};
+use folkmoot_session::link::MessageLink;
 use folkmoot_session::names;
 use folkmoot_session::status::obstacle;
 use folkmoot_session::timeline::{Acks, Post};
@@ -41,6 +42,9 @@ pub enum Command {
         text: Option<String>,
         #[command(flatten)]
         attach: Attach,
+        /// Post in the message's thread, and begin it if need be. A reply to a message in a thread stays there anyway
+        #[arg(long)]
+        thread: bool,
     },
     /// React to a message
     React {
@@ -65,7 +69,7 @@ impl Command {
         let (channel, body) = match self {
             Self::Send { channel, text, attach, .. } if !attach.files.is_empty() => {
                 let channel = session.channel(&channel).await?.id;
-                (channel, post_with(session, text, None, &attach).await?)
+                (channel, post_with(session, text, (None, None), &attach).await?)
             }
             Self::Send { channel, text, lines, .. } => {
                 let (channel, text) =
@@ -84,9 +88,11 @@ impl Command {
                 session.options.show(answer, "");
                 return Ok(());
             }
-            Self::Reply { message, text, attach } => {
+            Self::Reply { message, text, attach, thread } => {
                 let to = find(session, &message).await?;
-                (to.channel, post_with(session, text, Some(to.id), &attach).await?)
+                let (reply_to, thread) =
+                    if thread { (None, Some(to.root())) } else { (Some(to.id), to.thread) };
+                (to.channel, post_with(session, text, (reply_to, thread), &attach).await?)
             }
             Self::React { message, emoji, remove } => {
                 let to = find(session, &message).await?;
@@ -137,6 +143,9 @@ fn read_text(text: String) -> Result<String> {
 }
 
 pub async fn find(session: &Session<'_>, id: &str) -> Result<Post> {
+    if id.trim().starts_with(MessageLink::PREFIX) {
+        return super::threads::follow_link(session, id.parse()?).await;
+    }
     let found = session.community.find_post(id).await;
     found.context("looked among the messages that `moot read` has fetched")
 }
@@ -162,13 +171,13 @@ async fn post(session: &Session<'_>, text: &str, reply_to: Option<MessageId>) ->
 async fn post_with(
     session: &Session<'_>,
     text: Option<String>,
-    reply_to: Option<MessageId>,
+    (reply_to, thread): (Option<MessageId>, Option<MessageId>),
     attach: &Attach,
 ) -> Result<Body> {
     let text = if attach.files.is_empty() { given } else { read_text }(text.unwrap_or_default())?;
     let plain = post(session, &text, reply_to).await?;
-    let Some(parts) = plain.post().filter(|_| !attach.files.is_empty()) else { return Ok(plain) };
-    Ok(PostParts { files: &attach.upload(session).await?, ..parts }.into())
+    let Some(parts) = plain.post() else { return Ok(plain) };
+    Ok(PostParts { files: &attach.upload(session).await?, thread, ..parts }.into())
 }
 
 /// Returns what to say of each message in JSON, once all are saved. In text, each is reported as soon as it is.

@@ -18,6 +18,7 @@ mod session;
 mod settings;
 mod status;
 mod steward;
+mod threads;
 mod time;
 
 pub use self::options::Options;
@@ -45,6 +46,8 @@ pub enum Inside {
     Outbox(outbox::Args),
     #[command(flatten)]
     Read(read::Command),
+    #[command(flatten)]
+    Threads(threads::Command),
     #[command(flatten)]
     Files(files::Command),
     #[command(flatten)]
@@ -88,6 +91,7 @@ impl Inside {
             Self::Chat(command) => command.run(session).await,
             Self::Outbox(args) => args.run(session).await,
             Self::Read(command) => command.run(session).await,
+            Self::Threads(command) => command.run(session).await,
             Self::Files(command) => command.run(session).await,
             Self::Status(command) => command.run(session).await,
             Self::Channels(command) => command.run(session).await,

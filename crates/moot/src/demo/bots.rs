@@ -91,8 +91,17 @@ impl Bot {
                     None => format!("{} characters", post.text.chars().count()),
                 };
                 let text = format!("Heard you, {}: that was {what}.", post.name);
-                self.say(Body::Post { text, reply_to: Some(post.id), mentions: vec![post.author] })
-                    .await?;
+                self.say(
+                    PostParts {
+                        text: &text,
+                        reply_to: Some(post.id),
+                        mentions: &[post.author],
+                        thread: post.thread,
+                        files: &[],
+                    }
+                    .into(),
+                )
+                .await?;
             }
         }
         Ok(())
@@ -104,8 +113,10 @@ impl Bot {
         let picture = NewFile::named("harbour.png", spool.finish().await?);
         let files = &[self.community.upload(picture, |_| ()).await?];
         let text = "Welcome! Say something or drop in a picture, and I will answer. The relays see only ciphertext.";
-        self.say(PostParts { text, reply_to: None, mentions: &[], thread: None, files }.into())
-            .await
+        let welcome = PostParts { text, reply_to: None, mentions: &[], thread: None, files };
+        let thread = Some(self.community.send(self.channel, welcome.into()).await?);
+        let text = "A thread keeps a side conversation out of the channel. Staff can pin any message from its menu.";
+        self.say(PostParts { text, thread, files: &[], ..welcome }.into()).await
     }
 
     /// Bans, timeouts and lockdowns are there to be tried, so a refusal is no error.

@@ -23,4 +23,5 @@ mod sending;
 mod staff;
 mod stock;
 mod story;
+mod threads;
 mod ticking;

@@ -67,6 +67,8 @@ pub enum Field {
     MessageRemoved(MemberKey, MessageId),
     /// Number: the Unix time at which staff turned this account's request to join down.
     Declined(MemberKey),
+    /// Number: the Unix time of the post, by which a reader finds it, or 0 for not pinned.
+    Pinned(ChannelId, MessageId),
 }
 
 codec_enum!(Field {
@@ -100,6 +102,7 @@ codec_enum!(Field {
     64 => Timeout(member),
     65 => MessageRemoved(author, message),
     66 => Declined(member),
+    67 => Pinned(channel, message),
 });
 
 impl Field {
@@ -114,7 +117,7 @@ impl Field {
         Some(match self {
             Relays | OwnerName | FileServers | AppUrl => return None,
             Name | Description | SendQuorum | WithholdHistory => Permissions::SETTINGS,
-            Lockdown | ChannelSlowMode(_) | Timeout(_) | MessageRemoved(..) => {
+            Lockdown | ChannelSlowMode(_) | Timeout(_) | MessageRemoved(..) | Pinned(..) => {
                 Permissions::MODERATE
             }
             ChannelName(_)

@@ -3,7 +3,7 @@ use std::fmt;
 use base64_simd::{Out, URL_SAFE_NO_PAD};
 
 use crate::crypto::Secret;
-use crate::ids::{ChannelId, MemberKey};
+use crate::ids::{ChannelId, MemberKey, MessageId};
 
 /// An address on a relay: the value of a `z` tag. Without the secret behind it, it says nothing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,6 +25,11 @@ impl Tag {
     /// Where a channel's edits and deletions also go.
     pub fn amendments(address_secret: &Secret, channel: ChannelId) -> Self {
         Self(address_secret.tag("folkmoot/1/address/amendments", &[&channel.0]))
+    }
+
+    /// Where the replies in a thread also go.
+    pub fn thread(address_secret: &Secret, channel: ChannelId, root: MessageId) -> Self {
+        Self(address_secret.tag("folkmoot/1/address/thread", &[&channel.0, &root.0]))
     }
 
     pub fn parse(text: &str) -> Option<Self> {

@@ -111,7 +111,7 @@ impl Community {
     }
 
     /// Gives the seconds of which all is then stored. A disk that cannot take it is no reason to show nothing.
-    async fn fetch_amendments_page(&self, command: Command) -> Option<Span> {
+    pub(super) async fn fetch_amendments_page(&self, command: Command) -> Option<Span> {
         let writer = &self.0.dispatch.store.message_writer;
         let dropped = writer.dropped();
         match self.task(command).await {

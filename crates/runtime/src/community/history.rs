@@ -7,7 +7,7 @@ use folkmoot_protocol::ids::ChannelId;
 use folkmoot_session::history::{
     self, Connection, Coverage, Doubt, Fetched, Request, Source, Stretch,
 };
-use folkmoot_session::timeline::{Page, Post};
+use folkmoot_session::timeline::{Page, Part, Post};
 
 use super::Community;
 use crate::driver::{Clock, SystemClock};
@@ -30,13 +30,27 @@ impl Community {
         request: Request,
         give_up: impl FnMut(Option<u64>) -> F,
     ) -> Result<Stretch> {
+        self.history_of(channel, Part::All, request, give_up).await
+    }
+
+    /// The same for one thread, or for the channel without its threads.
+    pub async fn history_of<F: Future>(
+        &self,
+        channel: ChannelId,
+        part: Part,
+        request: Request,
+        mut give_up: impl FnMut(Option<u64>) -> F,
+    ) -> Result<Stretch> {
+        if let Part::Thread(root) = part {
+            return self.thread_history(channel, root, request, move || give_up(None)).await;
+        }
         let dispatch = &self.0.dispatch;
         // What has come and could not be stored would be a hole in a span that is known to be whole.
         if dispatch.store.message_writer.flush().await.is_err() {
             dispatch.with_coverage(channel, Coverage::forget);
         }
         let correction_ms = self.clock_correction_ms().await?;
-        let mut source = Channel { community: self, id: channel, correction_ms, give_up };
+        let mut source = Channel { community: self, id: channel, part, correction_ms, give_up };
         let mut stretch = history::read(&mut source, request).await?;
         let seconds = stretch.seconds(request.page);
         let was_fetched =
@@ -69,9 +83,21 @@ impl Community {
         page: Page,
         limit: usize,
     ) -> Result<Stretch> {
+        self.stored_history_of(channel, Part::All, page, limit).await
+    }
+
+    /// A thread is fetched at its own address, so the channel's gaps say nothing of it.
+    pub async fn stored_history_of(
+        &self,
+        channel: ChannelId,
+        part: Part,
+        page: Page,
+        limit: usize,
+    ) -> Result<Stretch> {
         // The gaps first, or one might close after the page had been read without its messages.
-        let gaps = self.gaps(channel).await?;
-        let posts = self.page(channel, page, limit.saturating_add(1)).await?;
+        let gaps =
+            if let Part::Thread(_) = part { Gaps::default() } else { self.gaps(channel).await? };
+        let posts = self.page_of(channel, part, page, limit.saturating_add(1)).await?;
         let mut stretch = Stretch::stored(posts, page, limit);
         stretch.gaps = gaps.within(&stretch.seconds(page));
         self.mark_unchecked(channel, &mut stretch.posts).await?;
@@ -118,6 +144,7 @@ impl Community {
 struct Channel<'a, G> {
     community: &'a Community,
     id: ChannelId,
+    part: Part,
     /// By a fast clock, a fetch would vouch for seconds in which more can still be sent.
     correction_ms: i64,
     give_up: G,
@@ -139,7 +166,7 @@ impl<F: Future, G: FnMut(Option<u64>) -> F> Source for Channel<'_, G> {
     }
 
     async fn stored(&mut self, page: Page, limit: usize) -> Result<Vec<Post>> {
-        self.community.page(self.id, page, limit).await
+        self.community.page_of(self.id, self.part, page, limit).await
     }
 
     async fn fetch(&mut self, until: Option<u64>, count: usize) -> Result<Option<Fetched>> {

@@ -6,7 +6,7 @@ use folkmoot_protocol::ids::{
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use super::{Anchor, ChannelChange, Id, RoleChange, SettingsChange};
+use super::{Anchor, ChannelChange, Cursor, Id, RoleChange, SettingsChange};
 
 /// Calls that name no community.
 #[expect(missing_debug_implementations, reason = "it holds keys and passphrases")]
@@ -107,6 +107,10 @@ pub enum ChatCall {
         at: u64,
         /// The date of the first post that was on screen. Mentions before it stay unread.
         from: Option<u64>,
+        /// Only this root and its replies.
+        thread: Option<Id<MessageId>>,
+        /// Only the posts that are in no thread.
+        without_threads: Option<bool>,
     },
     Typing,
     Send {
@@ -115,6 +119,8 @@ pub enum ChatCall {
         reply_to: Option<Id<MessageId>>,
         #[serde(default)]
         mentions: Vec<Id<MemberKey>>,
+        /// The root of the thread to post in.
+        thread: Option<Id<MessageId>>,
         /// The `record` of each uploaded file.
         files: Option<Vec<String>>,
     },
@@ -161,8 +167,26 @@ pub enum ReadCall {
     Posts {
         channel: Id<ChannelId>,
         anchor: Anchor,
+        /// Only this root and its replies.
+        thread: Option<Id<MessageId>>,
+        /// Only the posts that are in no thread.
+        without_threads: Option<bool>,
         limit: usize,
         fetch: bool,
+    },
+    /// One post, which is fetched if this device lacks it. Null if it is hidden or does not come.
+    Post {
+        channel: Id<ChannelId>,
+        post: Cursor,
+    },
+    /// Those that this device has replies of, the one with the latest first.
+    Threads {
+        channel: Id<ChannelId>,
+        limit: usize,
+    },
+    /// It fetches any that this device lacks.
+    Pins {
+        channel: Id<ChannelId>,
     },
     Search {
         text: String,
@@ -273,6 +297,13 @@ pub enum StaffCall {
     Timeout {
         member: Id<MemberKey>,
         seconds: u32,
+    },
+    /// `at` is the post's date.
+    Pin {
+        channel: Id<ChannelId>,
+        post: Id<MessageId>,
+        at: u64,
+        on: bool,
     },
     RemovePost {
         author: Id<MemberKey>,

@@ -25,11 +25,47 @@ pub struct Post {
     /// It, or the post that it quotes, may have been edited or deleted in a part of the channel that this device lacks.
     pub unchecked: bool,
     pub reply_to: Option<Quote>,
+    /// The root of the thread that it is in.
+    pub thread: Option<Id<MessageId>>,
+    /// If it is such a root.
+    pub replies: Option<Replies>,
+    pub pinned: bool,
     pub mentions: Vec<Person>,
     pub files: Vec<Attached>,
     pub reactions: Vec<Reaction>,
     /// For the member's own posts, if this device sent them.
     pub progress: Option<Progress>,
+}
+
+/// Those of a thread's replies that this device has. The counts stop at 100.
+#[derive(Debug, Clone, Copy, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct Replies {
+    pub count: usize,
+    pub unread: usize,
+    pub last_at: u64,
+}
+
+impl From<timeline::Replies> for Replies {
+    fn from(replies: timeline::Replies) -> Self {
+        Self { count: replies.count, unread: replies.unread, last_at: replies.last_ms }
+    }
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct Thread {
+    pub root: Id<MessageId>,
+    /// The root, or the latest reply if the root is deleted, hidden or not on this device.
+    pub post: Post,
+    pub replies: Replies,
+}
+
+#[derive(Debug, Serialize, TS)]
+pub struct Pins {
+    /// Newest first.
+    pub posts: Vec<Post>,
+    /// How many more are pinned, and are hidden or could not be fetched.
+    pub missing: usize,
 }
 
 /// The start of the post that another answers.
@@ -108,6 +144,8 @@ pub struct Delivery {
     /// Given while a post waits, and once it is given up. Absent for a reaction, an edit or a deletion.
     pub text: Option<String>,
     /// Given along with `text`.
+    pub thread: Option<Id<MessageId>>,
+    /// So is this.
     pub files: Vec<Attached>,
     /// Given in place of `text` for those.
     pub change: Option<Change>,

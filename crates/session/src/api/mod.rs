@@ -64,7 +64,7 @@ mod tests {
             BackupSaved, Preview,
             Community, Membership, Joining, Hold, HoldKind, Permission, KeyNotice, Layout, Channel, Role, Person,
             Member, Roster, Group, Trust, Relay, Post, Quote, Reaction, Cursor, Anchor, Page, Delivery, Change,
-            Gap, GapCause, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
+            Gap, GapCause, Replies, Thread, Pins, Attached, Pixels, Upload, Uploaded, Download, FilePart, FileServers,
             Progress, Unread, ChannelChange, RoleChange, SettingsChange, Done, Invite, Applicant,
             AuditEntry, Grant, UndoPlan, Lockout, KeyReach, QueuedWork, VoidAction
         );

@@ -193,6 +193,9 @@ fn change(view: &View, Edit { field, value }: &Edit) -> String {
         MessageRemoved(author, _) => {
             either("removed", "restored", format!("a message by {}", member(author)))
         }
+        Pinned(id, _) => {
+            either("pinned", "unpinned", format!("a message in {}", channel(view, *id)))
+        }
         Declined(key) => {
             either("declined", "reopened", format!("the request of {} to join", member(key)))
         }

@@ -82,6 +82,7 @@ fn bears_on_posts(action: &Action) -> bool {
             matches!(
                 edit.field,
                 Field::MessageRemoved(..)
+                    | Field::Pinned(..)
                     | Field::Timeout(_)
                     | Field::Lockdown
                     | Field::ChannelAnnouncementOnly(_)

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use folkmoot_client::{Hold, Member, Progress, Refusal, Role, View};
-use folkmoot_protocol::control::{Permissions, Rank};
+use folkmoot_client::{Hold, Member, Progress, Refusal, Role, Setting, View};
+use folkmoot_protocol::control::{Field, Permissions, Rank};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, MessageId, RoleId, Scope};
 use folkmoot_protocol::message::Content;
 
@@ -121,6 +121,12 @@ impl Describer {
             unchecked: post.unchecked,
             mentions: post.mentions.into_iter().map(|key| self.person(key)).collect(),
             files: post.files.iter().map(Into::into).collect(),
+            thread: post.thread.map(Id),
+            replies: post.replies.map(Into::into),
+            pinned: matches!(
+                self.view.setting(Field::Pinned(post.channel, post.id)),
+                Some(Setting::Number(1..))
+            ),
             reactions: reactions.collect(),
             progress: post
                 .saved
@@ -147,7 +153,15 @@ pub fn delivery(
         Progress::Refused(refusal) => api::Progress::Refused { reason: refusal.to_string() },
     };
     let change = content.and_then(|content| api::Change::of(&content.body));
-    api::Delivery { id: Id(id), channel: Id(channel), text, files, change, progress }
+    api::Delivery {
+        id: Id(id),
+        channel: Id(channel),
+        text,
+        thread: post.and_then(|post| post.thread).map(Id),
+        files,
+        change,
+        progress,
+    }
 }
 
 pub fn hold(hold: Hold) -> api::Hold {

@@ -1,0 +1,32 @@
+// Links to messages. One holds no key and no text, so it is of use only to those who can read the channel.
+
+import { Link2 } from "lucide-react";
+import { createElement, Fragment, type ReactNode } from "react";
+import type { Post } from "../api/types";
+import { go } from "../state/route";
+import { useStore } from "../state/store";
+
+const PREFIX = "folkmoot:message/";
+const LINK = /(folkmoot:message\/[0-9a-f]{64}\/[0-9a-f]{32}\/\d{1,15}\/[0-9a-f]{40})/;
+
+export const linkTo = (community: string, { channel, at, id }: Post) => PREFIX + [community, channel, at, id].join("/");
+
+/** Has `draw` make the text between the links. */
+export function withMessageLinks(text: string, draw: (text: string) => ReactNode): ReactNode {
+  if (!text.includes(PREFIX)) return draw(text);
+  const parts = text.split(LINK).map((part, i) => (i % 2 ? createElement(MessageLink, { link: part }) : draw(part)));
+  return createElement(Fragment, null, ...parts);
+}
+
+function MessageLink({ link }: { link: string }) {
+  const [community = "", channel, at, id = ""] = link.slice(PREFIX.length).split("/");
+  const name = useStore(
+    ({ seats }) => seats[community]?.layout.channels.find((one) => one.id === channel && one.readable)?.name,
+  );
+  if (name === undefined) return <i className="help">A link to a message that you cannot read</i>;
+  return (
+    <button type="button" className="mention" onClick={() => go(community, channel, { at: Number(at), id })}>
+      <Link2 /> Message in #<bdi>{name}</bdi>
+    </button>
+  );
+}
