@@ -49,9 +49,12 @@ fn a_new_community_shares_files_with_no_set_up_and_outlasts_two_of_their_three_s
         world.only(up);
         assert_eq!(olive.ok(["download", &one, "--to", "-"]), "low water at six");
     }
-    world.only(0..5);
     let stored = |world: &World| world.relays.iter().map(|relay| relay.files()).sum::<usize>();
     let before = stored(&world);
+    world.only([0, 1]);
+    ann.fails(["send", "general", "--file", &notes], "needs 3 of the servers, and 2 took it");
+    assert_eq!(stored(&world), before);
+    world.only(0..5);
     ann.ok(["delete", &one]);
     assert!(stored(&world) <= before - 3);
     olive.read();

@@ -8,9 +8,9 @@ use futures_util::future::{join_all, try_join};
 use super::Community;
 use crate::files::{
     FileError, Format, Keep, NewFile, Prepared, REMEMBERED_UPLOADS, Server, Signer, Spool,
-    SpoolWriter, Watcher, prepare, sniff,
+    SpoolWriter, TIDYING_PATIENCE, Watcher, prepare, sniff,
 };
-use crate::host::{Instant, UNIX_EPOCH};
+use crate::host::{Instant, UNIX_EPOCH, timeout};
 use crate::store::{Job, Reader};
 use crate::{Result, blocking, lock};
 
@@ -40,7 +40,13 @@ impl Community {
                 let Some(thumbnail) = &thumbnail else { return Ok(()) };
                 blossom.put(thumbnail, &signer, &servers, &[], |_| ()).await
             };
-            try_join(blossom.put(&file, &signer, &servers, &[], &watch), thumbnail).await?;
+            if let Err(error) =
+                try_join(blossom.put(&file, &signer, &servers, &[], &watch), thumbnail).await
+            {
+                // Or each retry would leave more copies. The servers that took it are those that answer quickly.
+                _ = timeout(TIDYING_PATIENCE, self.discard(&attachment)).await;
+                return Err(error);
+            }
         }
         let mut uploaded = lock(&blossom.uploaded);
         uploaded.extend(attachment.blobs().cloned());

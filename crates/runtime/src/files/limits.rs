@@ -31,6 +31,9 @@ pub const LEAST_HEAD_START: Duration = Duration::from_secs(1);
 /// For an answer that carries no file.
 pub const SERVER_PATIENCE: Duration = Duration::from_secs(15);
 
+/// For the servers that took a file to delete it, when too few did.
+pub const TIDYING_PATIENCE: Duration = Duration::from_secs(2);
+
 /// A server's answer to an upload. Real ones are under 1 KB.
 pub const MAX_DESCRIPTOR_BYTES: usize = 64 << 10;
 

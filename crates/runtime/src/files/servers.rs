@@ -21,6 +21,7 @@ use crate::lock;
 
 pub(super) type HttpError = Box<dyn std::error::Error + Send + Sync>;
 
+const SCHEMES: [&str; 4] = ["http", "https", "ws", "wss"];
 const OPAQUE: &str = "application/octet-stream";
 
 #[derive(Debug, Clone)]
@@ -42,7 +43,8 @@ impl PartialEq for Server {
 impl Server {
     /// Takes a server's address or a relay's. One with a login is no use, since a token needs the same header.
     pub fn new(address: &str) -> Option<Self> {
-        let (scheme, rest) = address.split_once("://")?;
+        let (scheme, rest) =
+            address.split_once("://").filter(|(scheme, _)| SCHEMES.contains(scheme))?;
         let (rest, query) = rest.split_at(rest.find('?').unwrap_or(rest.len()));
         let url = format!("{}://{}", scheme.replace("ws", "http"), rest.trim_end_matches('/'));
         let has_login = url.parse::<http::Uri>().ok()?.authority()?.as_str().contains('@');
