@@ -1,6 +1,6 @@
 """Encodes and decodes the binary records of the feeds extension. It is written from docs/reference/feeds.md alone.
 
-A record is a namespace with a `kind`, a `number`, and the fields in the tables below. An envelope becomes the Nostr
+A record is a namespace with a `kind` and the fields in the tables below. An envelope becomes the Nostr
 event that it stands for, and a short id is 24 hex digits.
 """
 
@@ -159,6 +159,8 @@ FROM_CLIENT = choice(
     FETCH=struct(number=NUMBER, priority=BYTE, signatures=FLAG, ids=many(ID)),
     LIST=struct(number=NUMBER, priority=BYTE, form=FORM, limit=NUMBER, range=RANGE, filter=FILTER),
     SYNC=struct(number=NUMBER, priority=BYTE),
+    AUTHORS=struct(number=NUMBER, name=fixed(32)),
+    DEFINE=struct(authors=many(KEY)),
 )
 FROM_RELAY = choice(
     EVENT=struct(number=NUMBER, event=Type(read_envelope, write_envelope)),
@@ -169,6 +171,7 @@ FROM_RELAY = choice(
     END=struct(number=NUMBER, rest=optional(choice(offset=struct(offset=NUMBER), date=DATED))),
     SYNCED=struct(number=NUMBER, offset=NUMBER),
     REFUSED=struct(number=NUMBER, reason=TEXT),
+    WANTED=struct(name=fixed(32)),
 )
 
 

@@ -94,6 +94,9 @@ class FeedLiar:
         """Returns the message that the relay gets, which may be empty."""
         kept, records = [], feeds.decode(feeds.FROM_CLIENT, message)
         for asked in records:
+            if asked.kind in ("AUTHORS", "DEFINE"):
+                kept.append(asked)
+                continue
             self.cut_short.discard(asked.number)
             if asked.kind == "CLOSE":
                 self.forget(asked.number)
@@ -152,6 +155,9 @@ class FeedLiar:
     def from_relay(self, message):
         told, honest = [], not self.front.lies
         for said in feeds.decode(feeds.FROM_RELAY, message):
+            if said.kind == "WANTED":
+                told.append(said)
+                continue
             self.present = max(self.present, getattr(said, "offset", 0))
             self.follow_filters(said)
             if said.kind == "REFUSED":

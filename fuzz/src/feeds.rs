@@ -69,7 +69,7 @@ pub const RELAY_FEEDS: Target = Target {
             for reply in decode(&replies) {
                 match reply.expect("the relay sends only valid records") {
                     Reply::Synced { request: LAST, .. } => return Some(()),
-                    Reply::Refused { number: LAST, .. } => return None,
+                    Reply::Refused { number: LAST, .. } | Reply::Wanted { .. } => return None,
                     _ => {}
                 }
             }

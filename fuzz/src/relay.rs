@@ -102,6 +102,7 @@ pub const RECORDS: Target = Target {
             | Request::List { request, .. }
             | Request::Sync { request, .. } => Some(request),
             Request::Open { .. } | Request::Close { .. } => None,
+            Request::Authors { .. } | Request::Define { .. } => None,
         });
         let (mut socket, mut unanswered) = (connect(&RELAY.0), Vec::from_iter(asked));
         socket.send(Message::binary(input.to_vec())).ok()?;
@@ -120,6 +121,7 @@ pub const RECORDS: Target = Target {
                 let (number, is_answer) = match reply {
                     Reply::End { request, .. } | Reply::Synced { request, .. } => (request, true),
                     Reply::Refused { number, .. } => (number, false),
+                    Reply::Wanted { .. } => return None,
                     _ => continue,
                 };
                 // A refusal may be of a feed, whose number a request uses afterwards.

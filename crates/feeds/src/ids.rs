@@ -34,6 +34,11 @@ bytes!(
     32
 );
 bytes!(
+    /// The hash of a set of authors.
+    SetName,
+    32
+);
+bytes!(
     /// The start of a Nostr event's id.
     ShortId,
     12
@@ -89,8 +94,7 @@ impl Signature {
         crate::checks::count_one();
         let verify = || {
             let signature = secp256k1::schnorr::Signature::from_slice(self.as_bytes())?;
-            let key = secp256k1::XOnlyPublicKey::from_slice(&key.0)?;
-            signature.verify(&secp256k1::Message::from_digest(digest), &key)
+            signature.verify(&secp256k1::Message::from_digest(digest), &key.point()?)
         };
         verify().is_ok()
     }

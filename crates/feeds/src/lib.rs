@@ -12,6 +12,7 @@
 //! assert_eq!(decode::<Request>(&message).collect::<Vec<_>>(), [Ok(request)]);
 //! ```
 
+mod authors;
 pub mod checks;
 mod envelope;
 mod filter;
@@ -21,11 +22,13 @@ pub mod limits;
 #[cfg(feature = "model")]
 pub mod model;
 mod pass;
+mod points;
 mod record;
 
+pub use authors::{AuthorSet, KnownSets, Namer, Resolver};
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};
 pub use filter::{Filter, WriteKey};
-pub use ids::{Address, Incarnation, Key, NostrId, ShortId, Signature, StoreId};
+pub use ids::{Address, Incarnation, Key, NostrId, SetName, ShortId, Signature, StoreId};
 pub use json::{NotAnEnvelope, signed};
 pub use pass::{Listing, PASSES_EXTENSION, Pass};
 pub use record::{
@@ -35,3 +38,6 @@ pub use record::{
 
 /// The name under `supported_extensions` in a relay's NIP-11 document.
 pub const EXTENSION: &str = "feeds";
+
+/// Listed beside it by a relay that takes [sets of authors by name](AuthorSet).
+pub const AUTHOR_SETS_EXTENSION: &str = "feeds-author-sets";

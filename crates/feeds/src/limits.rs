@@ -16,6 +16,9 @@ pub const MAX_FILTER_VALUES: usize = 4_096;
 /// The same, over all the open feeds of one connection.
 pub const MAX_CONNECTION_VALUES: usize = 16_384;
 
+/// Records that may wait on one connection for a set of authors.
+pub const MAX_HELD: usize = 1_024;
+
 /// Ids in one fetch.
 pub const MAX_FETCH: usize = 64;
 

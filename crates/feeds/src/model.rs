@@ -3,12 +3,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::limits::{CLOSES_AFTER, REFILLED_AFTER, skip_after};
 use crate::{
-    Cursor, DateCursor, Envelope, Filter, Form, Incarnation, Position, Priority, Range, Reply,
-    Request, ShortId, Start, WriteKey,
+    AuthorSet, Cursor, DateCursor, Envelope, Filter, Form, Incarnation, KnownSets, Position,
+    Priority, Range, Reply, Request, Resolver, SetName, ShortId, Start, WriteKey,
 };
 
 /// A feed's turn ends once it has this much, so that more urgent records can pass.
@@ -40,6 +41,7 @@ struct Feed {
 
 #[derive(Debug, Clone, Default)]
 struct Client {
+    resolver: Resolver,
     feeds: BTreeMap<u32, Feed>,
     answers: BTreeMap<Priority, VecDeque<Reply>>,
     /// The request, priority and offset of each unanswered sync.
@@ -60,6 +62,17 @@ pub struct Relay {
     /// Where each began, the current one last.
     incarnations: Vec<Position>,
     clients: BTreeMap<usize, Client>,
+    sets: BTreeMap<SetName, Arc<AuthorSet>>,
+}
+
+impl KnownSets for BTreeMap<SetName, Arc<AuthorSet>> {
+    fn get(&self, name: &SetName) -> Option<Arc<AuthorSet>> {
+        Self::get(self, name).cloned()
+    }
+
+    fn insert(&mut self, set: Arc<AuthorSet>) {
+        Self::insert(self, set.name(), set);
+    }
 }
 
 /// The envelope's write proof is not for its author.
@@ -74,6 +87,7 @@ impl Relay {
             stored: BTreeSet::new(),
             incarnations,
             clients: BTreeMap::new(),
+            sets: BTreeMap::new(),
         }
     }
 
@@ -83,6 +97,7 @@ impl Relay {
         self.log.end = self.log.entries.last().map_or(0, |entry| entry.offset + 1);
         self.incarnations.push(Position { incarnation, offset: self.log.end });
         self.clients.clear();
+        self.sets.clear();
     }
 
     /// The stored envelopes, in the order of their arrival.
@@ -138,7 +153,18 @@ impl Relay {
     }
 
     pub fn handle(&mut self, client: usize, request: Request, now: Duration) {
+        let Client { resolver, answers, .. } = self.clients.entry(client).or_default();
+        if let Some(wanted) = resolver.handle(request, &mut self.sets) {
+            answers.entry(Priority::Rotation).or_default().push_back(wanted);
+        }
+        for request in Vec::from_iter(std::iter::from_fn(|| resolver.poll_whole())) {
+            self.serve(client, request, now);
+        }
+    }
+
+    fn serve(&mut self, client: usize, request: Request, now: Duration) {
         let (priority, replies) = match request {
+            Request::Authors { .. } | Request::Define { .. } => return,
             Request::Open { feed, priority, form, interval_ms, start, filter } => {
                 let replaced = self.clients.get(&client).and_then(|client| client.feeds.get(&feed));
                 let offset = match start {

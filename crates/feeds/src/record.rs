@@ -1,10 +1,12 @@
 //! The records in a binary WebSocket message. They are encoded with postcard, so the order of fields and of variants here
 //! is the wire format.
 
+use std::collections::BTreeSet;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Filter, Incarnation, ShortId};
+use crate::{Envelope, Filter, Incarnation, Key, SetName, ShortId};
 
 /// The order in which a connection is served, and in which a client publishes. The most urgent comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -133,6 +135,15 @@ pub enum Request {
         request: u32,
         priority: Priority,
     },
+    /// Gives the authors of the next record, if that is the `Open` or the `List` with this number.
+    Authors {
+        number: u32,
+        name: SetName,
+    },
+    /// Answers [`Reply::Wanted`].
+    Define {
+        authors: BTreeSet<Key>,
+    },
 }
 
 /// From a relay to a client. `number` is that of a feed or a request.
@@ -176,6 +187,10 @@ pub enum Reply {
     Refused {
         number: u32,
         reason: String,
+    },
+    /// The relay does not know this set of authors. The record that named it waits, and so do all later ones.
+    Wanted {
+        name: SetName,
     },
 }
 

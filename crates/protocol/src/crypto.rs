@@ -260,8 +260,8 @@ impl PublicKey {
         folkmoot_feeds::checks::count_one();
         let signature =
             schnorr::Signature::from_slice(signature).map_err(|_| CryptoError::BadSignature)?;
-        let checked =
-            SECP256K1.verify_schnorr(&signature, &Message::from_digest(*hash), &self.point()?);
+        let point = folkmoot_feeds::Key(self.0).point().map_err(|_| CryptoError::BadKey)?;
+        let checked = SECP256K1.verify_schnorr(&signature, &Message::from_digest(*hash), &point);
         checked.map_err(|_| CryptoError::BadSignature)
     }
 

@@ -68,6 +68,7 @@ metrics! {
     counter stored_results "Stored events sent."
     counter feed_requests "Fetches, lists and syncs taken on."
     counter feed_refusals "Feeds, fetches, lists and syncs refused."
+    counter author_sets_wanted "Times that a client named a set of authors that the relay did not know."
     counter feed_skips "Times that a feed skipped, and left its reader a gap to list."
     counter listing_visits "Entries of the index that were read for lists. Starting on an address counts as 32."
     counter feed_loads "Envelopes that were looked for on the disk, for a fetch or a list."

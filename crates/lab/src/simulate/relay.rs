@@ -115,6 +115,7 @@ impl Relay {
         let created_at = self.created_at.as_secs();
         let features = Features {
             feeds: self.feeds.is_some(),
+            author_sets: self.feeds.is_some(),
             negentropy: false,
             max_limit: Some(self.page),
             store: self.incarnation().map(|run| StoreDate { id: run.store(), created_at }),

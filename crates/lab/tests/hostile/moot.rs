@@ -8,7 +8,7 @@ use folkmoot_client::{
     Arrival, Client, Command, Connection, Event, Frame, InviteTerms, Membership, Now, Outcome,
     Output, RelayInfo, Saved, Setting, Setup, StaffCommand, Write,
 };
-use folkmoot_feeds::{Incarnation, Reply, decode, encode};
+use folkmoot_feeds::{AuthorSet, Incarnation, Reply, Resolver, SetName, decode, encode};
 use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::{
     Action, ControlEvent, Draft, Edit, Field, Permissions, Rank, Value,
@@ -79,6 +79,8 @@ struct Link {
     incarnation: Option<Incarnation>,
     /// The newest subscription, feed or request of each number.
     requests: BTreeMap<u32, Asked>,
+    /// Puts named authors back into those.
+    resolver: Resolver,
 }
 
 /// An attempt that is not over before `due`.
@@ -118,6 +120,8 @@ pub struct Moot {
     /// How long it takes to connect to some relays.
     pub connect_time: BTreeMap<usize, Duration>,
     dialling: Vec<Dialling>,
+    /// Every set of authors that any relay has been sent.
+    author_sets: BTreeMap<SetName, std::sync::Arc<AuthorSet>>,
     /// Stock relays push live events as strfry does: on a tick, to the subscriptions that are open then.
     pub pushes_on_a_tick: bool,
     /// The frames that wait for that tick, with their links.
@@ -218,6 +222,7 @@ impl Moot {
             relay_lag: BTreeMap::new(),
             connect_time: BTreeMap::new(),
             dialling: Vec::new(),
+            author_sets: BTreeMap::new(),
             pushes_on_a_tick: false,
             unpushed: Vec::new(),
             links: Vec::new(),
@@ -558,10 +563,15 @@ impl Moot {
 
     fn send_binary(&mut self, link: usize, message: &[u8]) {
         for request in decode::<folkmoot_feeds::Request>(message).map(Result::unwrap) {
-            let (now, asked) = (self.unix(), Asked::Record(request.clone()));
-            let Some(server) = &mut self.relays[self.links[link].relay] else { return };
-            if !matches!(request, folkmoot_feeds::Request::Close { .. }) {
-                self.links[link].requests.insert(asked.number().unwrap(), asked);
+            let (now, Link { relay, requests, resolver, .. }) =
+                (self.unix(), &mut self.links[link]);
+            let Some(server) = &mut self.relays[*relay] else { return };
+            resolver.handle(request.clone(), &mut self.author_sets);
+            while let Some(whole) = resolver.poll_whole() {
+                if !matches!(whole, folkmoot_feeds::Request::Close { .. }) {
+                    let asked = Asked::Record(whole);
+                    requests.insert(asked.number().unwrap(), asked);
+                }
             }
             server.handle_request(now, link, request).unwrap();
             self.serve_feeds(link);
@@ -586,6 +596,10 @@ impl Moot {
         {
             let mut said = Vec::new();
             for frame in replies.into_iter().map(Said::Record) {
+                if matches!(frame, Said::Record(Reply::Wanted { .. })) {
+                    said.push(frame);
+                    continue;
+                }
                 let cause = &self.links[link].requests[&frame.number().unwrap()];
                 let live = matches!(cause, Asked::Record(folkmoot_feeds::Request::Open { .. }));
                 said.extend((self.tamper)(Passing { relay, member, cause, live, frame }));
@@ -786,6 +800,7 @@ impl Moot {
             open: server.is_some(),
             incarnation: server.and_then(Relay::incarnation),
             requests: BTreeMap::new(),
+            resolver: Resolver::default(),
         });
         let client = &mut self.members[member].client;
         match &self.relays[relay] {

@@ -60,6 +60,7 @@ impl Asked {
                 | Request::List { request, .. }
                 | Request::Sync { request, .. },
             ) => Some(request),
+            Self::Record(Request::Authors { .. } | Request::Define { .. }) => None,
         }
     }
 
@@ -123,6 +124,7 @@ impl Said {
                 | Reply::End { request: number, .. }
                 | Reply::Synced { request: number, .. },
             ) => Some(number),
+            Self::Record(Reply::Wanted { .. }) => None,
         }
     }
 

@@ -326,6 +326,7 @@ impl World {
             Packet::Connect => {
                 let features = Features {
                     feeds: relay.stock.is_none(),
+                    author_sets: relay.stock.is_none(),
                     negentropy: relay.stock.as_ref().is_some_and(|stock| stock.negentropy),
                     max_limit: Some(stock_relay::PAGE).filter(|_| {
                         !relay.stock.as_ref().is_some_and(|it| it.habits.states_no_limit)

@@ -10,6 +10,7 @@ mod page;
 mod pages;
 mod past;
 mod selector;
+mod sets;
 
 pub use self::compact::{Arrival, Compact, Excerpt, Records, Summary};
 pub use self::job::{ByMemory, Job, Loaded, Needs};
@@ -17,4 +18,5 @@ pub use self::log::{Clock, Direction, Entry, Log, Millis};
 pub use self::page::{Found, Page, SortKey};
 pub use self::pages::{Pages, Question};
 pub use self::past::{Past, Topic};
-pub use self::selector::{Conditions, Selector};
+pub use self::selector::{Conditions, Criteria, Selector};
+pub use self::sets::Sets;

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use folkmoot_feeds::{Filter, Range, encode};
+use folkmoot_feeds::{Range, encode};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
-use super::{Found, Millis, SortKey};
+use super::{Criteria, Found, Millis, SortKey};
 
 /// With full pages, 7 MB.
 const SLOTS: usize = 256;
@@ -22,9 +22,9 @@ const KEPT_MS: Millis = 5_000;
 pub struct Question([u8; 32]);
 
 impl Question {
-    pub fn new(filter: &Filter, range: Range, limit: usize) -> Self {
+    pub fn new(criteria: &Criteria, range: Range, limit: usize) -> Self {
         let mut bytes = vec![];
-        encode(&(filter, range, limit), &mut bytes);
+        encode(&(&criteria.filter, criteria.authors.name(), range, limit), &mut bytes);
         Self(Sha256::digest(bytes).into())
     }
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use folkmoot_feeds::limits::{CLOSES_AFTER, MAX_FILTER_VALUES};
-use folkmoot_feeds::{Address, Filter, Key, WriteKey};
+use folkmoot_feeds::{Address, AuthorSet, Filter, Key, WriteKey};
 use parking_lot::RwLock;
 
 use super::log::PostingKey;
@@ -15,29 +15,56 @@ use crate::limits::INDEXED_VALUE_BYTES;
 /// With more write keys than this, reading the address's whole posting list is quicker than reading one for each key.
 const FEW_KEYS: usize = 4;
 
+/// A filter within the limits, with its authors as a set, whether it listed or named them.
+#[derive(Debug)]
+pub struct Criteria {
+    /// It has no authors.
+    pub filter: Filter,
+    pub authors: Arc<AuthorSet>,
+}
+
+impl Criteria {
+    pub fn new(mut filter: Filter, named: Option<Arc<AuthorSet>>) -> Result<Self, Refusal> {
+        let listed = std::mem::take(&mut filter.authors);
+        let criteria =
+            Self { filter, authors: named.unwrap_or_else(|| AuthorSet::new(listed).into()) };
+        if criteria.filter.addresses.is_empty() {
+            Err(Refusal::malformed("a filter needs an address"))
+        } else if criteria.values() > MAX_FILTER_VALUES {
+            Err(Refusal::TooMany("values in a filter", MAX_FILTER_VALUES))
+        } else {
+            Ok(criteria)
+        }
+    }
+
+    pub fn values(&self) -> usize {
+        self.filter.values() + self.authors.keys().len()
+    }
+}
+
 /// A filter's authors and write keys. Thousands of readers send the same ones, so feeds share them.
 #[derive(Debug)]
 pub struct Conditions {
-    /// Both lists are sorted.
-    authors: Box<[Key]>,
-    /// Each with the past of the address that closes it.
+    authors: Arc<AuthorSet>,
+    /// Sorted, and each with the past of the address that closes it.
     write_keys: Box<[(Key, Option<Arc<Past>>)]>,
 }
 
 impl Conditions {
-    pub fn new(filter: &Filter, log: &RwLock<Log>) -> Self {
+    pub fn new(Criteria { filter, authors }: &Criteria, log: &RwLock<Log>) -> Self {
         let closing = |state: &WriteKey| match *state {
             WriteKey::Open => None,
             WriteKey::ClosedBy(address) => Some(log.write().past(Topic::Address(address))),
         };
         Self {
-            authors: filter.authors.iter().copied().collect(),
+            authors: authors.clone(),
             write_keys: filter.write_keys.iter().map(|(&key, how)| (key, closing(how))).collect(),
         }
     }
 
     pub fn accepts(&self, envelope: &Summary, arrival: Arrival) -> bool {
-        (self.authors.is_empty() || self.authors.binary_search(&envelope.author).is_ok())
+        (self.authors.keys().is_empty()
+            || self.authors.keys().binary_search(&envelope.author).is_ok())
             && (self.write_keys.is_empty()
                 || envelope.write_key.is_some_and(|key| self.was_open(&key, arrival.at)))
     }
@@ -56,7 +83,7 @@ impl Conditions {
     }
 
     pub fn has_authors(&self) -> bool {
-        !self.authors.is_empty()
+        !self.authors.keys().is_empty()
     }
 
     pub fn write_keys(&self) -> impl ExactSizeIterator<Item = &Key> {
@@ -64,11 +91,11 @@ impl Conditions {
     }
 
     pub fn values(&self) -> usize {
-        self.authors.len() + self.write_keys.len()
+        self.authors.keys().len() + self.write_keys.len()
     }
 
     pub fn memory(&self) -> usize {
-        let lists = size_of_val(&*self.authors) + size_of_val(&*self.write_keys);
+        let lists = size_of_val(self.authors.keys()) + size_of_val(&*self.write_keys);
         size_of::<Self>() + lists + self.pasts().count() * INDEXED_VALUE_BYTES
     }
 }
@@ -81,16 +108,6 @@ pub struct Selector {
 }
 
 impl Selector {
-    pub fn check(filter: &Filter) -> Result<(), Refusal> {
-        if filter.addresses.is_empty() {
-            Err(Refusal::malformed("a filter needs an address"))
-        } else if filter.values() > MAX_FILTER_VALUES {
-            Err(Refusal::TooMany("values in a filter", MAX_FILTER_VALUES))
-        } else {
-            Ok(())
-        }
-    }
-
     pub fn new(filter: &Filter, conditions: Arc<Conditions>) -> Self {
         Self {
             addresses: filter.addresses.iter().copied().collect(),

@@ -157,7 +157,10 @@ impl Reader {
                 self.advance(*feed, *offset);
                 self.got.entry(*feed).or_default().push(Got::Skipped(*offset));
             }
-            Reply::End { .. } | Reply::Synced { .. } | Reply::Refused { .. } => {}
+            Reply::End { .. }
+            | Reply::Synced { .. }
+            | Reply::Refused { .. }
+            | Reply::Wanted { .. } => {}
         }
         Some(reply)
     }

@@ -105,7 +105,7 @@ impl Session {
                 self.subscriptions.remove(&u64::from(*feed));
                 return;
             }
-            Request::Sync { .. } => return,
+            Request::Sync { .. } | Request::Authors { .. } | Request::Define { .. } => return,
         };
         self.subscriptions.insert((*number).into(), subscription);
     }
@@ -167,6 +167,7 @@ impl Session {
                 self.end(&mut answer, number.into());
                 self.subscriptions.remove(&number.into());
             }
+            Reply::Wanted { .. } => {}
             Reply::Synced { .. } => {
                 let feeds = self.subscriptions.values().filter(|known| known.sort == Sort::Feed);
                 answer.release = feeds.map(|feed| feed.ends_at).fold(now, Duration::max);

@@ -1,6 +1,6 @@
 //! What one connection has open, and whose turn it is to be written.
 
-use folkmoot_feeds::Priority;
+use folkmoot_feeds::{Priority, Resolver};
 
 use super::index::{FeedKey, Index};
 use super::ticks::Ticks;
@@ -51,11 +51,13 @@ pub struct Agenda {
     /// Of all its feeds' filters.
     pub values: usize,
     pub away: Option<Away>,
+    pub resolver: Resolver,
 }
 
 impl Agenda {
     pub fn new(phase: Millis) -> Self {
-        Self { turns: vec![], alarm: NEVER, phase, feeds: vec![], values: 0, away: None }
+        let (turns, feeds, values, away, resolver) = Default::default();
+        Self { turns, alarm: NEVER, phase, feeds, values, away, resolver }
     }
 
     pub fn memory(&self, index: &Index) -> usize {
@@ -64,7 +66,9 @@ impl Agenda {
             Work::Feed(_) | Work::Sync { .. } => 0,
         });
         let feeds = self.feeds.iter().map(|&(_, key)| index.memory(key));
-        self.turns.capacity() * size_of::<Turn>() + jobs.chain(feeds).sum::<usize>()
+        self.turns.capacity() * size_of::<Turn>()
+            + self.resolver.memory()
+            + jobs.chain(feeds).sum::<usize>()
     }
 
     pub fn feed(&self, number: u32) -> Option<FeedKey> {

@@ -7,14 +7,14 @@ use std::collections::hash_map::Entry as Slot;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use folkmoot_feeds::{Address, Filter, encode};
+use folkmoot_feeds::{Address, encode};
 use parking_lot::RwLock;
 use sha2::{Digest, Sha256};
 use slotmap::{SecondaryMap, SlotMap, new_key_type};
 
 use super::feed::Feed;
 use crate::allowance::Claim;
-use crate::feeds::{Conditions, Entry, Log, Selector};
+use crate::feeds::{Conditions, Criteria, Entry, Log, Selector};
 use crate::limits::INDEXED_VALUE_BYTES;
 
 new_key_type! {
@@ -45,14 +45,14 @@ impl Index {
     /// The new feed is awake.
     pub fn insert(
         &mut self,
-        filter: &Filter,
+        criteria: &Criteria,
         log: &RwLock<Log>,
         feed: impl FnOnce(Selector) -> Feed,
     ) -> FeedKey {
-        let mut listed = vec![];
-        encode(&(&filter.authors, &filter.write_keys), &mut listed);
+        let (filter, mut listed) = (&criteria.filter, vec![]);
+        encode(&(criteria.authors.name(), &filter.write_keys), &mut listed);
         let fingerprint = Sha256::digest(listed).into();
-        let new = || (Arc::new(Conditions::new(filter, log)), 0);
+        let new = || (Arc::new(Conditions::new(criteria, log)), 0);
         let (conditions, users) = self.conditions.entry(fingerprint).or_insert_with(new);
         *users += 1;
 
