@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use fjall::{Keyspace, OwnedWriteBatch, Slice};
 use parking_lot::RwLock;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
 
+use super::block::Block;
 use super::posting::{ListKey, Posting};
 use crate::error::Error;
 use crate::feeds::{Arrival, Compact, Direction, SortKey};
@@ -27,15 +30,32 @@ const BYTES_PER_WEIGHT: usize = 2 << 10;
 /// after a crash reads that much of the log.
 pub const BUFFER_WEIGHT: usize = 131_072;
 
+/// Starting on a list in the engine takes as long as reading hundreds of postings, and most lists have fewer. So a list that
+/// has at most this many in its blocks is kept in memory once it has been read.
+const SHORT_LIST_POSTINGS: usize = 256;
+const SHORT_LISTS_BYTES: u64 = 32 << 20;
+const USUAL_SHORT_LIST_BYTES: u64 = 1 << 10;
+
 /// From the first place, which is the newest, up to and including the last.
 pub type Places = (Bound<SortKey>, SortKey);
 
 /// Oldest first. It is copied if a reader has it while it changes.
-type Buffered = Arc<Vec<Arc<Posting>>>;
+type Buffered = Arc<Vec<(SortKey, Arc<Posting>)>>;
 
 pub struct Index {
     pub(in crate::store) blocks: Keyspace,
     buffer: RwLock<Buffer>,
+    /// All the blocks of a list as one, or `None` if it is not short.
+    short_lists: Cache<ListKey, Option<Slice>, ByMemory>,
+}
+
+#[derive(Clone, Copy)]
+struct ByMemory;
+
+impl Weighter<ListKey, Option<Slice>> for ByMemory {
+    fn weight(&self, _: &ListKey, bytes: &Option<Slice>) -> u64 {
+        128 + bytes.as_ref().map_or(0, |bytes| bytes.len() as u64)
+    }
 }
 
 #[derive(Default)]
@@ -47,6 +67,8 @@ struct Buffer {
     added: usize,
     /// One more than the greatest offset that has been added.
     end: u64,
+    /// How many commits have changed blocks.
+    writes: u64,
 }
 
 struct Entered {
@@ -69,7 +91,9 @@ pub struct Written {
 
 impl Index {
     pub fn new(blocks: Keyspace) -> Self {
-        Self { blocks, buffer: RwLock::default() }
+        let count = (SHORT_LISTS_BYTES / USUAL_SHORT_LIST_BYTES) as usize;
+        let short_lists = Cache::with_weighter(count, SHORT_LISTS_BYTES, ByMemory);
+        Self { blocks, buffer: RwLock::default(), short_lists }
     }
 
     /// Of all that has been added since the oldest list entered the buffer.
@@ -91,12 +115,12 @@ impl Index {
                 buffer.entered.push_back(Entered { list, offset, added });
             }
             let place = list.place_of(&posting);
-            let is_older = |other: &Arc<Posting>| list.place_of(other) > place;
+            let is_older = |(other, _): &(SortKey, _)| *other > place;
             let older = match postings.last().is_none_or(is_older) {
                 true => postings.len(),
                 false => postings.partition_point(is_older),
             };
-            postings.insert(older, posting.clone());
+            postings.insert(older, (place, posting.clone()));
         }
         (buffer.added, buffer.end) = (buffer.added + weight, arrival.offset + 1);
     }
@@ -125,7 +149,7 @@ impl Index {
         let complete_below = (oldest > 0).then_some(complete_below);
         for (&list, removed) in &chosen {
             let added = buffer.lists.get(&list).into_iter().flat_map(|list| list.iter().rev());
-            let added = added.map(|posting| (list.place_of(posting), Some(**posting)));
+            let added = added.map(|(place, posting)| (*place, Some(**posting)));
             let changes = added.chain(removed.iter().map(|&place| (place, None)));
             self.write_list(batch, list, changes.collect())?;
         }
@@ -142,7 +166,7 @@ impl Index {
         let mut changes = changes.into_iter().peekable();
         while let Some(&(first, _)) = changes.peek() {
             let stored = match self.blocks.range(list.at(first)..list.end()).next() {
-                Some(guard) => Block::new(list, guard.value()?).collect::<Result<_, _>>()?,
+                Some(guard) => Block::new(list, guard.value()).collect::<Result<_, _>>()?,
                 None => vec![],
             };
             let [start, last] =
@@ -175,6 +199,8 @@ impl Index {
         let gone =
             Vec::from_iter(written.lists.iter().filter_map(|list| buffer.lists.remove(list)));
         buffer.entered.drain(..written.oldest);
+        written.lists.iter().for_each(|list| _ = self.short_lists.remove(list));
+        buffer.writes += u64::from(!written.lists.is_empty());
         // Readers need not wait while the postings are freed.
         drop((buffer, gone));
     }
@@ -188,40 +214,65 @@ impl Index {
         // The buffer comes first, because postings move from there to the blocks.
         let buffered = self.buffer.read().lists.get(&list).cloned().unwrap_or_default();
         let has_begun = move |place: SortKey| (start, Bound::Unbounded).contains(&place);
-        let from = buffered.partition_point(|posting| list.place_of(posting) > end);
-        let to = buffered.partition_point(|posting| has_begun(list.place_of(posting)));
-        let buffered = (from..to).rev().map(move |index| Ok(*buffered[index]));
+        let from = buffered.partition_point(|(place, _)| *place > end);
+        let to = buffered.partition_point(|(place, _)| has_begun(*place));
+        let buffered = (from..to).rev().map(move |index| Ok(*buffered[index].1));
 
-        let is_forward = direction == Direction::NewestFirst;
-        let (last_block, failure) = match is_forward {
-            true => (None, None),
-            false => match self.blocks.range(list.at(end)..list.end()).next().map(|it| it.key()) {
-                Some(Err(error)) => (None, Some(Err(error.into()))),
-                key => (key.and_then(Result::ok).map(|key| key.to_vec()), None),
-            },
-        };
-        let last_block = last_block.unwrap_or_else(|| list.end());
-        let is_empty = !has_begun(end);
-        let keys = (start.map(|place| list.at(place)), Bound::Included(last_block));
-        let blocks = (!is_empty).then(|| self.blocks.range(keys)).into_iter().flatten();
-        let stored = blocks.flat_map(move |guard| match guard.value() {
-            Ok(bytes) => Block::new(list, bytes),
-            Err(error) => {
-                Block { failure: Some(error.into()), ..Block::new(list, Slice::from([])) }
-            }
-        });
+        let blocks = self.blocks_for(list, (start, end), direction);
+        let blocks = blocks.unwrap_or_else(|error| Box::new([Err(error)].into_iter()));
         // The first and the last block may reach beyond the range.
-        let is_past = move |each: &Result<Posting, Error>, forward: bool| {
-            let place = each.as_ref().map(|posting| list.place_of(posting));
-            place.is_ok_and(|place| if forward { place > end } else { !has_begun(place) })
+        let blocks = blocks.map(move |bytes| Block::new(list, bytes).within((start, end)));
+        let is_forward = direction == Direction::NewestFirst;
+        let mut is_over = false;
+        let stored = directed(blocks, direction)
+            .map_while(move |block| {
+                let was_over = std::mem::replace(&mut is_over, is_forward && block.is_cut_at_end());
+                (!was_over).then(|| directed(block, direction))
+            })
+            .flatten();
+        merge(directed(buffered, direction), stored, direction, move |each| list.place_of(each))
+    }
+
+    /// Blocks that between them have all of `list` within the places. When they are read newest first, more may follow.
+    fn blocks_for(
+        &self,
+        list: ListKey,
+        (start, end): Places,
+        direction: Direction,
+    ) -> fjall::Result<Box<dyn DoubleEndedIterator<Item = fjall::Result<Slice>>>> {
+        if !(start, Bound::Unbounded).contains(&end) {
+            return Ok(Box::new(std::iter::empty()));
+        } else if let Some(all) = self.short_list(list)? {
+            return Ok(Box::new([Ok(all)].into_iter()));
+        }
+        let last = match direction {
+            Direction::NewestFirst => None,
+            Direction::OldestFirst => self.blocks.range(list.at(end)..list.end()).next(),
         };
-        let stored = (directed(stored, direction))
-            .skip_while(move |each| is_past(each, !is_forward))
-            .take_while(move |each| !is_past(each, is_forward));
-        let merged = merge(directed(buffered, direction), stored, direction, move |posting| {
-            list.place_of(posting)
-        });
-        failure.into_iter().chain(merged)
+        let last = last.map_or(Ok(list.end()), |guard| guard.key().map(|key| key.to_vec()))?;
+        let keys = (start.map(|place| list.at(place)), Bound::Included(last));
+        Ok(Box::new(self.blocks.range(keys).map(fjall::Guard::value)))
+    }
+
+    fn short_list(&self, list: ListKey) -> fjall::Result<Option<Slice>> {
+        if let Some(known) = self.short_lists.get(&list) {
+            return Ok(known);
+        }
+        let (writes, most) =
+            (self.buffer.read().writes, SHORT_LIST_POSTINGS * list.posting_bytes());
+        let (mut blocks, mut all) = (self.blocks.range(list.start()..list.end()), vec![]);
+        while all.len() <= most
+            && let Some(guard) = blocks.next()
+        {
+            all.extend_from_slice(&guard.value()?);
+        }
+        let all = (all.len() <= most).then(|| Slice::from(&all[..]));
+        // While the buffer is held, no commit can make this stale without then removing it.
+        let buffer = self.buffer.read();
+        if buffer.writes == writes {
+            self.short_lists.insert(list, all.clone());
+        }
+        Ok(all)
     }
 
     /// Reports the newest date at some addresses, starting at `from`. Returns where to go on, if anywhere.
@@ -234,7 +285,7 @@ impl Index {
         const BLOCKS: usize = 256;
 
         let mut last = None;
-        let first = ListKey::by_date(from).at(SortKey::offset(u64::MAX));
+        let first = ListKey::by_date(from).start();
         for guard in self.blocks.range(first..).take(BLOCKS) {
             let (key, bytes) = guard.into_inner()?;
             let list = ListKey::from_bytes(*key.first_chunk().ok_or(Error::Damaged)?);
@@ -249,45 +300,9 @@ impl Index {
     /// The same for all that is in the buffer.
     pub fn survey_buffer(&self, mut report: impl FnMut(Term, u64)) {
         for (list, postings) in &self.buffer.read().lists {
-            if let Some((address, newest)) = list.address().zip(postings.last()) {
+            if let Some((address, (_, newest))) = list.address().zip(postings.last()) {
                 report(address, newest.summary.created_at);
             }
         }
-    }
-}
-
-/// The postings of one block, or why it could not be read.
-struct Block {
-    bytes: Slice,
-    stride: usize,
-    rest: std::ops::Range<usize>,
-    failure: Option<Error>,
-}
-
-impl Block {
-    fn new(list: ListKey, bytes: Slice) -> Self {
-        let stride = list.posting_bytes();
-        Self { rest: 0..bytes.len().div_ceil(stride), bytes, stride, failure: None }
-    }
-
-    fn posting(&mut self, index: Option<usize>) -> Option<Result<Posting, Error>> {
-        let Some(index) = index else { return self.failure.take().map(Err) };
-        Some(Posting::decode(&self.bytes[index * self.stride..]).ok_or(Error::Damaged))
-    }
-}
-
-impl Iterator for Block {
-    type Item = Result<Posting, Error>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let index = self.rest.next();
-        self.posting(index)
-    }
-}
-
-impl DoubleEndedIterator for Block {
-    fn next_back(&mut self) -> Option<Self::Item> {
-        let index = self.rest.next_back();
-        self.posting(index)
     }
 }

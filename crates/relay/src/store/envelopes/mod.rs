@@ -6,6 +6,7 @@
 //! | `ids`      | the term of a short id | offset                                 |
 //! | `postings` | see [`index`]          | a block of one of the [`ListKey`] lists |
 
+mod block;
 mod index;
 mod posting;
 #[cfg(test)]

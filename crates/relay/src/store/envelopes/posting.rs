@@ -8,7 +8,7 @@ use crate::feeds::{Arrival, Compact, SortKey, Summary};
 use crate::term::{Field, Term};
 
 /// Names a posting list. Its first byte says which kind it is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ListKey([u8; Self::BYTES]);
 
 const ADDRESS_BY_DATE: u8 = b'a';
@@ -81,6 +81,11 @@ impl ListKey {
                 [&self.0[..], &inverted.to_be_bytes(), &id.0].concat()
             }
         }
+    }
+
+    /// Sorts before every place in this list.
+    pub(super) fn start(self) -> Vec<u8> {
+        self.0.into()
     }
 
     /// Sorts after every place in this list.
