@@ -303,7 +303,7 @@ impl Feed {
 
 impl Entry {
     fn is_whole(&self, form: Form, on_feed: bool) -> bool {
-        let small = self.envelope.content.len() < form.whole_below as usize;
+        let small = form.takes_whole(self.envelope.content.len());
         self.envelope.ephemeral || (small && !(on_feed && self.refilled))
     }
 }

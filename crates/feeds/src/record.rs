@@ -72,6 +72,10 @@ pub struct Form {
 
 impl Form {
     pub const IDS: Self = Self { whole_below: 0, signatures: false };
+
+    pub fn takes_whole(self, content_bytes: usize) -> bool {
+        content_bytes < self.whole_below as usize
+    }
 }
 
 /// What a list pages through, newest first.

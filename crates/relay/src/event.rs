@@ -6,12 +6,12 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use secp256k1::{Message, SECP256K1, XOnlyPublicKey, schnorr};
+use folkmoot_feeds::{Key, Signature};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::error::Refusal;
-use crate::feeds::Compact;
+use crate::feeds::{Compact, parse_envelope};
 use crate::limits::MAX_EVENT_TAGS;
 use crate::term::{Field, Term};
 
@@ -179,22 +179,26 @@ impl Verified {
         canonical.shrink_to_fit();
         let event = fields.event(canonical)?;
 
-        let has_write_tag =
-            fields.tags.iter().filter_map(|tag| tag.first()).any(|name| name.0 == "w");
+        // Reading an envelope checks its id.
+        let envelope = event.has_envelope_kind().then(|| parse_envelope(&event.json)).flatten();
         let Fields { pubkey, created_at, kind, tags, content, sig, .. } = fields;
-        let mut signed = Vec::with_capacity(json.len());
-        serde_json::to_writer(&mut signed, &(0, pubkey, created_at, kind, tags, content))?;
-        if Sha256::digest(signed)[..] != event.position.id {
-            return Err(Refusal::WrongId);
+        let has_write_tag = tags.iter().filter_map(|tag| tag.first()).any(|name| name.0 == "w");
+        if envelope.is_none() {
+            let mut signed = Vec::with_capacity(json.len());
+            serde_json::to_writer(&mut signed, &(0, pubkey, created_at, kind, tags, content))?;
+            if Sha256::digest(signed)[..] != event.position.id {
+                return Err(Refusal::WrongId);
+            }
         }
-        let signature = schnorr::Signature::from_slice(&from_hex::<64>(&sig.0)?);
-        let digest = Message::from_digest(event.position.id);
-        XOnlyPublicKey::from_slice(&event.author)
-            .and_then(|author| SECP256K1.verify_schnorr(&signature?, &digest, &author))
-            .map_err(|_| Refusal::WrongSignature)?;
-        let envelope = match event.has_envelope_kind() {
-            true => Compact::admit(&event.json, has_write_tag)?.map(Arc::new),
-            false => None,
+        if !Signature::new(from_hex(&sig.0)?).is_by(Key(event.author), event.position.id) {
+            return Err(Refusal::WrongSignature);
+        }
+        let envelope = match envelope {
+            Some((id, envelope)) => Some(Arc::new(Compact::admit(id, envelope)?)),
+            None if event.has_envelope_kind() && has_write_tag => {
+                return Err(Refusal::WrongWriteProof);
+            }
+            None => None,
         };
         Ok(Self { event, envelope })
     }

@@ -128,6 +128,29 @@ fn verified(event: &serde_json::Value) -> Verified {
     Verified::parse(&event.to_string(), usize::MAX).unwrap()
 }
 
+#[test]
+fn a_message_takes_one_signature_check_once_its_write_proof_is_known() {
+    use folkmoot_feeds::{Address, Envelope, WriteProof, checks};
+    let [author, write_key] = [0xa1, 0xa2].map(|byte| {
+        secp256k1::Keypair::from_seckey_slice(secp256k1::SECP256K1, &[byte; 32]).unwrap()
+    });
+    let before = checks::made();
+    for created_at in 0..100 {
+        let envelope = Envelope {
+            ephemeral: false,
+            author: (&author).into(),
+            created_at,
+            addresses: vec![Address([1; _])],
+            write: Some(WriteProof::new(&write_key, (&author).into())),
+            bucket: 0,
+            content: vec![0; 200],
+            signature: None,
+        };
+        Verified::parse(&envelope.signed(&author).to_json().unwrap(), usize::MAX).unwrap();
+    }
+    assert_eq!(checks::made() - before, 101);
+}
+
 fn store_all(store: &Store, events: &[Verified]) {
     let tables = store.tables().unwrap();
     let mut txn = Txn::new(&tables);

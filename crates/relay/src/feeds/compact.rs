@@ -6,7 +6,7 @@ use std::vec::Drain;
 
 use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
 use folkmoot_feeds::{
-    Address, Envelope, Form, Key, NostrId, Reply, ShortId, Signature, WriteProof, decode, encode,
+    Address, Envelope, Key, NostrId, Reply, ShortId, Signature, WriteProof, decode, encode,
     encode_event,
 };
 use quick_cache::sync::Cache;
@@ -51,10 +51,6 @@ impl Summary {
     pub fn position(&self) -> Position {
         Position::new(self.created_at, self.id.0)
     }
-
-    pub fn goes_whole(&self, form: Form) -> bool {
-        self.content_bytes < form.whole_below as usize
-    }
 }
 
 #[derive(Debug)]
@@ -70,11 +66,8 @@ pub struct Compact {
 }
 
 impl Compact {
-    /// Reads an event of one of the two kinds. Gives `None` if it is no envelope, and so only an ordinary event.
-    pub fn admit(json: &[u8], has_write_tag: bool) -> Result<Option<Self>, Refusal> {
-        let Some((id, envelope)) = parse(json) else {
-            return if has_write_tag { Err(Refusal::WrongWriteProof) } else { Ok(None) };
-        };
+    /// Checks its write proof, but not its signature.
+    pub fn admit(id: NostrId, envelope: Envelope) -> Result<Self, Refusal> {
         if let Some(proof) = &envelope.write {
             if envelope.addresses.len() > MAX_ADDRESSES_WITH_WRITE_KEY {
                 let what = "addresses with a write key";
@@ -84,7 +77,7 @@ impl Compact {
                 return Err(Refusal::WrongWriteProof);
             }
         }
-        Ok(Some(Self::new(id, envelope)))
+        Ok(Self::new(id, envelope))
     }
 
     /// For an envelope that has been admitted.
@@ -132,7 +125,8 @@ fn is_valid(proof: &WriteProof, author: Key) -> bool {
     VALID.get_or_insert_with(&(author, *proof), check).is_ok()
 }
 
-fn parse(json: &[u8]) -> Option<(NostrId, Envelope)> {
+/// `None` if it is only an ordinary event, or does not match its id.
+pub fn parse_envelope(json: &[u8]) -> Option<(NostrId, Envelope)> {
     Envelope::from_json(str::from_utf8(json).ok()?).ok()
 }
 

@@ -12,7 +12,7 @@ mod past;
 mod selector;
 mod sets;
 
-pub use self::compact::{Arrival, Compact, Excerpt, Records, Summary};
+pub use self::compact::{Arrival, Compact, Excerpt, Records, Summary, parse_envelope};
 pub use self::job::{ByMemory, Job, Loaded, Needs};
 pub use self::log::{Clock, Direction, Entry, Log, Millis};
 pub use self::page::{Found, Page, SortKey};

@@ -8,7 +8,7 @@ use folkmoot_feeds::{Address, AuthorSet, Filter, Key, WriteKey};
 use parking_lot::RwLock;
 
 use super::log::PostingKey;
-use super::{Arrival, Log, Millis, Past, Summary, Topic};
+use super::{Arrival, Entry, Log, Millis, Past, Summary, Topic};
 use crate::error::Refusal;
 use crate::limits::INDEXED_VALUE_BYTES;
 
@@ -119,6 +119,11 @@ impl Selector {
     /// Whether an envelope that has one of the addresses matches.
     pub fn accepts(&self, envelope: &Summary, arrival: Arrival) -> bool {
         self.dates.contains(&envelope.created_at) && self.conditions.accepts(envelope, arrival)
+    }
+
+    pub fn accepts_entry(&self, entry: &Entry) -> bool {
+        self.dates.contains(&entry.created_at)
+            && self.conditions.accepts(&entry.envelope.summary, entry.arrival)
     }
 
     pub fn values(&self) -> usize {

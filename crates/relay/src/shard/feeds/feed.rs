@@ -87,7 +87,7 @@ impl Feed {
         let patience = self.opened_at.map_or(skip_after(self.mode.priority), |_| SKIP_AFTER);
         let patience = self.mode.interval + patience.as_millis() as Millis;
         let takes_ephemeral = self.mode.priority.carries_ephemeral();
-        let is_carried = |entry: &&Entry| takes_ephemeral || !entry.envelope.ephemeral;
+        let is_carried = |entry: &&Entry| takes_ephemeral || !entry.ephemeral;
         let matches =
             log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst, visits);
         let mut matches = matches.filter(is_carried).peekable();
@@ -115,16 +115,16 @@ impl Feed {
     }
 
     fn write(&self, entry: &Entry, room: usize, records: &mut Records, tally: &mut Tally) {
-        let envelope = &entry.envelope;
         let fits = records.len() < room;
-        if fits && (envelope.ephemeral || envelope.summary.goes_whole(self.form) && !entry.refilled)
+        if fits
+            && (entry.ephemeral || self.form.takes_whole(entry.content_bytes) && !entry.refilled)
         {
             let with_key = self.selector.conditions.write_keys().len() != 1;
-            let with_signature = envelope.ephemeral || self.form.signatures;
-            records.event(self.number, envelope, with_key, with_signature);
+            let with_signature = entry.ephemeral || self.form.signatures;
+            records.event(self.number, &entry.envelope, with_key, with_signature);
             tally.envelopes += 1;
-        } else if !envelope.ephemeral {
-            records.id(self.number, envelope.summary.id.short());
+        } else if !entry.ephemeral {
+            records.id(self.number, entry.id);
             tally.ids += 1;
         }
     }

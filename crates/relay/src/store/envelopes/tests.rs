@@ -1,4 +1,4 @@
-//! Random commits, removals, crashes and stops, against a model that is only a map.
+//! What a message costs the store, and random commits, removals and crashes against a model that is only a map.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeBounds};
@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use super::{ListKey, Posting, complete_below};
+use super::{BUFFER_WEIGHT, ListKey, Posting, complete_below};
 use crate::feeds::{Arrival, Compact, Direction};
 use crate::store::Store;
 
@@ -103,4 +103,43 @@ fn posting_lists_agree_with_a_model_through_removals_and_crashes() {
             }
         }
     }
+}
+
+/// Tidewater's chat: 3,000 messages a second under one write key, to 1,200 channels of which a few are busy.
+#[test]
+fn a_message_costs_little_more_than_two_entries_and_a_kilobyte() {
+    const MESSAGES: u64 = 60_000;
+    let (data, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let store = Store::open(data.path()).unwrap();
+    let tables = store.tables().unwrap();
+    let signature = Signature::new([0; _]);
+    let mut message = |offset: u64| {
+        let channel = 1_200_f64.powf(rng.random()) as u128;
+        let envelope = Envelope {
+            created_at: offset / 3_000,
+            addresses: vec![Address(channel.to_be_bytes())],
+            write: Some(WriteProof { key: Some(Key([1; _])), signature }),
+            content: vec![0; 200],
+            ..random_envelope(&mut rng, 0)
+        };
+        (compact(&envelope), Arrival { offset, at: 0 })
+    };
+    for group in Vec::from_iter((0..MESSAGES).map(&mut message)).chunks(3_000) {
+        let added = Vec::from_iter(group.iter().map(|(envelope, arrival)| (envelope, *arrival)));
+        tables.commit_envelopes(tables.database.batch(), &added, &[], BUFFER_WEIGHT).unwrap();
+    }
+    tables.end_incarnation(MESSAGES).unwrap();
+    let all = [
+        &tables.events,
+        &tables.envelopes.log,
+        &tables.envelopes.ids,
+        &tables.envelopes.index.blocks,
+    ];
+    let all =
+        all.into_iter().flat_map(|table| table.iter()).map(|guard| guard.into_inner().unwrap());
+    let sizes = Vec::from_iter(all.map(|(key, value)| key.len() + value.len()));
+    let [entries, bytes] =
+        [sizes.len(), sizes.iter().sum()].map(|all| all as f64 / MESSAGES as f64);
+    println!("a message takes {entries:.2} entries and {bytes:.0} bytes");
+    assert!(entries < 2.4 && bytes < 1_250.0);
 }
