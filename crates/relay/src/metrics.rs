@@ -71,6 +71,7 @@ metrics! {
     counter author_sets_wanted "Times that a client named a set of authors that the relay did not know."
     counter feed_skips "Times that a feed skipped, and left its reader a gap to list."
     counter listing_visits "Entries of the index that were read for lists. Starting on an address counts as 32."
+    counter log_visits "Addresses and entries of the log in memory that feeds and lists searched."
     counter feed_loads "Envelopes that were looked for on the disk, for a fetch or a list."
     counter feed_lookups "Addresses and write keys whose past was read from the disk."
     counter commits "Groups of events synced to disk."

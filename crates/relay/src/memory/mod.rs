@@ -42,7 +42,10 @@ impl Memory {
     /// To be called as `event` becomes visible to queries, and before anyone is told of it.
     pub fn learn(&self, event: &Arc<Verified>) {
         self.answers.invalidate(event);
-        self.recent.insert(event.clone());
+        // The log keeps envelopes, for the feeds by which nearly all their readers come.
+        if event.envelope.is_none() {
+            self.recent.insert(event.clone());
+        }
     }
 
     /// To be called once `event` is no longer visible to queries, and before anyone is told so.

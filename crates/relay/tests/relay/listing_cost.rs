@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use folkmoot_feeds::{Envelope, Filter, Form, Key, Priority, Range, Reply, Request, WriteKey};
+use folkmoot_feeds::{
+    Envelope, Filter, Form, Key, Priority, Range, Reply, Request, Start, WriteKey,
+};
 use folkmoot_relay::Limits;
 
 use crate::Fixture;
@@ -163,4 +165,40 @@ fn a_list_at_many_quiet_addresses_does_not_go_through_the_busy_ones() {
     let filter = Filter::at((0..40).map(address));
     assert_eq!(fixture.reader().list(Form::IDS, BY_DATE, &filter), ids(&by_date(quiet)));
     assert!(fixture.metric(VISITS) < 2_500, "{}", fixture.metric(VISITS));
+}
+
+#[test]
+fn a_feed_that_keeps_up_never_searches_the_log_and_one_that_is_far_behind_misses_nothing() {
+    let fixture = Fixture::new();
+    let (priority, form, start) = (Priority::ChatIds, Form::IDS, Start::Continue);
+    let filter = Filter::at((0..10).map(address));
+    let mut reader = fixture.reader();
+    reader.open(Request::Open { feed: 1, priority, form, interval_ms: 10_000, start, filter });
+    let mut read = |count| {
+        let sent = Draft { addresses: vec![3, 4], ..Draft::at(0) }.times(count);
+        fixture.connect().publish_all(&Vec::from_iter(sent.iter().map(json)));
+        assert_eq!(reader.read(1), ids(&sent));
+    };
+    read(0);
+    read(1_000);
+    // It looked at its addresses once, when it opened.
+    wait_until("the shard has reported", || fixture.metric("log_visits_total") > 0);
+    assert_eq!(fixture.metric("log_visits_total"), 10);
+    read(1_500);
+    read(3);
+}
+
+#[test]
+fn a_missed_message_is_listed_in_one_visit_and_fetched_without_the_disk() {
+    let fixture = Fixture::new();
+    let sent = Draft::at(0).times(500);
+    fixture.connect().publish_all(&Vec::from_iter(sent.iter().map(json)));
+    let mut reader = fixture.reader();
+    assert_eq!(reader.list(Form::IDS, EVERYTHING, &at(0)), ids(sent.iter().rev()));
+    for some in sent.chunks(64) {
+        let wanted = some.iter().map(|envelope| envelope.id().short()).collect();
+        assert_eq!(reader.fetch(wanted, true), whole(some));
+    }
+    let costs = ["log_visits_total", VISITS, "feed_loads_total"].map(|name| fixture.metric(name));
+    assert_eq!(costs, [501, 0, 0]);
 }

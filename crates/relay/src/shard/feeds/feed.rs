@@ -36,12 +36,21 @@ pub struct Feed {
     pub claim: Option<Box<Claim>>,
 }
 
+/// Where a feed finds its matches.
+#[derive(Debug)]
+pub struct Source<'a> {
+    pub log: &'a Log,
+    /// Those that the index has noted, if it has them all, and the offset up to which it has followed the log.
+    pub noted: Option<(&'a [u64], u64)>,
+}
+
 /// What a shard's feeds have sent, for the metrics.
 #[derive(Debug, Default)]
 pub struct Tally {
     pub envelopes: usize,
     pub ids: usize,
     pub skips: usize,
+    pub visits: usize,
 }
 
 impl Feed {
@@ -68,7 +77,7 @@ impl Feed {
     /// Writes records until `records` holds `room` bytes. Returns whether the feed has caught up with the log.
     pub fn send(
         &mut self,
-        log: &Log,
+        Source { log, noted }: Source<'_>,
         now: Millis,
         room: usize,
         records: &mut Records,
@@ -76,6 +85,7 @@ impl Feed {
         visits: &mut usize,
     ) -> bool {
         let (pasts, offset) = (self.pasts.take(), self.offset);
+        let noted = noted.filter(|_| offset >= log.floor());
         let nothing_dropped =
             pasts.is_some_and(|pasts| pasts.iter().all(|past| past.dropped_end() <= offset));
         if offset < log.floor() && !nothing_dropped {
@@ -88,11 +98,15 @@ impl Feed {
         let patience = self.mode.interval + patience.as_millis() as Millis;
         let takes_ephemeral = self.mode.priority.carries_ephemeral();
         let is_carried = |entry: &&Entry| takes_ephemeral || !entry.ephemeral;
-        let matches =
-            log.matches(&self.selector, self.offset..log.head(), Direction::OldestFirst, visits);
+        let end = noted.map_or(log.head(), |(_, end)| end);
+        let searched = (noted.is_none())
+            .then(|| log.matches(&self.selector, self.offset..end, Direction::OldestFirst, visits));
+        let noted = noted.map_or(&[][..], |(offsets, _)| offsets).iter().map(|&at| log.entry(at));
+        let noted = noted.filter(|entry| self.selector.dates.contains(&entry.created_at));
+        let matches = noted.chain(searched.into_iter().flatten());
         let mut matches = matches.filter(is_carried).peekable();
         let Some(waiting_since) = matches.peek().map(|oldest| oldest.arrival.at) else {
-            self.offset = log.head();
+            self.offset = end;
             return true;
         };
         if now > waiting_since.max(self.opened_at.unwrap_or(0)) + patience {
@@ -108,10 +122,10 @@ impl Feed {
         while let Some(entry) = matches.next_if(|_| records.len() < room) {
             self.write(entry, room, records, tally);
         }
-        self.offset = matches.peek().map_or(log.head(), |next| next.arrival.offset);
+        self.offset = matches.peek().map_or(end, |next| next.arrival.offset);
         self.mode.last_sent_at = now;
         records.reply(&Reply::Reached { feed: self.number, offset: self.offset });
-        self.offset == log.head()
+        self.offset == end
     }
 
     fn write(&self, entry: &Entry, room: usize, records: &mut Records, tally: &mut Tally) {

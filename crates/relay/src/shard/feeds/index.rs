@@ -1,7 +1,7 @@
 //! A shard's feeds by address, so that a new envelope wakes those that it matches.
 //!
-//! A feed is *asleep* while nothing in the log after its offset matches. An envelope that matches a feed which is already
-//! awake costs one look at a small table: the feed finds the envelope in the log when its turn comes.
+//! A feed is *asleep* while nothing in the log after its offset matches. From the envelope that wakes it until its turn comes, the
+//! offsets of its matches are *noted*, which spares it a search of the log. A feed that is new or far behind has to search.
 
 use std::collections::hash_map::Entry as Slot;
 use std::sync::Arc;
@@ -21,6 +21,11 @@ new_key_type! {
     pub struct FeedKey;
 }
 
+/// For one feed, which is over a second of Tidewater's busiest channels, and for all of a shard's feeds, in 8 MB.
+const MOST_NOTED: usize = 1_024;
+const MOST_NOTED_IN_ALL: usize = 1 << 19;
+const FIRST_NOTES: usize = 16;
+
 /// Stands for a filter's authors and write keys.
 type Fingerprint = [u8; 32];
 
@@ -34,7 +39,9 @@ struct Audience {
 #[derive(Debug, Default)]
 pub struct Index {
     pub feeds: SlotMap<FeedKey, Feed>,
-    asleep: SecondaryMap<FeedKey, ()>,
+    /// Empty for a feed that is asleep, and absent for one that has to search.
+    noted: SecondaryMap<FeedKey, Vec<u64>>,
+    noted_in_all: usize,
     fingerprints: SecondaryMap<FeedKey, Fingerprint>,
     by_address: HashMap<Address, Vec<Audience>>,
     /// Each with the number of feeds that have them.
@@ -73,7 +80,7 @@ impl Index {
 
     pub fn remove(&mut self, key: FeedKey) -> Option<Feed> {
         let (feed, fingerprint) = self.feeds.remove(key).zip(self.fingerprints.remove(key))?;
-        self.asleep.remove(key);
+        self.take_noted(key);
         for &address in &feed.selector.addresses {
             let Slot::Occupied(mut audiences) = self.by_address.entry(address) else { continue };
             let left = audiences.get_mut();
@@ -117,11 +124,17 @@ impl Index {
     }
 
     pub fn is_asleep(&self, key: FeedKey) -> bool {
-        self.asleep.contains_key(key)
+        self.noted.get(key).is_some_and(Vec::is_empty)
+    }
+
+    /// The offset of every envelope that has had one of the feed's addresses and met its conditions since it woke, if that is known.
+    /// From then on the feed has to search, until it is put to sleep.
+    pub fn take_noted(&mut self, key: FeedKey) -> Option<Vec<u64>> {
+        self.noted.remove(key).inspect(|noted| self.noted_in_all -= noted.len())
     }
 
     pub fn put_to_sleep(&mut self, key: FeedKey) {
-        self.asleep.insert(key, ());
+        self.noted.insert(key, vec![]);
         self.feeds[key].opened_at = None;
     }
 
@@ -134,24 +147,38 @@ impl Index {
             audiences.filter(|each| each.conditions.accepts(&envelope.summary, *arrival))
         {
             for &key in &audience.feeds {
-                if !self.asleep.contains_key(key) {
-                    continue;
+                let Some(noted) = self.noted.get_mut(key) else { continue };
+                match noted.last() {
+                    None => {
+                        let feed = &mut self.feeds[key];
+                        if feed.offset > arrival.offset
+                            || !feed.selector.dates.contains(&entry.created_at)
+                        {
+                            continue;
+                        }
+                        feed.offset = arrival.offset;
+                        woken(key, feed);
+                        noted.reserve(FIRST_NOTES);
+                    }
+                    // It is at another of the feed's addresses too.
+                    Some(&last) if last == arrival.offset => continue,
+                    Some(_) => {}
                 }
-                let feed = &mut self.feeds[key];
-                if feed.offset <= arrival.offset
-                    && feed.selector.dates.contains(&envelope.summary.created_at)
-                {
-                    self.asleep.remove(key);
-                    feed.offset = arrival.offset;
-                    woken(key, feed);
+                if noted.len() < MOST_NOTED && self.noted_in_all < MOST_NOTED_IN_ALL {
+                    noted.push(arrival.offset);
+                    self.noted_in_all += 1;
+                } else {
+                    self.noted_in_all -= noted.len();
+                    self.noted.remove(key);
                 }
             }
         }
     }
 
-    /// Wakes every sleeping feed, knowing only that nothing below `offset` matches.
+    /// Wakes every sleeping feed, knowing only that nothing below `offset` matches. All feeds then have to search.
     pub fn wake_all(&mut self, offset: u64, mut woken: impl FnMut(FeedKey, &Feed)) {
-        for (key, ()) in self.asleep.drain() {
+        self.noted_in_all = 0;
+        for (key, _) in self.noted.drain().filter(|(_, noted)| noted.is_empty()) {
             let feed = &mut self.feeds[key];
             feed.offset = feed.offset.max(offset);
             woken(key, feed);
