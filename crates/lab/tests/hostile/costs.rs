@@ -152,7 +152,7 @@ fn a_reconnection_after_five_seconds_of_a_wave() {
         come_back(moot);
         assert_caught_up(moot, YUL);
     });
-    assert!(cost.requests() <= 108 && cost.bytes_in + cost.bytes_out < 180_000);
+    assert!(cost.requests() <= 108 && cost.bytes_in + cost.bytes_out < 60_000);
 }
 
 #[test]
@@ -164,7 +164,7 @@ fn a_restart_after_five_seconds_of_a_wave() {
         moot.restart_with_records(YUL);
         assert_caught_up(moot, YUL);
     });
-    assert!(cost.requests() <= 220 && cost.bytes_in + cost.bytes_out < 720_000);
+    assert!(cost.requests() <= 220 && cost.bytes_in + cost.bytes_out < 400_000);
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn a_first_join_after_two_thousand_events() {
     let newcomer = moot.arrive(&invite);
     moot.members[newcomer].lag = TICK;
     let cost = cost_of("join", &mut moot, newcomer, |moot| assert_caught_up(moot, newcomer));
-    assert!(cost.requests() <= 210 && cost.bytes_in + cost.bytes_out < 800_000);
+    assert!(cost.requests() <= 210 && cost.bytes_in + cost.bytes_out < 610_000);
     assert!(cost.checks < 60, "a batch counts as one");
 }
 

@@ -128,9 +128,18 @@ impl Index {
     }
 
     /// The offset of every envelope that has had one of the feed's addresses and met its conditions since it woke, if that is known.
-    /// From then on the feed has to search, until it is put to sleep.
+    /// From then on the feed has to search, unless it is given them back or put to sleep.
     pub fn take_noted(&mut self, key: FeedKey) -> Option<Vec<u64>> {
         self.noted.remove(key).inspect(|noted| self.noted_in_all -= noted.len())
+    }
+
+    /// For a feed that has not sent them all.
+    pub fn give_back(&mut self, key: FeedKey, mut noted: Vec<u64>) {
+        noted.retain(|&offset| offset >= self.feeds[key].offset);
+        if !noted.is_empty() {
+            self.noted_in_all += noted.len();
+            self.noted.insert(key, noted);
+        }
     }
 
     pub fn put_to_sleep(&mut self, key: FeedKey) {
