@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use folkmoot_client::{Command, StaffCommand};
-use folkmoot_protocol::control::Action;
+use folkmoot_feeds::Request;
+use folkmoot_protocol::control::{Action, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
 
@@ -83,4 +84,46 @@ fn an_idle_member_adopts_a_rotation_without_waiting_for_the_batch_with_its_past(
     (0..20).for_each(|_| moot.tick());
     assert_ne!(moot.epoch(), before);
     assert_eq!(moot.fold(YUL).epoch(Scope::Community), Some(moot.epoch()));
+}
+
+#[test]
+fn idle_members_of_a_large_community_do_not_all_react_to_a_demotion_at_once() {
+    let mut moot = idle_yul();
+    crate::attestations::grow(&mut moot);
+    let moderators = [20, 21, 22, 23].map(|member| moot.key(member));
+    for to in moderators {
+        let (rank, permissions) = (Rank::MODERATOR, Permissions::MODERATOR);
+        moot.order(OWNER, StaffCommand::Grant { to, rank, permissions, role: None });
+    }
+    let ticks_to_react = moderators.map(|demoted| {
+        moot.wait(10);
+        moot.command(OWNER, Command::Staff(StaffCommand::Demote(demoted)));
+        while moot.fold(YUL).rank(demoted) > Rank::MEMBER {
+            moot.tick();
+        }
+        let names_them = |asked: &Asked| match asked {
+            Asked::Record(Request::Open { filter, .. }) => filter.authors.contains(&demoted.into()),
+            _ => false,
+        };
+        (0..160).find(|_| {
+            moot.tick();
+            !moot.requests(0, YUL).any(names_them)
+        })
+    });
+    let moments = BTreeSet::from_iter(ticks_to_react.map(|ticks| ticks.unwrap() / 10));
+    assert!(moments.len() > 1, "{ticks_to_react:?}");
+}
+
+#[test]
+fn an_idle_member_leaves_a_primary_that_drops_two_bans() {
+    let mut moot = idle_yul();
+    [OWNER, ANN, MEG].into_iter().for_each(|staff| moot.members[staff].running = false);
+    let liar = primary(&moot);
+    moot.discarding = vec![liar];
+    for _ in 0..2 {
+        assert_eq!(primary(&moot), liar);
+        ban_a_stranger(&mut moot);
+        moot.wait(12);
+    }
+    assert_ne!(primary(&moot), liar);
 }

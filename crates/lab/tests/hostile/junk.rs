@@ -112,6 +112,31 @@ fn a_reader_who_names_write_keys_misses_nothing_across_rotations_and_absences() 
     }
 }
 
+/// Each key that comes back is listed again at every address, on every relay.
+#[test]
+fn following_a_channel_again_brings_back_no_retired_write_key() {
+    let mut moot = Moot::on(3, true);
+    let address = general_address(&mut moot);
+    Flooder::at(&mut moot, vec![address], None).flood(&mut moot, 10, YUL);
+    for _ in 0..3 {
+        moot.order(OWNER, StaffCommand::Rotate(Scope::Community));
+        moot.wait(5);
+    }
+    moot.wait(90);
+    let channel = moot.general();
+    moot.command(YUL, Command::Unfollow(channel));
+    moot.wait(1);
+    moot.forget_requests();
+    moot.command(YUL, Command::Follow { channel, since_ms: None });
+    moot.wait(2);
+    let is_list = |asked: &&Asked| matches!(asked, Asked::Record(Request::List { .. }));
+    let named = moot
+        .requests(0, YUL)
+        .filter(is_list)
+        .filter_map(|asked| Some(asked.filter()?.write_keys.len()));
+    assert_eq!(named.max(), Some(1));
+}
+
 #[test]
 fn a_message_that_was_written_late_is_still_read() {
     let mut moot = Moot::on(3, true);
