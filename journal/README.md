@@ -24,7 +24,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 ## Transport
 
 - [Positions and feeds](positions-and-feeds.md), which is the place to start
-- [When every relay is slow](when-everyone-is-slow.md), and [idle members](idle-members.md)
+- [When every relay is slow](when-everyone-is-slow.md), [making a shortage end](making-a-shortage-end.md), and [idle members](idle-members.md)
 - [Write keys](write-keys.md), which keep outsiders' junk away from readers, and [junk that is fetched twice](junk-fetched-twice.md)
 - [Polling stock relays](polling-stock-relays.md) with NIP-77, [what other people's relays really do](other-peoples-relays.md), and [proxies](proxies.md)
 - [A member who changes sides](changing-sides.md) in a partition
