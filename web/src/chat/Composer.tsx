@@ -203,7 +203,7 @@ function Editor({ channel, feed, onIntent }: Props) {
           dir="auto"
           value={text}
           aria-label={`Message ${place}`}
-          placeholder={`Message ${place}`}
+          placeholder={feed.thread ? "Reply in thread" : `Message ${place}`}
           aria-autocomplete="list"
           aria-controls={choice && listId}
           aria-activedescendant={choice && `${listId}${choice.key}`}

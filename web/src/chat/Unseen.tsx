@@ -61,8 +61,10 @@ export function Unseen({ channel, feed, scroller, newAfter, onNewAfter }: Props)
     };
     const timer = setInterval(look, LOOK_MS);
     // Whatever takes the member elsewhere begins with one of these, while the posts are still on screen.
+    // A button stops its events from bubbling.
     const listening = new AbortController();
-    for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, look, { signal: listening.signal });
+    for (const kind of ["pointerdown", "keydown"])
+      addEventListener(kind, look, { capture: true, signal: listening.signal });
     return () => {
       clearInterval(timer);
       listening.abort();
