@@ -51,6 +51,16 @@ Readers could ask every server that was ever listed, with no copying. But then a
 The owner cannot see into other people's private channels, and chat's loans of addresses do not help, since a file's hash is inside the ciphertext. So each client copies its member's own files, including those in a draft or the outbox.
 The first version of the move waited for former relays whose chat had already been copied, and failed an existing test.
 
+## Figures
+
+[The times](../docs/performance.md#files) put the static site at four to six times the command line, for 100 MB. About a second of that was cryptography in WebAssembly, which is built for size.
+Alone in Node, SHA-256 took 630 ms for 100 MB and the cipher 350. Building `sha2` for speed brought the first to 330, for 4 KB. The rest of the gap has not been traced.
+
+In a debug build, the command line peaked at 38 MB for a text, 47 MB to send 100 MB, 61 MB to fetch it, and 90 MB for a photograph of 12 megapixels, which is decoded for its thumbnail.
+
+Under load, seeds 10006, 10007, 10026 and 10029 held on debug builds, each with three liars and one with all eight relays replaced: 208 uploads and 851 downloads.
+Seeds 10001 to 10003, 10034 and 10037 broke nothing, but were too busy for some deadlines to be judged. The author of the code also wrote these checks.
+
 ## What is left
 
 - A relay that is wiped gets chat back unasked, and files only from `moot servers copy`.
