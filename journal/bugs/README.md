@@ -274,6 +274,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 - [Beside two liars, made-up rotations make a whole read call itself incomplete](made-up-rotation-beside-liars.md)
 - [After every relay was wiped, one member's sends were held for a second time (cause not proved)](emptied-hold-returns.md)
 - [Messages that were on their way during a rotation were shown out of order](resent-posts-are-shuffled.md)
+- [A mention that a page of history brought first was never announced](page-overtakes-a-mention.md)
 - [A slow disk made the app's calls queue up](slow-disk-delays-calls.md)
 - [A rotation with a withheld parent marked every read as incomplete](withheld-rotation-spoils-reads.md)
 - [A follower whose connections had stalled missed a leaver's last messages](stalled-follower-misses-messages.md)
