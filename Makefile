@@ -1,5 +1,7 @@
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 MOOT := $(TARGET)/under-test/moot
+MOOT_WITH_KAFKA := $(TARGET)/under-test/moot-with-kafka
+KAFKA := .tools/kafka
 NOSTR_RS_RELAY := $(abspath .tools/bin/nostr-rs-relay)
 WASM_BINDGEN := $(abspath .tools/wasm/bin/wasm-bindgen)
 CADDY := $(or $(shell command -v caddy),$(abspath .tools/caddy/usr/bin/caddy))
@@ -8,8 +10,8 @@ CARGO_FUZZ := .tools/bin/cargo-fuzz
 LINTERS := .tools/linters
 export SIMULATED_SUITES := hostile simulate
 # Longest first.
-STAGES := test-blackbox test-rust test-simulated test-web test-site test-wasm test-checker test-nostr-tools test-nostr-rs-relay
-PROGRAMS := test-programs browser web $(NOSTR_RS_RELAY)-dev $(CADDY)
+STAGES := test-blackbox test-rust test-simulated test-web test-site test-cluster test-wasm test-checker test-nostr-tools test-nostr-rs-relay
+PROGRAMS := test-programs browser web $(NOSTR_RS_RELAY)-dev $(CADDY) $(KAFKA)
 # One stage at a time for every eight cores.
 STAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 QUICK_SUITES := wire pool fold keys home hostile replay
@@ -18,12 +20,13 @@ export no_proxy := localhost,127.0.0.0/8,$(or $(no_proxy),$(NO_PROXY))
 
 .PHONY: bench plots bench-relay bench-relay-link build demo faults overload test lint test-rust test-nostr-tools test-nostr-relay-builder test-nostr-rs-relay tools
 .PHONY: relay-stalls blackbox under-load test-blackbox web test-web bench-web bench-files browser screenshots fuzz
+.PHONY: demo-cluster test-cluster bench-cluster kafka-moot lint-kafka
 .PHONY: install dist check-install page test-site test-wasm lint-wasm
 .PHONY: test-programs test-simulated test-checker debug-moot check lint-rust lint-web lint-python
 
-# Builds bin/moot, with the web app inside it.
+# Builds bin/moot, with the web app inside it. With FEATURES=kafka, its relay can be one of a cluster.
 build: tools page
-	cargo build --release --locked -p moot
+	cargo build --release --locked -p moot $(addprefix --features ,$(FEATURES))
 	mkdir -p bin && ln -sf $(TARGET)/release/moot bin/moot
 
 # Puts `moot`, with its app, in PREFIX/bin.
@@ -43,12 +46,21 @@ check-install: dist
 demo: build web
 	@exec bin/moot demo --site web/site
 
+# One relay as three processes and three Kafka brokers, until Ctrl-C.
+demo-cluster: $(KAFKA) $(CADDY)
+	@scripts/need curl curl
+	$(MAKE) build FEATURES=kafka
+	@exec scripts/with-brokers scripts/demo-cluster bin/moot $(CADDY)
+
+$(KAFKA): deploy/kafka/pom.xml
+	scripts/broker install
+
 # Everything. All is built first, so that no compiler competes with a test that has a deadline.
 test:
 	$(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync $(PROGRAMS) lint
-	$(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync --keep-going $(addprefix --assume-old ,$(PROGRAMS) debug-moot) $(STAGES)
+	$(MAKE) --jobs $(STAGES_AT_ONCE) --output-sync --keep-going $(addprefix --assume-old ,$(PROGRAMS) debug-moot kafka-moot) $(STAGES)
 
-test-programs: debug-moot
+test-programs: kafka-moot
 	cargo test --workspace --locked --no-run
 
 # A copy, since `cargo test` puts a build with its own features at the usual path.
@@ -56,12 +68,19 @@ debug-moot: tools page
 	cargo build --locked -p moot
 	install -D $(TARGET)/debug/moot $(MOOT)
 
+kafka-moot: debug-moot
+	cargo build --locked -p moot --features kafka
+	install -D $(TARGET)/debug/moot $(MOOT_WITH_KAFKA)
+
 # The lints and the quick tests: about two minutes on a warm build.
 check: lint-rust lint-web lint-python
 	@cargo test --workspace --locked --lib --bin moot $(addprefix --test ,$(QUICK_SUITES)) --quiet -- \
 		--exact $(addprefix --skip ,$(shell grep -v '^#' scripts/slow-tests.txt))
 
-lint: lint-rust lint-web lint-python lint-wasm
+lint: lint-rust lint-web lint-python lint-wasm lint-kafka
+
+lint-kafka: tools
+	cargo clippy --locked -p moot --features kafka -- -D warnings
 
 # Also forbids the calls that compile for a browser and then fail there. What it allows depends on the target.
 lint-wasm: tools
@@ -92,6 +111,11 @@ test-rust: tools
 # These run on a virtual clock, so they give way to the tests that do not.
 test-simulated: tools
 	nice -n 19 cargo test --workspace --locked --no-fail-fast $(addprefix --test ,$(SIMULATED_SUITES))
+
+# A cluster on the real engine, while brokers and relay processes are killed.
+test-cluster: test-programs $(KAFKA)
+	@scripts/need java default-jre-headless
+	MOOT_WITH_KAFKA=$(MOOT_WITH_KAFKA) cargo test --workspace --locked --test relay -- --ignored --nocapture cluster::
 
 # A stock Nostr client against our relay.
 test-nostr-tools: debug-moot
@@ -153,6 +177,13 @@ $(PLOTTER):
 # Our relay beside two others, on 4 cores each. About six minutes; ARGS='--help' lists the choices.
 bench-relay: build $(NOSTR_RS_RELAY)
 	cargo bench --locked -p folkmoot-relay --bench relays -- --moot $(abspath bin/moot) --nostr-rs-relay $(NOSTR_RS_RELAY) $(ARGS)
+
+# Deliveries a second on 1, 2 and 4 processes with one core each. It needs 12 cores, and takes about two minutes.
+bench-cluster: $(KAFKA)
+	$(MAKE) build FEATURES=kafka
+	cargo bench --locked -p folkmoot-relay --bench relays --no-run
+	BROKER_CORES=0-1 scripts/with-brokers taskset -c 2-11 cargo bench --frozen -p folkmoot-relay --bench relays -- \
+		--moot $(abspath bin/moot) --cores 1 --processes 1,2,4 --workloads ten-tags-each,same-tag $(ARGS)
 
 # The relay on a slow link that it is not told of, in a network namespace of its own.
 bench-relay-link: build

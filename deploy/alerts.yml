@@ -36,3 +36,8 @@ groups:
         for: 1h
         annotations:
           summary: A listed community's members are on the common share. Check its key in --carry, and --url.
+      - alert: RelayLogSlow
+        expr: rate(moot_relay_log_append_microseconds_total[2m]) / rate(moot_relay_log_appends_total[2m]) > 300000
+        for: 2m
+        annotations:
+          summary: A cluster's appends take over 300 ms. One broker's disk is probably slow.

@@ -39,6 +39,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 - [Its side of feeds](the-relays-side-of-feeds.md), [fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), [the storage engine](relay-storage-engine.md), and [envelopes in a log](envelopes-in-a-log.md)
 - [Sharing its disk](sharing-a-relays-disk.md): quotas, passes, retention and backups
+- [A relay on several machines](a-relay-on-several-machines.md)
 
 ## The client, the command line and the app
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use folkmoot_protocol::invite::check_relays;
-use folkmoot_relay::{Carried, Config, FileLimits, Imported, Limits, MirrorError, Relay};
+use folkmoot_relay::{Carried, Config, FileLimits, Imported, Kafka, Limits, MirrorError, Relay};
 use serde_json::json;
 
 use crate::cli::Options;
@@ -57,6 +57,12 @@ pub struct Args {
     /// The relay's public URL, which --carry needs unless clients dial the --listen address. May be repeated
     #[arg(long, value_name = "URL")]
     url: Vec<String>,
+    /// Be one of several processes that serve one URL, and share a log on these Kafka brokers. It takes no files
+    #[arg(long, value_name = "HOST:PORT,…", conflicts_with_all = ["mirror", "retention_days", "file_storage_bytes"])]
+    kafka: Option<String>,
+    /// The topic of that log
+    #[arg(long, value_name = "NAME", default_value = "moot-relay", requires = "kafka")]
+    kafka_topic: String,
     #[command(flatten)]
     limits: LimitArgs,
     #[command(flatten)]
@@ -290,7 +296,7 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
     );
     let most = NonZeroUsize::new(4).expect("4 is not 0");
     let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    let config = Config {
+    let mut config = Config {
         listen: args.listen,
         data: args.data.context("--data is required")?,
         threads: args.threads.unwrap_or(cores.min(most)),
@@ -301,10 +307,15 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
         description: args.description,
         contact: args.contact,
         files: args.files.limits(args.limits.retention_days),
+        kafka: args.kafka.map(|brokers| Kafka { brokers, topic: args.kafka_topic }),
         carried: args.carry,
         urls: args.url,
         limits: args.limits.into(),
     };
+    // A file would be on one process alone.
+    if config.kafka.is_some() {
+        config.files.storage_bytes = 0;
+    }
     for url in &args.mirror {
         eprintln!("Catching up from {url}");
         match folkmoot_relay::mirror(&config.data, url, &config.limits) {
@@ -322,7 +333,7 @@ async fn serve(args: Args, options: &Options) -> anyhow::Result<()> {
     loop {
         tokio::select! {
             () = &mut interrupted => break,
-            _ = checks.tick() => ensure!(relay.is_healthy(), "one of the relay's threads has died"),
+            _ = checks.tick() => ensure!(relay.is_healthy(), "one of the relay's threads has ended; start it again"),
         }
     }
     tracing::info!("stopping");

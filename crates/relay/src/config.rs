@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::cluster::Kafka;
 use crate::files::FileLimits;
 use crate::filter::Asker;
 use crate::limits::Limits;
@@ -32,6 +33,8 @@ pub struct Config {
     pub carried: Vec<Carried>,
     /// The URLs that clients dial, if they are not the address that the relay listens on. A pass for any other is refused.
     pub urls: Vec<String>,
+    /// Makes this process one of several that serve one URL. It needs the feature `kafka`.
+    pub kafka: Option<Kafka>,
     pub limits: Limits,
     pub files: FileLimits,
 }
@@ -59,6 +62,7 @@ impl Config {
             contact: None,
             carried: vec![],
             urls: vec![],
+            kafka: None,
             limits: Limits::DEFAULT,
             files: FileLimits::DEFAULT,
         }

@@ -160,6 +160,17 @@ impl Deref for Verified {
 }
 
 impl Verified {
+    /// Reads an event back from a cluster's log, which only ever took verified ones.
+    #[cfg(feature = "kafka")]
+    pub fn from_log(json: &str) -> Result<Self, crate::Error> {
+        let event = Event::from_stored(json.as_bytes()).ok_or(crate::Error::Damaged)?;
+        let envelope = folkmoot_feeds::Envelope::from_json(json).ok();
+        Ok(Self {
+            event,
+            envelope: envelope.map(|(id, envelope)| Compact::new(id, envelope).into()),
+        })
+    }
+
     pub fn memory(&self) -> usize {
         let envelope = self.envelope.as_ref().map_or(0, |envelope| envelope.memory());
         size_of::<Self>() + self.json.capacity() + self.terms.capacity() * Term::BYTES + envelope

@@ -8,7 +8,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 
 use crate::error::Refusal;
 use crate::event::{Position, Verified, unix_now};
-use crate::feeds::Arrival;
+use crate::feeds::{Arrival, Millis};
 use crate::filter::Filter;
 use crate::limits::{MAX_QUEUED_BYTES, PENDING_PER_LOOK};
 use crate::mailbox::ReturnAddress;
@@ -34,9 +34,7 @@ pub fn admit(
     payer: Payer<'_>,
     to_writer: &Sender<Submission>,
 ) -> Result<Admission, Refusal> {
-    let limits = &shared.config.limits;
-    let now = unix_now();
-    limits.check_date(event, now)?;
+    shared.config.limits.check_date(event, unix_now())?;
     // No crowd may get a ban refused. Anyone can replay one, but only its first copy is new.
     let may_wait =
         || !(shared.quotas.is_by_listed_staff(event) && shared.memory.seen.is_new(event));
@@ -45,6 +43,9 @@ pub fn admit(
         && may_wait()
     {
         return Err(Refusal::Overloaded);
+    }
+    if let Some(link) = &shared.cluster {
+        return link.admit(shared, event, from, payer, to_writer);
     }
     if event.is_ephemeral() {
         if let Some(envelope) = &event.envelope {
@@ -63,17 +64,8 @@ pub fn admit(
     if wanted > MAX_QUEUED_BYTES && (wanted > 2 * MAX_QUEUED_BYTES || may_wait()) {
         return Err(Refusal::Overloaded);
     }
-    let taken = pending.stored + pending.bytes as u64;
-    let quota_left = limits.max_storage_bytes.map_or(u64::MAX, |quota| quota.saturating_sub(taken));
-    let charge =
-        match trouble.or((quota_left < event.json.len() as u64).then_some(Refusal::QuotaFull)) {
-            Some(refusal) => Err(refusal),
-            None => shared.quotas.charge(payer, event, quota_left, now),
-        };
-    let (room, charge) = match charge {
-        Ok(charge) => (Ok(()), charge),
-        Err(refusal) => (Err(refusal), Charge::default()),
-    };
+    let (room, charge) =
+        find_room(shared, trouble, payer, event, pending.stored + pending.bytes as u64);
     let is_new = shared.memory.seen.is_new(event);
     if is_new {
         room.clone()?;
@@ -82,12 +74,32 @@ pub fn admit(
     // so that the writer gets envelopes in the order of their offsets.
     pending.bytes = wanted;
     shared.memory.expect(event);
-    let admission =
-        if is_new { pending.accept(shared, event) } else { Admission::Doubtful { room } };
+    let admission = if is_new {
+        pending.accept(shared, event, Millis::MAX)
+    } else {
+        Admission::Doubtful { room }
+    };
     let submission =
         Submission { from, event: event.clone(), admission: admission.clone(), charge };
     to_writer.send(submission).map_err(|_| Refusal::StorageFailed)?;
     Ok(admission)
+}
+
+/// Holds room for an event, or says why there is none. `taken` is what is stored or on its way.
+pub fn find_room(
+    shared: &Shared,
+    trouble: Option<Refusal>,
+    payer: Payer<'_>,
+    event: &Verified,
+    taken: u64,
+) -> (Result<(), Refusal>, Charge) {
+    let quota = shared.config.limits.max_storage_bytes;
+    let quota_left = quota.map_or(u64::MAX, |quota| quota.saturating_sub(taken));
+    let refusal = trouble.or((quota_left < event.json.len() as u64).then_some(Refusal::QuotaFull));
+    match refusal.map_or_else(|| shared.quotas.charge(payer, event, quota_left, unix_now()), Err) {
+        Ok(charge) => (Ok(()), charge),
+        Err(refusal) => (Err(refusal), Charge::default()),
+    }
 }
 
 /// Events that subscribers may already have heard of, but that the store does not show yet.
@@ -98,7 +110,7 @@ pub struct Pending(RwLock<PendingEvents>);
 pub struct PendingEvents {
     events: BTreeMap<Position, Arc<Verified>>,
     /// Of all that is with the writer, the doubtful included.
-    bytes: usize,
+    pub bytes: usize,
     /// The store's bytes, kept here so that the quota never counts an event in both.
     stored: u64,
 }
@@ -108,11 +120,13 @@ impl PendingEvents {
         self.events.contains_key(position)
     }
 
-    /// Makes an event that is known to be new visible to queries and feeds.
-    pub fn accept(&mut self, shared: &Shared, event: &Arc<Verified>) -> Admission {
+    /// Makes an event that is known to be new visible to queries and feeds, as having arrived `at` that time or now if that is sooner.
+    pub fn accept(&mut self, shared: &Shared, event: &Arc<Verified>, at: Millis) -> Admission {
         self.events.insert(event.position, event.clone());
         shared.memory.learn(event);
-        Admission::New(event.envelope.as_ref().map(|envelope| shared.log.write().append(envelope)))
+        Admission::New(
+            event.envelope.as_ref().map(|envelope| shared.log.write().append_at(envelope, at)),
+        )
     }
 }
 

@@ -19,6 +19,7 @@
 
 mod allowance;
 mod backup;
+mod cluster;
 mod config;
 mod error;
 mod event;
@@ -53,6 +54,7 @@ mod transfer;
 mod writer;
 
 pub use backup::backup;
+pub use cluster::Kafka;
 pub use config::Config;
 pub use error::Error;
 pub use files::FileLimits;

@@ -21,6 +21,14 @@ pub struct ReturnAddress {
     pub connection: ConnectionKey,
 }
 
+impl ReturnAddress {
+    /// For an event that came from a cluster's log.
+    #[cfg(feature = "kafka")]
+    pub fn nobody() -> Self {
+        Self { shard: usize::MAX, connection: ConnectionKey::default() }
+    }
+}
+
 #[derive(Debug)]
 pub enum Letter {
     Connection(TcpStream, IpAddr, Seat),

@@ -76,6 +76,8 @@ metrics! {
     counter feed_lookups "Addresses and write keys whose past was read from the disk."
     counter commits "Groups of events synced to disk."
     counter commit_microseconds "Time spent committing."
+    counter log_appends "In a cluster, events that the brokers have acknowledged to this process."
+    counter log_append_microseconds "The time that those took, together."
     counter storage_failures "Writes that failed."
     counter slow_readers "Connections dropped for not reading, or for what they held."
     counter dropped_for_memory "Of those, the ones that held most when memory ran short."

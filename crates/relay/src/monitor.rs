@@ -2,6 +2,8 @@
 
 use std::fmt::Write;
 
+use crate::cluster::Link;
+use crate::error::Refusal;
 use crate::event::{to_hex, unix_now};
 use crate::quota::{Part, Usage};
 use crate::relay::Shared;
@@ -16,6 +18,8 @@ pub fn trouble(shared: &Shared) -> Option<String> {
     let upkept_at = shared.metrics.upkeep_timestamp_seconds.get() as u64;
     if let Some(refusal) = &*shared.storage_trouble.read() {
         Some(refusal.to_string())
+    } else if shared.cluster.as_ref().is_some_and(Link::is_out_of_reach) {
+        Some(Refusal::LogOutOfReach.to_string())
     } else if limits.max_storage_bytes.is_some_and(|quota| quota < needed) {
         Some("error: the relay's storage quota is full".into())
     } else if shared.quotas.has_a_full_share() {

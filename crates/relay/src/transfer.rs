@@ -105,7 +105,7 @@ pub fn export(data: &Path, output: impl Write) -> Result<u64, Error> {
     Ok(count)
 }
 
-fn export_from(store: &Store, output: &mut impl Write) -> Result<u64, Error> {
+pub(crate) fn export_from(store: &Store, output: &mut impl Write) -> Result<u64, Error> {
     let mut count = 0;
     for entry in store.tables()?.oldest_first(all_positions()) {
         output.write_all(&entry?.1)?;

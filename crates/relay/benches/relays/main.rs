@@ -20,7 +20,7 @@ use clap::{Parser, ValueEnum};
 use crate::hostile::Attack;
 use crate::subject::{Software, Subject};
 
-#[derive(Debug, Parser)]
+#[derive(Debug, Clone, Parser)]
 struct Options {
     /// Which relays to measure
     #[arg(long, value_delimiter = ',', default_value = "moot,nostr-rs-relay,nostr-relay-builder")]
@@ -45,6 +45,9 @@ struct Options {
     /// More flags for `moot relay`
     #[arg(long, allow_hyphen_values = true, value_delimiter = ' ')]
     moot_flags: Vec<String>,
+    /// Instead, measure one relay as each of these numbers of processes, with --cores for each, on the brokers in $BROKERS
+    #[arg(long, value_delimiter = ',')]
+    processes: Vec<usize>,
     #[arg(long, default_value = "nostr-rs-relay")]
     nostr_rs_relay: PathBuf,
     /// nostr-relay-builder is a library, so the benchmark runs itself with this to serve it
@@ -78,7 +81,8 @@ fn main() -> Result<()> {
     if let Some(port) = options.serve_builder_on {
         return tokio::runtime::Runtime::new()?.block_on(subject::serve_builder(port));
     }
-    let relay_cores = subject::set_cores_aside(options.cores)?;
+    let relay_cores =
+        subject::set_cores_aside(options.cores * options.processes.iter().max().unwrap_or(&1))?;
     let runtime = tokio::runtime::Runtime::new()?;
     if let Some(chosen) = &options.attacks {
         for &attack in if chosen.is_empty() { Attack::value_variants() } else { chosen } {
@@ -93,10 +97,21 @@ fn main() -> Result<()> {
     }
     for &workload in &options.workloads {
         println!("{}", name(&workload));
+        for &count in &options.processes {
+            let report = runtime.block_on(measure(
+                workload,
+                &cluster(count, &options, &relay_cores)?,
+                &options,
+            ))?;
+            println!("  {count} in a cluster       {report}");
+        }
+        if !options.processes.is_empty() {
+            continue;
+        }
         let needs_feeds = matches!(workload, Workload::TidewaterFeeds | Workload::NarrowLink);
         for &software in options.relays.iter().filter(|&&it| it == Software::Moot || !needs_feeds) {
             let subject = Subject::start(software, &options, &relay_cores)?;
-            let report = runtime.block_on(measure(workload, &subject, &options));
+            let report = runtime.block_on(measure(workload, &[subject], &options));
             let report = report.unwrap_or_else(|error| format!("failed: {error:#}"));
             println!("  {:<20} {report}", name(&software));
         }
@@ -104,14 +119,25 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-async fn measure(workload: Workload, subject: &Subject, options: &Options) -> Result<String> {
+/// The processes of one relay on a new log, each on its own part of `cores`.
+fn cluster(count: usize, options: &Options, cores: &str) -> Result<Vec<Subject>> {
+    let (brokers, topic) = (std::env::var("BROKERS")?, format!("bench-{}", rand::random::<u32>()));
+    let mut options = options.clone();
+    options.moot_flags.extend(["--kafka".into(), brokers, "--kafka-topic".into(), topic]);
+    let cores = Vec::from_iter(cores.split(','));
+    let start = |own: &[&str]| Subject::start(Software::Moot, &options, &own.join(","));
+    cores.chunks(options.cores).take(count).map(start).collect()
+}
+
+async fn measure(workload: Workload, subjects: &[Subject], options: &Options) -> Result<String> {
+    let subject = &subjects[0];
     let length = Duration::from_secs(options.seconds);
     let audience = |readers, tags, follows| throughput::Audience { readers, tags, follows };
     match workload {
-        Workload::Ingest => throughput::run(subject, audience(0, 1_200, 0), length).await,
-        Workload::OneTagEach => throughput::run(subject, audience(1_000, 100, 1), length).await,
-        Workload::TenTagsEach => throughput::run(subject, audience(1_000, 100, 10), length).await,
-        Workload::SameTag => throughput::run(subject, audience(1_000, 1, 1), length).await,
+        Workload::Ingest => throughput::run(subjects, audience(0, 1_200, 0), length).await,
+        Workload::OneTagEach => throughput::run(subjects, audience(1_000, 100, 1), length).await,
+        Workload::TenTagsEach => throughput::run(subjects, audience(1_000, 100, 10), length).await,
+        Workload::SameTag => throughput::run(subjects, audience(1_000, 1, 1), length).await,
         Workload::Tidewater => tidewater::run(subject, options.scale, length).await,
         Workload::TidewaterFeeds => tidewater_feeds::run(subject, options.scale, length).await,
         Workload::NarrowLink => narrow_link::run(subject, length).await,

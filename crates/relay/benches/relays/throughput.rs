@@ -34,7 +34,9 @@ struct Tally {
     delivered: Count,
 }
 
-pub async fn run(subject: &Subject, audience: Audience, length: Duration) -> Result<String> {
+/// Several `subjects` are the processes of one relay. Each gets the whole audience, and its part of the publishers.
+pub async fn run(subjects: &[Subject], audience: Audience, length: Duration) -> Result<String> {
+    let (subject, url) = (&subjects[0], |index: usize| &subjects[index % subjects.len()].url);
     let readers_per_event = audience.readers * audience.follows / audience.tags;
     let ceiling = if subject.software == Software::Moot { 80_000 } else { 15_000 };
     let count = ceiling.min(10_000_000 / readers_per_event.max(1)) * length.as_secs() as usize;
@@ -49,22 +51,22 @@ pub async fn run(subject: &Subject, audience: Audience, length: Duration) -> Res
 
     let tally = Arc::new(Tally::default());
     let mut tasks = JoinSet::new();
-    for reader in 0..audience.readers {
-        let mut socket = connect(&subject.url, 32 << 10).await?;
+    for reader in 0..audience.readers * subjects.len() {
+        let mut socket = connect(url(reader / audience.readers), 32 << 10).await?;
         let tags = (0..audience.follows).map(|step| address((reader + step * 7) % audience.tags));
         subscribe(&mut socket, "s", &json!({ "#z": tags.collect::<Vec<_>>() })).await?;
         tasks.spawn(read(socket, tally.clone()));
     }
     let mut publishers = vec![];
-    for _ in 0..PUBLISHERS {
-        publishers.push(connect(&subject.url, 4 << 10).await?);
+    for publisher in 0..PUBLISHERS {
+        publishers.push(connect(url(publisher), 4 << 10).await?);
     }
     let before = subject.usage()?;
     for (index, socket) in publishers.into_iter().enumerate() {
         let mut own: Vec<_> = events.iter().skip(index).step_by(PUBLISHERS).cloned().collect();
         // Each starts on a different tag.
         own.rotate_left(index % audience.tags);
-        tasks.spawn(publish(socket, own, readers_per_event, tally.clone()));
+        tasks.spawn(publish(socket, own, (readers_per_event, subjects.len()), tally.clone()));
     }
     // A publisher that runs out of events ends the measurement early.
     if let Ok(Some(ended)) = tokio::time::timeout(length, tasks.join_next()).await {
@@ -91,14 +93,14 @@ async fn read(mut socket: Socket, tally: Arc<Tally>) -> Result<()> {
 async fn publish(
     mut socket: Socket,
     events: Vec<Utf8Bytes>,
-    readers: usize,
+    (readers, processes): (usize, usize),
     tally: Arc<Tally>,
 ) -> Result<()> {
     let mut events = events.into_iter();
     let mut unacknowledged = 0;
     while events.len() + unacknowledged > 0 {
         while unacknowledged < WINDOW
-            && tally.sent.get() * readers < tally.delivered.get() + MAX_OWED
+            && tally.sent.get() * readers < tally.delivered.get() / processes + MAX_OWED
             && let Some(event) = events.next()
         {
             socket.feed(Message::Text(event)).await?;

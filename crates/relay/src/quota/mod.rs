@@ -9,12 +9,12 @@ mod saved;
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use folkmoot_feeds::{Envelope, Key, Pass};
+use folkmoot_feeds::{Envelope, Key, Listing, Pass};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::community::Carried;
@@ -131,6 +131,9 @@ pub struct Quotas {
     save_at: AtomicU64,
     /// Everything dated before this has been given back.
     horizon: AtomicU64,
+    listing_watcher: OnceLock<crossbeam_channel::Sender<String>>,
+    /// Held while the file is written.
+    saving: Mutex<()>,
 }
 
 impl Quotas {
@@ -165,6 +168,8 @@ impl Quotas {
             warned_at: 0.into(),
             save_at: u64::MAX.into(),
             horizon: 0.into(),
+            listing_watcher: OnceLock::new(),
+            saving: Mutex::default(),
         })
     }
 
@@ -199,20 +204,40 @@ impl Quotas {
             return Err(Refusal::malformed("the pass is dated too far from now"));
         }
         passes.show(signer);
-        if let Some(listing) = listing {
-            let mut communities = self.communities.lock();
-            if communities
-                .iter_mut()
-                .filter_map(|each| each.take(signer, &listing, now).then_some(()))
-                .count()
-                > 0
-            {
-                let rights = rights_in(&communities);
-                *self.rights.write() = rights;
-                self.save_at.store(0, Relaxed);
-            }
+        if listing.and_then(|listing| self.take_listing(signer, &listing)).is_some()
+            && let Some(watcher) = self.listing_watcher.get()
+        {
+            _ = watcher.send(String::from_utf8_lossy(&event.json).into_owned());
         }
         Ok(true)
+    }
+
+    /// If any community has taken it, returns whether that has changed anyone's rights.
+    fn take_listing(&self, signer: Key, listing: &Listing) -> Option<bool> {
+        let (mut communities, now) = (self.communities.lock(), unix_now());
+        let taken = communities.iter_mut().map(|each| each.take(signer, listing, now));
+        taken.fold(false, |any, taken| any | taken).then_some(())?;
+        self.save_at.store(0, Relaxed);
+        let rights = rights_in(&communities);
+        let has_changed = rights != *self.rights.read();
+        *self.rights.write() = rights;
+        Some(has_changed)
+    }
+
+    /// Gives each pass whose listing is taken from now on, so that a cluster's other processes can be told.
+    #[cfg(feature = "kafka")]
+    pub fn watch_listings(&self) -> crossbeam_channel::Receiver<String> {
+        let (watcher, listings) = crossbeam_channel::unbounded();
+        self.listing_watcher.set(watcher).expect("a process has one appender");
+        listings
+    }
+
+    /// Takes in such a pass, and returns whether that has changed anyone's rights.
+    #[cfg(feature = "kafka")]
+    pub fn take_logged_listing(&self, json: &str) -> bool {
+        let Ok((_, envelope)) = Envelope::from_json(json) else { return false };
+        let listing = Pass::of(&envelope).and_then(|pass| pass.listing);
+        listing.and_then(|listing| self.take_listing(envelope.author, &listing)) == Some(true)
     }
 
     /// Whether it is part of a listed community's log or keys, by one of its staff.
@@ -331,6 +356,7 @@ impl Quotas {
 
     /// Writes the file, if anything has changed.
     pub fn save(&self) {
+        let _saving = self.saving.lock();
         if self.save_at.swap(u64::MAX, Relaxed) == u64::MAX {
             return;
         }

@@ -10,6 +10,7 @@ use socket2::SockRef;
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::feeds::Agenda;
+use super::held::Held;
 use super::output::Output;
 use super::{ConnectionKey, Shard, SubscriptionKey, SyncKey};
 use crate::files::{Ticket, Visit};
@@ -64,6 +65,7 @@ pub struct Connection {
     pub hung_up: bool,
     pub event_allowance: Option<Bucket>,
     pub passes: Passes,
+    pub held: Option<Box<Held>>,
     /// Bytes of its events that are with the writer.
     pub unacknowledged: usize,
     pub subscriptions: Vec<SubscriptionKey>,
@@ -97,6 +99,7 @@ impl Connection {
             hung_up: false,
             event_allowance: limits.events_per_connection_s.map(allowance),
             passes: Passes::default(),
+            held: None,
             unacknowledged: 0,
             subscriptions: vec![],
             syncs: None,
@@ -114,7 +117,8 @@ impl Connection {
         };
         let syncs = self.syncs.iter().flat_map(|syncs| syncs.values());
         let syncs = syncs.filter_map(|sync| sync.waiting.as_deref()).map(Reconciliation::memory);
-        input + syncs.chain(self.tasks.iter().map(Task::memory)).sum::<usize>()
+        let held = self.held.as_ref().map_or(0, |held| held.memory());
+        input + held + syncs.chain(self.tasks.iter().map(Task::memory)).sum::<usize>()
     }
 
     pub fn is_open(&self) -> bool {

@@ -9,6 +9,7 @@ mod connection;
 mod deliver;
 mod feeds;
 mod gate;
+mod held;
 mod output;
 mod rota;
 mod serve;
@@ -80,6 +81,9 @@ pub struct Shard<'a> {
     readable: Rota,
     /// Published here, and not yet passed to the other shards.
     published: Vec<Arc<Verified>>,
+    /// In a cluster, the connections whose requests wait for the log, and the last round of barriers that has let some go.
+    holding: Vec<ConnectionKey>,
+    passed_round: u64,
     schedule: Schedule,
     acks: Acks,
     budget: Budget,
@@ -113,6 +117,8 @@ impl<'a> Shard<'a> {
             feeds: Feeds::new(shared.log.read().head()),
             readable: Rota::default(),
             published: vec![],
+            holding: vec![],
+            passed_round: 0,
             schedule: Schedule::new(&shared.config, now),
             acks: Acks::new(now),
             budget: Budget::new(
@@ -151,6 +157,7 @@ impl<'a> Shard<'a> {
             // Under overload the turns lengthen, so that each write carries more and reading keeps up.
             self.read_turn(&mut buffer, READING_TURN.max(2 * writing));
             self.open_mail();
+            self.serve_held();
             self.follow_log();
             self.tick();
             if self.next_sweep <= self.now {
@@ -253,8 +260,9 @@ impl<'a> Shard<'a> {
                 Phase::Open(socket) => {
                     match socket.receive(&mut input, &mut connection.output.queue.frames, max_bytes)
                     {
-                        Received::Text(text) => self.serve(key, &text),
-                        Received::Binary(records) => self.serve_records(key, &records),
+                        message @ (Received::Text(_) | Received::Binary(_)) => {
+                            self.take_message(key, message)
+                        }
                         Received::Nothing => return,
                         Received::Closed => return self.begin_closing(key),
                     }
@@ -323,6 +331,7 @@ impl<'a> Shard<'a> {
         self.next_sweep = self.now + if stopping { SWEEP_EVERY / 50 } else { SWEEP_EVERY };
         self.take_back_buffers();
         self.forget_paid_searches();
+        self.send_readers_away_if_cut_off();
         let Limits { idle_close, ping_after, .. } = self.shared.config.limits;
         let (mut closed, mut dropped, mut pinged) = (vec![], vec![], vec![]);
         for (key, connection) in &mut self.connections {

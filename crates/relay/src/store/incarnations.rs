@@ -24,6 +24,11 @@ const KEPT_INCARNATIONS: usize = 1_024;
 pub struct Incarnations(Vec<FeedPosition>);
 
 impl Incarnations {
+    /// For a process of a cluster, whose offsets outlast its own starts.
+    pub fn only(start: FeedPosition) -> Self {
+        Self(vec![start])
+    }
+
     pub fn present(&self) -> FeedPosition {
         *self.0.last().expect("a relay begins an incarnation before it serves")
     }

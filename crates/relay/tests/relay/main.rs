@@ -2,6 +2,7 @@
 
 mod author_sets;
 mod client;
+mod cluster;
 mod feed_client;
 mod feeds;
 mod feeds_fuzz;

@@ -11,7 +11,7 @@ use tungstenite::client::IntoClientRequest;
 use crate::client::{Client, dial, http, metric, now, sign, wait_until};
 use crate::feed_client::{Draft, json, keys};
 
-const URL: &str = "wss://relay.example";
+pub const URL: &str = "wss://relay.example";
 const MEMBER: &str = "192.0.2.2";
 const LARGE: usize = 45_000;
 const SHARE_BYTES: u64 = 8_000_000;
@@ -84,12 +84,16 @@ fn pass(signer: u8, relay: &str, listing: Option<Listing>) -> serde_json::Value 
     json(&Envelope { content, ..blank }.signed(&keys(signer)))
 }
 
-pub fn list(relay: &Relay, signer: u8, version: u64, juniors: &[u8], epoch: u8) -> Client {
+pub fn listing(signer: u8, version: u64, juniors: &[u8], epoch: u8) -> serde_json::Value {
     let juniors = juniors.iter().map(|&junior| (key(junior), 10)).collect();
     let (write_key, invites) = (Some(key(epoch)), vec![key(INVITE)]);
     let listing = Listing { version: (version, 0), rank: 0, juniors, write_key, invites };
+    pass(signer, URL, Some(listing))
+}
+
+pub fn list(relay: &Relay, signer: u8, version: u64, juniors: &[u8], epoch: u8) -> Client {
     let mut client = connect(relay, MEMBER);
-    client.publish(&pass(signer, URL, Some(listing))).unwrap();
+    client.publish(&listing(signer, version, juniors, epoch)).unwrap();
     client
 }
 

@@ -1,0 +1,166 @@
+//! The thread that appends a process's events and barriers to the log, and says OK once the brokers have synced them.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, never, select};
+use foldhash::HashMap;
+
+use super::kafka::{Delivery, Head};
+use super::{Link, Record};
+use crate::error::{Error, Refusal};
+use crate::event::{Class, Id, Verified};
+use crate::intake::Admission;
+use crate::mailbox::Letter;
+use crate::relay::Shared;
+use crate::store::{Outcome, Txn, Verdict};
+use crate::writer::{Receipt, Submission};
+
+/// Barriers start at least this far apart, however many requests wait, since the log keeps each for good.
+const BARRIER_GAP: Duration = Duration::from_millis(10);
+/// And at most this far, so that a quiet process notices an outage.
+const HEARTBEAT: Duration = Duration::from_secs(1);
+
+/// Stands for the records whose answer nobody waits for.
+const UNWATCHED: usize = 0;
+
+/// An event that this process has appended, and may not have read back yet.
+enum Appended {
+    /// The first of these pays for it.
+    Awaited(Vec<Submission>),
+    Acknowledged,
+}
+
+struct Appender<'a> {
+    shared: &'a Shared,
+    link: &'a Link,
+    head: Head,
+    appended: HashMap<Id, Appended>,
+    /// What each number was sent with, and when.
+    sent: HashMap<usize, (Id, Instant)>,
+    last_number: usize,
+    /// By rising offset.
+    acknowledged: VecDeque<(u64, Id)>,
+}
+
+/// Ends when the last shard has dropped its sender.
+pub(super) fn run(
+    shared: &Shared,
+    link: &Link,
+    head: Head,
+    submissions: &Receiver<Submission>,
+) -> Result<(), Error> {
+    let (deliveries, listings) = (head.deliveries.clone(), shared.quotas.watch_listings());
+    let (appended, sent, acknowledged) = Default::default();
+    let mut appender =
+        Appender { shared, link, head, appended, sent, last_number: UNWATCHED, acknowledged };
+    let (mut started_at, mut is_wanted, unwatched) = (Instant::now(), true, never());
+    loop {
+        let next_round = started_at + if is_wanted { BARRIER_GAP } else { HEARTBEAT };
+        let wait = next_round.saturating_duration_since(Instant::now());
+        if wait.is_zero() {
+            // Whoever asks from here on wants the round after this one, and leaves a new token.
+            _ = link.wanted.1.try_recv();
+            let round = link.started.fetch_add(1, SeqCst) + 1;
+            appender.head.send(UNWATCHED, &Record::Barrier { process: link.process, round });
+            (started_at, is_wanted) = (Instant::now(), false);
+            appender.forget_what_was_read_back();
+            appender.head.fatal_error().map_or(Ok(()), Err)?;
+            continue;
+        }
+        select! {
+            recv(submissions) -> submission => match submission {
+                Ok(submission) => appender.submit(submission),
+                Err(_) => return Ok(()),
+            },
+            recv(deliveries) -> delivery => delivery.into_iter().for_each(|each| appender.delivered(each)),
+            recv(listings) -> json => json.into_iter().for_each(|json| appender.head.send(UNWATCHED, &Record::Listing(json))),
+            recv(if is_wanted { &unwatched } else { &link.wanted.1 }) -> _ => is_wanted = true,
+            default(wait) => {}
+        }
+    }
+}
+
+impl Appender<'_> {
+    fn submit(&mut self, submission: Submission) {
+        let id = submission.event.position.id;
+        let verdict = match self.appended.get_mut(&id) {
+            Some(Appended::Awaited(waiting)) => return waiting.push(submission),
+            Some(Appended::Acknowledged) => Ok(Outcome::Duplicate),
+            None => self.judge(&submission.event).unwrap_or_else(|error| Err(error.into())),
+        };
+        match (verdict, &submission.admission) {
+            (Ok(Outcome::New), Admission::Doubtful { room: Err(full) }) => {
+                self.answer(&submission, Err(full.clone()))
+            }
+            (Ok(Outcome::New), _) => {
+                self.last_number += 1;
+                let json = String::from_utf8_lossy(&submission.event.json).into_owned();
+                self.head.send(self.last_number, &Record::Event(json));
+                self.sent.insert(self.last_number, (id, Instant::now()));
+                self.appended.insert(id, Appended::Awaited(vec![submission]));
+            }
+            (verdict, _) => self.answer(&submission, verdict),
+        }
+    }
+
+    /// What the store would say. All that it holds is in the log, so a replay need not make the log longer.
+    fn judge(&self, event: &Verified) -> Result<Verdict, Error> {
+        let Shared { memory, pending, store, config, log, .. } = self.shared;
+        if event.is_ephemeral() {
+            let is_known = event
+                .envelope
+                .iter()
+                .any(|each| log.read().find(&each.summary.id.short()).is_some());
+            Ok(Ok(if is_known { Outcome::Duplicate } else { Outcome::New }))
+        } else if memory.seen.is_new(event) && !matches!(event.class, Class::Deletion(_)) {
+            Ok(Ok(Outcome::New))
+        } else if pending.get(&event.position).is_some() {
+            Ok(Ok(Outcome::Duplicate))
+        } else {
+            // It is never committed.
+            Txn::new(&*store.tables()?).within(&config.limits).add(event)
+        }
+    }
+
+    fn delivered(&mut self, (number, offset): Delivery) {
+        let Some((id, sent_at)) = self.sent.remove(&number) else { return };
+        let Some(Appended::Awaited(waiting)) = self.appended.remove(&id) else { return };
+        let mut verdict = match offset {
+            Ok(offset) => {
+                self.shared.metrics.log_appends.add(1);
+                self.shared
+                    .metrics
+                    .log_append_microseconds
+                    .add(sent_at.elapsed().as_micros() as usize);
+                self.appended.insert(id, Appended::Acknowledged);
+                self.acknowledged.push_back((offset, id));
+                waiting[0].charge.keep();
+                Ok(Outcome::New)
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot append an event");
+                Err(Refusal::LogOutOfReach)
+            }
+        };
+        for submission in &waiting {
+            self.answer(submission, verdict.clone());
+            verdict = verdict.map(|_| Outcome::Duplicate);
+        }
+    }
+
+    fn forget_what_was_read_back(&mut self) {
+        let read = self.shared.log.read().head();
+        while let Some((_, id)) = self.acknowledged.pop_front_if(|(offset, _)| *offset < read) {
+            self.appended.remove(&id);
+        }
+    }
+
+    fn answer(&self, Submission { from, event, .. }: &Submission, verdict: Verdict) {
+        let (id, bytes) = (event.position.id, event.json.len());
+        self.link.queued_bytes.fetch_sub(bytes, SeqCst);
+        self.shared.mailboxes[from.shard]
+            .post([Letter::Receipt(from.connection, Receipt { id, bytes, verdict })]);
+    }
+}
