@@ -54,3 +54,11 @@ A named pipe that the asker makes, and the relay unlinks at once, has neither fa
 
 - With a few hundred bytes left, three quarters of them fit no event, so every new address was told that it had had its part, and no alarm rose. The test on real processes found it. An address is now blamed only if it has stored more than is left.
 - The check of a new relay counted its pass among the test messages, and then said that the relay had not given one back.
+
+## Cost
+
+Under callgrind, a release build with `--carry` took 2,000 messages from `moot send --lines` for 1,564 million instructions, its start included. Finding room for them took 5.2 million: 2,600 a message, or 0.33%.
+That is the dearest path, with the write key, the share and the address all counted. A backup of 30,000 events from a running relay took 2.0 processor-seconds.
+
+The server guide was followed in a private mount and network namespace, with Debian's Caddy and Prometheus and a certificate from Caddy's own authority. The alert fired on a full quota.
+No systemd ran there: the units passed `systemd-analyze verify` and `systemctl enable`, and their commands were run as their users. So their sandbox settings have not been tried.
