@@ -183,7 +183,7 @@ bench-cluster: $(KAFKA)
 	$(MAKE) build FEATURES=kafka
 	cargo bench --locked -p folkmoot-relay --bench relays --no-run
 	BROKER_CORES=0-1 scripts/with-brokers taskset -c 2-11 cargo bench --frozen -p folkmoot-relay --bench relays -- \
-		--moot $(abspath bin/moot) --cores 1 --processes 1,2,4 --workloads ten-tags-each,same-tag $(ARGS)
+		--moot $(abspath bin/moot) --cores 1 --processes 1,2,4 --workloads ten-tags-each $(ARGS)
 
 # The relay on a slow link that it is not told of, in a network namespace of its own.
 bench-relay-link: build

@@ -46,7 +46,10 @@ Two cases go unnoticed. One is a loss of only those records that no process had 
 
 ## Trials
 
-TRIALS
+- **The first benchmark dropped its readers.** A single relay is paced by its own signature checks, but the follower handed a shard thousands of events at once. The shard queued them all for 1,000 subscribers before it wrote any, and disconnected 163 for their memory.
+  The follower now keeps a shard's mail to what its subscribers can hold. After that, six runs of six ended whole.
+- **The fault tests passed at their first run,** on a machine with a load average of 235 on 32 cores: 45,433 events held, and a feed that changed process 163 times had each exactly once.
+  Killing the leader held readers for 2.6 s, a follower for 2.2 s, and a relay process for 1.0 s.
 
 ## Left out
 
