@@ -46,10 +46,12 @@ Two cases go unnoticed. One is a loss of only those records that no process had 
 
 ## Trials
 
-- **The first benchmark dropped its readers.** A single relay is paced by its own signature checks, but the follower handed a shard thousands of events at once. The shard queued them all for 1,000 subscribers before it wrote any, and disconnected 163 for their memory.
+- **The first benchmark dropped its readers.** The follower handed a shard thousands of events at once. The shard queued them all for 1,000 subscribers before it wrote any, and disconnected 163 for their memory.
   The follower now keeps a shard's mail to what its subscribers can hold. After that, six runs of six ended whole.
+  We guessed that a single relay, paced by its own signature checks, is safe from this. It is not: on one core it lost readers in the same workload, as did the code from before this work. So there is no figure for what Kafka costs one process.
 - **The fault tests passed at their first run,** on a machine with a load average of 235 on 32 cores: 45,433 events held, and a feed that changed process 163 times had each exactly once.
   Killing the leader held readers for 2.6 s, a follower for 2.2 s, and a relay process for 1.0 s.
+- **On twelve quiet cores,** with a release build and up to 2,400 events a second, those were 2.4 s, 1.4 s and 0.1 s, and all three brokers at once 8.1 s. Both tests took 31 s. That load is far below a peak, and a killed process resets its connections, which a dead machine does not.
 
 ## Left out
 
