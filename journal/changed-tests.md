@@ -243,3 +243,12 @@ A reviewer who wrote none of these changes read every removed or altered line of
 | The relay's test of a full quota uses notes, with the rule for one address off | As strict | Keyless envelopes no longer expire. `shares` tests the other rule |
 | `send --lines` is matched by the first eight digits of each id | As strict, nearly | Its JSON is now one value at the end, which a killed sender never prints |
 | The lab's histories renew the request key after each demotion | Harder | A steward now does so. Times from before and after are of slightly different histories |
+
+The model that made the changes below did not judge them. Another did, from the diffs.
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| `untrue.spec`, "a fast clock": the channel is flagged by a mention, after a wait for the switch of channels | As strict | That only prepares the scene. What may be marked as read is asserted as before |
+| `untrue.spec`, "the link of an earlier run" asserts the limit | Accepted | The limit is in the threat model with a checked argument |
+| `story.spec` unlocks by the API | As strict | A wrong passphrase must still be refused, and the page must now have no field for one |
+| `caddy.spec` serves files that were compressed beforehand | As strict | Only the server's settings changed |

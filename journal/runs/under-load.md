@@ -767,3 +767,33 @@ The first row is from before those fixes, and each later one has more of them. S
 | 8305 | 435b7ab | stock 3, liars 1, rate 3, calamity junk, owner_outside, edits, timeouts |  | held |  |
 | 8306 | 435b7ab | stock 0, rate 6, edits, restrictions, hostile-staff, replays |  | held |  |
 | 8307 | 435b7ab | stock 0, liars 3, roaming, replaced 8, rate 15, edits, small-quorum, timeouts |  | held |  |
+
+## From seed 9100, beside other work
+
+These were played two at a time on a machine with a load of 60 to 400, so most cannot judge deadlines. No saved message was lost, no key leaked, and no read wrongly called itself whole.
+One more play of 9109 did not end, because the check could not yet open a dealt rotation, and the plays that followed it were stopped until it could.
+
+| Seed | Commit | Plan | Too busy for | Result | Cause |
+| --- | --- | --- | --- | --- | --- |
+| 9100 | 2b308820 | stock 1, rate 3, owner_outside, edits, mentions |  | held |  |
+| 9101 | 2b308820 | stock 0, liars 1, roaming, rate 3, owner_outside, restrictions, replays, flooding-staff, two-devices, default-invite, two-put-out |  | held |  |
+| 9102 | 2b308820 | stock 0, liars 3, replaced 2, rate 15, calamity all-wiped, restrictions, replays, flooding-staff, aged, returning, two-devices, default-invite, two-put-out | 157 s | broke move_completes | The copy was still going. The owner was also made to give up 30 s early, which [has been corrected](../changed-tests.md) |
+| 9103 | 2b308820 | stock 3, liars 1, roaming, rate 15, edits, former-staff, mentions, timeouts, two-devices, two-put-out | 20 s | held |  |
+| 9104 | 2b308820 | stock 0, liars 3, rate 6, owner_outside, former-staff, replays, timeouts, old-edits, default-invite, two-put-out |  | held |  |
+| 9105 | 2b308820 | stock 0, lie_to_the_end, rate 6, edits, mentions, returning, default-invite |  | held |  |
+| 9106 | cff2a6b2 | stock 0, lie_to_the_end, rate 6, owner_outside, former-staff, two-devices, two-put-out |  | held |  |
+| 9107 | cff2a6b2 | stock 0, liars 2, lie_to_the_end, rate 15, restrictions, aged, returning | 42 s | held |  |
+| 9108 | cff2a6b2 | stock 1, liars 3, roaming, rate 3, calamity all-wiped, restrictions, former-staff, timeouts, old-edits | 20 s | held |  |
+| 9109 | cff2a6b2 | stock 8, liars 1, roaming, lie_to_the_end, rate 3, edits, mentions, aged, returning, two-devices, two-put-out | 123 s | broke refill_of_wiped_relay, refill_of_old_relay | The refills ended up to 30 s after they were judged. [Every page took the same traces with it](../private-traces.md) |
+| 9110 | cff2a6b2 | stock 8, liars 3, roaming, rate 6, restrictions, former-staff, replays, old-edits, default-invite, two-put-out | 50 s | held |  |
+| 9111 | cff2a6b2 | stock 0, liars 3, roaming, lie_to_the_end, rate 6, former-staff, timeouts, default-invite |  | held |  |
+| 9112 | cff2a6b2 | stock 1, liars 3, lie_to_the_end, rate 3, owner_outside, former-staff, timeouts, two-devices, default-invite |  | held |  |
+| 9113 | cff2a6b2 | stock 0, rate 6, calamity junk, old-edits, two-devices |  | held |  |
+| 9102 | 10adf759 | stock 0, liars 3, replaced 2, rate 15, calamity all-wiped, restrictions, replays, flooding-staff, aged, returning, two-devices, default-invite, two-put-out | 209 s | broke recovery, move_completes, exit_codes, prompt_catch_up | Played again. Two of those were the check's own fault: it took `private-ID` for a channel. The move and the return were late on a starved machine, and were not traced |
+| 9115 | 10adf759 | stock 3, liars 2, roaming, lie_to_the_end, rate 6 | 52 s | broke recovery, exit_codes |  |
+| 9109 | 10adf759 | stock 8, liars 1, roaming, lie_to_the_end, rate 3, edits, mentions, aged, returning, two-devices, two-put-out | 2 s | held | Played again after that fix, on a quieter machine, so it does not show that the fix was the cure |
+| 9114 | 10adf759 | stock 0, liars 3, replaced 2, rate 15, owner_outside, mentions, timeouts, aged, returning, default-invite, two-put-out | 95 s | broke prompt_mention | [A page had brought the mention first](../bugs/page-overtakes-a-mention.md) |
+| 9115 | 10adf759 | stock 3, liars 2, roaming, lie_to_the_end, rate 6 |  | held |  |
+| 9116 | 10adf759 | stock 0, rate 3, calamity all-wiped, owner_outside, edits, restrictions, replays, aged, returning, old-edits, two-devices, two-put-out | 15 s | held |  |
+| 9117 | 10adf759 | stock 3, roaming, replaced 2, rate 3, calamity junk, owner_outside, edits, timeouts, two-devices, two-put-out | 10 s | held |  |
+| 9118 | 10adf759 | stock 0, rate 6, owner_outside, former-staff, hostile-staff, mentions, timeouts, aged, returning, two-devices | 22 s | broke prompt_catch_up | Three messages under one of 15 quick rotations came after 15.2 s, where 15 are allowed. Not traced |
