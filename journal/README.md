@@ -33,7 +33,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [How often channel addresses move](channel-addresses.md)
 - [Refilling a relay](refilling-a-relay.md), [refilling each one apart](refilling-each-relay-apart.md), and [checking new relays](checking-new-relays.md)
 - [Relays that push on a tick](relays-that-push-on-a-tick.md)
-- [Signature cost](signature-cost.md), and [naming sets of authors](naming-sets-of-authors.md)
+- [Signature cost](signature-cost.md), [naming sets of authors](naming-sets-of-authors.md), and [what the control plane costs](what-the-control-plane-costs.md)
 
 ## The relay
 

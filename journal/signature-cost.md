@@ -36,5 +36,7 @@ since Nostr fixes the outer signature.
 
 **Chosen: Schnorr throughout.** One percent of a core does not pay for a second identity and a new way to disagree.
 
+Schnorr signatures can be batched too, and [packs now are](what-the-control-plane-costs.md#a-first-join).
+
 **Wrong guesses.** We expected Ed25519 to be faster even singly, and it was not. Keeping parsed keys would save about 7%, which
 is within the noise.

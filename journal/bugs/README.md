@@ -228,7 +228,7 @@ The [known issues](../../docs/known-issues.md) say which are open, and [the guid
 ## The peak
 
 - [In a ban wave, sends waited for a moment without any gap](overlapping-gaps-hold-sends.md)
-- [A member who reconnects in a ban wave adopts late](reconnection-in-a-wave-adopts-late.md)
+- [A member who reconnected in a ban wave adopted late](reconnection-in-a-wave-adopts-late.md)
 - [In a ban wave, members searched for bans that were on their way](announced-past-is-searched-for.md)
 - [Every steward compared the relays, which broke the peak](every-steward-compares.md)
 - [One late NIP-11 answer multiplied a client's traffic](late-document-disables-feeds.md)

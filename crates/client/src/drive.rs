@@ -40,7 +40,12 @@ impl Client {
     pub(crate) fn drive(&mut self) {
         self.receive();
         self.signer.log.fold_packs(&mut self.core);
-        self.signer.log.fold_early(&mut self.core);
+        let early_until = self.signer.log.early_until(&self.core);
+        let early_until =
+            early_until.filter(|&until| until > self.core.io.now && self.is_at_rest());
+        if early_until.is_none() {
+            self.signer.log.fold_early(&mut self.core);
+        }
         let (mut pass, now) = (Pass::default(), self.core.io.now);
         self.core.io.agenda.expire(now);
         for part in Part::ALL {
@@ -63,6 +68,7 @@ impl Client {
             self.audit(part, is_woken);
         }
         self.core.io.agenda.end_pass();
+        early_until.into_iter().for_each(|until| self.core.io.wake_at(until));
     }
 
     pub(crate) fn hand_over_notices(&mut self) {
@@ -223,11 +229,13 @@ impl Client {
 
     fn drive_steward(&mut self, pass: &mut Pass) {
         let ready = self.readiness(pass).0.may_sign_unasked();
+        let has_started = self.readiness(pass).0.has_started();
         let (signer, epochs, pieces, junk) =
             (&mut self.signer, &mut self.epochs, &mut self.pieces, &mut self.reader.junk);
         let (withholding, ends_a_flood) =
             (&self.catch_up.withholding, self.catch_up.ignores_anyone());
-        let tools = Tools { signer, epochs, pieces, junk, ready, ends_a_flood, withholding };
+        let tools =
+            Tools { signer, epochs, pieces, junk, ready, has_started, ends_a_flood, withholding };
         self.steward.drive(&mut self.core, tools);
         // What is signed from here on is news for the next pass.
         self.core.news = std::mem::take(&mut self.signer.log.signed);

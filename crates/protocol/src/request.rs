@@ -173,14 +173,42 @@ impl RequestKey {
 
     /// Opens what [`Request::seal_renewed`] sealed. One for another key costs nothing.
     pub fn open_renewed(&self, community: CommunityId, sealed: &[u8]) -> Option<Request> {
-        self.open(community, sealed.strip_prefix(&hint(self.public()))?).ok()
+        self.unseal_renewed(community, sealed)?.verify(community).ok()
     }
 
     /// Opens a request and checks every signature in it.
     pub fn open(&self, community: CommunityId, sealed: &[u8]) -> Result<Request, EnvelopeError> {
+        self.unseal(community, sealed)?.verify(community)
+    }
+
+    /// The first half of [`Self::open_renewed`].
+    pub fn unseal_renewed(&self, community: CommunityId, sealed: &[u8]) -> Option<Unsealed> {
+        self.unseal(community, sealed.strip_prefix(&hint(self.public()))?).ok()
+    }
+
+    /// The first half of [`Self::open`].
+    pub fn unseal(&self, community: CommunityId, sealed: &[u8]) -> Result<Unsealed, EnvelopeError> {
         let plaintext = self.0.open_sealed(REQUEST_LABEL, community, sealed)?;
         let (request, signature): (Request, Signature) = Codec::from_bytes(&plaintext)?;
         request.check()?;
+        Ok(Unsealed { request, signature })
+    }
+}
+
+/// A request whose signatures have not been checked. Anyone can have written it.
+#[derive(Debug, Clone)]
+pub struct Unsealed {
+    request: Request,
+    signature: Signature,
+}
+
+impl Unsealed {
+    pub fn claims(&self) -> &Request {
+        &self.request
+    }
+
+    pub fn verify(self, community: CommunityId) -> Result<Request, EnvelopeError> {
+        let Self { request, signature } = self;
         request.member.verify(&request.digest(community), &signature)?;
         if let Ask::Join { invite, identity, .. } = &request.ask {
             let endorsed = Endorsement::digest(community, request.member);

@@ -7,7 +7,7 @@ use folkmoot_feeds::Priority;
 use folkmoot_protocol::control::Action;
 use folkmoot_protocol::ids::{EventId, PublicKey, Scope};
 use folkmoot_protocol::keys::{Pieces, Renewal, Tail};
-use folkmoot_protocol::request::{Request, RequestKey};
+use folkmoot_protocol::request::{Request, RequestKey, Unsealed};
 use folkmoot_protocol::wire::NostrId;
 
 use crate::core::Core;
@@ -49,15 +49,15 @@ struct Wanted {
 }
 
 impl RequestKeys {
-    /// Opens a request under any key that we hold.
-    pub fn open(core: &Core, sealed: &[u8]) -> Option<Request> {
+    /// Unseals a request under any key that we hold.
+    pub fn unseal(core: &Core, sealed: &[u8]) -> Option<Unsealed> {
         let community = core.address.community;
         let renewed =
-            core.keyring.request_keys().find_map(|key| key.open_renewed(community, sealed));
+            core.keyring.request_keys().find_map(|key| key.unseal_renewed(community, sealed));
         renewed.or_else(|| {
             core.keyring
                 .request_key(core.authority.first_request_key()?)?
-                .open(community, sealed)
+                .unseal(community, sealed)
                 .ok()
         })
     }

@@ -49,10 +49,12 @@ impl Patience {
         self.has_run_out(io, wait)
     }
 
-    /// Whether a majority has answered, and the other relays have since had as long as after a start.
+    /// Whether a majority has answered, and the other relays have since had as long as after a start. Proven liars get no time.
     pub fn is_past_majority(&mut self, net: &Net, io: &mut Io, search: SearchId) -> bool {
-        let answers = net.so_far(search).map(|found| found.answered.len());
-        self.runs_out_while(io, answers >= Some(net.majority()), SLOWER_RELAYS_WAIT)
+        let answered = net.so_far(search).unwrap_or_default().answered;
+        let has_majority = answered.len() >= net.majority();
+        (has_majority && net.are_all_liars(net.in_reach() - answered))
+            || self.runs_out_while(io, has_majority, SLOWER_RELAYS_WAIT)
     }
 
     fn runs_out_while(&mut self, io: &mut Io, is_waiting: bool, wait: Duration) -> bool {

@@ -69,6 +69,11 @@ impl Readiness {
         !self.is_behind() && self.first_answers.is_complete()
     }
 
+    /// Whether all that follows a start or a reconnection has been done.
+    pub fn has_started(&self) -> bool {
+        self.log == LogState::Settled && self.first_answers.is_complete() && !self.is_digging
+    }
+
     /// Whether a person's command may be signed. It may while messages wait, so that whoever holds them up can be removed.
     pub fn may_sign(&self) -> bool {
         self.is_fresh && self.has_heard_all()

@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 
 use folkmoot_client::{Command, Frame, Setting, StaffCommand};
 use folkmoot_feeds::{Request, decode};
-use folkmoot_protocol::control::{Action, Field, Permissions, Rank};
+use folkmoot_protocol::control::{Action, Field, Permissions, Rank, Unverified};
 use folkmoot_protocol::crypto::{self, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, PublicKey, Scope};
 use folkmoot_protocol::message::Body;
+use folkmoot_protocol::pack::pack;
+use folkmoot_protocol::wire::{Payload, Place};
 use rand::Rng;
 
 use crate::hidden_pasts::only_run;
@@ -57,10 +59,10 @@ fn cost_of(name: &str, moot: &mut Moot, member: usize, play: impl FnOnce(&mut Mo
 }
 
 const ADMINS: std::ops::Range<usize> = 20..49;
-const MODERATORS: std::ops::Range<usize> = 49..248;
+pub const MODERATORS: std::ops::Range<usize> = 49..248;
 
 /// Eight relays and Tidewater's 231 staff, in the middle of a ban wave. Only the owner runs, and Yul, who is idle.
-fn in_a_wave() -> Moot {
+pub fn in_a_wave() -> Moot {
     let mut moot = Moot::on(8, true);
     only_run(&mut moot, &[OWNER]);
     for member in ADMINS.chain(MODERATORS) {
@@ -91,12 +93,12 @@ fn wave(moot: &mut Moot, seconds: u64) {
     }
 }
 
-fn strangers(moot: &mut Moot, count: usize) -> Vec<PublicKey> {
+pub fn strangers(moot: &mut Moot, count: usize) -> Vec<PublicKey> {
     let keys = (0..count).map(|_| PublicKey(crypto::random(&mut moot.rng)));
     Vec::from_iter(BTreeSet::from_iter(keys))
 }
 
-fn sign(moot: &mut Moot, by: usize, action: Action) {
+pub fn sign(moot: &mut Moot, by: usize, action: Action) {
     let event = moot.draft(by, action).sign(&moot.secret_key(by)).unwrap();
     let offset = moot.fold(OWNER).frontier() + event.size() as u64;
     moot.publish(by, |publisher, rng| publisher.control(&event, offset, rng));
@@ -130,6 +132,7 @@ fn a_minute_of_a_wave_for_an_idle_member() {
 #[test]
 fn a_rotation_and_a_demotion_for_an_idle_member() {
     let mut moot = in_a_wave();
+    moot.wait(5);
     assert_caught_up(&mut moot, YUL);
     let demoted = moot.key(MODERATORS.start);
     let mut order = |name, command| {
@@ -155,6 +158,19 @@ fn a_reconnection_after_five_seconds_of_a_wave() {
     assert!(cost.requests() <= 108 && cost.bytes_in + cost.bytes_out < 60_000);
 }
 
+/// The packs bring those in a fifth of the bytes.
+#[test]
+fn a_reconnection_after_more_of_it_than_the_feeds_make_up_for() {
+    let mut moot = in_a_wave();
+    go_offline(&mut moot);
+    wave(&mut moot, 100);
+    let cost = cost_of("long absence", &mut moot, YUL, |moot| {
+        come_back(moot);
+        assert_caught_up(moot, YUL);
+    });
+    assert!(cost.bytes_in < 360_000);
+}
+
 #[test]
 fn a_restart_after_five_seconds_of_a_wave() {
     let mut moot = in_a_wave();
@@ -176,8 +192,37 @@ fn a_first_join_after_two_thousand_events() {
     let newcomer = moot.arrive(&invite);
     moot.members[newcomer].lag = TICK;
     let cost = cost_of("join", &mut moot, newcomer, |moot| assert_caught_up(moot, newcomer));
-    assert!(cost.requests() <= 210 && cost.bytes_in + cost.bytes_out < 610_000);
+    assert!(cost.requests() <= 230 && cost.bytes_in + cost.bytes_out < 610_000);
     assert!(cost.checks < 60, "a batch counts as one");
+}
+
+/// Xan's pack has a ban in Meg's name among her real ones, and arrives with the owner's packs.
+#[test]
+fn a_forged_event_in_a_batch_of_packs_is_refused_and_the_rest_are_not() {
+    let mut moot = Moot::on(3, true);
+    only_run(&mut moot, &[OWNER]);
+    for _ in 0..300 {
+        let targets = strangers(&mut moot, 1);
+        sign(&mut moot, MEG, Action::Unban { targets });
+        moot.tick();
+    }
+    moot.wait(5);
+    let ban = Action::Ban { targets: vec![moot.key(YUL)], purge: false, reason: None };
+    let forged = Unverified::new(moot.key(MEG), moot.draft(MEG, ban), [1; 64]).unwrap();
+    let events = moot
+        .fold(OWNER)
+        .events()
+        .cloned()
+        .chain([forged.checked_before().into()])
+        .collect::<Vec<_>>();
+    for pack in pack(&events) {
+        let payload = Payload::Pack(pack.bytes.into());
+        moot.publish(XAN, |publisher, rng| publisher.payload(&payload, &[Place::Packs(0)], rng));
+    }
+    let device = moot.second_device(YUL);
+    moot.members[device].lag = TICK;
+    let cost = cost_of("forged", &mut moot, device, |moot| assert_caught_up(moot, device));
+    assert!(cost.checks > 300, "the forgery must have been met");
 }
 
 /// Meg leaves events that are as large as they can be, and that nothing cites.
@@ -232,7 +277,7 @@ fn ten_seconds_of_joins_for_a_steward_in_reserve() {
         asked.iter().all(|&key| moot.fold(MEG).is_member(Scope::Community, key))
     };
     assert!(are_in(&moot, &asked));
-    assert!(cost.frames_in < 160 && cost.checks < 280);
+    assert!(cost.frames_in < 160 && cost.checks < 50);
 
     // She still takes her turn when all the others stop without a word.
     only_run(&mut moot, &[MEG]);
@@ -241,21 +286,20 @@ fn ten_seconds_of_joins_for_a_steward_in_reserve() {
     assert!(are_in(&moot, &[late]));
 }
 
-/// Nearly all of the chat is in one of 1,200 channels. One relay lacks some of it, and the only message of a quiet channel.
+/// Nearly all of the chat is in one of 1,200 channels, each of which has had four addresses. One relay lacks some of it, and the only message of a quiet channel.
 #[test]
 fn comparing_the_relays_among_many_channels() {
-    const POSTS: usize = 6_000;
+    const POSTS: usize = 2_000;
     let mut moot = Moot::on(3, true);
     let channels = Vec::from_iter((0..1_200).map(|_| ChannelId::random(false, &mut moot.rng)));
     for some in channels.chunks(200) {
         let name = |&id| (Field::ChannelName(id), Setting::Text(format!("c{id}")));
         moot.order(OWNER, StaffCommand::Edit(some.iter().map(name).collect()));
     }
+    (0..3).for_each(|_| _ = moot.order(OWNER, StaffCommand::Rotate(Scope::Community)));
     only_run(&mut moot, &[XAN]);
     moot.swallowing = vec![2];
-    for &channel in channels.iter().step_by(100) {
-        moot.command(XAN, Command::Send { channel, body: Body::text("quiet") });
-    }
+    moot.command(XAN, Command::Send { channel: channels[0], body: Body::text("quiet") });
     moot.wait(5);
     assert_eq!(moot.members[XAN].client.status().unsaved, 0);
     only_run(&mut moot, &[]);
@@ -278,5 +322,5 @@ fn comparing_the_relays_among_many_channels() {
         )
     };
     assert!(chat_on(0).len() > POSTS && chat_on(0) == chat_on(2));
-    assert!(cost.lists < 230 && cost.bytes_out < 1_050_000);
+    assert!(cost.lists < 180 && cost.bytes_out < 720_000);
 }

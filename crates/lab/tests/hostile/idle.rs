@@ -6,9 +6,10 @@ use std::rc::Rc;
 
 use folkmoot_client::{Command, StaffCommand};
 use folkmoot_feeds::Request;
-use folkmoot_protocol::control::{Action, Permissions, Rank};
+use folkmoot_protocol::control::{Action, Draft, Permissions, Rank};
 use folkmoot_protocol::crypto::SecretKey;
 use folkmoot_protocol::ids::{MemberKey, Scope};
+use folkmoot_protocol::message::Body;
 
 use crate::moot::*;
 use crate::traffic::*;
@@ -126,4 +127,27 @@ fn an_idle_member_leaves_a_primary_that_drops_two_bans() {
         moot.wait(12);
     }
     assert_ne!(primary(&moot), liar);
+}
+
+/// Meg's second ban is on every relay, and her first only where a search for it looks.
+#[test]
+fn an_event_that_comes_before_its_parent_is_folded_before_a_send_and_else_within_seconds() {
+    for sends in [true, false] {
+        let mut moot = idle_yul();
+        [OWNER, ANN, MEG].into_iter().for_each(|staff| moot.members[staff].running = false);
+        let ban = |target| Action::Ban { targets: vec![target], reason: None, purge: false };
+        let first = moot.draft(MEG, ban(moot.key(XAN))).sign(&moot.secret_key(MEG)).unwrap();
+        moot.publish(MEG, |publisher, rng| publisher.control_quietly(&first, rng));
+        let stranger = SecretKey::random(&mut moot.rng).public();
+        let second =
+            moot.forge(MEG, Draft { parents: vec![first.id()], ..moot.draft(MEG, ban(stranger)) });
+        moot.wait(1);
+        assert!(!moot.fold(YUL).holds(second), "it waits outside the fold");
+        if sends {
+            moot.command(YUL, Command::Send { channel: moot.general(), body: Body::text("hello") });
+            assert!(moot.fold(YUL).holds(second));
+        }
+        moot.wait(8);
+        assert!(moot.fold(YUL).is_placed(second), "sends: {sends}");
+    }
 }

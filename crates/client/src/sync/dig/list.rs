@@ -212,7 +212,14 @@ impl List {
         );
         let signers = Some(BTreeSet::from_iter(&staff)).filter(|signers| !signers.is_empty())?;
         let dates = since..=until.unwrap_or(u64::MAX);
-        let held = core.authority.events_since(since).filter(|event| {
+        // A span that ends in the past may reach back to the genesis, but few of the staff are in it.
+        let held = match until {
+            Some(_) if staff.len() <= FEW_SIGNERS => {
+                Vec::from_iter(core.authority.events_by(&staff))
+            }
+            _ => Vec::from_iter(core.authority.events_since(since)),
+        };
+        let held = held.into_iter().filter(|event| {
             dates.contains(&event.at()) && belongs(event) && signers.contains(&event.signer())
         });
         let mut held = Vec::from_iter(held.map(|event| (event.at(), event.id())));

@@ -100,6 +100,11 @@ impl Dig {
         self.checked_until = checked_until;
     }
 
+    /// The relays whose streams have left control events unread that no dig has made up for.
+    pub fn incomplete(&self) -> RelaySet {
+        self.incomplete
+    }
+
     pub fn is_searching(&self) -> bool {
         self.stage == Stage::Listing || self.bursts.is_searching()
     }

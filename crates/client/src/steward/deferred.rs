@@ -1,0 +1,67 @@
+//! Requests to join that a steward in reserve has not checked yet.
+//!
+//! Each has three signatures, and in a raid dozens of stewards get a dozen a second, which the first in line answers. So one in
+//! reserve looks at them only if they are still unanswered some time before its own turn would come.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use folkmoot_protocol::ids::{InviteId, MemberKey, Scope};
+use folkmoot_protocol::request::{Ask, Request, Unsealed};
+
+use crate::Joining;
+use crate::core::Core;
+use crate::limits::{DEFERRED_REQUEST_WAIT, DEFERRED_REQUESTS};
+use crate::log::invites;
+use crate::net::Incoming;
+
+#[derive(Debug)]
+pub struct Waiting {
+    pub request: Unsealed,
+    pub incoming: Incoming,
+    pub seen: Duration,
+}
+
+/// The oldest first.
+#[derive(Debug, Default)]
+pub struct Deferred(VecDeque<Waiting>);
+
+impl Deferred {
+    pub fn has(&self, member: MemberKey) -> bool {
+        self.0.iter().any(|waiting| waiting.request.claims().member == member)
+    }
+
+    /// Whether any steward would grant it unasked, if it is genuine. Only one for each account may wait, so that forgeries in
+    /// the name of someone who is being admitted are still found to be junk.
+    pub fn would_take(&self, core: &Core, request: &Unsealed, incoming: &Incoming) -> bool {
+        let &Request { member, at, ask: Ask::Join { ref invite, .. }, .. } = request.claims()
+        else {
+            return false;
+        };
+        let (id, now) = (InviteId::of(invite.key), core.io.unix_s());
+        incoming.live
+            && incoming.event.write_key() == Some(invite.key)
+            && self.0.len() < DEFERRED_REQUESTS
+            && !self.has(member)
+            && !core.authority.is_member(Scope::Community, member)
+            && invites::joining(&core.authority, member, id, at, now) == Joining::AwaitingSteward
+    }
+
+    pub fn push(&mut self, waiting: Waiting) {
+        self.0.push_back(waiting);
+    }
+
+    /// Gives the next one that has waited long enough and is still unanswered.
+    pub fn pop_unanswered(&mut self, core: &mut Core, is_in_reserve: bool) -> Option<Waiting> {
+        loop {
+            let first = self.0.front()?;
+            if core.authority.is_member(Scope::Community, first.request.claims().member) {
+                self.0.pop_front();
+            } else if !is_in_reserve || core.io.due(first.seen + DEFERRED_REQUEST_WAIT) {
+                return self.0.pop_front();
+            } else {
+                return None;
+            }
+        }
+    }
+}
