@@ -37,7 +37,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 
 ## The relay
 
-- [Its side of feeds](the-relays-side-of-feeds.md), [fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), [the storage engine](relay-storage-engine.md), and [envelopes in a log](envelopes-in-a-log.md)
+- [Its side of feeds](the-relays-side-of-feeds.md), [fan-out](relay-fan-out.md), [queries from memory](relay-queries-from-memory.md), [the storage engine](relay-storage-engine.md), [envelopes in a log](envelopes-in-a-log.md), and [what a relay costs](what-a-relay-costs.md)
 - [Sharing its disk](sharing-a-relays-disk.md): quotas, passes, retention and backups
 - [A relay on several machines](a-relay-on-several-machines.md)
 

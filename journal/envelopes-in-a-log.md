@@ -34,6 +34,8 @@ below which offset the blocks are complete, and a start rebuilds the buffer from
 A page by date at 32 or more addresses first goes through the list of everything, and turns to the addresses' own lists when a sample shows that
 too few match. A page by offset under write keys is narrowed to the offsets between the first and the last envelope of those keys.
 
+A list with at most 256 postings on disk is kept in memory once it has been read, in 32 MB for all. [What a relay costs](what-a-relay-costs.md) has the gains.
+
 There is no list by author. The lists about a demoted moderator walk the control log, which does not grow with the chat, and a crowd shares one walk.
 
 ## Wrong guesses

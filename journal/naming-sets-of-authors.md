@@ -21,8 +21,12 @@ member's feed by the wrong one. Sets of under 16 keys are listed as before, so a
 
 `AUTHORS` is a record of its own, before the `OPEN` or `LIST`, so that those keep their encoding and a proxy needs no state to read them.
 
+## What it gained
+
+In `hostile::costs`, a reconnection now sends 5.7 KB and receives 45.5, where its bound was 180 in all. A restart moves 338 KB, against a bound of 720, and a first join 529 against 800.
+A restart still sends 136 KB and a comparison of relays 970. Those are lists of addresses and of write keys, which could be named in the same way.
+
 ## What it costs
 
 A set that only one client uses, such as the envelope keys of a reader who is being flooded, takes one round trip more, and the connection's other requests wait
 for it. Anyone can tell whether somebody has lately named a set whose keys they already know in full.
-
