@@ -15,6 +15,11 @@ so everything is slower than on an idle one: a signature check takes 45 to 50 µ
 | And the three changes below | 1.99 | 46 | 7.2 | 52 | 0.63 | 0.95 |
 
 The last three columns are from one run each. Two runs of one build differ by a tenth, so the middle row's shards are noise.
+Four more runs of 25 s took turns. The last build took 1.76 and 1.85 cores, with a p99 of 48 and 69 ms, and the first 2.23 and 2.04, with 142 and 41 ms.
+
+`demotion-at-peak` was played once with each of those two relays, and the same clients. The eight relays took 2.23 cores before and 1.54 after. Their disk readers took 1.3 and 0.1
+in the 20 s of the rotation, whose worst second had a p99 of 1,769 and 754 ms. Both runs miss the limit of 50 ms, at 737 and 406: from second 42 on, half of the seconds have a p99 of
+300 ms or more, beginning at the same seconds with either relay. That was not traced.
 
 ## The roofline
 
@@ -34,7 +39,7 @@ The last three columns are from one run each. Two runs of one build differ by a 
 | Pages by date through the list of everything | Under 8,000 visits to page through 1,000 envelopes at 200 addresses, against about 100,000 |
 | Those three in a cut of Tidewater, 3,000 connected | The disk readers from 133 to 65 µs for each message taken. Both runs were overloaded |
 | Feeds note their matches, entries repeat what is most asked, and places are kept beside postings | Shards outside the kernel from 0.82 to 0.63 cores, and the store from 57 to 52 µs. These were not timed apart. A feed that keeps up makes no search |
-| Short posting lists in memory | Not timed by itself. With all else, the disk readers take 0.1 cores through the rotation of `demotion-at-peak` |
+| Short posting lists in memory | Not timed by itself |
 | Points of recent signers | Within the noise here, where authors are new. The square root was 8% of a check in the cut |
 | [Sets of authors by name](naming-sets-of-authors.md) | A reconnection sends 5.7 KB, and moves 51 KB in all |
 
