@@ -48,6 +48,7 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Threads, pins and links](threads.md)
 - [Slow mode on two devices](slow-mode-on-two-devices.md)
 - [Listing a post after what its author had seen](order-follows-causes.md)
+- [Waking the parts of the client, and their layers](waking-and-layers.md), and [what a delivery costs](what-a-delivery-costs.md)
 - [Driving the client](driving-the-client.md), and [several processes on one home](several-processes-on-one-home.md)
 - [What a returning member is shown](catching-up-on-chat.md), and [traces in private channels](private-traces.md)
 - [Storing messages](storing-messages.md), and [what the disk cannot say about queued work](what-the-disk-cannot-say.md)

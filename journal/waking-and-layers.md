@@ -1,0 +1,77 @@
+# Waking the client's parts, and putting them in layers
+
+## The problem
+
+One flag, `stirred`, woke every part of the client for every acknowledgement, search answer and timer, and one deadline served
+them all. In a profile of readers who also send, the parts' turns took 7.6% of the time apart from sealing. That is the smaller cost.
+The larger was that nobody could say what a part waited for, since it was polled so often. `Core` had 26 public fields, and most
+folders imported each other.
+
+## Waking
+
+Each of the parts has a timer, and a typed `Change` says whom it wakes. A part's turn also wakes the later parts that read its state.
+
+**First with every change waking every part.** Sixteen simulator seeds, four of each kind, gave the same frames as before. So the split
+of `drive` into turns lost nothing.
+
+**Then narrowed,** with an audit that runs the sleeping parts too and notes any that acts or sets an earlier timer.
+
+| On 90 simulator seeds | Findings |
+| --- | --- |
+| Narrowed, and no more | 1,922 |
+| One more turn for a part that has begun or ended something with the relays | 158 |
+| Six separate fixes, below | 35 |
+
+- We expected the findings to be missing entries in the table of readers. Most were not. **The old `drive` did not reach a fixed
+  point.** A part would take the end of a search, choose its next time, and not set a timer for it. Some unrelated input then made it go on.
+  Fixing each would have left the next author the same trap, so any part that has acted on the relays gets one more turn. Only one:
+  a part that acts in every turn must not spin.
+- The separate fixes: staff took up their pace of control events one input late; a new edition of the same relay list raised nothing;
+  three timers were set during another part's turn or not at all; and a bookmark was written only when polled.
+- What was left waits for things that raise no event. A relay has shown all its chat whenever the last id that it named has come, by
+  whichever relay, and the relays' answers grow stale by themselves. An event for the first would fire for most messages. Such a part
+  calls `look_again`, and runs whenever any part does, as before.
+- Timers that only limit a rate, such as that of the stored marks, are lazy. A firm one would wake every idle member for nothing.
+- **A wrong guess:** that a search's purpose says who follows it. Pages also search for marks, so a page waited out its deadline. A
+  search now wakes the part that began it.
+
+The audit checks only that a sleeping part does not act. Its check of timers was dropped: a part that is run once more often sets a
+timer that the old code had not set either.
+
+A sent message now wakes two parts, the outbox and the status, and a received one none. `hostile::waking` keeps that so.
+
+## Layers
+
+Twelve files or items moved, and no folder imports one above it. `crates/client/tests/layers.rs` reads the imports.
+
+`Core` lost the quorum, the authors, the list in use and the known envelopes to `Net`, and withdrawals, signed news and copy marks to their
+parts. Where a part used to call into another's state, it leaves a `Notice`.
+
+**`Core` still holds the fold, the keys and the log's state,** which nearly every function reads. The options were:
+
+| Option | Why not |
+| --- | --- |
+| Pass them as a second argument | About 700 signatures and their calls, for no new check. Signing changes the fold in the middle of a steward's turn, so those callers would need it mutably anyway |
+| Make `Core` a struct of borrows, built for each turn | `status()` and `view()` have only `&self`, and could not build it |
+| `Deref` to a private struct | It borrows all of `Core`, so no function could read the fold while it sets a timer |
+
+So they stay, each with one folder that may change it, and the same test looks for any other that does. `core.rs`, `log/` and `keys/`
+are therefore one layer.
+
+## Four owners
+
+The same sixteen seeds gave the same frames before and after these.
+
+- **`Patience`** replaces `Stall`, both types called `Stragglers`, and the clocks of refills and traces. It was meant to be a value on each
+  `Search`. But two of its rules count finds that only the caller can judge, and one lasts over several searches, so the caller keeps it.
+- **The `Ledger`** has the rates of `floods` and `busy_staff`. The totals of one list or search, in `dig` and `void_search`, stay
+  there: they begin at zero with each search, and are not rates.
+- **`keys::doubt`** answers for pages, marks and moves.
+- **`Ensure`** keeps the turns for rotations, heads, events left behind by a move, and the former relays. `witnesses` and `citations`
+  keep their own. They ask only while something else holds, and a timer for them would add wake-ups.
+
+## The lab's sharing
+
+The log had five branches on whether it shared its work. It now calls a `Work`, whose plain form does everything itself. The lab's is in
+`lab/`, behind a Cargo feature. One difference is left in the product's code: a client that shares folds envelopes one by one even while
+it catches up, and so does not check packs in batches.
