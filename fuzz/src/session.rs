@@ -36,7 +36,7 @@ pub fn key(byte: u8) -> SecretKey {
 }
 
 pub fn setup() -> Setup {
-    Setup { identity: key(0), name: "Olive".into(), seed: [0; 32], steward: true, shared: None }
+    Setup { identity: key(0), name: "Olive".into(), seed: [0; 32], steward: true }
 }
 
 pub fn clock(elapsed: Duration) -> Now {

@@ -36,7 +36,7 @@ pub fn key(seed: u8) -> SecretKey {
 /// The owner of a new community on eight relays, of which none has answered.
 pub fn founder() -> Client {
     let (identity, name) = (key(0), "Olive".into());
-    let setup = Setup { identity, name, seed: [0; 32], steward: false, shared: None };
+    let setup = Setup { identity, name, seed: [0; 32], steward: false };
     let relays = (0..8).map(|number| format!("ws://relay{number}")).collect();
     let mut client = Client::found(at(Duration::ZERO), setup, "Commons", relays).unwrap();
     while client.poll_output().is_some() {}

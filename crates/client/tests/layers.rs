@@ -11,7 +11,7 @@ const LAYERS: &[&[&str]] = &[
     &["io"],
     &["net"],
     // `Core` lends every part the state of `log` and `keys`, which in turn work through it.
-    &["core", "shared", "log", "keys"],
+    &["core", "log", "keys"],
     &["sync"],
     &["passes"],
     &["withdrawals"],
@@ -24,7 +24,7 @@ const LAYERS: &[&[&str]] = &[
     &["steward"],
     &["staff"],
     &["moving"],
-    &["client", "drive", "start", "relocation", "audit", "testing", "lib"],
+    &["client", "drive", "start", "relocation", "lab", "testing", "lib"],
 ];
 
 /// What `Core` lends to every part, each with the modules that may change it.

@@ -6,6 +6,7 @@ use folkmoot_protocol::authority::Authority;
 use folkmoot_protocol::control::Unverified;
 
 use super::payload::DecodedPayload;
+use super::work::Alone;
 
 /// Replaces each pack among `payloads` with its checked events. If the batch fails, each is checked alone.
 pub fn check<'a>(
@@ -23,7 +24,7 @@ pub fn check<'a>(
                 let next = |event| held(event).or_else(|| checked.next().map(Arc::new));
                 pack.unverified().iter().filter_map(next).collect()
             }
-            None => super::verify(authority, pack, &None),
+            None => super::verify(authority, pack, &Alone),
         };
         let (needs, weight) = (pack.needs().to_vec(), pack.weight());
         *pack = Arc::new(DecodedPayload::Checked { events, needs, weight });

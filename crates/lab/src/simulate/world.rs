@@ -38,7 +38,7 @@ pub struct World {
 
 pub(super) fn setup(seed: u64, account: usize, rng: &mut ChaCha8Rng) -> Setup {
     let (identity, name) = (Seed(seed).identity(account as u32), member_name(account as u32));
-    Setup { identity, name, seed: rng.random(), steward: true, shared: None }
+    Setup { identity, name, seed: rng.random(), steward: true }
 }
 
 impl World {

@@ -137,7 +137,7 @@ pub fn identity(member: usize) -> SecretKey {
 
 fn setup(member: usize) -> Setup {
     let (identity, name, seed) = (identity(member), format!("m{member}"), [member as u8; 32]);
-    Setup { identity, name, seed, steward: member == OWNER, shared: None }
+    Setup { identity, name, seed, steward: member == OWNER }
 }
 
 fn clocks(elapsed: Duration) -> Now {

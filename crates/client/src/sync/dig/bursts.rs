@@ -121,7 +121,7 @@ fn is_new_rotation(core: &Core, signer: MemberKey, payload: Option<&DecodedPaylo
     matches!(event.action(), Action::Rotate { .. })
         && event.signer() == signer
         && !core.authority.holds(event.id())
-        && log::verified(&core.authority, event, &core.shared).is_some()
+        && log::verified(&core.authority, event, &*core.work).is_some()
 }
 
 impl Signer {

@@ -1,0 +1,206 @@
+//! Work that many clients of one community would all do alike, done once.
+
+use std::hash::{BuildHasher, Hash};
+use std::sync::{Arc, RwLock};
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{ControlEvent, Unverified};
+use folkmoot_protocol::crypto::Signature;
+use folkmoot_protocol::ids::EventId;
+use folkmoot_protocol::message::Message;
+use folkmoot_protocol::wire::NostrId;
+
+use crate::Client;
+use crate::io::Recent;
+use crate::log::payload::DecodedPayload;
+use crate::log::work::{Open, Work};
+use crate::log::{self, ReceivedPayload, Step};
+
+const SHARDS: usize = 256;
+
+type Folded = (Arc<Authority>, Arc<Step>);
+
+/// Remembers the results of pure functions for the clients in one process, as a load test has many.
+/// Each client still receives everything itself, and gets from here only what its own keys would open.
+#[derive(Debug, Clone)]
+pub struct Shared {
+    common: Arc<Memos>,
+    /// The newest messages.
+    chat: Arc<Memo<NostrId, Option<Arc<Message>>>>,
+}
+
+#[derive(Debug)]
+struct Memos {
+    payloads: Memo<NostrId, Option<Arc<DecodedPayload>>>,
+    verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
+    /// What an envelope does to a fold that holds certain events.
+    steps: Memo<([u8; 32], NostrId), Folded>,
+    /// The same for packs, which every newcomer needs again, and which single events would soon crowd out.
+    packs: Memo<([u8; 32], NostrId), Folded>,
+    messages: Memo<NostrId, Option<Arc<Message>>>,
+}
+
+impl Default for Shared {
+    fn default() -> Self {
+        let common = Arc::new(Memos {
+            payloads: Memo::new(8_192, SHARDS),
+            verified: Memo::new(32_768, SHARDS),
+            packs: Memo::new(4_096, SHARDS),
+            steps: Memo::new(16_384, SHARDS),
+            // A minute or two at peak. A reader who fell further behind would pay for every signature, and stay behind.
+            messages: Memo::new(262_144, SHARDS),
+        });
+        Self { common, chat: Arc::new(Memo::new(8_192, SHARDS)) }
+    }
+}
+
+impl Shared {
+    /// For clients that all run on one thread. They get copies of their own of the newest messages, which is cheaper than
+    /// passing the same memory between processors.
+    pub fn for_one_thread(&self) -> Self {
+        Self { common: self.common.clone(), chat: Arc::new(Memo::new(2_048, 1)) }
+    }
+}
+
+/// Nobody ever waits here, and does the work again rather than that. All readers want the same message at the same
+/// moment, so one who was put to sleep half-way through it would stop them all.
+#[derive(Debug)]
+struct Memo<K, V> {
+    shards: Vec<RwLock<Recent<K, V>>>,
+    hasher: foldhash::fast::RandomState,
+}
+
+impl<K: Eq + Hash, V: Clone> Memo<K, V> {
+    fn new(size: usize, shards: usize) -> Self {
+        let shards = (0..shards).map(|_| RwLock::new(Recent::new(size / shards))).collect();
+        Self { shards, hasher: Default::default() }
+    }
+
+    fn shard(&self, key: &K) -> &RwLock<Recent<K, V>> {
+        &self.shards[self.hasher.hash_one(key) as usize % self.shards.len()]
+    }
+
+    fn get(&self, key: &K) -> Option<V> {
+        self.shard(key).try_read().ok()?.get(key).cloned()
+    }
+
+    /// The first result is the one that all keep, so that they share its memory too.
+    fn offer(&self, key: K, value: V) -> V {
+        let Ok(mut shard) = self.shard(&key).try_write() else { return value };
+        shard.get(&key).cloned().unwrap_or_else(|| {
+            shard.insert(key, value.clone());
+            value
+        })
+    }
+
+    /// Does `work`, unless another client has done it.
+    fn once(&self, key: K, work: impl FnOnce() -> V) -> V {
+        self.get(&key).unwrap_or_else(|| self.offer(key, work()))
+    }
+}
+
+impl Client {
+    /// Only ever give the same one to clients of the same community.
+    pub fn share(&mut self, shared: Shared) {
+        self.core.work = Box::new(Sharing { shared, set_aside: Vec::new() });
+    }
+}
+
+/// One client's use of what is shared.
+#[derive(Debug)]
+struct Sharing {
+    shared: Shared,
+    /// The waiting events, while a run of packs is folded without them.
+    set_aside: Vec<Arc<ControlEvent>>,
+}
+
+impl Work for Sharing {
+    fn payload(&self, id: NostrId, open: Open<'_, DecodedPayload>) -> Option<Arc<DecodedPayload>> {
+        self.shared.common.payloads.once(id, open)
+    }
+
+    fn message(&self, id: NostrId, open: Open<'_, Message>) -> Option<Arc<Message>> {
+        let Shared { common, chat } = &self.shared;
+        let copy = |message| Arc::new(Arc::unwrap_or_clone(message));
+        chat.once(id, || common.messages.once(id, open).map(copy))
+    }
+
+    fn event(
+        &self,
+        event: &Unverified,
+        check: Open<'_, ControlEvent>,
+    ) -> Option<Arc<ControlEvent>> {
+        self.shared.common.verified.once((event.id(), *event.signature()), check)
+    }
+
+    fn fold(
+        &mut self,
+        authority: &mut Arc<Authority>,
+        received: &ReceivedPayload,
+        is_settled: bool,
+    ) -> Arc<Step> {
+        let ReceivedPayload { id, payload, .. } = received;
+        // Clients that catch up fold the same packs, but each with other new events waiting for them.
+        let is_pack = payload.is_unchecked_pack();
+        if is_pack && !is_settled && authority.waiting().next().is_some() {
+            self.set_aside.extend(Arc::make_mut(authority).take_waiting());
+        }
+        // With more than a few events waiting, nobody else is likely to hold just the same.
+        if authority.waiting().nth(2).is_some() {
+            return Arc::new(log::fold(authority, payload, self));
+        }
+        let Memos { packs, steps, .. } = &*self.shared.common;
+        let (next, step) =
+            if is_pack { packs } else { steps }.once((authority.held(), *id), || {
+                let mut next = authority.clone();
+                let step = log::fold(&mut next, payload, self);
+                (next, Arc::new(step))
+            });
+        *authority = next;
+        step
+    }
+
+    fn finish_folds(&mut self, authority: &mut Arc<Authority>) -> Option<Step> {
+        (!self.set_aside.is_empty()).then(|| Step::take(authority, self.set_aside.drain(..)))
+    }
+
+    /// Clients can share a fold only if they take the same steps.
+    fn folds_one_by_one(&self) -> bool {
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkmoot_protocol::control::{Action, Draft};
+
+    use super::*;
+    use crate::testing::founder;
+
+    /// Three clients with the same log fold the same merge. The first two share.
+    #[test]
+    fn those_who_share_get_the_same_fold_and_check_it_once() {
+        let (mut clients, shared) = ([(); 3].map(|()| founder()), Shared::default());
+        clients[..2].iter_mut().for_each(|client| client.share(shared.clone()));
+        let core = &clients[0].core;
+        let draft = Draft {
+            community: Some(core.address.community),
+            under: None,
+            parents: core.authority.heads().collect(),
+            at: core.io.unix_s(),
+            action: Action::Merge { packed: false },
+        };
+        let (event, publisher) = (draft.sign(&core.me).unwrap(), core.key());
+        let checks = clients.each_mut().map(|client| {
+            let payload = Arc::new(DecodedPayload::Event(Box::new(Unverified::clone(&event))));
+            let before = folkmoot_feeds::checks::made();
+            let received = ReceivedPayload { id: NostrId([1; 32]), publisher, payload };
+            client.signer.log.receive(&mut client.core, received);
+            assert!(client.core.authority.is_placed(event.id()));
+            folkmoot_feeds::checks::made() - before
+        });
+        assert_eq!(checks, [1, 0, 1]);
+        assert!(Arc::ptr_eq(&clients[0].core.authority, &clients[1].core.authority));
+        assert_eq!(clients[0].core.authority.held(), clients[2].core.authority.held());
+    }
+}

@@ -1,0 +1,59 @@
+//! The costly work whose result depends only on its input: opening envelopes, checking signatures and folding.
+//!
+//! A member's client does all of it itself. A load test runs thousands in one process, and gives them a [`Work`] that does each piece once.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use folkmoot_protocol::authority::Authority;
+use folkmoot_protocol::control::{ControlEvent, Unverified};
+use folkmoot_protocol::message::Message;
+use folkmoot_protocol::wire::NostrId;
+
+use super::payload::DecodedPayload;
+use super::{ReceivedPayload, Step};
+
+/// Gives nothing for what does not open, or is forged.
+pub type Open<'a, T> = &'a dyn Fn() -> Option<Arc<T>>;
+
+pub trait Work: Debug + Send + Sync {
+    fn payload(&self, _id: NostrId, open: Open<'_, DecodedPayload>) -> Option<Arc<DecodedPayload>> {
+        open()
+    }
+
+    fn message(&self, _id: NostrId, open: Open<'_, Message>) -> Option<Arc<Message>> {
+        open()
+    }
+
+    fn event(
+        &self,
+        _event: &Unverified,
+        check: Open<'_, ControlEvent>,
+    ) -> Option<Arc<ControlEvent>> {
+        check()
+    }
+
+    fn fold(
+        &mut self,
+        authority: &mut Arc<Authority>,
+        received: &ReceivedPayload,
+        _is_settled: bool,
+    ) -> Arc<Step> {
+        Arc::new(super::fold(authority, &received.payload, &Alone))
+    }
+
+    /// Comes after each run of folds.
+    fn finish_folds(&mut self, _authority: &mut Arc<Authority>) -> Option<Step> {
+        None
+    }
+
+    /// Whether each envelope must be folded by itself and after its parents, even while we catch up.
+    fn folds_one_by_one(&self) -> bool {
+        false
+    }
+}
+
+#[derive(Debug)]
+pub struct Alone;
+
+impl Work for Alone {}
