@@ -9,7 +9,7 @@ The figures below are theirs unless they name the lab, where they are single run
 
 | After 5 s away | KB in | KB out |
 | --- | --- | --- |
-| Now | 41 | 115 |
+| With both | 41 | 115 |
 | Without resuming from positions | 126 | 323 |
 | With the list of removals made again | 142 | 409 |
 
@@ -38,7 +38,7 @@ That still missed the deadline, and it cost every other join 25 requests. Doing 
 
 ## An idle member
 
-A minute of the wave takes 402 KB, 72 requests and 613 signature checks. A rotation takes 6.7 KB and 32 requests, and a demotion 10 KB in and 52 KB out.
+A minute of the wave takes 402 KB, 72 requests and 613 signature checks. A rotation takes 6.7 KB and 32 requests, and a demotion 12 KB and 41.
 
 Several parts scanned the whole log at each start or rotation, and now use indexes in the authority. In the lab that took a second of the wave from about 530 µs to 430 µs. An event that comes before its parents waits outside the fold, since parking it there costs half as much again.
 
@@ -59,6 +59,8 @@ Comparing the relays over 3,000 posts took 288 lists and 1.6 MB of requests. Wit
 | A join, the same, and without an idle member's batches, which costs it 24 requests | 5.1 s | 0.9 s |
 | Adoption after a silent cut, with [the lull noticed](bugs/reconnection-in-a-wave-adopts-late.md) | 14.6 s | 5.5 s |
 | A lockout when all the stewards' answers take 5 s, counting a batch from when the last was begun | 55 s | 50 s |
+| The same beside liars and restarts, allowing also for another steward's late rotation | 72 s | 57 s |
 
 **Wrong guesses.** We expected lockouts of minutes when some stewards are slow, restarting or demoted. They took 38 to 41 s, and only slowness of all of them at once matters.
+A first version of that allowance let a moderator put a ban's rotation off for ever, by rotating without it every 28 s. An older test caught it.
 Letting a connection carry two requests of one priority sped up a start, but it starved a slow line, and was dropped.

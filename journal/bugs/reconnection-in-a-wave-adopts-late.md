@@ -13,6 +13,6 @@ Some had the rotation and all its past within a few seconds, and adopted it half
 
 **Fix.** The feeds bring up to 512 missed events from a known position, and the search waits for them. A client whose busy log falls silent on every relay for 4 s asks them all, and reconnects if none answers.
 
-**Test.** `hostile::peak::an_idle_member_who_reconnected`, whose answers each take 1.5 s in a wave of 25 bans a second, took 27 and 61 s and now takes 5.5 and 8.4 s. `hostile::deadlines` has the same with a line that closes properly.
+**Test.** `hostile::peak::an_idle_member_who_reconnected`, whose answers each take 1.5 s in a wave of 25 bans a second, took 27 and 61 s and now takes 5.5 and 8.4 s. With a line that closes properly, the slowest of four takes 8.6 s.
 
 **Cost.** One round of syncs whenever a wave ends. A relay can send 96 KB on each connection that the client did not need.
