@@ -225,6 +225,9 @@ impl Client {
         let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
         let outside = self.standing.refusal().filter(|_| readiness.has_heard_all());
         self.outbox.drive(&mut self.core, &self.epochs, readiness, in_doubt, outside);
+        if self.outbox.queued_scopes().any(|scope| scope != Scope::Community) {
+            self.core.io.raise(Change::Progress(Part::Dealer));
+        }
     }
 
     fn drive_steward(&mut self, pass: &mut Pass) {

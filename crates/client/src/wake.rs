@@ -69,8 +69,7 @@ impl Part {
     fn readers(self) -> Parts {
         use Part::*;
         let readers: &[Self] = match self {
-            Net | Unread | Amendments | Marks | Pieces | Status => &[],
-            Outbox => &[Dealer],
+            Net | Unread | Amendments | Outbox | Marks | Pieces | Status => &[],
             Dealer => &[Pieces],
             VoidSearch => &[History, Marks, Pieces, Moving],
             History => &[VoidSearch, Marks, Amendments],
