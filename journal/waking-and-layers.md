@@ -11,16 +11,16 @@ folders imported each other.
 
 Each of the parts has a timer, and a typed `Change` says whom it wakes. A part's turn also wakes the later parts that read its state.
 
-**First with every change waking every part.** Sixteen simulator seeds, four of each kind, gave the same frames as before. So the split
-of `drive` into turns lost nothing.
+**First with every change waking every part,** and without the wakes that are new. Sixteen simulator seeds, four of each kind, gave the
+same frames as before. So the split of `drive` into turns lost nothing.
 
 **Then narrowed,** with an audit that runs the sleeping parts too and notes any that acts or sets an earlier timer.
 
-| On 90 simulator seeds | Findings |
-| --- | --- |
-| Narrowed, and no more | 1,922 |
-| One more turn for a part that has begun or ended something with the relays | 158 |
-| Six separate fixes, below | 35 |
+| | Simulator seeds | Findings |
+| --- | --- | --- |
+| Narrowed, and no more | 30 | 293 |
+| One more turn for a part that has begun or ended something with the relays, and the first of the separate fixes | 90 | 158 |
+| The rest of them | 90 | 35 |
 
 - We expected the findings to be missing entries in the table of readers. Most were not. **The old `drive` did not reach a fixed
   point.** A part would take the end of a search, choose its next time, and not set a timer for it. Some unrelated input then made it go on.
@@ -38,14 +38,19 @@ of `drive` into turns lost nothing.
 The audit checks only that a sleeping part does not act. Its check of timers was dropped: a part that is run once more often sets a
 timer that the old code had not set either.
 
+**It is on only in `hostile::waking`.** Its last run over all 780 hostile tests found 55 acts. Most have been given a wake since, but it was
+not run again, and one of `Net`, one of the steward and three of replication were not traced. Each of those parts still runs at the next
+sync or fold.
+
 A sent message now wakes two parts, the outbox and the status, and a received one none. `hostile::waking` keeps that so.
 
 ## Layers
 
-Twelve files or items moved, and no folder imports one above it. `crates/client/tests/layers.rs` reads the imports.
+Files and items moved until no folder imported one above it. `crates/client/tests/layers.rs` reads the imports.
 
 `Core` lost the quorum, the authors, the list in use and the known envelopes to `Net`, and withdrawals, signed news and copy marks to their
-parts. Where a part used to call into another's state, it leaves a `Notice`.
+parts. The reader and the stewards tell `sync` of a head by a `Notice`, and so does whoever withdraws work. Parts still call `Epochs`, the
+signer and the reader's history guard directly. Frames were not compared across these moves, nor across the change to `Work` below.
 
 **`Core` still holds the fold, the keys and the log's state,** which nearly every function reads. The options were:
 
