@@ -61,8 +61,20 @@ The parts of the second and fourth rows were not played singly. In the pool's mo
 Two smaller changes spare relays at a demotion. A retired write key stays out of the filter when a channel is followed from now, which took the disk readers from 0.27 to 0.02 cores in `demotion-at-peak`.
 And idle members drop demoted staff from their filters at random times within 3 s.
 
+Single runs on a quiet machine, each scenario on cores of its own:
+
+| Scenario | Outcome |
+| --- | --- |
+| `shortage` | Passes. Back under 250 ms after 12 s, and a p99 of 85 ms from then on |
+| `stalls-without-end` | Passes, with a p50 of 16 ms and a p99 of 101 |
+| `demotion-at-peak` | **Misses** its 50 ms, at 705. The build before this work had 463. Both have spikes of 0.4 to 1.3 s about every five seconds, from well before the demotion. The cause is not traced |
+| `gatecrash` | **Misses** its 500 ms, at 696. It had 786 before, and 205 with the first two options |
+| `surge` | Breaks `delivery` 179 times, as before |
+
 ## What failed
 
+- **The budget runs out in `gatecrash`.** From the start of the raid, before any relay lies, a third of the messages are fetched, and few of those come twice. That is 7 a second for each reader, against 5.5 earned, and we did not find
+  why the refunds fall short. Once relays do drop, their victims wait the extra half second. Holding nothing by a removed account against the primary did not help (branch `wip/pace-gatecrash`). A refill of 16 a second was not tried.
 - **Pulling does not mend [a burst beyond the lines](bugs/burst-makes-chat-late.md).** There the announcements wait longer than the envelopes, so the reader never sees a lag.
 - **Entering it only by the lag of first copies.** A primary that is suddenly 2 s behind never sends one, so everything came twice: 773 bytes a message. Fetching 64 without a budget now begins it too.
 - **A fixed 300 ms before asking the primary.** Relays that were all 400 ms slow to take envelopes in were convicted in turn, and the growing wait then sheltered a real liar. That time now doubles with each eviction.
