@@ -41,7 +41,10 @@ export async function slowLine(mbit: number, roundTripMs: number) {
     browser.write(SOCKS_NO_PASSWORD);
     const [request] = (await once(browser, "data")) as [Buffer];
     browser.pause();
-    const server = connect({ port: request.readUInt16BE(request.length - 2), host: "127.0.0.1", noDelay: true });
+    // Chromium gives even an address as a name.
+    const [host, port] = [request.toString("ascii", 5, request.length - 2), request.readUInt16BE(request.length - 2)];
+    if (!/^127\.[\d.]+$/.test(host)) return void browser.destroy();
+    const server = connect({ host, port, noDelay: true });
     server.on("error", () => browser.destroy());
     await sleep(HANDSHAKES * roundTripMs);
     browser.write(SOCKS_CONNECTED);
