@@ -242,6 +242,11 @@ A reviewer who wrote none of these changes read every removed or altered line of
 | The relay's test of junk in a list has 33,000 envelopes, not 300 among 2,000 addresses | As strict | It still exceeds what one page may look at |
 | The relay's test of a full quota uses notes, with the rule for one address off | As strict | Keyless envelopes no longer expire. `shares` tests the other rule |
 | `send --lines` is matched by the first eight digits of each id | As strict, nearly | Its JSON is now one value at the end, which a killed sender never prints |
+| The bounds on bytes in `costs` were lowered, and its bound on a join's requests raised from 210 to 230 | Accepted | The test is new, and records costs. The 24 requests are the price of a join that takes 1.1 s beside liars, not 3.9 |
+| The simulated relays offer sets of authors, and the harness expands them for tests | As strict | Hooks and assertions see the requests as before |
+| Members of the lab get shared work by a call after they open | As strict | The same members share the same things |
+| Idle members hold early events back, so that more of their folds stay shared | The product's change, with a gain in the lab besides | Judge its speed by the members who share nothing |
+| The check under load reads dealt rotations, and passes over the stand-in for a sealed name | As strict | It crashed on the first, and took the second for another channel |
 | The lab's histories renew the request key after each demotion | Harder | A steward now does so. Times from before and after are of slightly different histories |
 
 The model that made the changes below did not judge them. Another did, from the diffs.

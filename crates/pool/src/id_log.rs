@@ -12,7 +12,8 @@ use hashbrown::HashTable;
 use crate::{RelayId, RelaySet};
 
 /// How far from a relay's last announcement its next is looked for, back and ahead. Senders race, and liars leave ids out.
-const NEARBY: (usize, usize) = (4, 12);
+const LOOK_BACK: usize = 4;
+const LOOK_AHEAD: usize = 12;
 
 /// Remembers at least the newest `size` ids, and at most twice as many.
 #[derive(Debug)]
@@ -40,8 +41,8 @@ impl Generation {
 
     fn find_near(&self, id: &ShortId, cursor: usize) -> Option<usize> {
         let end = self.entries.len();
-        let ahead = cursor..end.min(cursor + NEARBY.1);
-        let back = cursor.saturating_sub(NEARBY.0)..end.min(cursor);
+        let ahead = cursor..end.min(cursor + LOOK_AHEAD);
+        let back = cursor.saturating_sub(LOOK_BACK)..end.min(cursor);
         ahead.chain(back).find(|&place| self.entries[place].0 == *id)
     }
 
