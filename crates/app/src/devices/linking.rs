@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Devices;
 use super::notes::new_device;
-use crate::{lock, now_ms};
+use crate::{Account, lock, now_ms};
 
 #[derive(Serialize, Deserialize)]
 pub struct Grant {
@@ -38,7 +38,10 @@ impl Linking {
         *self.offer.lock().await = None;
     }
 
-    pub async fn confirm(&self, devices: &Devices, digits: &str) -> Result<()> {
+    pub async fn confirm(&self, account: &Account, digits: &str) -> Result<()> {
+        let devices = account.devices()?;
+        // A community that was joined a moment ago may not be in the list yet.
+        devices.look_around(account).await;
         let mut offer = self.offer.lock().await;
         let offer = offer.as_mut().context("no code is on offer. Make a new one")?;
         let (name, key) = (devices.home.name(), devices.home.identity().nsec());

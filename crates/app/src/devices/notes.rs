@@ -85,6 +85,10 @@ impl Notes {
         listed.is_none_or(|listed| listed.relays != address.relays)
     }
 
+    pub fn knows_of(&self, id: CommunityId) -> bool {
+        self.account.date_of(&format!("{COMMUNITY}{id}")).is_some()
+    }
+
     pub fn unlist(&mut self, id: CommunityId, now_ms: u64) {
         self.account.set(format!("{COMMUNITY}{id}"), Value::Null, now_ms);
         self.release(id);

@@ -22,7 +22,7 @@ use crate::seat::Seat;
 use crate::{Account, lock, now_ms};
 
 /// The relays to visit, each with the communities that use it.
-type Tour = BTreeMap<String, Vec<CommunityId>>;
+pub(super) type Tour = BTreeMap<String, Vec<CommunityId>>;
 
 struct Rounds {
     devices: Arc<Devices>,
@@ -125,7 +125,7 @@ impl Rounds {
 
 impl Devices {
     /// Brings the notes up to date with this device, and says which relays should hold them.
-    async fn look_around(&self, account: &Account) -> Tour {
+    pub(super) async fn look_around(&self, account: &Account) -> Tour {
         // A backup will look for the list on the relays that it names, however old.
         let named = self.home.backed_up_relays().into_values().flatten();
         let mut tour = Tour::from_iter(named.map(|url| (url, Vec::new())));
@@ -146,9 +146,13 @@ impl Devices {
             for url in &address.relays {
                 tour.entry(url.clone()).or_default().push(address.community);
             }
+            let joined_ms = to_ms(names::account(&view, view.me()).joined_at);
+            let mut notes = lock(&self.notes);
             if status.caught_up {
-                let joined_ms = to_ms(names::account(&view, view.me()).joined_at);
-                is_changed |= lock(&self.notes).list(address, joined_ms, now_ms());
+                is_changed |= notes.list(address, joined_ms, now_ms());
+            } else if !notes.knows_of(address.community) {
+                // It may be out of date, so it is dated to lose to any other device's entry.
+                is_changed |= notes.list(address, joined_ms, 0);
             }
         }
         lock(&self.wishes).is_changed |= is_changed;
