@@ -257,3 +257,5 @@ The model that made the changes below did not judge them. Another did, from the 
 | `untrue.spec`, "the link of an earlier run" asserts the limit | Accepted | The limit is in the threat model with a checked argument |
 | `story.spec` unlocks by the API | As strict | A wrong passphrase must still be refused, and the page must now have no field for one |
 | `caddy.spec` serves files that were compressed beforehand | As strict | Only the server's settings changed |
+| `app/removal-called-failed`: the admin outside the channel calls it by the name that `moot channels` shows her | To be checked | She cannot read its sealed name. She is still outside, and the story now also needs the member to be removed |
+| `disk/name_returns_from_a_private_channel`: the admin who renames the private channel is in it | To be checked | A name needs the channel's key. The outsider and the verdict are the same, and the story now asserts that the member saw it as #general |
