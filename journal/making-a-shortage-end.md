@@ -67,7 +67,7 @@ Single runs on a quiet machine, each scenario on cores of its own:
 | --- | --- |
 | `shortage` | Passes. Back under 250 ms after 12 s, and a p99 of 85 ms from then on |
 | `stalls-without-end` | Passes, with a p50 of 16 ms and a p99 of 101 |
-| `demotion-at-peak` | **Misses** its 50 ms, at 705. The build before this work had 463. Both have spikes of 0.4 to 1.3 s about every five seconds, from well before the demotion. The cause is not traced |
+| `demotion-at-peak` | **Misses** its 50 ms, at 705. The build before this work had 463. Both have spikes of 0.4 to 1.6 s about every five seconds, from well before the demotion. The cause is not traced |
 | `gatecrash` | **Misses** its 500 ms, at 696. It had 786 before, and 205 with the first two options |
 | `surge` | Breaks `delivery` 179 times, as before |
 
@@ -80,6 +80,22 @@ Single runs on a quiet machine, each scenario on cores of its own:
 - **A fixed 300 ms before asking the primary.** Relays that were all 400 ms slow to take envelopes in were convicted in turn, and the growing wait then sheltered a real liar. That time now doubles with each eviction.
 - **Two independent waits between changes of primary** doubled the changes when every primary is bad.
 - **Two staff, and not two events, to convict an idle member's primary.** Before a wave only one steward signs, so idle members stayed on liars into it.
+
+## The peak afterwards
+
+`make bench` on 32 quiet cores, seed 3, in the order played. 6f20c4c is from before this work. f039d2b also has that day's cuts in the costs of relays, readers and idle members, so the gain is theirs together.
+There was time for two runs of each, and not three.
+
+| Build | Connected | p50, p99 | Promises broken | Cores: members, relays, fronts | Withheld |
+| --- | --- | --- | --- | --- | --- |
+| 6f20c4c | 5,000 | 737 ms, 5.8 s | `adoption` 2,670, `delivery` 6. And 3,260 members had not caught up at the start | 19.0, 8.7, 1.3 | 15 s |
+| f039d2b | 5,000 | 18 ms, 324 ms | none | 14.0, 6.1, 1.1 | 6 s |
+| f039d2b | 10,000 | 471 ms, 3.7 s | `adoption` 3, `delivery` 1,598 | 19.2, 7.5, 1.8 | 27 s |
+| 6f20c4c | 5,000 | 225 ms, 2.1 s | `adoption` 231 | 17.7, 8.4, 1.3 | 2 s |
+| f039d2b | 5,000 | 19 ms, 598 ms | none | 14.0, 6.0, 1.1 | 2 s |
+
+At 5,000 the p99 is now made by a dozen seconds, the same in both runs: the rotations at 39 and 77 s, the demotion at 92 s, and one at 32 s that we cannot explain.
+At 10,000 it stays under 450 ms from 4 to 38 s. It rises from the first rotation of the wave, reaches 29 s after the returners have come, and is falling when the load stops. None of these spikes has been traced.
 
 ## What is left
 
