@@ -169,7 +169,9 @@ async fn finish<T>(
             return Ok(done?);
         }
         // Each step of a change begins on new connections.
-        let is_copying = session.community.until(|status| status.busy && status.caught_up);
+        let community = &session.community;
+        let is_copying = community
+            .until(|status| status.caught_up && (status.busy || community.is_copying_files()));
         let is_copying = tokio::select! {
             done = &mut change => return Ok(done?),
             seen = timeout(RECONNECTING, is_copying) => seen.is_ok(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use folkmoot_client::{Cause, Gap, Refusal, Setting, StaffCommand, View, parse_urls};
 use folkmoot_protocol::control::Field;
@@ -88,6 +88,11 @@ impl Community {
         self.copy_files_beside(Vec::new()).await
     }
 
+    /// Whether files are being copied, or history fetched to find them. The client's status shows neither as `busy`.
+    pub fn is_copying_files(&self) -> bool {
+        Arc::strong_count(&self.0.copying_files) > 1
+    }
+
     async fn copy_files_beside(&self, drained: Vec<String>) -> Result<Copied> {
         self.until(|status| status.caught_up).await?;
         let (view, mut seen) = (self.latest_view().await?, BTreeMap::new());
@@ -108,6 +113,7 @@ impl Community {
     }
 
     async fn copy_all(&self, route: &Route, seen: &mut BTreeMap<[u8; 32], Fate>) -> Result<()> {
+        let _copying = Arc::clone(&self.0.copying_files);
         let left = self.fetch_unsearched(None, pending::<()>()).await?;
         self.copy(self.read_stored(|reader| reader.blobs(false)).await?, route, seen).await?;
         let may_yet_come = |gap: &Gap| match &gap.cause {
