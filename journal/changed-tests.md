@@ -247,6 +247,7 @@ A reviewer who wrote none of these changes read every removed or altered line of
 | Members of the lab get shared work by a call after they open | As strict | The same members share the same things |
 | Idle members hold early events back, so that more of their folds stay shared | The product's change, with a gain in the lab besides | Judge its speed by the members who share nothing |
 | The check under load reads dealt rotations, and passes over the stand-in for a sealed name | As strict | It crashed on the first, and took the second for another channel |
+| The pool's test world names each delivery's author, and can stop a reader | As strict | No limit or assertion changed |
 | The lab's histories renew the request key after each demotion | Harder | A steward now does so. Times from before and after are of slightly different histories |
 
 The model that made the changes below did not judge them. Another did, from the diffs.
@@ -257,5 +258,5 @@ The model that made the changes below did not judge them. Another did, from the 
 | `untrue.spec`, "the link of an earlier run" asserts the limit | Accepted | The limit is in the threat model with a checked argument |
 | `story.spec` unlocks by the API | As strict | A wrong passphrase must still be refused, and the page must now have no field for one |
 | `caddy.spec` serves files that were compressed beforehand | As strict | Only the server's settings changed |
-| `app/removal-called-failed`: the admin outside the channel calls it by the name that `moot channels` shows her | To be checked | She cannot read its sealed name. She is still outside, and the story now also needs the member to be removed |
-| `disk/name_returns_from_a_private_channel`: the admin who renames the private channel is in it | To be checked | A name needs the channel's key. The outsider and the verdict are the same, and the story now asserts that the member saw it as #general |
+| `app/removal-called-failed`: the admin outside the channel calls it by the name that `moot channels` shows her | Stricter, says a second reader | She cannot read its sealed name. She is still outside, and the story now also needs the member to be removed |
+| `disk/name_returns_from_a_private_channel`: the admin who renames the private channel is in it | As strict, says a second reader | A name needs the channel's key. The outsider and the verdict are the same, and the story now asserts that the member saw it as #general |
