@@ -93,6 +93,14 @@ An entry describes the code as it was then, and may use [older names](../docs/gl
 - [Overload scenarios](runs/overload.md)
 - [The check of the promises under load](runs/under-load.md)
 
+## Code that did not land
+
+Each series names the commit that it applies to with `git am`.
+
+- [Successions](trials/successions.mbox): the owner's recovery key. Two hostile tests fail with it
+- [Pulling chat by its dates](trials/pulling-by-dates.mbox) in a burst, and [excusing the primary for removed authors](trials/removed-authors-and-the-primary.mbox). Neither helped
+- [Skimming large events](trials/skimming-large-events.mbox) on a thin line, with other changes that have since landed. It cut 30 s to 21, and cost every other join 25 requests
+
 ## Replaced
 
 [Positions and feeds](positions-and-feeds.md) replaced the mechanisms in these.

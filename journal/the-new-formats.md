@@ -174,7 +174,7 @@ by everyone only if the author may moderate. That needs no new body and no new p
 
 ## The recovery key and successions
 
-**Built, and not landed:** the branch `wip/formats` has the fold, the client, `moot owner`, the API, the app's screens and the manual. The 162 histories of the model pass, and so do 4,000 more from it. Two hostile tests that pass without it fail with it:
+**Built, and not landed:** [a series of patches](trials/successions.mbox) has the fold, the client, `moot owner`, the API, the app's screens and the manual. The 162 histories of the model pass, and so do 4,000 more from it. Two hostile tests that pass without it fail with it:
 `round_trips::a_start_does_not_wait_for_one_such_relay_but_does_for_two` (the slower case is no longer slower: 60 ticks against 60) and `peak::a_page_from_stock_relays_holds_up_no_rotation_on_a_slow_line` (the rotation is not adopted in time). The new genesis changes every key of a test's
 community, which may be why; the second is not diagnosed. It has not run under load or in the site's build, and the judge of `check` knows only the founder. The branch departs from the draft below, and its copy of this file says why: the recovery key is in the genesis's header
 (tail 2) and there is no action 11, the paper is in hexadecimal, and it opens the founder's secret too.

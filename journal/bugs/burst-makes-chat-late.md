@@ -29,7 +29,7 @@ A whole fix needs readers to spread evenly over the relays and to stop taking id
 
 [Pulling](../making-a-shortage-end.md) spreads readers evenly, so we tried it on the test below. It began when a run of 32 envelopes was 2 s older by its dates than usual, and only the primary and one, two or three
 others announced at the priority of chat. Readers who never skipped were then 9 to 16 s behind, and the latest delivery took 24.0, 27.5 and 24.5 s, against 23.4 without it. `a_burst_beyond_the_lines_drains` failed each time, at 0.7 to 0.9 s.
-Dates in whole seconds show the backlog too late, and ids and requests cost what the balance gains. The code is on the branch `wip/pace-surge`.
+Dates in whole seconds show the backlog too late, and ids and requests cost what the balance gains. The code is in [a patch](../trials/pulling-by-dates.mbox).
 
 **Test.** `cargo test -p folkmoot-pool a_burst_a_little_beyond` is expected to fail. It first checks that every message does arrive.
 
