@@ -49,13 +49,12 @@ impl Belief {
 impl State {
     fn believed(authority: &Authority) -> Self {
         let ids = authority.events().map(|event| event.id());
-        let staff = authority.staff().into_iter();
         let private = || authority.private_channels().map(Scope::Channel);
         let members = |scope| authority.members(scope).map(move |member| (scope, member));
         Self {
             counting: digest(ids.filter(|&id| authority.verdict(id).is_some_and(|v| v.counts()))),
             roster: digest(authority.members(Scope::Community)),
-            ranks: digest(staff.filter(|(key, _)| Some(*key) != authority.owner())),
+            ranks: digest(authority.staff().into_iter()),
             banlist: digest(authority.banned()),
             editions: digest(authority.editions().map(|(field, _, event)| (field, event))),
             epoch: authority.epoch(Scope::Community).map(|id| short(&id.0)),
@@ -72,7 +71,7 @@ impl State {
         let members = |scope| fold.members(scope).map(move |member| (scope, member));
         Self {
             counting: digest(fold.held.ones().filter(|&event| fold.counts(event)).map(id)),
-            roster: digest(fold.members(Scope::Community).filter(|_| !fold.held.is_clear())),
+            roster: digest(fold.members(Scope::Community)),
             ranks: digest(log.named().filter_map(|key| Some((key, fold.rank(key)?)))),
             banlist: digest(log.named().filter(|&key| fold.is_banned(key))),
             editions: digest(fold.editions().into_iter().map(|(field, event)| (field, id(event)))),

@@ -11,8 +11,10 @@ use folkmoot_protocol::control::{
 use folkmoot_protocol::crypto::{Secret, SecretKey};
 use folkmoot_protocol::ids::{ChannelId, MemberKey, Scope};
 use folkmoot_protocol::invite::Address;
+use folkmoot_protocol::keys::{Header, Tail};
+use folkmoot_protocol::recovery::Paper;
 use folkmoot_protocol::wire::{ControlKey, Payload};
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -64,19 +66,35 @@ fn random_action(rng: &mut ChaCha8Rng, keys: &[SecretKey]) -> Action {
     }
 }
 
-/// Much of it is concurrent, backdated or void.
+fn random_succession(rng: &mut ChaCha8Rng, keys: &[SecretKey]) -> Action {
+    let count = rng.random_range(1..4);
+    let mut bans = Vec::from_iter(keys.choose_multiple(rng, count).map(SecretKey::public));
+    let heir = bans.pop().unwrap();
+    bans.sort();
+    Action::Succeed { number: rng.random_range(1..4), heir, bans, request_key: [].into() }
+}
+
 fn random_history(seed: u64) -> Vec<Arc<ControlEvent>> {
+    history_with(seed, None)
+}
+
+/// Much of it is concurrent, backdated or void. It has successions if it has a recovery key.
+fn history_with(seed: u64, recovery: Option<Paper>) -> Vec<Arc<ControlEvent>> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let keys: Vec<SecretKey> = (0..ACCOUNTS).map(key).collect();
-    let action = Action::Genesis { salt: [0; 16], request_key: keys[0].public(), keys: [].into() };
+    let salt = [0; 16];
+    let header = recovery.as_ref().map_or(Vec::new(), |paper| {
+        let tail = Some(Tail::Recovery(paper.recovery(&keys[0], &salt)));
+        Header { tail, ..Header::default() }.to_bytes()
+    });
+    let recovery = recovery.map(|paper| paper.key(&salt));
+    let action = Action::Genesis { salt, request_key: keys[0].public(), keys: header.into() };
     let genesis = Draft { community: None, under: None, parents: Vec::new(), at: seed, action };
     let mut events = vec![Arc::new(genesis.sign(&keys[0]).unwrap())];
     for at in 0..40 {
-        let grants = events.iter().filter_map(|event| match event.action() {
-            Action::Grant { to, .. } => {
-                Some((keys.iter().find(|key| key.public() == *to)?, event.id()))
-            }
-            _ => None,
+        let grants = events[1..].iter().filter_map(|event| {
+            let to = event.appointee()?;
+            Some((keys.iter().find(|key| key.public() == to)?, event.id()))
         });
         let term = grants.collect::<Vec<_>>().choose(rng).copied().filter(|_| rng.random_bool(0.7));
         let (signer, under) =
@@ -91,7 +109,15 @@ fn random_history(seed: u64) -> Vec<Arc<ControlEvent>> {
             at,
             action: random_action(rng, &keys),
         };
-        events.push(Arc::new(draft.sign(signer).unwrap()));
+        let event = match &recovery {
+            Some(recovery) if rng.random_bool(0.12) => {
+                let action = random_succession(rng, &keys);
+                let signer = if rng.random_bool(0.85) { recovery } else { signer };
+                Draft { under: None, action, ..draft }.sign(signer)
+            }
+            _ => draft.sign(signer),
+        };
+        events.push(Arc::new(event.unwrap()));
     }
     events
 }
@@ -179,6 +205,18 @@ fn the_fold_follows_the_rules_on_random_histories() {
         let events = random_history(seed);
         let report = judged(&events, vec![beliefs(&events)]);
         assert_eq!(report.promises[&Promise::Authority].checked, events.len() as u64);
+        assert!(report.passed(), "seed {seed}:\n{report}");
+    }
+}
+
+#[test]
+fn the_fold_follows_the_rules_through_successions_in_any_order_of_arrival() {
+    for seed in 0..500 {
+        let events = history_with(seed, Some(Paper::from_seed(&[0; 32])));
+        let mut shuffled = events.clone();
+        shuffled.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        let report = judged(&events, vec![beliefs(&events), beliefs(&shuffled)]);
+        assert_eq!(report.promises[&Promise::Authority].checked, 2 * events.len() as u64);
         assert!(report.passed(), "seed {seed}:\n{report}");
     }
 }

@@ -12,10 +12,15 @@ use folkmoot_protocol::codec::Codec;
 use folkmoot_protocol::control::{Action, Admission, Draft, Permissions, Rank, Unverified};
 use folkmoot_protocol::crypto::{self, Secret, SecretKey};
 use folkmoot_protocol::ids::{CommunityId, EventId, MemberKey, Scope};
+use folkmoot_protocol::keys::{Header, Tail};
 use folkmoot_protocol::limits::MAX_PARENTS;
+use folkmoot_protocol::recovery::Paper;
 use serde::{Deserialize, Serialize};
 
 const OWNER: &str = "owner";
+const RECOVERY: &str = "recovery";
+const SALT: [u8; 16] = [0; 16];
+const ANY: (usize, usize) = (0, 1);
 const GENESIS: &str = "genesis";
 
 #[derive(Debug, Clone, Deserialize)]
@@ -35,6 +40,9 @@ pub struct Step {
     verb: Verb,
     target: Option<String>,
     rank: Option<u64>,
+    number: Option<u64>,
+    #[serde(default)]
+    bans: Vec<String>,
     #[serde(default)]
     saw: Vec<String>,
 }
@@ -51,14 +59,16 @@ enum Verb {
     Rotate,
     Resign,
     Merge,
+    Succeed,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Outcome {
+    pub owner: String,
     pub counts: BTreeSet<String>,
     pub members: BTreeSet<String>,
     pub banned: BTreeSet<String>,
-    /// Leaves out the owner.
+    /// Of terms that a grant began, so not the owner's.
     pub ranks: BTreeMap<String, Rank>,
     pub epoch: String,
     pub sendable: bool,
@@ -93,7 +103,7 @@ pub fn run(input: impl BufRead, mut output: impl Write) -> Result<()> {
 }
 
 pub fn replay(history: &History) -> Result<Outcome> {
-    let mut script = Script::new()?;
+    let mut script = Script::new(history)?;
     for step in &history.steps {
         script.add(step).with_context(|| format!("step {:?}", step.id))?;
     }
@@ -105,8 +115,10 @@ pub fn replay(history: &History) -> Result<Outcome> {
     let counts =
         |step: &&Step| id(step).and_then(|id| authority.verdict(id)).is_some_and(Verdict::counts);
     let epoch = history.steps.iter().find(|step| id(step) == authority.epoch(Scope::Community));
-    let staff = authority.staff().into_iter().filter(|(_, rank)| *rank < Rank::OWNER);
+    let rank = |(key, _)| Some((key, authority.terms(key).first()?.rank));
+    let staff = authority.staff().into_iter().filter_map(rank);
     Ok(Outcome {
+        owner: name(authority.owner().context("the genesis was not placed")?),
         counts: history.steps.iter().filter(counts).map(|step| step.id.clone()).collect(),
         members: authority.members(Scope::Community).map(name).collect(),
         banned: authority.banned().map(name).collect(),
@@ -124,22 +136,34 @@ struct Script {
     /// Each step's events: its own, after any merges that it needed to cite all that it saw.
     steps: HashMap<String, Vec<EventId>>,
     encoded: HashMap<EventId, Vec<u8>>,
+    /// The names of the successions, by number.
+    rivals: HashMap<u64, BTreeSet<String>>,
 }
 
 impl Script {
-    fn new() -> Result<Self> {
+    fn new(history: &History) -> Result<Self> {
         let mut script = Self::default();
+        for step in history.steps.iter().filter(|step| matches!(step.verb, Verb::Succeed)) {
+            script.rivals.entry(step.number.unwrap_or(0)).or_default().insert(step.id.clone());
+        }
         let request_key = script.key(OWNER).public();
-        let action = Action::Genesis { salt: [0; 16], request_key, keys: Box::default() };
-        let genesis = script.sign(OWNER, None, Vec::new(), action)?;
+        let recovery = Paper::from_seed(&[0; 32]).recovery(&script.key(OWNER), &SALT);
+        let header = Header { tail: Some(Tail::Recovery(recovery)), ..Header::default() };
+        let action = Action::Genesis { salt: SALT, request_key, keys: header.to_bytes().into() };
+        let genesis = script.sign(OWNER, None, Vec::new(), action, ANY)?;
         script.community = Some(CommunityId(genesis.0));
         script.steps.insert(GENESIS.to_owned(), vec![genesis]);
         Ok(script)
     }
 
     fn key(&mut self, name: &str) -> SecretKey {
-        let key =
-            SecretKey::from_seed(&Secret(crypto::hash("folkmoot/replay/key", &[name.as_bytes()])));
+        let key = match name {
+            RECOVERY => Paper::from_seed(&[0; 32]).key(&SALT),
+            _ => SecretKey::from_seed(&Secret(crypto::hash(
+                "folkmoot/replay/key",
+                &[name.as_bytes()],
+            ))),
+        };
         self.names.insert(key.public(), name.to_owned());
         key
     }
@@ -152,19 +176,29 @@ impl Script {
         self.events(step).map(|events| events[events.len() - 1])
     }
 
+    /// Dates the event so that its id falls in that one of so many equal ranges.
     fn sign(
         &mut self,
         by: &str,
         under: Option<EventId>,
         mut parents: Vec<EventId>,
         action: Action,
+        (place, places): (usize, usize),
     ) -> Result<EventId> {
         parents.sort();
         parents.dedup();
         // No verdict reads the time. Counting it up keeps steps with the same contents apart.
         let at = self.encoded.len() as u64;
-        let event =
-            Draft { community: self.community, under, parents, at, action }.sign(&self.key(by))?;
+        let (key, mut draft) =
+            (self.key(by), Draft { community: self.community, under, parents, at, action });
+        let event = loop {
+            let event = draft.clone().sign(&key)?;
+            let start = usize::from(u16::from_be_bytes([event.id().0[0], event.id().0[1]]));
+            if (start * places) >> 16 == place {
+                break event;
+            }
+            draft.at += 1 << 32;
+        };
         self.encoded.insert(event.id(), event.to_bytes());
         Ok(event.id())
     }
@@ -191,6 +225,13 @@ impl Script {
             Verb::Ban => Action::Ban { targets: vec![target?], purge: false, reason: None },
             Verb::Unban => Action::Unban { targets: vec![target?] },
             Verb::Rotate => Action::Rotate { scope, keys: Box::default() },
+            Verb::Succeed => {
+                let (number, heir) = (step.number.context("it has no number")?, target?);
+                let bans =
+                    BTreeSet::from_iter(step.bans.iter().map(|name| self.key(name).public()));
+                let bans = bans.into_iter().filter(|&key| key != heir).collect();
+                Action::Succeed { number, heir, bans, request_key: Box::default() }
+            }
             Verb::Resign => Action::Resign,
             Verb::Merge => Action::Merge { packed: false },
         })
@@ -207,12 +248,20 @@ impl Script {
         let mut events = Vec::new();
         while parents.len() > MAX_PARENTS {
             let merged = parents.drain(..MAX_PARENTS).collect();
-            let merge = self.sign(&step.by, under, merged, Action::Merge { packed: false })?;
+            let merge = self.sign(&step.by, under, merged, Action::Merge { packed: false }, ANY)?;
             parents.push(merge);
             events.push(merge);
         }
         let action = self.action(step)?;
-        events.push(self.sign(&step.by, under, parents, action)?);
+        let (under, place) = match action {
+            // Of two with one number the lower id wins, so their ids must sort as their names do.
+            Action::Succeed { number, .. } => {
+                let rivals = &self.rivals[&number];
+                (None, (rivals.iter().take_while(|name| **name != step.id).count(), rivals.len()))
+            }
+            _ => (under, ANY),
+        };
+        events.push(self.sign(&step.by, under, parents, action, place)?);
         self.steps.insert(step.id.clone(), events);
         Ok(())
     }

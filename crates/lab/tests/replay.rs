@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
 const HISTORIES: &str = include_str!("../../protocol/tests/data/authority-histories.jsonl");
+const SUCCESSIONS: &str = include_str!("../../protocol/tests/data/succession-histories.jsonl");
 
 fn outcome(history: Value) -> Value {
     json!(replay(&serde_json::from_value(history).unwrap()).unwrap())
@@ -15,8 +16,9 @@ fn outcome(history: Value) -> Value {
 #[test]
 fn every_history_has_its_expected_outcome_in_any_order() {
     assert_eq!(HISTORIES.lines().count(), 228);
+    assert_eq!(SUCCESSIONS.lines().count(), 162);
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for line in HISTORIES.lines() {
+    for line in HISTORIES.lines().chain(SUCCESSIONS.lines()) {
         let case: Value = serde_json::from_str(line).unwrap();
         let (name, expected) = (&case["name"], &case["expect"]);
         let mut history: History = serde_json::from_str(line).unwrap();
@@ -24,6 +26,7 @@ fn every_history_has_its_expected_outcome_in_any_order() {
         for part in ["counts", "members", "ranks", "banned"] {
             assert_eq!(json!(in_order)[part], expected[part], "{name}: {part}");
         }
+        assert_eq!(expected["owner"].as_str().unwrap_or("owner"), in_order.owner, "{name}");
         assert_eq!(expected["epochs"][&in_order.epoch], in_order.sendable, "{name}: {in_order:?}");
 
         let ids: Vec<_> = history.steps.iter().map(|step| step.id.clone()).collect();
@@ -46,7 +49,7 @@ fn a_step_waits_for_one_that_never_arrives() {
     ]);
     assert_eq!(
         outcome(json!({"steps": steps, "deliver": ["c", "a"]})),
-        json!({"counts": ["a"], "members": ["owner", "xan"], "banned": [], "ranks": {},
+        json!({"owner": "owner", "counts": ["a"], "members": ["owner", "xan"], "banned": [], "ranks": {},
                "epoch": "genesis", "sendable": true}),
     );
 }

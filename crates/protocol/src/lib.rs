@@ -16,6 +16,7 @@ pub mod limits;
 pub mod message;
 pub mod pack;
 pub mod publish;
+pub mod recovery;
 pub mod request;
 pub mod signatures;
 pub mod text;

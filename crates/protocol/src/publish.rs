@@ -62,9 +62,14 @@ impl Publisher<'_> {
     pub fn control(&self, event: &Unverified, offset: u64, rng: &mut impl CryptoRng) -> Envelope {
         let places =
             [Place::Control, Place::Event(event.id()), Place::Loose(offset / OFFSET_BUCKET_BYTES)];
-        let rotation = matches!(event.action(), Action::Rotate { .. }).then_some(Place::Rotations);
+        let succession =
+            matches!(event.action(), Action::Succeed { .. }).then_some(Place::Successions);
+        // Everyone reads that address, whoever signs the envelope.
+        let rotation = matches!(event.action(), Action::Rotate { .. } | Action::Succeed { .. })
+            .then_some(Place::Rotations);
         let removal = event.action().is_removal().then_some(Place::Removals);
-        let places: Vec<_> = places.into_iter().chain(rotation).chain(removal).collect();
+        let places: Vec<_> =
+            places.into_iter().chain(rotation).chain(removal).chain(succession).collect();
         self.payload(&Payload::Control(Box::new(event.clone())), &places, rng)
     }
 

@@ -166,11 +166,10 @@ impl<'a> Case<'a> {
         removal: usize,
         known: impl Fn(usize) -> bool,
     ) -> bool {
-        let lifts = |&event: &usize| self.whole.lifts(event, removal) && known(event);
         let admits = |admission| self.log.in_past(removal, admission) && known(admission);
         self.whole.admissions(scope, account).any(admits)
-            && (!matches!(self.log.action(removal), Action::Ban { .. })
-                || self.log.naming(account).iter().any(lifts))
+            && (!self.log.action(removal).is_ban()
+                || self.whole.liftings(removal, account).any(&known))
     }
 
     /// Whose roster decides who may send and read a message.

@@ -90,12 +90,12 @@ fn adoption(
     }
 }
 
-/// The events that can make a key unfit to use: rotations, and whatever names someone who was ever granted a rank.
+/// The events that can make a key unfit to use: rotations, successions, and whatever names someone who was ever granted a rank.
 fn decisive(case: &Case<'_>) -> Events {
     let mut events = case.log.closure([]);
     for event in case.whole.held.ones() {
         match case.log.action(event) {
-            Action::Rotate { .. } => events.insert(event),
+            Action::Rotate { .. } | Action::Succeed { .. } => events.insert(event),
             Action::Grant { to, .. } => events.extend(case.log.naming(*to).iter().copied()),
             _ => {}
         }

@@ -48,7 +48,10 @@ impl Knowledge {
         self.heads.retain(|&head| !event.parents().iter().any(|parent| short(&parent.0) == head));
         self.heads.push(short(&event.id().0));
         let (kept, rekeys) = match event.action() {
-            Action::Rotate { .. } | Action::Demote { .. } | Action::Grant { .. } => (true, true),
+            Action::Rotate { .. }
+            | Action::Demote { .. }
+            | Action::Grant { .. }
+            | Action::Succeed { .. } => (true, true),
             Action::Ban { .. } | Action::Kick { left: false, .. } => (true, false),
             _ => (false, false),
         };

@@ -16,6 +16,8 @@ pub struct Fold<'a> {
     log: &'a Log,
     /// Holds the past of each of its events.
     pub held: Events,
+    /// The genesis, and the successions that count.
+    line: Vec<usize>,
     authorised: Vec<OnceCell<bool>>,
     endings: Vec<OnceCell<Vec<usize>>>,
     survivors: Vec<OnceCell<Option<Events>>>,
@@ -33,7 +35,8 @@ impl<'a> Fold<'a> {
         fn cells<T>(log: &Log) -> Vec<OnceCell<T>> {
             log.events.iter().map(|_| OnceCell::new()).collect()
         }
-        Self { log, held, authorised: cells(log), endings: cells(log), survivors: cells(log) }
+        let line = log.line(&held);
+        Self { log, held, line, authorised: cells(log), endings: cells(log), survivors: cells(log) }
     }
 
     /// The fold of an event's past alone. For a rotation, its roster is the audience.
@@ -45,33 +48,49 @@ impl<'a> Fold<'a> {
         self.log.naming(account).iter().copied().filter(|&event| self.held.contains(event))
     }
 
-    /// The term that a grant would start.
+    /// The links of the line that made an account the owner.
+    fn reigns(&self, account: MemberKey) -> impl Iterator<Item = usize> {
+        self.line.iter().copied().filter(move |&link| self.log.heir(link) == Some(account))
+    }
+
+    /// The events that give an account a term, if they are authorised.
+    fn grants(&self, account: MemberKey) -> impl Iterator<Item = usize> {
+        let is_grant = |&event: &usize| matches!(self.log.action(event), Action::Grant { .. });
+        self.naming(account).filter(is_grant).chain(self.reigns(account))
+    }
+
+    /// The term that a grant, the genesis or a succession would start.
     fn term(&self, grant: usize) -> Option<Term> {
         match *self.log.action(grant) {
             Action::Grant { to, rank, permissions, .. } => {
                 Some(Term { holder: to, rank, permissions })
             }
-            _ => None,
+            _ => {
+                let holder = self.log.heir(grant)?;
+                Some(Term { holder, rank: Rank::OWNER, permissions: Permissions::all() })
+            }
         }
     }
 
-    fn is_owners(&self, event: usize) -> bool {
-        Some(self.log.events[event].signer()) == self.log.owner()
-    }
-
-    /// The owner needs none, whatever the event says.
+    /// The founder acts under the genesis, unless the event names a succession to the founder.
     fn grant_of(&self, event: usize) -> Option<usize> {
-        let under = self.log.events[event].under().filter(|_| !self.is_owners(event))?;
-        self.log.number(short(&under.0))
+        let signed = &self.log.events[event];
+        let named = signed.under().and_then(|under| self.log.number(short(&under.0)));
+        let is_own_reign = |&reign: &usize| {
+            self.log.heir(reign) == Some(signed.signer()) && self.log.in_past(reign, event)
+        };
+        match signed.action() {
+            Action::Genesis { .. } | Action::Succeed { .. } => None,
+            _ if Some(signed.signer()) == self.log.founder() => {
+                named.filter(is_own_reign).or(Some(0))
+            }
+            _ => named,
+        }
     }
 
-    /// The term that an event claims to act under, or the owner's power.
+    /// The term that an event claims to act under. The genesis and a succession have the one that they start.
     fn power(&self, event: usize) -> Option<Term> {
-        let holder = self.log.events[event].signer();
-        match self.is_owners(event) {
-            true => Some(Term { holder, rank: Rank::OWNER, permissions: Permissions::all() }),
-            false => self.term(self.grant_of(event)?),
-        }
+        self.term(self.grant_of(event).or(self.log.heir(event).map(|_| event))?)
     }
 
     pub fn rank_of(&self, event: usize) -> Rank {
@@ -81,12 +100,13 @@ impl<'a> Fold<'a> {
     fn permits(&self, term: Term, action: &Action) -> bool {
         let has = |permissions| term.permissions.contains(permissions);
         match action {
+            Action::Genesis { .. } | Action::Succeed { .. } => false,
             Action::Unknown(_) => !term.permissions.is_empty(),
-            Action::Genesis { .. } | Action::Resign | Action::Merge { .. } => true,
+            Action::Resign | Action::Merge { .. } => true,
             Action::Grant { to, rank, permissions, .. } => {
                 has(Permissions::GRANT | *permissions)
                     && *rank < term.rank
-                    && Some(*to) != self.log.owner()
+                    && Some(*to) != self.log.founder()
             }
             Action::Demote { .. } => has(Permissions::DEMOTE),
             Action::Admit { scope: Scope::Community, .. } => has(Permissions::ADMIT),
@@ -109,20 +129,26 @@ impl<'a> Fold<'a> {
             let signed = &self.log.events[event];
             let fits =
                 |term: Term| term.holder == signed.signer() && self.permits(term, signed.action());
-            self.held.contains(event)
-                && self.power(event).is_some_and(fits)
-                && self.grant_of(event).is_none_or(|grant| {
-                    self.log.in_past(grant, event)
-                        && self.is_authorised(grant)
-                        && self.survivors(grant).is_none_or(|events| events.contains(event))
-                })
+            self.line.contains(&event)
+                || self.held.contains(event)
+                    && self.power(event).is_some_and(fits)
+                    && self.grant_of(event).is_some_and(|grant| {
+                        self.log.in_past(grant, event)
+                            && self.is_authorised(grant)
+                            && self.survivors(grant).is_none_or(|events| events.contains(event))
+                    })
         })
     }
 
     /// Whether an event is authorised whichever other events a client holds with it, because every attempt to end a
     /// term that it rests on came after it.
     pub fn is_firm(&self, event: usize) -> bool {
+        let reign = self.grant_of(event).unwrap_or(event);
+        let spares = |other: usize| {
+            other == reign || self.log.in_past(other, reign) || self.log.in_past(event, other)
+        };
         self.is_authorised(event)
+            && (self.log.heir(reign).is_none() || self.log.reigns().all(spares))
             && self.grant_of(event).is_none_or(|grant| {
                 let threatens = |other: usize| {
                     let (action, signer) =
@@ -141,11 +167,13 @@ impl<'a> Fold<'a> {
     pub fn endings(&self, grant: usize) -> &[usize] {
         self.endings[grant].get_or_init(|| {
             let Some(Term { holder, rank, .. }) = self.term(grant) else { return Vec::new() };
+            if let Some(link) = self.line.iter().position(|&link| link == grant) {
+                return Vec::from_iter(self.line.get(link + 1).copied());
+            }
             let spent = |ending: usize| match self.log.action(ending) {
-                Action::Ban { .. } if self.counts_against(ending, holder) => self
-                    .naming(holder)
-                    .filter(|&event| event == grant || self.log.in_past(event, grant))
-                    .any(|event| self.lifts(event, ending)),
+                action if action.is_ban() && self.counts_against(ending, holder) => self
+                    .liftings(ending, holder)
+                    .any(|event| event == grant || self.log.in_past(event, grant)),
                 _ => self.log.in_past(ending, grant),
             };
             let ends = |&event: &usize| {
@@ -164,7 +192,10 @@ impl<'a> Fold<'a> {
         let outliving = |&ending: &usize| {
             let needed = self.term(grant).map_or(Permissions::all(), |term| term.permissions);
             let mut events = self.log.past(ending).clone();
-            for rotation in self.log.rotations(Scope::Community) {
+            // No rotation saves what an owner did.
+            for rotation in
+                self.log.rotations(Scope::Community).filter(|_| self.log.heir(grant).is_none())
+            {
                 if self.rank_of(rotation) >= self.rank_of(ending)
                     && !self.log.in_past(ending, rotation)
                     && self.power(rotation).is_some_and(|term| term.permissions.contains(needed))
@@ -188,13 +219,14 @@ impl<'a> Fold<'a> {
                 && !self.endings(grant).iter().any(|&ending| self.log.in_past(ending, event))
         };
         let can_be = match self.log.action(event) {
+            Action::Succeed { .. } => false,
             // Staff may put themselves out of a private channel.
             Action::Kick { scope: Scope::Channel(_), .. } => {
                 self.log.events[event].signer() != target
             }
             action => matches!(action, Action::Demote { .. }) || removes(action, Scope::Community),
         };
-        can_be && (Some(target) == self.log.owner() || self.naming(target).any(shields))
+        can_be && self.grants(target).any(shields)
     }
 
     pub fn counts_against(&self, event: usize, target: MemberKey) -> bool {
@@ -209,18 +241,20 @@ impl<'a> Fold<'a> {
         }
     }
 
-    /// Rule 5, for two events about one account.
-    pub fn lifts(&self, event: usize, ban: usize) -> bool {
-        matches!(self.log.action(event), Action::Unban { .. } | Action::Grant { .. })
-            && self.log.in_past(ban, event)
-            && self.rank_of(event) >= self.rank_of(ban)
-            && self.is_authorised(event)
+    /// Rule 5: the events that lift a ban of an account.
+    pub fn liftings(&self, ban: usize, account: MemberKey) -> impl Iterator<Item = usize> {
+        let is_unban = |&event: &usize| matches!(self.log.action(event), Action::Unban { .. });
+        self.naming(account).filter(is_unban).chain(self.grants(account)).filter(move |&event| {
+            self.log.in_past(ban, event)
+                && self.rank_of(event) >= self.rank_of(ban)
+                && self.is_authorised(event)
+        })
     }
 
     fn is_unlifted_ban(&self, event: usize, account: MemberKey) -> bool {
-        matches!(self.log.action(event), Action::Ban { .. })
+        self.log.action(event).is_ban()
             && self.counts_against(event, account)
-            && !self.naming(account).any(|other| self.lifts(other, event))
+            && self.liftings(event, account).next().is_none()
     }
 
     pub fn is_banned(&self, account: MemberKey) -> bool {
@@ -229,14 +263,15 @@ impl<'a> Fold<'a> {
 
     /// The counting admissions and grants of an account.
     pub fn admissions(&self, scope: Scope, account: MemberKey) -> impl Iterator<Item = usize> {
-        self.naming(account).filter(move |&event| {
+        let reigns = self.reigns(account).filter(move |_| scope == Scope::Community);
+        reigns.chain(self.naming(account).filter(move |&event| {
             let admits = match *self.log.action(event) {
                 Action::Admit { scope: into, .. } => into == scope,
                 Action::Grant { .. } => scope == Scope::Community,
                 _ => false,
             };
             admits && self.is_authorised(event)
-        })
+        }))
     }
 
     /// The counting removals of an account. A private channel has none of an account that it never admitted.
@@ -258,34 +293,29 @@ impl<'a> Fold<'a> {
             })
         };
         match scope {
-            Scope::Community => {
-                Some(account) == self.log.owner() || !self.is_banned(account) && admitted()
-            }
+            Scope::Community => !self.is_banned(account) && admitted(),
             Scope::Channel(_) => self.is_member(Scope::Community, account) && admitted(),
         }
     }
 
     pub fn members(&self, scope: Scope) -> impl Iterator<Item = MemberKey> {
-        let owner = self.log.owner();
-        let everyone = self.log.named().filter(move |&account| Some(account) != owner).chain(owner);
-        everyone.filter(move |&account| self.is_member(scope, account))
+        self.log.named().filter(move |&account| self.is_member(scope, account))
     }
 
     fn sitting_terms(&self, account: MemberKey) -> impl Iterator<Item = Term> {
-        let grants = self.naming(account).filter_map(|grant| Some((grant, self.term(grant)?)));
+        let grants = self.grants(account).filter_map(|grant| Some((grant, self.term(grant)?)));
         grants
             .filter(|&(grant, _)| self.is_authorised(grant) && self.endings(grant).is_empty())
             .map(|(_, term)| term)
     }
 
-    /// The highest term with no ending. Nothing for the owner or a plain member.
+    /// The highest term with no ending. Nothing for a plain member.
     pub fn rank(&self, account: MemberKey) -> Option<Rank> {
         self.sitting_terms(account).map(|term| term.rank).max()
     }
 
     pub fn may(&self, account: MemberKey, permissions: Permissions) -> bool {
-        Some(account) == self.log.owner()
-            || self.sitting_terms(account).any(|term| term.permissions.contains(permissions))
+        self.sitting_terms(account).any(|term| term.permissions.contains(permissions))
     }
 
     pub fn standing_removals(

@@ -1,5 +1,6 @@
 //! Every control event that anyone published, with its past spelt out.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
@@ -18,8 +19,10 @@ pub struct Log {
     pub events: Vec<ControlEvent>,
     pasts: Vec<Events>,
     numbers: HashMap<Short, usize>,
-    /// The events that name an account, in any scope.
+    /// The events that name an account, in any scope. A succession names those whom it bans.
     naming: BTreeMap<MemberKey, Vec<usize>>,
+    /// The genesis and the successions that the recovery key signed, each with the owner that it would make.
+    reigns: BTreeMap<usize, MemberKey>,
     /// The genesis and every rotation, each with its scope and height.
     rotations: BTreeMap<usize, (Scope, u32)>,
 }
@@ -57,6 +60,17 @@ impl Log {
                 self.rotations.insert(number, (scope, height + 1));
             }
             _ => {}
+        }
+        let heir = match *event.action() {
+            Action::Genesis { .. } => Some(event.signer()),
+            Action::Succeed { heir, .. } if Some(event.signer()) == self.recovery_key() => {
+                Some(heir)
+            }
+            _ => None,
+        };
+        if let Some(heir) = heir {
+            self.reigns.insert(number, heir);
+            self.naming.entry(heir).or_default();
         }
         for account in accounts(event.action()) {
             self.naming.entry(account).or_default().push(number);
@@ -107,8 +121,31 @@ impl Log {
         newest
     }
 
-    pub fn owner(&self) -> Option<MemberKey> {
+    pub fn founder(&self) -> Option<MemberKey> {
         self.events.first().map(|genesis| genesis.signer())
+    }
+
+    fn recovery_key(&self) -> Option<MemberKey> {
+        self.events.first()?.action().recovery().map(|named| named.key).or(self.founder())
+    }
+
+    pub fn reigns(&self) -> impl Iterator<Item = usize> {
+        self.reigns.keys().copied()
+    }
+
+    /// Whom an event makes the owner if it is on the line.
+    pub fn heir(&self, event: usize) -> Option<MemberKey> {
+        self.reigns.get(&event).copied()
+    }
+
+    /// The winning succession among `events`, preceded by the line in its own past.
+    pub fn line(&self, events: &Events) -> Vec<usize> {
+        let claim = |&reign: &usize| match *self.action(reign) {
+            Action::Succeed { number, .. } => Some((number, Reverse(self.events[reign].id()))),
+            _ => None,
+        };
+        let winner = self.reigns().filter(|&reign| events.contains(reign)).max_by_key(claim);
+        winner.map_or(Vec::new(), |winner| [self.line(self.past(winner)), vec![winner]].concat())
     }
 
     pub fn named(&self) -> impl Iterator<Item = MemberKey> {
@@ -142,7 +179,7 @@ impl Log {
     }
 }
 
-/// The accounts that an action is about.
+/// The accounts that an action is about, but for a succession's heir.
 pub fn accounts(action: &Action) -> Vec<MemberKey> {
     match action {
         Action::Grant { to: account, .. } | Action::Demote { target: account } => vec![*account],
@@ -150,6 +187,7 @@ pub fn accounts(action: &Action) -> Vec<MemberKey> {
         Action::Kick { targets, .. } | Action::Ban { targets, .. } | Action::Unban { targets } => {
             targets.clone()
         }
+        Action::Succeed { bans, .. } => bans.clone(),
         _ => Vec::new(),
     }
 }
@@ -158,6 +196,7 @@ pub fn accounts(action: &Action) -> Vec<MemberKey> {
 pub fn removes(action: &Action, scope: Scope) -> bool {
     match action {
         Action::Ban { .. } => true,
+        Action::Succeed { bans, .. } => !bans.is_empty(),
         Action::Kick { scope: from, .. } => [Scope::Community, scope].contains(from),
         _ => false,
     }

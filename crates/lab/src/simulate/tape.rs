@@ -192,7 +192,10 @@ impl Tape {
             Action::Unban { targets } => format!("unban {:?}", all(targets)),
             Action::Rotate { scope, .. } => format!("rotate {scope:?}"),
             Action::Edit { .. } => "edit".into(),
-            other @ (Action::Resign | Action::Merge { .. } | Action::Unknown(_)) => {
+            other @ (Action::Resign
+            | Action::Merge { .. }
+            | Action::Succeed { .. }
+            | Action::Unknown(_)) => {
                 format!("{other:?}")
             }
         };

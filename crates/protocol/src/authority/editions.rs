@@ -85,7 +85,7 @@ impl Authority {
     pub fn edition_about(&self, field: Field, member: MemberKey) -> Option<(&Value, EventId)> {
         // Asked for every message, and hardly ever set.
         let unrestricted = self.edition(field)?;
-        if self.graph.grants(member).is_empty() && self.owner() != Some(member) {
+        if self.graph.grants(member).is_empty() {
             return Some(unrestricted);
         }
         let node = &self.graph[self.editions.winner(self.view(), field, self.outranks(member))?];
@@ -106,6 +106,13 @@ impl Authority {
                 && outranks.as_ref().is_none_or(|outranks| outranks(slot))
         });
         counting.map(move |&slot| (&edit_of(&self.graph[slot], field).value, self.graph.id(slot)))
+    }
+
+    /// The traced edits of a field, void ones too, in the order of placing.
+    pub fn all_edits(&self, field: Field) -> impl Iterator<Item = &ControlEvent> {
+        let candidates =
+            self.editions.candidates.get(&field).into_iter().flat_map(|all| all.iter());
+        candidates.map(|&slot| &*self.graph[slot].event)
     }
 
     fn outranks(&self, member: MemberKey) -> impl Fn(Slot) -> bool {

@@ -21,9 +21,20 @@ pub(super) fn extended(earlier: Option<&Slots>, last: &Slots) -> Slots {
 /// An event whose term traces back to the owner and permits it, provided that the term's grant counts.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Traced {
-    /// Absent for the owner.
-    pub term: Option<Slot>,
+    /// Its grant. An owner's is the genesis or a succession, and those act under themselves.
+    pub term: Slot,
     pub power: Power,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Effect {
+    None,
+    Grant,
+    Demote,
+    Admit,
+    Kick(Scope),
+    Ban,
+    Unban,
 }
 
 #[derive(Debug)]
@@ -43,21 +54,37 @@ impl Node {
     pub fn grant(&self) -> Option<(MemberKey, Power)> {
         match *self.event.action() {
             Action::Grant { to, rank, permissions, .. } => Some((to, Power { rank, permissions })),
+            Action::Genesis { .. } => Some((self.event.signer(), Power::OWNER)),
+            Action::Succeed { heir, .. } => Some((heir, Power::OWNER)),
             _ => None,
         }
     }
 
-    pub fn is_ban(&self) -> bool {
-        matches!(self.event.action(), Action::Ban { .. })
+    /// Whether the term that it would start is an owner's.
+    pub fn is_reign(&self) -> bool {
+        matches!(self.event.action(), Action::Genesis { .. } | Action::Succeed { .. })
     }
 
-    pub fn can_end_terms(&self) -> bool {
-        matches!(
-            self.event.action(),
-            Action::Demote { .. }
-                | Action::Ban { .. }
-                | Action::Kick { scope: Scope::Community, .. }
-        )
+    /// What it does to one of its [accounts](Self::accounts).
+    pub fn effect(&self, key: MemberKey) -> Effect {
+        match self.event.action() {
+            Action::Succeed { heir, .. } if *heir != key => Effect::Ban,
+            Action::Genesis { .. } | Action::Succeed { .. } | Action::Grant { .. } => Effect::Grant,
+            Action::Demote { .. } => Effect::Demote,
+            Action::Admit { .. } => Effect::Admit,
+            Action::Kick { scope, .. } => Effect::Kick(*scope),
+            Action::Ban { .. } => Effect::Ban,
+            Action::Unban { .. } => Effect::Unban,
+            _ => Effect::None,
+        }
+    }
+
+    pub fn is_ban(&self, key: MemberKey) -> bool {
+        self.effect(key) == Effect::Ban
+    }
+
+    pub fn can_end_terms(&self, key: MemberKey) -> bool {
+        matches!(self.effect(key), Effect::Demote | Effect::Ban | Effect::Kick(Scope::Community))
     }
 
     /// Whether rule 4 applies to this event's hold on `target`.
@@ -65,20 +92,20 @@ impl Node {
         match self.event.action() {
             // Or the owner could never leave a private channel.
             Action::Kick { scope: Scope::Channel(_), .. } => self.event.signer() != target,
-            _ => self.can_end_terms(),
+            Action::Succeed { .. } => false,
+            _ => self.can_end_terms(target),
         }
     }
 
-    pub fn can_lift_bans(&self) -> bool {
-        matches!(self.event.action(), Action::Unban { .. } | Action::Grant { .. })
+    pub fn can_lift_bans(&self, key: MemberKey) -> bool {
+        matches!(self.effect(key), Effect::Unban | Effect::Grant)
     }
 
     /// The accounts whose standing this event bears on, and where.
     pub fn accounts(&self) -> (Scope, impl Iterator<Item = MemberKey>) {
         let (scope, keys, admissions): (_, &[_], &[_]) = match self.event.action() {
-            Action::Grant { to: key, .. } | Action::Demote { target: key } => {
-                (Scope::Community, std::slice::from_ref(key), &[])
-            }
+            Action::Demote { target } => (Scope::Community, std::slice::from_ref(target), &[]),
+            Action::Succeed { bans, .. } => (Scope::Community, bans, &[]),
             Action::Admit { scope, members, .. } => (*scope, &[], members),
             Action::Kick { scope, targets, .. } => (*scope, targets, &[]),
             Action::Ban { targets, .. } | Action::Unban { targets } => {
@@ -86,7 +113,8 @@ impl Node {
             }
             _ => (Scope::Community, &[], &[]),
         };
-        (scope, keys.iter().copied().chain(admissions.iter().map(|new| new.member)))
+        let holder = self.grant().map(|(holder, _)| holder);
+        (scope, keys.iter().copied().chain(admissions.iter().map(|new| new.member)).chain(holder))
     }
 }
 
@@ -95,7 +123,11 @@ impl Node {
 pub(super) struct Graph {
     pub nodes: Vector<Arc<Node>>,
     pub slots: Trie<Slot>,
-    pub owner: Option<MemberKey>,
+    pub founder: Option<MemberKey>,
+    /// The founder's key, if the genesis names no other.
+    pub recovery_key: Option<MemberKey>,
+    /// The genesis and the successions.
+    pub reigns: EventSet,
     /// The community's rotations.
     pub rotations: EventSet,
     /// Those of them that bring a request key.
@@ -199,35 +231,44 @@ impl Graph {
 
     /// Rule 1, but for whether the grant counts.
     fn trace(&self, event: &ControlEvent, past: &EventSet) -> Result<Traced, Void> {
-        let by_owner = Traced { term: None, power: Power::OWNER };
+        let own_reign = Traced { term: self.nodes.len() as Slot, power: Power::OWNER };
         // Only the genesis has no parents, so it is placed first.
-        let Some(owner) = self.owner else { return Ok(by_owner) };
-        let traced = match event.under() {
-            // The owner needs no term, so naming one changes nothing.
-            _ if event.signer() == owner => by_owner,
-            None => return Err(Forbidden::NoTerm.into()),
-            Some(under) => {
-                let slot = self.slot(under).filter(|&slot| past.contains(slot));
-                let slot = slot.ok_or(Void::GrantNotInPast)?;
-                let (holder, power) = self[slot].grant().ok_or(Void::GrantNotInPast)?;
-                if holder != event.signer() {
-                    return Err(Void::GrantOfAnother);
-                }
-                self[slot].traced.map_err(|_| Void::GrantIsVoid)?;
-                Traced { term: Some(slot), power }
+        let Some(founder) = self.founder else { return Ok(own_reign) };
+        if let Action::Succeed { .. } = event.action() {
+            let is_signed = Some(event.signer()) == self.recovery_key;
+            return is_signed.then_some(own_reign).ok_or(Void::NotRecoveryKey);
+        }
+        let named = || {
+            let slot = self.slot(event.under().ok_or(Forbidden::NoTerm)?);
+            let slot = slot.filter(|&slot| past.contains(slot)).ok_or(Void::GrantNotInPast)?;
+            let (holder, power) = self[slot].grant().ok_or(Void::GrantNotInPast)?;
+            if holder != event.signer() {
+                return Err(Void::GrantOfAnother);
             }
+            self[slot].traced.map_err(|_| Void::GrantIsVoid)?;
+            Ok(Traced { term: slot, power })
         };
-        traced.power.permits(event.action(), owner)?;
+        let traced = match event.signer() == founder {
+            // Only a succession can give the founder another term.
+            true => named().unwrap_or(Traced { term: 0, power: Power::OWNER }),
+            false => named()?,
+        };
+        traced.power.permits(event.action(), founder)?;
         Ok(traced)
     }
 
     pub fn place(&mut self, node: Node) -> Slot {
         let slot = self.nodes.len() as Slot;
-        self.owner.get_or_insert(node.event.signer());
+        if slot == 0 {
+            self.founder = Some(node.event.signer());
+            self.recovery_key =
+                node.event.action().recovery().map(|named| named.key).or(self.founder);
+        }
         self.slots.insert(node.event.id().0, slot);
         if let Ok(traced) = node.traced {
-            if let Some(term) = traced.term {
-                self.acts.entry(term).or_default().insert(slot);
+            self.acts.entry(traced.term).or_default().insert(slot);
+            if node.is_reign() {
+                self.reigns.insert(slot);
             }
             self.index_accounts(slot, &node);
             if let Action::Rotate { scope: Scope::Community, .. } = node.event.action() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Authority;
 use super::event_set::{EventSet, Slot};
 use super::graph::Graph;
-use crate::control::{Action, ControlEvent};
+use crate::control::ControlEvent;
 use crate::ids::MemberKey;
 
 /// Events whose dates are summed up together.
@@ -14,7 +14,6 @@ const RUN: usize = 128;
 #[derive(Debug, Clone, Default)]
 pub(super) struct Lookups {
     grants: EventSet,
-    by_owner: EventSet,
     /// The latest date that any event claims, and what that was at the end of each whole run.
     latest: u64,
     latest_by_run: Arc<Vec<u64>>,
@@ -23,11 +22,8 @@ pub(super) struct Lookups {
 impl Lookups {
     pub fn place(&mut self, graph: &Graph, slot: Slot) {
         let event = &graph[slot].event;
-        if matches!(event.action(), Action::Grant { .. }) {
+        if slot > 0 && event.appointee().is_some() {
             self.grants.insert(slot);
-        }
-        if graph.owner == Some(event.signer()) {
-            self.by_owner.insert(slot);
         }
         self.latest = self.latest.max(event.at());
         if graph.nodes.len().is_multiple_of(RUN) {
@@ -44,9 +40,14 @@ impl Authority {
         set.iter().map(|slot| &self.graph[slot].event)
     }
 
-    /// The placed grants, void ones too, the last placed first.
+    /// The placed grants and successions, void ones too, the last placed first.
     pub fn all_grants(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
         self.events_in(&self.lookups.grants)
+    }
+
+    /// The same, and then the genesis.
+    pub fn all_appointments(&self) -> impl Iterator<Item = &Arc<ControlEvent>> {
+        self.all_grants().chain(self.genesis())
     }
 
     /// The placed events of some signers, the last placed first. It leaves out those that no term of theirs could ever authorise.
@@ -55,9 +56,9 @@ impl Authority {
         signers: &[MemberKey],
     ) -> impl Iterator<Item = &'a Arc<ControlEvent>> + use<'a> {
         let terms = signers.iter().flat_map(|&signer| self.graph.grants(signer));
-        let owner = self.owner().filter(|owner| signers.contains(owner));
-        let by_owner = owner.map(|_| self.lookups.by_owner.clone()).unwrap_or_default();
-        self.events_in(&terms.fold(by_owner, |all, &grant| all.or(&self.graph.acts(grant))))
+        let acts = terms.fold(EventSet::default(), |all, &grant| all.or(&self.graph.acts(grant)));
+        // A succession acts under itself, but is not its heir's.
+        self.events_in(&acts.minus(&self.graph.reigns.minus(&EventSet::from_iter([0]))))
     }
 
     /// The placed events that claim this Unix second or a later one, in the order of placing.

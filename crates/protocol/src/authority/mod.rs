@@ -105,7 +105,27 @@ impl Authority {
     }
 
     pub fn owner(&self) -> Option<MemberKey> {
-        self.graph.owner
+        self.staff.owner
+    }
+
+    /// The signer of the genesis.
+    pub fn founder(&self) -> Option<MemberKey> {
+        self.graph.founder
+    }
+
+    /// Nothing if the genesis names none. The founder's key then signs successions.
+    pub fn recovery_key(&self) -> Option<MemberKey> {
+        self.graph.recovery_key.filter(|&key| Some(key) != self.founder())
+    }
+
+    /// Whether `key` is the owner, or was one on the way to the present.
+    pub fn has_owned(&self, key: MemberKey) -> bool {
+        self.terms.line.iter().any(|&reign| self.graph.term(reign).0 == key)
+    }
+
+    /// The succession that made the present owner.
+    pub fn succession(&self) -> Option<&Arc<ControlEvent>> {
+        self.terms.line.get(1..)?.last().map(|&reign| &self.graph[reign].event)
     }
 
     /// Whether the event is placed or waiting.

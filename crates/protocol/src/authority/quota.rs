@@ -22,6 +22,7 @@ fn weight(event: &ControlEvent) -> usize {
         Action::Kick { targets, .. } | Action::Ban { targets, .. } | Action::Unban { targets } => {
             targets.len()
         }
+        Action::Succeed { bans, .. } => bans.len(),
         Action::Edit { edits } => 2 * edits.len(),
         _ => 0,
     };

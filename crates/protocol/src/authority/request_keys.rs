@@ -43,8 +43,9 @@ impl Authority {
                 Some(term) => !term.endings.meets(past),
                 None => past.contains(grant) && then.is_sitting(grant),
             };
-            matches!(graph[grant].event.action(), Action::Grant { to, permissions, request_key, .. }
-                if (!permissions.is_empty() || !request_key.is_empty()) && !self.has_powers(*to) && was_given())
+            let (holder, power) = graph.term(grant);
+            let has_key = matches!(graph[grant].event.action(), Action::Grant { request_key, .. } if !request_key.is_empty());
+            (has_key || !power.permissions.is_empty()) && !self.has_powers(holder) && was_given()
         })
     }
 

@@ -7,7 +7,7 @@ use imbl::{OrdMap, OrdSet};
 
 use super::Authority;
 use super::event_set::{EventSet, Slot};
-use super::graph::{Graph, Slots, extended};
+use super::graph::{Effect, Graph, Slots, extended};
 use super::trie::Trie;
 use super::view::View;
 use crate::control::{Action, ControlEvent, Rank};
@@ -40,17 +40,17 @@ impl View<'_> {
         for &slot in
             graph.mentions(scope, key).iter().rev().filter(|&&slot| target.is_reached_by(slot))
         {
-            let (node, action) = (&graph[slot], graph[slot].event.action());
+            let (node, effect) = (&graph[slot], graph[slot].effect(key));
             let is_lifted =
                 || lifted.iter().any(|(by, seen)| *by >= node.rank() && seen.contains(slot));
-            match action {
-                Action::Admit { .. } | Action::Grant { .. } => account.admissions.push(slot),
-                Action::Kick { .. } | Action::Ban { .. } => account.removals.push(slot),
+            match effect {
+                Effect::Admit | Effect::Grant => account.admissions.push(slot),
+                Effect::Kick(_) | Effect::Ban => account.removals.push(slot),
                 _ => {}
             }
-            match action {
-                Action::Ban { .. } if !is_lifted() => account.unlifted_bans.push(slot),
-                Action::Unban { .. } | Action::Grant { .. } if !is_lifted() => {
+            match effect {
+                Effect::Ban if !is_lifted() => account.unlifted_bans.push(slot),
+                Effect::Unban | Effect::Grant if !is_lifted() => {
                     match lifted.iter_mut().find(|(by, _)| *by == node.rank()) {
                         Some((_, seen)) => *seen = seen.or(&node.past),
                         None => lifted.push((node.rank(), node.past.clone())),
@@ -71,8 +71,7 @@ impl View<'_> {
         let (newest, answered) = graph.newest(account.admissions.iter().copied());
         let after_all =
             |&admission: &Slot| account.removals.iter().all(|&r| graph.in_past(r, admission));
-        account.member = eligible && newest.iter().any(after_all)
-            || scope == Scope::Community && graph.owner == Some(key);
+        account.member = eligible && newest.iter().any(after_all);
         let unanswered = account.removals.iter().filter(|&&removal| !answered.contains(removal));
         account.standing = unanswered.chain(&account.unlifted_bans).copied().collect();
         account.standing.sort_unstable();
@@ -147,7 +146,7 @@ impl Entries {
     /// Takes in what the counting events now say of one account in the community.
     pub fn update_bans(&mut self, graph: &Graph, key: MemberKey, account: &Account) {
         let mentions = graph.mentions(Scope::Community, key);
-        for &ban in mentions.iter().filter(|&&slot| graph[slot].is_ban()) {
+        for &ban in mentions.iter().filter(|&&slot| graph[slot].is_ban(key)) {
             if account.unlifted_bans.contains(&ban) && !account.admissions.is_empty() {
                 self.banned_members.insert((ban, key));
             } else {
@@ -246,9 +245,10 @@ impl Authority {
         self.sorted(account.removals.iter().copied()).map(removal).collect()
     }
 
-    /// The counting admissions and grants of an account, oldest first.
+    /// The counting admissions, grants and successions of an account, oldest first.
     pub fn admissions(&self, scope: Scope, key: MemberKey) -> Vec<&Arc<ControlEvent>> {
-        let admissions = self.view().account(scope, key).admissions;
+        let admissions =
+            self.view().account(scope, key).admissions.into_iter().filter(|&slot| slot > 0);
         self.sorted(admissions).map(|slot| &self.graph[slot].event).collect()
     }
 

@@ -22,7 +22,8 @@ pub struct Term {
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct Staff {
-    /// The ids of the grants of sitting terms.
+    pub owner: Option<MemberKey>,
+    /// The ids of the grants of sitting terms, and of the present owner's succession.
     pub grants: Trie,
     /// The authorised resignations, answered or not.
     pub resignations: EventSet,
@@ -32,7 +33,7 @@ pub(super) struct Staff {
 impl Staff {
     pub fn update(&mut self, view: View<'_>, holder: MemberKey, changed: &BTreeSet<Slot>) {
         let View { graph, terms, .. } = view;
-        for &grant in changed {
+        for &grant in changed.iter().filter(|&&grant| grant > 0) {
             self.grants.set(graph.id(grant).0, terms.is_sitting(grant));
         }
         let sitting = graph.grants(holder).iter().filter(|&&grant| terms.is_sitting(grant));
@@ -46,9 +47,6 @@ impl Staff {
 impl Authority {
     /// [`Rank::MEMBER`] for anyone who is neither the owner nor in a term.
     pub fn rank(&self, key: MemberKey) -> Rank {
-        if self.owner() == Some(key) {
-            return Rank::OWNER;
-        }
         self.staff.ranks.get(&key.0).copied().unwrap_or(Rank::MEMBER)
     }
 
@@ -66,9 +64,15 @@ impl Authority {
         terms
     }
 
-    /// Each of an account's counting grants, with the events that ended its term. A sitting term has none.
+    /// Each of an account's counting grants and successions, with the events that ended its term. A sitting term has none.
+    /// The genesis is among them once the founder's term has ended.
     pub fn grants(&self, key: MemberKey) -> impl Iterator<Item = (&ControlEvent, Vec<EventId>)> {
-        self.graph.grants(key).iter().filter_map(|&grant| {
+        let grants = self
+            .graph
+            .grants(key)
+            .iter()
+            .filter(|&&grant| grant > 0 || !self.terms.is_sitting(grant));
+        grants.filter_map(|&grant| {
             let endings = self.terms.get(grant)?.endings.iter().map(|end| self.graph.id(end));
             Some((&*self.graph[grant].event, endings.collect()))
         })
@@ -79,11 +83,25 @@ impl Authority {
         self.grants(key).map(|(_, endings)| endings).filter(|endings| !endings.is_empty())
     }
 
+    /// What began the term that an event claims, whether or not it is placed. The founder need name none.
+    pub fn grant_of(&self, event: &ControlEvent) -> Option<EventId> {
+        if Some(event.signer()) != self.founder() {
+            return event.under();
+        }
+        let term = self.graph.slot(event.id()).and_then(|slot| self.graph[slot].traced.ok());
+        let claimed = term.map(|traced| self.graph.id(traced.term)).or(event.under());
+        claimed.or(Some(self.community.genesis()))
+    }
+
+    /// Whether a grant, the genesis or a succession began a term that is sitting.
+    pub fn is_in_force(&self, grant: EventId) -> bool {
+        self.graph.slot(grant).is_some_and(|grant| self.terms.is_sitting(grant))
+    }
+
     /// The owner and then everyone in a term: seniors first, equals in the order of their keys.
     pub fn staff(&self) -> Vec<(MemberKey, Rank)> {
         let holders = self.staff.ranks.iter().map(|(key, rank)| (PublicKey(*key), *rank));
-        let mut staff: Vec<_> =
-            self.owner().map(|owner| (owner, Rank::OWNER)).into_iter().chain(holders).collect();
+        let mut staff = Vec::from_iter(holders);
         staff.sort_by_key(|(_, rank)| Reverse(*rank));
         staff
     }
@@ -96,15 +114,16 @@ impl Authority {
     }
 
     /// What `key` should put in [`Draft::under`](crate::control::Draft::under) to take `action`: its highest term
-    /// that permits it, or nothing for the owner. Whether the targets are shielded is another matter.
+    /// that permits it, which is nothing for the founder. Whether the targets are shielded is another matter.
     pub fn term_for(&self, key: MemberKey, action: &Action) -> Result<Option<EventId>, Forbidden> {
-        let owner = self.owner().ok_or(Forbidden::NoTerm)?;
-        if key == owner {
-            return Power::OWNER.permits(action, owner).map(|()| None);
+        let founder = self.founder().ok_or(Forbidden::NoTerm)?;
+        if self.owner() == Some(key) {
+            let under = self.succession().map(|succession| succession.id());
+            return Power::OWNER.permits(action, founder).map(|()| under);
         }
         let mut refusal = None;
         for Term { grant, rank, permissions, .. } in self.terms(key) {
-            match (Power { rank, permissions }).permits(action, owner) {
+            match (Power { rank, permissions }).permits(action, founder) {
                 Ok(()) => return Ok(Some(grant)),
                 Err(forbidden) => refusal = refusal.or(Some(forbidden)),
             }
@@ -117,7 +136,7 @@ impl Authority {
         let has_some = |&grant: &Slot| {
             self.terms.is_sitting(grant) && !self.graph.term(grant).1.permissions.is_empty()
         };
-        self.owner() == Some(key) || self.graph.grants(key).iter().any(has_some)
+        self.graph.grants(key).iter().any(has_some)
     }
 
     /// Those who have signed an authorised action of a later version and still have powers, in the order of their keys.
@@ -130,7 +149,7 @@ impl Authority {
 
     /// Whether the owner is one of them. The rosters and keys may then be other than this version makes them.
     pub fn is_outdated(&self) -> bool {
-        self.owner().is_some_and(|owner| self.graph.unknown.contains_key(&owner))
+        self.ahead_of_this_version().any(|signer| Some(signer) == self.owner())
     }
 
     /// Those who resigned from a term that is still sitting, in the order of their keys.
@@ -140,7 +159,8 @@ impl Authority {
             let signer = graph[slot].event.signer();
             let resigned =
                 |&grant: &Slot| self.terms.is_sitting(grant) && graph.in_past(grant, slot);
-            graph.grants(signer).iter().any(resigned).then_some(signer)
+            (self.owner() != Some(signer) && graph.grants(signer).iter().any(resigned))
+                .then_some(signer)
         });
         pending.collect::<BTreeSet<_>>().into_iter().collect()
     }

@@ -52,6 +52,10 @@ pub enum Void {
     GrantOfAnother,
     #[error("it acts under a grant that does not count")]
     GrantIsVoid,
+    #[error("it is not signed with the recovery key")]
+    NotRecoveryKey,
+    #[error("another change of owner has overruled it")]
+    Overruled,
     #[error("its keys were not made by a member of the channel")]
     WrongDealer,
     #[error("its signer's term was ended by {0:.8}, which had not seen it")]
@@ -69,7 +73,7 @@ pub enum Forbidden {
     Lacks(Permissions),
     #[error("a grant must give a lower rank than its signer's")]
     RankTooHigh,
-    #[error("the owner cannot be given a rank")]
+    #[error("the founder's key cannot be given a rank")]
     GrantToOwner,
 }
 
@@ -87,10 +91,10 @@ pub(super) struct Power {
 impl Power {
     pub const OWNER: Self = Self { rank: Rank::OWNER, permissions: Permissions::all() };
 
-    pub fn permits(self, action: &Action, owner: MemberKey) -> Result<(), Forbidden> {
+    pub fn permits(self, action: &Action, founder: MemberKey) -> Result<(), Forbidden> {
         let needed = match action {
-            Action::Genesis { .. } => return Err(Forbidden::OwnerOnly),
-            Action::Grant { to, .. } if *to == owner => return Err(Forbidden::GrantToOwner),
+            Action::Genesis { .. } | Action::Succeed { .. } => return Err(Forbidden::OwnerOnly),
+            Action::Grant { to, .. } if *to == founder => return Err(Forbidden::GrantToOwner),
             Action::Grant { rank, .. } if *rank >= self.rank => return Err(Forbidden::RankTooHigh),
             Action::Grant { permissions, .. } => Permissions::GRANT | *permissions,
             Action::Demote { .. } => Permissions::DEMOTE,

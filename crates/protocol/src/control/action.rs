@@ -75,6 +75,13 @@ pub enum Action {
     Merge {
         packed: bool,
     },
+    /// Signed by the recovery key. Makes `heir` the owner and bans `bans`. The last owner's events outside its past fall.
+    Succeed {
+        number: u64,
+        heir: MemberKey,
+        bans: Vec<MemberKey>,
+        request_key: Box<[u8]>,
+    },
     /// Of a later version. It changes nothing here.
     Unknown(Unknown),
 }
@@ -82,7 +89,28 @@ pub enum Action {
 impl Action {
     /// Whether it takes away a role or a membership against its holder's will.
     pub fn is_removal(&self) -> bool {
-        matches!(self, Self::Demote { .. } | Self::Kick { left: false, .. } | Self::Ban { .. })
+        matches!(
+            self,
+            Self::Demote { .. }
+                | Self::Kick { left: false, .. }
+                | Self::Ban { .. }
+                | Self::Succeed { .. }
+        )
+    }
+
+    /// The accounts that it kicks, from any scope, or bans.
+    pub fn removed(&self) -> &[MemberKey] {
+        match self {
+            Self::Kick { targets, .. }
+            | Self::Ban { targets, .. }
+            | Self::Succeed { bans: targets, .. } => targets,
+            _ => &[],
+        }
+    }
+
+    /// Whether it bans the accounts that it removes.
+    pub fn is_ban(&self) -> bool {
+        matches!(self, Self::Ban { .. } | Self::Succeed { .. })
     }
 }
 
@@ -98,4 +126,5 @@ codec_enum!(Action {
     8 => Resign,
     9 => Edit { edits },
     10 => Merge { packed },
+    12 => Succeed { number, heir, bans, request_key },
 } else Unknown);

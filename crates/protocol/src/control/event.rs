@@ -70,6 +70,14 @@ impl Draft {
             | Action::Unban { targets } => {
                 check_list("the list of accounts", targets, MAX_BATCH, |target| *target)
             }
+            Action::Succeed { number, heir, bans, .. }
+                if *number == 0 || bans.contains(heir) || self.under.is_some() =>
+            {
+                Err(DecodeError::Invalid("a succession"))
+            }
+            Action::Succeed { bans, .. } if !bans.is_empty() => {
+                check_list("the list of accounts", bans, MAX_BATCH, |target| *target)
+            }
             Action::Edit { edits } => {
                 check_list("the list of edits", edits, MAX_EDITS, |edit| edit.field)
             }
@@ -170,6 +178,15 @@ impl Unverified {
 
     pub fn at(&self) -> u64 {
         self.draft.at
+    }
+
+    /// Whom it would give a term.
+    pub fn appointee(&self) -> Option<MemberKey> {
+        match *self.action() {
+            Action::Genesis { .. } => Some(self.signer()),
+            Action::Grant { to, .. } | Action::Succeed { heir: to, .. } => Some(to),
+            _ => None,
+        }
     }
 
     pub fn action(&self) -> &Action {

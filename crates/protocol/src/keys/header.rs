@@ -6,11 +6,12 @@ use crate::control::{Action, ControlEvent};
 use crate::crypto::{self, SecretKey, Signature};
 use crate::ids::{CommunityId, EventId, MemberKey, PublicKey, Scope};
 use crate::limits::MAX_LINKS;
+use crate::recovery::Recovery;
 use crate::{codec_enum, codec_struct};
 
 /// The decoded form of a `KeyHeader`. Every client downloads every one ever made, so it is small: 178 bytes with
 /// the usual one link.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Header {
     /// With the signer's secret key, gives the rotation's `Dealer`.
     pub salt: [u8; 16],
@@ -32,9 +33,11 @@ pub enum Tail {
     Renewal(Renewal),
     /// In a rotation of a private channel: one of its members made the keys, and the signer does not know them.
     Dealt { dealer: MemberKey, signature: Signature },
+    /// In a genesis.
+    Recovery(Recovery),
 }
 
-codec_enum!(Tail { 0 => Renewal(renewal), 1 => Dealt { dealer, signature } });
+codec_enum!(Tail { 0 => Renewal(renewal), 1 => Dealt { dealer, signature }, 2 => Recovery(recovery) });
 
 /// A new request key.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -114,7 +117,7 @@ impl Action {
         let Self::Rotate { scope: Scope::Channel(_), keys } = self else { return None };
         match Header::from_bytes(keys).ok()?.tail? {
             Tail::Dealt { dealer, .. } => Some(dealer),
-            Tail::Renewal(_) => None,
+            _ => None,
         }
     }
 
@@ -123,7 +126,7 @@ impl Action {
         let Self::Rotate { scope: Scope::Community, keys } = self else { return None };
         match Header::from_bytes(keys).ok()?.tail? {
             Tail::Renewal(renewal) => Some(renewal),
-            Tail::Dealt { .. } => None,
+            _ => None,
         }
     }
 }

@@ -22,6 +22,8 @@ pub enum Place<'a> {
     Rotations,
     /// Every demotion, kick and ban, which is at the control address too.
     Removals,
+    /// Every succession, which is at the addresses of control events, rotations and removals too.
+    Successions,
     /// One control event.
     Event(EventId),
     /// The control events whose offsets fall in a bucket.
@@ -159,6 +161,7 @@ impl ControlKey {
             Place::Traces(channel) => (34, &channel.0),
             Place::Loans(edit, scope) => (15, &(*edit, *scope).to_bytes()),
             Place::Removals => (24, &[]),
+            Place::Successions => (35, &[]),
         };
         Tag(self.0.tag("folkmoot/1/address", &[&[kind], name]))
     }

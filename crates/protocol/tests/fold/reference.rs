@@ -91,6 +91,7 @@ impl Reference {
     fn permitted(&self, e: usize) -> bool {
         let (own_rank, may) = self.power(e);
         match self.action(e) {
+            Action::Succeed { .. } => unreachable!("written histories cover successions"),
             Action::Unknown(_) => !may.is_empty(),
             Action::Genesis { .. } | Action::Resign | Action::Merge { .. } => true,
             Action::Grant { to, rank, permissions, .. } => {

@@ -66,6 +66,14 @@ pub(super) fn summary(view: &View, roles: &[Role], action: &Action) -> (&'static
         Action::Rotate { scope, .. } => {
             ("rotate", format!("rotated the key{}", place("of", scope)))
         }
+        Action::Succeed { heir, bans, .. } => {
+            let banned = if bans.is_empty() {
+                String::new()
+            } else {
+                format!(", and banned {}", accounts(view, bans))
+            };
+            ("succeed", format!("made {} the owner{banned}", describe(view, *heir)))
+        }
         Action::Unknown(_) => ("unknown", "did something that needs a newer version".into()),
         Action::Resign => ("resign", "resigned".into()),
         Action::Merge { packed: true } => ("merge", "packed the log for newcomers".into()),
@@ -217,6 +225,15 @@ pub(super) fn verdict(view: &View, event: &ControlEvent) -> String {
         Some(Verdict::Shielded(Shield::Owner)) => "no effect: the target is the owner".into(),
         Some(Verdict::Shielded(Shield::Term(_))) => {
             "no effect: the target had an equal or higher rank".into()
+        }
+        Some(Verdict::Void(Void::TermEnded(ending)))
+            if log.event(ending).is_some_and(|by| {
+                matches!(by.action(), Action::Succeed { .. }) && log.has_owned(event.signer())
+            }) =>
+        {
+            format!(
+                "void: the signer was replaced as owner by an entry that leaves this out ({ending:.8})"
+            )
         }
         Some(Verdict::Void(Void::TermEnded(ending))) => {
             let by = log
