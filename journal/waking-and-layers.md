@@ -60,9 +60,12 @@ signer and the reader's history guard directly. Frames were not compared across 
 | Make `Core` a struct of borrows, built for each turn | `status()` and `view()` have only `&self`, and could not build it |
 | `Deref` to a private struct | It borrows all of `Core`, so no function could read the fold while it sets a timer |
 
-So they stay, each with one folder that may change it, and the same test looks for any other that does. `core.rs`, `log/` and `keys/`
-are therefore one layer.
+So they stay in `Core`, and `core.rs`, `log/` and `keys/` are one layer. At first a test searched the source for changes by other folders.
+Now each is a `Lent`, which reads as the value itself, and changes only for a token that its own folder can name. That cost no caller anything.
 
+Seven parts took `Epochs` mutably, only to ask for a key. They now borrow it, and leave a `Notice`. The catch was that most ask and then look
+at once whether the key is coming, so that answer includes the notices not yet handed over. The signer is still called directly: a steward
+needs the new event's id, and the fold that holds it, to sign the next. So is the reader by `history/`.
 ## Four owners
 
 The same sixteen seeds gave the same frames before and after these.
@@ -78,5 +81,10 @@ The same sixteen seeds gave the same frames before and after these.
 ## The lab's sharing
 
 The log had five branches on whether it shared its work. It now calls a `Work`, whose plain form does everything itself. The lab's is in
-`lab/`, behind a Cargo feature. One difference is left in the product's code: a client that shares folds envelopes one by one even while
-it catches up, and so does not check packs in batches.
+`lab/`, behind a Cargo feature. For a while it could also tell the log to fold one by one, which changed two things:
+
+- It kept early events out of the fold even while catching up. Every client now does, until the end of the input at hand.
+- It checked no packs in batches. It now does, and shares each checked pack. One that holds another signature for an event that the first
+  client already had is not shared, since that signature was never checked.
+
+Twelve simulator seeds, three of each kind, gave the same frames before and after this, `Lent` and the notices.

@@ -75,6 +75,7 @@ impl Client {
         while let Some(notice) = self.core.io.notices.pop_front() {
             match notice {
                 Notice::HeadNamed(event) => self.catch_up.hear_of(&mut self.core, event),
+                Notice::KeyWanted(key) => _ = self.epochs.note_wanted(key),
                 Notice::Withdrawn(name) => _ = self.withdrawals.withdrawn.note(name),
             }
         }
@@ -98,17 +99,17 @@ impl Client {
                     self.standing.assess(core);
                 }
             }
-            Part::Following => self.following.drive(core, &mut self.epochs),
+            Part::Following => self.following.drive(core, &self.epochs),
             Part::Reader => {
-                self.reader.drive(core, &mut self.epochs);
+                self.reader.drive(core, &self.epochs);
                 self.reader.live_guard.drive(core, &self.following);
             }
             Part::VoidSearch => self.drive_void_search(),
             Part::History => {
                 let log = LogSearches { catch_up: &self.catch_up, void: &self.void_search };
-                self.history.drive(core, log, &mut self.reader, &mut self.epochs);
+                self.history.drive(core, log, &mut self.reader, &self.epochs);
             }
-            Part::Unread => self.unread.drive(core, &mut self.epochs),
+            Part::Unread => self.unread.drive(core, &self.epochs),
             Part::Marks => self.drive_marks(),
             Part::Amendments => {
                 if self.amendments.is_wanted() {
@@ -217,9 +218,7 @@ impl Client {
     fn drive_outbox(&mut self, pass: &mut Pass) {
         let (core, slow_mode) = (&mut self.core, &mut self.outbox.slow_mode);
         self.reader.own_slow_posts.drain(..).for_each(|post| slow_mode.hear_of(core, post));
-        for post in
-            slow_mode.drive(core, &mut self.epochs, &self.following, !self.idle.holds_chat())
-        {
+        for post in slow_mode.drive(core, &self.epochs, &self.following, !self.idle.holds_chat()) {
             self.outbox.yield_turn(core, &post);
         }
         let ((readiness, _), in_doubt) = (self.readiness(pass), self.withdrawals.is_in_doubt());
@@ -234,7 +233,7 @@ impl Client {
         let ready = self.readiness(pass).0.may_sign_unasked();
         let has_started = self.readiness(pass).0.has_started();
         let (signer, epochs, pieces, junk) =
-            (&mut self.signer, &mut self.epochs, &mut self.pieces, &mut self.reader.junk);
+            (&mut self.signer, &self.epochs, &mut self.pieces, &mut self.reader.junk);
         let (withholding, ends_a_flood) =
             (&self.catch_up.withholding, self.catch_up.ignores_anyone());
         let tools =
@@ -278,6 +277,6 @@ impl Client {
             self.catch_up.dig.audit(&mut self.core);
         }
         let line = |core: &_, scope| self.steward.place_in_line(core, scope);
-        self.replication.drive(&mut self.core, &mut self.epochs, &line);
+        self.replication.drive(&mut self.core, &self.epochs, &line);
     }
 }

@@ -24,6 +24,15 @@ pub enum Notice {
     HeadNamed(EventId),
     /// The queued work of this name must never be done.
     Withdrawn([u8; 16]),
+    KeyWanted(KeyWanted),
+}
+
+/// We lack an epoch's key, and have a use for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct KeyWanted {
+    pub epoch: EventId,
+    /// If our own wraps do not open it.
+    pub may_ask_stewards: bool,
 }
 
 #[derive(Debug)]

@@ -51,7 +51,7 @@ impl Client {
         let is_stranded = core.net.reachable().is_empty()
             && RelayList::of(&core.authority).is_some_and(|list| !list.former.is_empty())
             && core.net.is_decided(&mut core.io);
-        if core.log_state == LogState::Unread && !is_stranded {
+        if *core.log_state == LogState::Unread && !is_stranded {
             return;
         }
         let announced =

@@ -1,4 +1,4 @@
-//! No module of the client imports one above it, or changes what another has lent it.
+//! No module of the client imports one above it.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 /// From the bottom up. Those on one line may use each other.
 const LAYERS: &[&[&str]] = &[
-    &["api", "record", "limits"],
+    &["api", "record", "limits", "lent"],
     &["wake"],
     &["io"],
     &["net"],
@@ -25,19 +25,6 @@ const LAYERS: &[&[&str]] = &[
     &["staff"],
     &["moving"],
     &["client", "drive", "start", "relocation", "lab", "testing", "lib"],
-];
-
-/// What `Core` lends to every part, each with the modules that may change it.
-const LENT: &[(&str, &[&str])] = &[
-    ("authority", &["log"]),
-    ("scopes", &["log"]),
-    ("earlier_lists", &["log"]),
-    ("arrivals", &["log", "start"]),
-    ("log_state", &["sync"]),
-    ("keyring", &["keys", "start"]),
-    ("unplaced", &["keys"]),
-    ("attestations", &["keys"]),
-    ("borrowed", &["keys"]),
 ];
 
 fn layer(module: &str) -> Option<usize> {
@@ -90,21 +77,6 @@ fn no_module_imports_one_above_it() {
             let used = exported.get(&*name).copied().unwrap_or(&name);
             if layer(used) > Some(own) || (module, used) == ("log", "keys") {
                 faults.push(format!("{file} uses {used}"));
-            }
-        }
-    }
-    assert!(faults.is_empty(), "{faults:#?}");
-}
-
-#[test]
-fn only_its_owner_changes_what_is_lent() {
-    let mut faults = Vec::new();
-    for (file, source) in sources(&root()) {
-        let (module, source) = (words(&file).next().unwrap(), source.replace("mut self.", "mut "));
-        for (field, _) in LENT.iter().filter(|(_, owners)| !owners.contains(&module)) {
-            let changes = ["&mut core.@", "core.@ = ", "core.@.clear(", "core.@.push("];
-            if changes.iter().any(|change| source.contains(&change.replace('@', field))) {
-                faults.push(format!("{file} changes {field}"));
             }
         }
     }

@@ -37,7 +37,7 @@ impl Borrowed {
             let rotation = rotation.filter(|each| each.commits_to(&text_key) && seen.insert(id));
             let Some(SignedHeader { scope, header, .. }) = rotation else { continue };
             unvisited.extend(header.links.iter().map(|link| (link.epoch, text_key.follow(link))));
-            let Self { epochs, write_keys } = &mut core.borrowed;
+            let Self { epochs, write_keys } = core.borrowed.edit(super::OWNER);
             epochs.entry(id).or_insert_with(|| {
                 let (address, write_key) =
                     (text_key.address(&header), text_key.write_key().public());

@@ -139,7 +139,7 @@ mod tests {
         let unlocated =
             |core: &Core, seconds| Unlocated::of(core, void, Scope::Community, &seconds);
         assert!(!unlocated(core, 0..=u64::MAX).may_hide_messages());
-        core.keyring = Arc::default();
+        *core.keyring.edit(crate::keys::OWNER) = Arc::default();
         let genesis = BTreeSet::from([core.address.community.genesis()]);
         assert_eq!(unlocated(core, 0..=u64::MAX).owed.epochs, genesis);
         assert!(!unlocated(core, 0..=1_000).may_hide_messages());

@@ -197,7 +197,7 @@ fn is_unfit(core: &Core) -> bool {
 
 fn learn(core: &mut Core, key: RequestKey, new: &mut Vec<RequestKey>) {
     if core.keyring.request_key(key.public()).is_none() {
-        let keyring = Arc::make_mut(&mut core.keyring);
+        let keyring = Arc::make_mut(core.keyring.edit(super::OWNER));
         new.extend(keyring.learn_request_key(&core.authority, key));
         for record in keyring.take_records() {
             core.io.put(Key::Keyring(record.key().into()), &record);

@@ -32,6 +32,7 @@ pub struct Shared {
 #[derive(Debug)]
 struct Memos {
     payloads: Memo<NostrId, Option<Arc<DecodedPayload>>>,
+    checked_packs: Memo<NostrId, Arc<DecodedPayload>>,
     verified: Memo<(EventId, Signature), Option<Arc<ControlEvent>>>,
     /// What an envelope does to a fold that holds certain events.
     steps: Memo<([u8; 32], NostrId), Folded>,
@@ -44,6 +45,7 @@ impl Default for Shared {
     fn default() -> Self {
         let common = Arc::new(Memos {
             payloads: Memo::new(8_192, SHARDS),
+            checked_packs: Memo::new(4_096, SHARDS),
             verified: Memo::new(32_768, SHARDS),
             packs: Memo::new(4_096, SHARDS),
             steps: Memo::new(16_384, SHARDS),
@@ -141,7 +143,7 @@ impl Work for Sharing {
     ) -> Arc<Step> {
         let ReceivedPayload { id, payload, .. } = received;
         // Clients that catch up fold the same packs, but each with other new events waiting for them.
-        let is_pack = payload.is_unchecked_pack();
+        let is_pack = !matches!(**payload, DecodedPayload::Event(_));
         if is_pack && !is_settled && authority.waiting().next().is_some() {
             self.set_aside.extend(Arc::make_mut(authority).take_waiting());
         }
@@ -164,9 +166,19 @@ impl Work for Sharing {
         (!self.set_aside.is_empty()).then(|| Step::take(authority, self.set_aside.drain(..)))
     }
 
-    /// Clients can share a fold only if they take the same steps.
-    fn folds_one_by_one(&self) -> bool {
-        true
+    fn check_packs(&self, authority: &Authority, mut unchecked: Vec<&mut ReceivedPayload>) {
+        let checked = &self.shared.common.checked_packs;
+        unchecked
+            .retain_mut(|pack| checked.get(&pack.id).map(|known| pack.payload = known).is_none());
+        let received = Vec::from_iter(unchecked.iter().map(|pack| pack.payload.clone()));
+        log::packs::check(authority, unchecked.iter_mut().map(|pack| &mut pack.payload));
+        for (pack, received) in unchecked.into_iter().zip(received) {
+            // An event that this client holds is not checked again, so the pack's copy of it may be forged.
+            let signatures = pack.payload.verified().iter().map(|event| event.signature());
+            if signatures.eq(received.unverified().iter().map(Unverified::signature)) {
+                pack.payload = checked.offer(pack.id, pack.payload.clone());
+            }
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use folkmoot_protocol::codec::{Codec, DecodeError};
 use folkmoot_protocol::codec_struct;
 use folkmoot_protocol::control::ControlEvent;
 use folkmoot_protocol::ids::EventId;
@@ -75,7 +76,7 @@ impl Backdated {
         let (backdated, mut missed): (Vec<_>, Vec<_>) =
             late.partition(|each| due(each) < read_until);
         for event in backdated.iter().filter(counts) {
-            Arc::make_mut(&mut core.arrivals).backdated.insert(event.id(), now);
+            Arc::make_mut(core.arrivals.edit(super::OWNER)).backdated.insert(event.id(), now);
             core.io.put(Key::Backdated(event.id()), &now);
         }
         // A batch keeps only its first and last dates.
@@ -83,7 +84,8 @@ impl Backdated {
         let ends = missed.iter().find(counts).into_iter().chain(missed.iter().rfind(counts));
         let mut batch = None;
         for event in ends {
-            batch = Some(Arc::make_mut(&mut core.arrivals).note_late(event.at(), now));
+            batch =
+                Some(Arc::make_mut(core.arrivals.edit(super::OWNER)).note_late(event.at(), now));
         }
         if let Some(began) = batch {
             core.io.put(Key::LateBatch(began), &core.arrivals.batches[&began]);
@@ -93,4 +95,18 @@ impl Backdated {
             self.read_until = now;
         }
     }
+}
+
+/// Takes up the record under [`Key::Backdated`].
+pub fn restore(core: &mut Core, event: EventId, value: &[u8]) -> Result<(), DecodeError> {
+    let arrivals = Arc::make_mut(core.arrivals.edit(super::OWNER));
+    arrivals.backdated.insert(event, Codec::from_bytes(value)?);
+    Ok(())
+}
+
+/// Takes up the record under [`Key::LateBatch`].
+pub fn restore_batch(core: &mut Core, began: u64, value: &[u8]) -> Result<(), DecodeError> {
+    let arrivals = Arc::make_mut(core.arrivals.edit(super::OWNER));
+    arrivals.batches.insert(began, Codec::from_bytes(value)?);
+    Ok(())
 }

@@ -13,17 +13,19 @@ pub fn take_in_news(core: &mut Core) {
     }
     if core.news.in_fold() {
         let (authority, me) = (&core.authority, core.me.public());
-        core.scopes.clear();
+        core.scopes.edit(super::OWNER).clear();
         let scopes =
             [Scope::Community].into_iter().chain(authority.private_channels().map(Scope::Channel));
-        core.scopes.extend(scopes.filter(|&scope| authority.is_member(scope, me)));
+        core.scopes
+            .edit(super::OWNER)
+            .extend(scopes.filter(|&scope| authority.is_member(scope, me)));
     }
 }
 
 /// Never above a majority: staff need a quorum too, so with one relay down nobody could undo the setting.
 pub fn update_quorum(core: &mut Core) {
     let edit = core.relay_list_edit();
-    core.earlier_lists.follow(&core.authority, core.address.owner, edit);
+    core.earlier_lists.edit(super::OWNER).follow(&core.authority, core.address.owner, edit);
     let is_listed =
         RelayList::of(&core.authority).is_some_and(|list| list.listed == core.address.relays);
     core.net.set_on_listed_relays(is_listed);

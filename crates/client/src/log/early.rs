@@ -1,7 +1,7 @@
 //! Events that have come before their parents, and are kept out of the fold for a moment.
 //!
 //! Each tier of rank has its own stream, and a gap is fetched newest first, so many do. The fold would park each and place it
-//! later, which costs half as much again. Clients that share a fold can also do so only while they take events in order.
+//! later, which costs half as much again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -8,12 +8,12 @@ use folkmoot_protocol::control::Unverified;
 use super::payload::DecodedPayload;
 use super::work::Alone;
 
-/// Replaces each pack among `payloads` with its checked events. If the batch fails, each is checked alone.
+/// Replaces each pack with its checked events. If the batch fails, each is checked alone.
 pub fn check<'a>(
     authority: &Authority,
     payloads: impl Iterator<Item = &'a mut Arc<DecodedPayload>>,
 ) {
-    let packs = Vec::from_iter(payloads.filter(|payload| payload.is_unchecked_pack()));
+    let packs = Vec::from_iter(payloads);
     let all = packs.iter().flat_map(|pack| pack.unverified());
     let new = all.filter(|event| !authority.holds(event.id())).cloned().collect();
     let mut checked = Unverified::verify_all(new, authority.community()).ok().map(Vec::into_iter);

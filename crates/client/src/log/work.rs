@@ -11,7 +11,7 @@ use folkmoot_protocol::message::Message;
 use folkmoot_protocol::wire::NostrId;
 
 use super::payload::DecodedPayload;
-use super::{ReceivedPayload, Step};
+use super::{ReceivedPayload, Step, packs};
 
 /// Gives nothing for what does not open, or is forged.
 pub type Open<'a, T> = &'a dyn Fn() -> Option<Arc<T>>;
@@ -47,9 +47,9 @@ pub trait Work: Debug + Send + Sync {
         None
     }
 
-    /// Whether each envelope must be folded by itself and after its parents, even while we catch up.
-    fn folds_one_by_one(&self) -> bool {
-        false
+    /// Replaces each of these packs with its checked events.
+    fn check_packs(&self, authority: &Authority, unchecked: Vec<&mut ReceivedPayload>) {
+        packs::check(authority, unchecked.into_iter().map(|pack| &mut pack.payload));
     }
 }
 

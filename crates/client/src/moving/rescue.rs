@@ -59,7 +59,7 @@ impl Rescue {
                     || core.io.due(*since + SLOWER_RELAYS_WAIT);
                 let is_merged = has_heard_all
                     && !core.net.answered_since(*since).is_empty()
-                    && core.log_state >= LogState::Read
+                    && *core.log_state >= LogState::Read
                     && !catch_up.is_searching(core);
                 let Some(old) = RelayList::of(&core.authority).filter(|_| is_merged) else {
                     return;

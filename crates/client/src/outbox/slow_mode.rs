@@ -151,7 +151,7 @@ impl SlowMode {
     pub fn drive(
         &mut self,
         core: &mut Core,
-        epochs: &mut Epochs,
+        epochs: &Epochs,
         following: &Following,
         is_all_heard: bool,
     ) -> Vec<Arc<Message>> {
@@ -194,7 +194,7 @@ fn has_followed(core: &Core, following: &Following, channel: ChannelId, from: u6
 /// Asks for what the member's envelope keys have signed, once we have the secrets that give those keys or have waited enough.
 fn search(
     core: &mut Core,
-    epochs: &mut Epochs,
+    epochs: &Epochs,
     channel: ChannelId,
     from: u64,
     began: Duration,

@@ -124,7 +124,7 @@ impl Look {
         self.tally.note(channel, seen);
     }
 
-    pub fn drive(&mut self, core: &mut Core, epochs: &mut Epochs) -> Progress {
+    pub fn drive(&mut self, core: &mut Core, epochs: &Epochs) -> Progress {
         loop {
             self.stage = match self.stage {
                 Stage::BetweenQuestions if self.batches.is_empty() => return Progress::Whole,
@@ -178,7 +178,7 @@ impl Look {
     }
 
     /// Says whether every envelope has been judged. One whose key does not come in time may be a post.
-    fn unlock(&mut self, core: &mut Core, epochs: &mut Epochs, deadline: Duration) -> bool {
+    fn unlock(&mut self, core: &mut Core, epochs: &Epochs, deadline: Duration) -> bool {
         for (channel, event) in std::mem::take(&mut self.locked) {
             let mut lacking = match opening::open(core, &event) {
                 Some(Opened::Locked { community, own }) => vec![community, own],

@@ -90,7 +90,7 @@ impl Unread {
         }
     }
 
-    pub fn drive(&mut self, core: &mut Core, epochs: &mut Epochs) {
+    pub fn drive(&mut self, core: &mut Core, epochs: &Epochs) {
         // A key that is about to open may lead to more addresses.
         let may_ask = !self.watched.is_empty() && core.is_settled() && !epochs.is_opening();
         if self.asking.is_none() && may_ask && core.io.due(self.due) {
