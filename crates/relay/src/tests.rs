@@ -2,7 +2,7 @@
 
 #[path = "../tests/relay/client.rs"]
 #[expect(dead_code, reason = "the tests of the protocol use the rest")]
-mod client;
+pub mod client;
 
 use std::io::{self, IoSlice, Write};
 use std::path::PathBuf;

@@ -136,7 +136,6 @@ impl Appender<'_> {
                     .add(sent_at.elapsed().as_micros() as usize);
                 self.appended.insert(id, Appended::Acknowledged);
                 self.acknowledged.push_back((offset, id));
-                waiting[0].charge.keep();
                 Ok(Outcome::New)
             }
             Err(error) => {
@@ -157,7 +156,8 @@ impl Appender<'_> {
         }
     }
 
-    fn answer(&self, Submission { from, event, .. }: &Submission, verdict: Verdict) {
+    fn answer(&self, Submission { from, event, charge, .. }: &Submission, verdict: Verdict) {
+        charge.settle(verdict == Ok(Outcome::New));
         let (id, bytes) = (event.position.id, event.json.len());
         self.link.queued_bytes.fetch_sub(bytes, SeqCst);
         self.shared.mailboxes[from.shard]

@@ -73,26 +73,28 @@ pub struct Payer<'a> {
     pub passes: &'a Passes,
 }
 
-/// Room that is held for an event. It is given back when this is dropped, unless the event was stored.
+/// Room that is held for an event. It is given back when this is dropped, unless it has been settled.
 #[derive(Debug, Default)]
 pub struct Charge {
     spent: Option<(Arc<Mutex<Ledger>>, Arc<Account>, Cost)>,
-    is_kept: AtomicBool,
+    is_settled: AtomicBool,
 }
 
 impl Charge {
-    pub fn keep(&self) {
-        self.is_kept.store(true, Relaxed);
+    /// To be called before the publisher is answered, or its next event could be refused for room that nothing takes.
+    pub fn settle(&self, is_stored: bool) {
+        if let Some((ledger, account, cost)) = &self.spent
+            && !self.is_settled.swap(true, Relaxed)
+            && !is_stored
+        {
+            ledger.lock().refund(account, *cost);
+        }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        if let Some((ledger, account, cost)) =
-            self.spent.as_ref().filter(|_| !self.is_kept.load(Relaxed))
-        {
-            ledger.lock().refund(account, *cost);
-        }
+        self.settle(false);
     }
 }
 
@@ -279,7 +281,7 @@ impl Quotas {
             }
             Ok(Charge {
                 spent: Some((self.ledger.clone(), account.clone(), cost)),
-                is_kept: false.into(),
+                is_settled: false.into(),
             })
         };
 

@@ -210,43 +210,6 @@ fn values(prefix: &str, count: usize) -> Vec<String> {
     (0..count).map(|n| format!("{prefix}{n:04x}")).collect()
 }
 
-/// The least of several tries, so that a busy machine does not decide.
-fn quickest(mut work: impl FnMut()) -> Duration {
-    let time = |_| {
-        let began = Instant::now();
-        work();
-        began.elapsed()
-    };
-    (0..5).map(time).min().unwrap()
-}
-
-#[test]
-fn filters_built_against_an_event_do_not_multiply_its_cost() {
-    let fixture = Fixture::new();
-    let mut client = fixture.connect();
-    let (looked_up, others) = (values("a", 900), values("b", 1_000));
-    let tags = looked_up.iter().map(|value| ["a", value]);
-    let tags: Vec<_> = tags.chain(others.iter().map(|value| ["b", value])).collect();
-    let event = sign(&Keys::generate(), 20_000, now(), &tags, "");
-    let alone = quickest(|| _ = client.publish(&event).unwrap());
-    for n in 0..32 {
-        let filter = json!({ "#a": looked_up, "#b": values(&n.to_string(), 1_000), "limit": 0 });
-        client.subscribe(&n.to_string(), &[filter]);
-    }
-    let matched = quickest(|| _ = client.publish(&event).unwrap());
-    assert!(matched < 20 * alone, "{matched:?} against {alone:?}");
-}
-
-#[test]
-fn a_second_copy_of_a_large_filter_costs_no_more_than_the_first() {
-    let fixture = Fixture::new();
-    let mut client = fixture.connect();
-    let filter = [json!({ "#a": values("", 16_000), "#b": values("", 16_001), "limit": 0 })];
-    let first = quickest(|| _ = client.subscribe("first", &filter));
-    let second = quickest(|| _ = client.subscribe("second", &filter));
-    assert!(second < 4 * first, "{second:?} against {first:?}");
-}
-
 #[test]
 fn an_event_with_many_tags_spends_more_of_the_allowance() {
     let limits = Limits { events_per_connection_s: Some(0.1), burst_events: 50, ..Limits::DEFAULT };

@@ -55,7 +55,8 @@ fn publish(client: &mut Client, draft: &Draft) -> Result<String, String> {
 /// Publishes large envelopes and then small ones, until neither is taken. Gives the bytes that were, and the last refusal.
 fn fill(client: &mut Client, draft: Draft) -> (u64, String) {
     let (mut taken, mut refusal) = (0, String::new());
-    for bytes in [LARGE, 2_000, 1] {
+    // With fewer random bytes two would be the same, and a copy is acknowledged without being stored.
+    for bytes in [LARGE, 2_000, 9] {
         let mut is_full = false;
         while !is_full {
             let events = Draft { bytes, ..draft.clone() }.times(8);
@@ -139,9 +140,10 @@ fn copies_of_what_is_stored_cost_nothing() {
     let used = |part| {
         metric(&relay.url(), &format!("share_used_bytes{{owner=\"{owner}\",part=\"{part}\"}}"))
     };
-    wait_until("only one is counted", || {
-        used("reserve") + used("chat") == ban.to_string().len() as u64
-    });
+    for _ in 0..5 {
+        assert_eq!(used("reserve") + used("chat"), ban.to_string().len() as u64);
+        client.publish(&ban).unwrap();
+    }
 }
 
 #[test]
@@ -150,6 +152,9 @@ fn strangers_and_holders_of_an_invite_take_nothing_from_members_even_after_a_res
     let relay = carrying(data.path(), Limits::DEFAULT);
     list(&relay, OWNER, 1, &[MODERATOR], EPOCH);
     assert_eq!(fill_from_many(&relay, Draft::at(1).under(99)), COMMON_FULL);
+    // These have no write proof, so one may fit where those did not.
+    let (taken, refusal) = fill(&mut connect(&relay, MEMBER), by(99));
+    assert!(taken < 1_000 && refusal == COMMON_FULL, "{taken} {refusal}");
     fill_from_many(&relay, Draft::at(1).under(INVITE));
     // A stranger's listing is not believed.
     assert_eq!(publish(&mut list(&relay, 99, 2, &[], 99), &by(99)), Err(COMMON_FULL.into()));
