@@ -89,15 +89,6 @@ impl Signature {
         let message = secp256k1::Message::from_digest(digest);
         Self::new(secp256k1::SECP256K1.sign_schnorr_no_aux_rand(&message, keys).serialize())
     }
-
-    pub fn is_by(&self, key: Key, digest: [u8; 32]) -> bool {
-        crate::checks::count_one();
-        let verify = || {
-            let signature = secp256k1::schnorr::Signature::from_slice(self.as_bytes())?;
-            signature.verify(&secp256k1::Message::from_digest(digest), &key.point()?)
-        };
-        verify().is_ok()
-    }
 }
 
 impl From<&secp256k1::Keypair> for Key {

@@ -22,8 +22,8 @@ pub mod limits;
 #[cfg(feature = "model")]
 pub mod model;
 mod pass;
-mod points;
 mod record;
+mod verify;
 
 pub use authors::{AuthorSet, KnownSets, Namer, Resolver};
 pub use envelope::{EPHEMERAL_KIND, Envelope, KIND, WriteProof};

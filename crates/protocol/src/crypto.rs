@@ -6,7 +6,7 @@ use chacha20poly1305::aead::{Aead, KeyInit, Payload};
 use chacha20poly1305::{ChaCha20Poly1305, XChaCha20Poly1305};
 use folkmoot_feeds::WriteProof;
 use rand::CryptoRng;
-use secp256k1::{Keypair, Message, Parity, SECP256K1, Scalar, XOnlyPublicKey, ecdh, schnorr};
+use secp256k1::{Keypair, Message, Parity, SECP256K1, Scalar, XOnlyPublicKey, ecdh};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 use crate::codec::{Codec, DecodeError, Reader};
@@ -257,12 +257,10 @@ impl PublicKey {
     }
 
     pub fn verify(&self, hash: &[u8; 32], signature: &Signature) -> Result<(), CryptoError> {
-        folkmoot_feeds::checks::count_one();
-        let signature =
-            schnorr::Signature::from_slice(signature).map_err(|_| CryptoError::BadSignature)?;
-        let point = folkmoot_feeds::Key(self.0).point().map_err(|_| CryptoError::BadKey)?;
-        let checked = SECP256K1.verify_schnorr(&signature, &Message::from_digest(*hash), &point);
-        checked.map_err(|_| CryptoError::BadSignature)
+        match folkmoot_feeds::Signature::new(*signature).is_by(folkmoot_feeds::Key(self.0), *hash) {
+            true => Ok(()),
+            false => self.point().and(Err(CryptoError::BadSignature)),
+        }
     }
 
     /// Encrypts to the holder of this key, from a throwaway key that comes first in the result.
