@@ -33,7 +33,7 @@ pub use json::{NotAnEnvelope, signed};
 pub use pass::{Listing, PASSES_EXTENSION, Pass};
 pub use record::{
     Cursor, DateCursor, Form, Malformed, Position, Priority, Range, Reply, Request, Start, decode,
-    encode, encode_event,
+    encode, encode_event, encode_ids,
 };
 
 /// The name under `supported_extensions` in a relay's NIP-11 document.

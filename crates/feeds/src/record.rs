@@ -203,9 +203,32 @@ pub enum Reply {
 #[error("a record of the feeds extension is malformed: {0}")]
 pub struct Malformed(postcard::Error);
 
+/// postcard's own flavours either own their vector, or extend it through an iterator for each byte.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// Appends a [`Request`], a [`Reply`] or a part of one.
 pub fn encode(record: &impl Serialize, message: &mut Vec<u8>) {
-    *message = postcard::to_extend(record, std::mem::take(message))
+    postcard::serialize_with_flavor(record, Append(message))
         .expect("a vector grows, and every list in a record knows its length");
 }
 
@@ -214,6 +237,13 @@ pub fn encode_event(number: u32, encoded_envelope: &[u8], message: &mut Vec<u8>)
     const EVENT: u32 = 0;
     encode(&(EVENT, number), message);
     message.extend_from_slice(encoded_envelope);
+}
+
+/// Appends a [`Reply::Ids`], an id and not a byte at a time.
+pub fn encode_ids(number: u32, ids: &[ShortId], message: &mut Vec<u8>) {
+    const IDS: u32 = 1;
+    encode(&(IDS, number, ids.len()), message);
+    ids.iter().for_each(|id| message.extend_from_slice(&id.0));
 }
 
 /// The records of a message. Nothing follows an error.

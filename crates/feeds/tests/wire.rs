@@ -96,3 +96,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn ids_have_the_same_bytes_either_way() {
+    let (ids, mut direct) = (Vec::from_iter((0..200).map(|n| ShortId([n; 12]))), Vec::new());
+    encode_ids(300, &ids, &mut direct);
+    assert_eq!(bytes(&Reply::Ids { number: 300, ids }), direct);
+}

@@ -72,6 +72,7 @@ metrics! {
     counter feed_skips "Times that a feed skipped, and left its reader a gap to list."
     counter listing_visits "Entries of the index that were read for lists. Starting on an address counts as 32."
     counter log_visits "Addresses and entries of the log in memory that feeds and lists searched."
+    counter feed_stirs "Times that a new envelope had a feed looked at."
     counter feed_loads "Envelopes that were looked for on the disk, for a fetch or a list."
     counter feed_lookups "Addresses and write keys whose past was read from the disk."
     counter commits "Groups of events synced to disk."

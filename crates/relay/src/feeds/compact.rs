@@ -7,7 +7,7 @@ use std::vec::Drain;
 use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
 use folkmoot_feeds::{
     Address, Envelope, Key, NostrId, Reply, ShortId, Signature, WriteProof, decode, encode,
-    encode_event,
+    encode_event, encode_ids,
 };
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -212,14 +212,9 @@ impl Records {
     }
 
     fn end_ids(&mut self) {
-        if self.ids.is_empty() {
-            return;
-        }
-        let reply = Reply::Ids { number: self.ids_for, ids: std::mem::take(&mut self.ids) };
-        encode(&reply, &mut self.bytes);
-        if let Reply::Ids { mut ids, .. } = reply {
-            ids.clear();
-            self.ids = ids;
+        if !self.ids.is_empty() {
+            encode_ids(self.ids_for, &self.ids, &mut self.bytes);
+            self.ids.clear();
         }
     }
 }

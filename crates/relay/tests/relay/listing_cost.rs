@@ -185,6 +185,7 @@ fn a_feed_that_keeps_up_never_searches_the_log_and_one_that_is_far_behind_misses
     wait_until("the shard has reported", || fixture.metric("log_visits_total") > 0);
     assert_eq!(fixture.metric("log_visits_total"), 10);
     read(1_500);
+    read(4_200);
     read(3);
 }
 

@@ -51,6 +51,7 @@ pub struct Tally {
     pub ids: usize,
     pub skips: usize,
     pub visits: usize,
+    pub stirs: usize,
 }
 
 impl Feed {

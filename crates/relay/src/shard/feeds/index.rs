@@ -1,30 +1,35 @@
 //! A shard's feeds by address, so that a new envelope wakes those that it matches.
 //!
-//! A feed is *asleep* while nothing in the log after its offset matches. From the envelope that wakes it until its turn comes, the
-//! offsets of its matches are *noted*, which spares it a search of the log. A feed that is new or far behind has to search.
+//! An envelope is *noted* once for each audience, however many feeds that has. It *stirs* only those that have had nothing from
+//! that audience since they were last served. When its turn comes, a feed reads the notes of the audiences that stirred it.
+//! A feed is *asleep* while nothing in the log after its offset matches. One that is new or far behind has to search the log.
 
 use std::collections::hash_map::Entry as Slot;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use folkmoot_feeds::{Address, encode};
 use parking_lot::RwLock;
 use sha2::{Digest, Sha256};
 use slotmap::{SecondaryMap, SlotMap, new_key_type};
+use smallvec::SmallVec;
 
 use super::feed::Feed;
+use super::notes::{NoteNumber, Notes};
 use crate::allowance::Claim;
 use crate::feeds::{Conditions, Criteria, Entry, Log, Selector};
 use crate::limits::INDEXED_VALUE_BYTES;
 
 new_key_type! {
     pub struct FeedKey;
+    struct AudienceKey;
 }
 
-/// For one feed, which is over a second of Tidewater's busiest channels, and for all of a shard's feeds, in 8 MB.
-const MOST_NOTED: usize = 1_024;
-const MOST_NOTED_IN_ALL: usize = 1 << 19;
-const FIRST_NOTES: usize = 16;
+/// A feed with more matches than this searches instead: 7 s of Tidewater's busiest channels.
+const MOST_NOTED: usize = 4_096;
+
+/// So does one that is left with more than this by a full connection, or each of its writes would read them all again.
+const MOST_LEFT_OVER: usize = 256;
 
 /// Stands for a filter's authors and write keys.
 type Fingerprint = [u8; 32];
@@ -33,17 +38,35 @@ type Fingerprint = [u8; 32];
 #[derive(Debug)]
 struct Audience {
     conditions: Arc<Conditions>,
-    feeds: HashSet<FeedKey>,
+    feeds: usize,
+    /// Those that its next envelope will stir. Some may have been closed.
+    unstirred: Vec<FeedKey>,
+    newest: NoteNumber,
+}
+
+/// Kept apart from the feed, since stirring needs no more than this one line of the processor's cache.
+#[derive(Debug)]
+struct Watch {
+    state: State,
+    stirred_by: SmallVec<[AudienceKey; 4]>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    Asleep,
+    /// Its matches are in this note and later ones.
+    Noted(NoteNumber),
+    Searching,
 }
 
 #[derive(Debug, Default)]
 pub struct Index {
     pub feeds: SlotMap<FeedKey, Feed>,
-    /// Empty for a feed that is asleep, and absent for one that has to search.
-    noted: SecondaryMap<FeedKey, Vec<u64>>,
-    noted_in_all: usize,
+    watches: SecondaryMap<FeedKey, Watch>,
+    notes: Notes,
     fingerprints: SecondaryMap<FeedKey, Fingerprint>,
-    by_address: HashMap<Address, Vec<Audience>>,
+    audiences: SlotMap<AudienceKey, Audience>,
+    by_address: HashMap<Address, SmallVec<[AudienceKey; 2]>>,
     /// Each with the number of feeds that have them.
     conditions: HashMap<Fingerprint, (Arc<Conditions>, usize)>,
 }
@@ -65,14 +88,23 @@ impl Index {
 
         let key = self.feeds.insert(feed(Selector::new(filter, conditions.clone())));
         self.fingerprints.insert(key, fingerprint);
+        self.watches.insert(key, Watch { state: State::Searching, stirred_by: SmallVec::new() });
         for &address in &filter.addresses {
-            let audiences = self.by_address.entry(address).or_insert_with(|| Vec::with_capacity(1));
-            match audiences.iter_mut().find(|each| Arc::ptr_eq(&each.conditions, conditions)) {
-                Some(audience) => _ = audience.feeds.insert(key),
-                None => {
-                    let feeds = HashSet::from_iter([key]);
-                    audiences.push(Audience { conditions: conditions.clone(), feeds });
+            let here = self.by_address.entry(address).or_default();
+            match here
+                .iter()
+                .find(|&&each| Arc::ptr_eq(&self.audiences[each].conditions, conditions))
+            {
+                Some(&own) => {
+                    self.audiences[own].feeds += 1;
+                    self.audiences[own].unstirred.push(key);
                 }
+                None => here.push(self.audiences.insert(Audience {
+                    conditions: conditions.clone(),
+                    feeds: 1,
+                    unstirred: vec![key],
+                    newest: NoteNumber::NONE,
+                })),
             }
         }
         key
@@ -80,22 +112,25 @@ impl Index {
 
     pub fn remove(&mut self, key: FeedKey) -> Option<Feed> {
         let (feed, fingerprint) = self.feeds.remove(key).zip(self.fingerprints.remove(key))?;
-        self.take_noted(key);
+        self.watches.remove(key);
         for &address in &feed.selector.addresses {
-            let Slot::Occupied(mut audiences) = self.by_address.entry(address) else { continue };
-            let left = audiences.get_mut();
-            let is_own = |each: &Audience| Arc::ptr_eq(&each.conditions, &feed.selector.conditions);
+            let Slot::Occupied(mut here) = self.by_address.entry(address) else { continue };
+            let left = here.get_mut();
+            let is_own = |&each: &_| {
+                Arc::ptr_eq(&self.audiences[each].conditions, &feed.selector.conditions)
+            };
             if let Some(place) = left.iter().position(is_own) {
-                let feeds = &mut left[place].feeds;
-                feeds.remove(&key);
-                if feeds.is_empty() {
-                    left.swap_remove(place);
-                } else if feeds.len() < feeds.capacity() / 4 {
-                    feeds.shrink_to_fit();
+                let Audience { feeds, unstirred, .. } = &mut self.audiences[left[place]];
+                *feeds -= 1;
+                if *feeds == 0 {
+                    self.audiences.remove(left.swap_remove(place));
+                } else if unstirred.len() > 2 * *feeds || unstirred.capacity() > 8 * *feeds {
+                    unstirred.retain(|&each| self.watches.contains_key(each));
+                    unstirred.shrink_to(2 * *feeds);
                 }
             }
             if left.is_empty() {
-                audiences.remove();
+                here.remove();
             } else if left.len() < left.capacity() / 4 {
                 left.shrink_to_fit();
             }
@@ -117,80 +152,91 @@ impl Index {
         let feed = &self.feeds[key];
         let (conditions, users) = &self.conditions[&self.fingerprints[key]];
         let values = feed.selector.addresses.len() + feed.pasts.as_deref().map_or(0, <[_]>::len);
-        size_of::<(Feed, Fingerprint)>()
+        size_of::<(Feed, Watch, Fingerprint)>()
             + feed.claim.as_deref().map_or(0, Claim::memory)
             + values * INDEXED_VALUE_BYTES
             + (INDEXED_VALUE_BYTES + conditions.memory()) / users
     }
 
     pub fn is_asleep(&self, key: FeedKey) -> bool {
-        self.noted.get(key).is_some_and(Vec::is_empty)
+        self.watches[key].state == State::Asleep
     }
 
-    /// The offset of every envelope that has had one of the feed's addresses and met its conditions since it woke, if that is known.
-    /// From then on the feed has to search, unless it is given them back or put to sleep.
-    pub fn take_noted(&mut self, key: FeedKey) -> Option<Vec<u64>> {
-        self.noted.remove(key).inspect(|noted| self.noted_in_all -= noted.len())
+    /// Puts into `offsets`, in order, every envelope from the feed's offset on that has one of its addresses and meets its
+    /// conditions, but perhaps not its dates. Returns false if the feed has to search instead.
+    pub fn noted(&mut self, key: FeedKey, offsets: &mut Vec<u64>) -> bool {
+        let (watch, from) = (&mut self.watches[key], self.feeds[key].offset);
+        offsets.clear();
+        if let State::Noted(first) = watch.state
+            && self.notes.reach_back_to(first)
+        {
+            for &audience in &watch.stirred_by {
+                let chain = self.notes.chain(self.audiences[audience].newest, first);
+                let room = MOST_NOTED - offsets.len();
+                offsets.extend(chain.take_while(|&offset| offset >= from).take(room));
+            }
+            if offsets.len() < MOST_NOTED {
+                offsets.sort_unstable();
+                // An envelope may be at several of the feed's addresses.
+                offsets.dedup();
+                return true;
+            }
+        }
+        watch.state = State::Searching;
+        false
     }
 
-    /// For a feed that has not sent them all.
-    pub fn give_back(&mut self, key: FeedKey, mut noted: Vec<u64>) {
-        noted.retain(|&offset| offset >= self.feeds[key].offset);
-        if !noted.is_empty() {
-            self.noted_in_all += noted.len();
-            self.noted.insert(key, noted);
+    /// For a feed that has not sent all of `noted`.
+    pub fn leave_awake(&mut self, key: FeedKey, noted: &[u64]) {
+        let unsent = noted.iter().rev().nth(MOST_LEFT_OVER);
+        if unsent.is_some_and(|&offset| offset >= self.feeds[key].offset) {
+            self.watches[key].state = State::Searching;
         }
     }
 
     pub fn put_to_sleep(&mut self, key: FeedKey) {
-        self.noted.insert(key, vec![]);
+        let watch = &mut self.watches[key];
+        watch.state = State::Asleep;
+        watch.stirred_by.drain(..).for_each(|each| self.audiences[each].unstirred.push(key));
         self.feeds[key].opened_at = None;
     }
 
-    /// Wakes the sleeping feeds that `entry` matches, and moves each of them up to it.
-    pub fn wake_matching(&mut self, entry: &Entry, mut woken: impl FnMut(FeedKey, &Feed)) {
-        let Entry { arrival, envelope, .. } = entry;
-        let audiences = envelope.addresses.iter().filter_map(|each| self.by_address.get(each));
-        let audiences = audiences.flatten();
-        for audience in
-            audiences.filter(|each| each.conditions.accepts(&envelope.summary, *arrival))
+    /// Wakes the sleeping feeds that `entry` matches, and moves each of them up to it. Returns how many feeds it looked at.
+    pub fn wake_matching(&mut self, entry: &Entry, mut woken: impl FnMut(FeedKey, &Feed)) -> usize {
+        let (Entry { arrival, envelope, created_at, .. }, mut looks) = (entry, 0);
+        for &own in envelope.addresses.iter().filter_map(|each| self.by_address.get(each)).flatten()
         {
-            for &key in &audience.feeds {
-                let Some(noted) = self.noted.get_mut(key) else { continue };
-                match noted.last() {
-                    None => {
-                        let feed = &mut self.feeds[key];
-                        if feed.offset > arrival.offset
-                            || !feed.selector.dates.contains(&entry.created_at)
-                        {
-                            continue;
-                        }
-                        feed.offset = arrival.offset;
-                        woken(key, feed);
-                        noted.reserve(FIRST_NOTES);
-                    }
-                    // It is at another of the feed's addresses too.
-                    Some(&last) if last == arrival.offset => continue,
-                    Some(_) => {}
-                }
-                if noted.len() < MOST_NOTED && self.noted_in_all < MOST_NOTED_IN_ALL {
-                    noted.push(arrival.offset);
-                    self.noted_in_all += 1;
-                } else {
-                    self.noted_in_all -= noted.len();
-                    self.noted.remove(key);
-                }
+            let Audience { conditions, unstirred, newest, .. } = &mut self.audiences[own];
+            if !conditions.accepts(&envelope.summary, *arrival) {
+                continue;
             }
+            *newest = self.notes.add(arrival.offset, *newest);
+            looks += unstirred.len();
+            unstirred.retain(|&key| {
+                let Some(watch) = self.watches.get_mut(key) else { return false };
+                if watch.state == State::Asleep {
+                    let feed = &mut self.feeds[key];
+                    if feed.offset > arrival.offset || !feed.selector.dates.contains(created_at) {
+                        return true;
+                    }
+                    (feed.offset, watch.state) = (arrival.offset, State::Noted(*newest));
+                    woken(key, feed);
+                }
+                watch.stirred_by.push(own);
+                false
+            });
         }
+        looks
     }
 
     /// Wakes every sleeping feed, knowing only that nothing below `offset` matches. All feeds then have to search.
     pub fn wake_all(&mut self, offset: u64, mut woken: impl FnMut(FeedKey, &Feed)) {
-        self.noted_in_all = 0;
-        for (key, _) in self.noted.drain().filter(|(_, noted)| noted.is_empty()) {
-            let feed = &mut self.feeds[key];
-            feed.offset = feed.offset.max(offset);
-            woken(key, feed);
+        for (key, watch) in &mut self.watches {
+            if std::mem::replace(&mut watch.state, State::Searching) == State::Asleep {
+                let feed = &mut self.feeds[key];
+                feed.offset = feed.offset.max(offset);
+                woken(key, feed);
+            }
         }
     }
 }
