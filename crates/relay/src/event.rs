@@ -6,7 +6,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use folkmoot_feeds::{Key, Signature};
+use folkmoot_feeds::limits::MAX_ADDRESSES_WITH_WRITE_KEY;
+use folkmoot_feeds::{Envelope, Key, Signature};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -164,7 +165,7 @@ impl Verified {
     #[cfg(feature = "kafka")]
     pub fn from_log(json: &str) -> Result<Self, crate::Error> {
         let event = Event::from_stored(json.as_bytes()).ok_or(crate::Error::Damaged)?;
-        let envelope = folkmoot_feeds::Envelope::from_json(json).ok();
+        let envelope = Envelope::from_json(json).ok();
         Ok(Self {
             event,
             envelope: envelope.map(|(id, envelope)| Compact::new(id, envelope).into()),
@@ -177,6 +178,25 @@ impl Verified {
     }
 
     pub fn parse(json: &str, max_bytes: usize) -> Result<Self, Refusal> {
+        // Nearly all that a relay is sent is an envelope in its one spelling, which need be read only once.
+        if json.len() <= max_bytes
+            && let Ok((id, envelope)) = Envelope::from_json(json)
+            && envelope.addresses.len() <= MAX_ADDRESSES_WITH_WRITE_KEY
+            && envelope.to_json().is_some_and(|canonical| canonical == json)
+        {
+            if !envelope.signature.is_some_and(|each| each.is_by(envelope.author, id.0)) {
+                return Err(Refusal::WrongSignature);
+            }
+            let envelope = Arc::new(Compact::admit(id, envelope)?);
+            return Ok(Self {
+                event: Event::of_envelope(&envelope, json),
+                envelope: Some(envelope),
+            });
+        }
+        Self::parse_any(json, max_bytes)
+    }
+
+    fn parse_any(json: &str, max_bytes: usize) -> Result<Self, Refusal> {
         let fields: Fields<'_> = serde_json::from_str(json)?;
         if fields.tags.len() > MAX_EVENT_TAGS {
             return Err(Refusal::TooMany("tags", MAX_EVENT_TAGS));
@@ -224,6 +244,20 @@ impl Event {
     /// Reads an event back from the store, which only ever took verified ones.
     pub fn from_stored(json: &[u8]) -> Option<Self> {
         serde_json::from_slice::<Fields<'_>>(json).ok()?.event(json.to_vec()).ok()
+    }
+
+    fn of_envelope(Compact { summary, ephemeral, addresses, .. }: &Compact, json: &str) -> Self {
+        let (kind, class) = match ephemeral {
+            true => (folkmoot_feeds::EPHEMERAL_KIND, Class::Ephemeral),
+            false => (folkmoot_feeds::KIND, Class::Regular),
+        };
+        let mut terms = Vec::with_capacity(5 + addresses.len());
+        terms.push(Term::short_id(short(&summary.id.0)));
+        terms.extend(summary.terms(kind).chain(addresses.iter().copied().map(Term::address)));
+        terms.sort_unstable();
+        let (position, author) = (summary.position(), summary.author.0);
+        let expires = *ephemeral || summary.write_key.is_some();
+        Self { position, author, kind, class, expires, terms, json: json.into() }
     }
 
     /// The index entries that it makes, and the events that it has looked up.
@@ -305,5 +339,39 @@ fn target((name, value): (&str, &str), author: &Author) -> Option<Target> {
             own.then(|| Target::Slot(Slot::new(kind, author, parts.next().unwrap_or(""))))
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use folkmoot_feeds::{Address, WriteProof};
+    use proptest::prelude::*;
+    use secp256k1::{Keypair, SECP256K1};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn an_envelope_or_a_damaged_one_is_read_like_any_other_event(
+            (ephemeral, has_key, bucket, created_at) in any::<(bool, bool, u8, u64)>(),
+            addresses in prop::collection::vec(0..8_u8, 0..22),
+            content: Vec<u8>,
+            damage in prop::option::of((any::<prop::sample::Index>(), "[ A-Fa-f0-9]")),
+            max_bytes in 500..3_000_usize,
+        ) {
+            let keys = Keypair::from_seckey_slice(SECP256K1, &[1; 32])?;
+            let author = Key::from(&keys);
+            let addresses = addresses.into_iter().map(|each| Address([each; 16])).collect();
+            let write = has_key.then(|| WriteProof::new(&keys, author));
+            let envelope =
+                Envelope { ephemeral, author, created_at, addresses, write, bucket, content, signature: None };
+            let mut json = envelope.signed(&keys).to_json().unwrap();
+            if let Some((place, character)) = damage {
+                let place = place.index(json.len());
+                json.replace_range(place..=place, &character);
+            }
+            let [quick, general] = [Verified::parse, Verified::parse_any].map(|parse| parse(&json, max_bytes));
+            prop_assert_eq!(format!("{quick:?}"), format!("{general:?}"));
+        }
     }
 }

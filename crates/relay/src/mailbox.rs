@@ -15,7 +15,7 @@ use crate::reader::{Slice, Ticket};
 use crate::shard::{ConnectionKey, Errand};
 use crate::writer::Receipt;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ReturnAddress {
     pub shard: usize,
     pub connection: ConnectionKey,

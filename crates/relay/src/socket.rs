@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::{self, Cursor, Read, Write};
 
 use tungstenite::protocol::frame::FrameHeader;
-use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Bytes, Error, Message, Utf8Bytes};
 
@@ -73,6 +73,11 @@ impl WebSocket {
         max_bytes: usize,
     ) -> Received {
         while let Some(frame) = self.next_frame(input, max_bytes) {
+            if self.decoder.is_none()
+                && let Some(message) = whole_message(&frame)
+            {
+                return message;
+            }
             match self.decode(&mut &*frame, output, max_bytes) {
                 Received::Nothing => {}
                 received => return received,
@@ -134,6 +139,28 @@ impl WebSocket {
             close_frame(output, code, reason);
             return Received::Closed;
         }
+    }
+}
+
+/// Nearly every frame is a whole and valid message, for which no decoder need be made.
+fn whole_message(frame: &[u8]) -> Option<Received> {
+    let mut cursor = Cursor::new(frame);
+    let (header, length) = FrameHeader::parse(&mut cursor).ok()??;
+    let FrameHeader { is_final: true, rsv1: false, rsv2: false, rsv3: false, opcode, mask } =
+        header
+    else {
+        return None;
+    };
+    let masked = frame.get(cursor.position() as usize..).filter(|rest| rest.len() as u64 == length);
+    let (mut payload, mask) = (masked?.to_vec(), mask?);
+    let unmask = |bytes: &mut [u8]| bytes.iter_mut().zip(mask).for_each(|(byte, by)| *byte ^= by);
+    let (words, rest) = payload.as_chunks_mut::<4>();
+    words.iter_mut().for_each(|word| unmask(word));
+    unmask(rest);
+    match opcode {
+        OpCode::Data(Data::Text) => payload.try_into().ok().map(Received::Text),
+        OpCode::Data(Data::Binary) => Some(Received::Binary(payload.into())),
+        _ => None,
     }
 }
 

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Millis;
 use crate::error::Refusal;
-use crate::event::Position;
+use crate::event::{Position, to_hex};
 use crate::limits::LARGE_EVENT_BYTES;
+use crate::term::{Field, Term};
 
 /// About 4 MB.
 const KEPT_PROOFS: usize = 16_384;
@@ -50,6 +51,14 @@ pub struct Summary {
 impl Summary {
     pub fn position(&self) -> Position {
         Position::new(self.created_at, self.id.0)
+    }
+
+    /// What a NIP-01 filter that looks up an address could also ask about, in order.
+    pub fn terms(&self, kind: u16) -> impl Iterator<Item = Term> + use<> {
+        let key = self.write_key.map(|key| Term::new(Field::WRITE_KEY, key.to_tag().as_bytes()));
+        let bucket = Term::new(Field::BUCKET, to_hex(&[self.bucket]).as_bytes());
+        let first = [Term::new(Field::AUTHOR, &self.author.0), Term::kind(kind)];
+        first.into_iter().chain(key).chain([bucket])
     }
 }
 

@@ -28,7 +28,9 @@ impl Horizon {
 
     pub fn raise(&self, term: Term, date: u64) {
         if term.field().is_tag() {
-            for cell in self.cells(term) {
+            // Most are raised only once a second, and a write would take their cache lines from the other shards.
+            let is_lower = |cell: &&AtomicU32| cell.load(Ordering::SeqCst) < just_after(date);
+            for cell in self.cells(term).into_iter().filter(is_lower) {
                 cell.fetch_max(just_after(date), Ordering::SeqCst);
             }
         }

@@ -14,11 +14,14 @@ use foldhash::HashMap;
 
 use super::gate::Gate;
 use super::{ConnectionKey, Shard};
+use crate::limits::{MAX_UPLOADERS, RECEIVE_BUFFER_BYTES, UPLOAD_BUFFER_BYTES};
 use crate::line::{Account, Class};
 use crate::tcp;
 
 /// A census is taken at least this often, since a peer can fill the kernel's buffers without the shard being told.
 const CENSUS_EVERY: Duration = Duration::from_secs(2);
+/// While the budget has room for all of those, a large shard waits this long for each of its connections instead.
+const CENSUS_GAP_PER_CONNECTION: Duration = Duration::from_millis(2);
 /// A census that is not urgent counts this many connections in a turn, which takes about half a millisecond.
 const COUNTED_PER_TURN: usize = 256;
 
@@ -84,9 +87,13 @@ impl Shard<'_> {
     /// Once in each turn, starts or continues a census if one is called for.
     pub(super) fn watch_budget(&mut self) {
         let Budget { limit, counted, added, counted_at, .. } = self.budget;
+        let unseen = self.connections.len() * RECEIVE_BUFFER_BYTES
+            + MAX_UPLOADERS * UPLOAD_BUFFER_BYTES / self.shared.mailboxes.len();
+        let patience = CENSUS_GAP_PER_CONNECTION * self.connections.len() as u32;
+        let may_wait = counted + added + unseen < limit && self.now < counted_at + patience;
         if self.budget.is_counting()
             || added > (limit / 4).min(limit.saturating_sub(counted) / 2)
-            || counted_at + CENSUS_EVERY <= self.now
+            || counted_at + CENSUS_EVERY <= self.now && !may_wait
         {
             self.take_census(COUNTED_PER_TURN);
         }
@@ -99,7 +106,8 @@ impl Shard<'_> {
             ..Census::default()
         });
         for key in census.uncounted.split_off(census.uncounted.len().saturating_sub(most)) {
-            let Some(connection) = self.connections.get(key) else { continue };
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.output.uncounted = 0;
             if !connection.output.is_overflowing() {
                 let kernel = tcp::buffered(&connection.stream);
                 let buffers = kernel.sent + connection.output.queue.memory();

@@ -85,6 +85,8 @@ pub struct Shard<'a> {
     holding: Vec<ConnectionKey>,
     passed_round: u64,
     schedule: Schedule,
+    /// Lent to each connection for the time of one write.
+    write_buffer: Vec<u8>,
     acks: Acks,
     budget: Budget,
     uploaders: Uploaders,
@@ -120,6 +122,7 @@ impl<'a> Shard<'a> {
             holding: vec![],
             passed_round: 0,
             schedule: Schedule::new(&shared.config, now),
+            write_buffer: vec![],
             acks: Acks::new(now),
             budget: Budget::new(
                 shared.config.limits.client_memory_bytes / shared.mailboxes.len(),

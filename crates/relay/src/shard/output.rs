@@ -51,6 +51,8 @@ pub struct Output {
     pub last_write: Instant,
     /// Bytes written since the connection began.
     pub written: u64,
+    /// The most that its writes have added to the kernel's memory since the last census.
+    pub uncounted: usize,
     /// How much of `queue` was made in a turn of the bulk class. Everything else in it is urgent.
     pub unsent_bulk: usize,
     pub turns: [Standing; Class::ALL.len()],
@@ -69,6 +71,7 @@ impl Output {
             wait: Wait::Nothing,
             last_write: now,
             written: 0,
+            uncounted: 0,
             unsent_bulk: 0,
             turns: Default::default(),
             round_trip,

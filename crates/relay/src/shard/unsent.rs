@@ -60,6 +60,12 @@ impl Unsent {
         self.frames.0.capacity() + self.large.capacity() * size_of::<(usize, Large)>()
     }
 
+    /// Moves the frames into `buffer`, and leaves their old one in its place.
+    pub fn trade_buffer(&mut self, buffer: &mut Vec<u8>) {
+        buffer.clone_from(&self.frames.0);
+        std::mem::swap(buffer, &mut self.frames.0);
+    }
+
     /// Adds `records` as one message, and leaves them empty.
     pub fn records(&mut self, records: &mut Records) {
         records.finish(|length, bytes, excerpts| {

@@ -54,8 +54,11 @@ impl Ticks {
     }
 
     pub fn timing(&mut self, feed: FeedMode, phase: Millis, now: Millis) -> Timing {
-        let tick =
-            now + (now + phase).checked_rem(feed.interval).map_or(0, |past| feed.interval - past);
+        let tick = now
+            + now
+                .wrapping_add(phase)
+                .checked_rem(feed.interval)
+                .map_or(0, |past| feed.interval - past);
         if now < feed.last_sent_at + feed.interval || feed.interval >= UNHURRIED_MS {
             return Timing { due: tick, alarm: tick };
         }

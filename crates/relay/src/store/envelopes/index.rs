@@ -4,11 +4,13 @@
 //! of a list do not overlap, and each is keyed by its last place. New postings gather in a **buffer** in memory. Each commit
 //! also writes out the lists that have been there longest. The buffer can be rebuilt from the log.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use fjall::{Keyspace, OwnedWriteBatch, Slice};
+use foldhash::HashMap;
 use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -60,7 +62,7 @@ impl Weighter<ListKey, Option<Slice>> for ByMemory {
 
 #[derive(Default)]
 struct Buffer {
-    lists: BTreeMap<ListKey, Buffered>,
+    lists: HashMap<ListKey, Buffered>,
     /// The lists in the order in which they entered. One that a removal has had written out early is still here.
     entered: VecDeque<Entered>,
     /// The weight of all that has ever been added.
@@ -103,26 +105,41 @@ impl Index {
     }
 
     /// Envelopes must come in the order of their offsets. One that the blocks have already does no harm.
-    pub fn add(&self, envelope: &Compact, arrival: Arrival) {
-        let posting = Arc::new(Posting::new(envelope, arrival));
-        let lists = Vec::from_iter(ListKey::all_of(envelope));
-        let weight = lists.len() * (1 + envelope.summary.content_bytes / BYTES_PER_WEIGHT);
-        let buffer = &mut *self.buffer.write();
-        for list in lists {
-            let postings = Arc::make_mut(buffer.lists.entry(list).or_default());
-            if postings.is_empty() {
-                let (offset, added) = (arrival.offset, buffer.added);
-                buffer.entered.push_back(Entered { list, offset, added });
-            }
-            let place = list.place_of(&posting);
-            let is_older = |(other, _): &(SortKey, _)| *other > place;
-            let older = match postings.last().is_none_or(is_older) {
-                true => postings.len(),
-                false => postings.partition_point(is_older),
-            };
-            postings.insert(older, (place, posting.clone()));
+    pub fn add(&self, envelopes: &[(&Compact, Arrival)]) {
+        let Some((_, last)) = envelopes.last() else { return };
+        // Only the one thread that commits changes the buffer.
+        let (mut added, mut new) = (self.buffer.read().added, vec![]);
+        for &(envelope, arrival) in envelopes {
+            let (posting, before) = (Arc::new(Posting::new(envelope, arrival)), new.len());
+            let entered = |list| Entered { list, offset: arrival.offset, added };
+            new.extend(ListKey::all_of(envelope).map(|list| (entered(list), posting.clone())));
+            added += (new.len() - before) * (1 + envelope.summary.content_bytes / BYTES_PER_WEIGHT);
         }
-        (buffer.added, buffer.end) = (buffer.added + weight, arrival.offset + 1);
+
+        let buffer = &mut *self.buffer.write();
+        // Within a second, dates are in the order of ids. Putting each in its place would move half a second's worth every time.
+        let mut sorted_up_to = HashMap::default();
+        for (entered @ Entered { list, .. }, posting) in new {
+            let postings = Arc::make_mut(buffer.lists.entry(list).or_default());
+            let place = list.place_of(&posting);
+            match postings.last() {
+                None => buffer.entered.push_back(entered),
+                Some((older, _)) if *older > place => {}
+                Some(_) => _ = sorted_up_to.entry(list).or_insert(postings.len()),
+            }
+            postings.push((place, posting));
+        }
+        for (list, length) in sorted_up_to {
+            buffer.lists.entry(list).and_modify(|postings| {
+                let postings = Arc::make_mut(postings);
+                let (sorted, rest) = postings.split_at_mut(length);
+                rest.sort_unstable_by_key(|(place, _)| Reverse(*place));
+                let in_place = sorted.partition_point(|(place, _)| *place > rest[0].0);
+                // The stable sort merges the two runs.
+                postings[in_place..].sort_by_key(|(place, _)| Reverse(*place));
+            });
+        }
+        (buffer.added, buffer.end) = (added, last.offset + 1);
     }
 
     /// Has `batch` take `removed` out of their lists, and write out lists until the buffer weighs at most `keep`.

@@ -15,7 +15,7 @@ mod tests;
 use std::ops::{Bound, RangeInclusive};
 
 use fjall::{Keyspace, OwnedWriteBatch, Slice};
-use folkmoot_feeds::{Envelope, NostrId, ShortId, encode};
+use folkmoot_feeds::{Envelope, KIND, NostrId, ShortId, encode};
 
 pub(super) use self::index::BUFFER_WEIGHT;
 use self::index::Index;
@@ -107,7 +107,7 @@ impl Envelopes {
         let by_address = (term.field() == Field::ADDRESS)
             .then(|| self.within(ListKey::by_date(term), range, Direction::NewestFirst));
         let with_terms = |posting: Posting| {
-            let terms = Vec::from_iter(posting.terms().flat_map(Term::to_bytes));
+            let terms = Vec::from_iter(posting.summary.terms(KIND).flat_map(Term::to_bytes));
             (posting.summary.position(), terms.into())
         };
         by_id
@@ -153,7 +153,7 @@ impl Tables {
         }
         self.commit(batch)?;
         index.committed(written);
-        added.iter().for_each(|&(envelope, arrival)| index.add(envelope, arrival));
+        index.add(added);
         Ok(())
     }
 
@@ -164,7 +164,7 @@ impl Tables {
             let (key, bytes) = guard.into_inner()?;
             let offset = u64::from_be_bytes(key[..].try_into().map_err(|_| Error::Damaged)?);
             let (envelope, arrival) = from_log(offset, &bytes)?;
-            index.add(&envelope, arrival);
+            index.add(&[(&envelope, arrival)]);
             if access == Access::Write && index.weight() > 2 * BUFFER_WEIGHT {
                 self.commit_envelopes(self.database.batch(), &[], &[], 0)?;
             }

@@ -3,9 +3,8 @@
 use folkmoot_feeds::{Address, Key, NostrId};
 use sha2::{Digest, Sha256};
 
-use crate::event::{ENVELOPE_KINDS, to_hex};
 use crate::feeds::{Arrival, Compact, SortKey, Summary};
-use crate::term::{Field, Term};
+use crate::term::Term;
 
 /// Names a posting list. Its first byte says which kind it is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -152,14 +151,5 @@ impl Posting {
         let write_key = (has_key != 0).then_some(key);
         let summary = Summary { id, author, created_at, write_key, content_bytes, bucket };
         Some(Self { arrival, summary, addresses })
-    }
-
-    /// What a NIP-01 filter that looks up an address could also ask about, in order.
-    pub(super) fn terms(&self) -> impl Iterator<Item = Term> + use<> {
-        let Summary { author, write_key, bucket, .. } = self.summary;
-        let key = write_key.map(|key| Term::new(Field::WRITE_KEY, key.to_tag().as_bytes()));
-        let bucket = Term::new(Field::BUCKET, to_hex(&[bucket]).as_bytes());
-        let first = [Term::new(Field::AUTHOR, &author.0), Term::kind(ENVELOPE_KINDS[0])];
-        first.into_iter().chain(key).chain([bucket])
     }
 }
