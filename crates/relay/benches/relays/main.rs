@@ -4,6 +4,7 @@
 //! workload. The load comes from the other cores. It needs Linux.
 
 mod hostile;
+mod messages;
 mod narrow_link;
 mod subject;
 mod throughput;
@@ -62,6 +63,8 @@ struct Options {
 enum Workload {
     /// 100 publishers and no readers
     Ingest,
+    /// 1,000 publishers who send 3,000 messages a second, and no readers
+    Messages,
     /// 1,000 readers, each following one of 100 tags
     OneTagEach,
     /// 1,000 readers, each following ten of 100 tags
@@ -135,6 +138,7 @@ async fn measure(workload: Workload, subjects: &[Subject], options: &Options) ->
     let audience = |readers, tags, follows| throughput::Audience { readers, tags, follows };
     match workload {
         Workload::Ingest => throughput::run(subjects, audience(0, 1_200, 0), length).await,
+        Workload::Messages => messages::run(subject, length).await,
         Workload::OneTagEach => throughput::run(subjects, audience(1_000, 100, 1), length).await,
         Workload::TenTagsEach => throughput::run(subjects, audience(1_000, 100, 10), length).await,
         Workload::SameTag => throughput::run(subjects, audience(1_000, 1, 1), length).await,

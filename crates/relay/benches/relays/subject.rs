@@ -159,6 +159,10 @@ pub struct Usage {
 pub struct Cost(pub Usage, pub Usage);
 
 impl Cost {
+    pub fn cpu_s(&self) -> f64 {
+        self.1.cpu_s - self.0.cpu_s
+    }
+
     pub fn seconds(&self) -> f64 {
         (self.1.at - self.0.at).as_secs_f64()
     }
@@ -167,7 +171,7 @@ impl Cost {
 impl fmt::Display for Cost {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self(before, after) = self;
-        let cores = (after.cpu_s - before.cpu_s) / self.seconds();
+        let cores = self.cpu_s() / self.seconds();
         let disk = (after.disk_bytes - before.disk_bytes) / self.seconds() / 1e6;
         write!(
             f,
