@@ -161,6 +161,7 @@ FROM_CLIENT = choice(
     SYNC=struct(number=NUMBER, priority=BYTE),
     AUTHORS=struct(number=NUMBER, name=fixed(32)),
     DEFINE=struct(authors=many(KEY)),
+    DEFER=struct(interval_ms=NUMBER),
 )
 FROM_RELAY = choice(
     EVENT=struct(number=NUMBER, event=Type(read_envelope, write_envelope)),

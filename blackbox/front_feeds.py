@@ -94,7 +94,7 @@ class FeedLiar:
         """Returns the message that the relay gets, which may be empty."""
         kept, records = [], feeds.decode(feeds.FROM_CLIENT, message)
         for asked in records:
-            if asked.kind in ("AUTHORS", "DEFINE"):
+            if asked.kind in ("AUTHORS", "DEFINE", "DEFER"):
                 kept.append(asked)
                 continue
             self.cut_short.discard(asked.number)

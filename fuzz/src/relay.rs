@@ -102,7 +102,7 @@ pub const RECORDS: Target = Target {
             | Request::List { request, .. }
             | Request::Sync { request, .. } => Some(request),
             Request::Open { .. } | Request::Close { .. } => None,
-            Request::Authors { .. } | Request::Define { .. } => None,
+            Request::Authors { .. } | Request::Define { .. } | Request::Defer { .. } => None,
         });
         let (mut socket, mut unanswered) = (connect(&RELAY.0), Vec::from_iter(asked));
         socket.send(Message::binary(input.to_vec())).ok()?;

@@ -41,3 +41,6 @@ pub const EXTENSION: &str = "feeds";
 
 /// Listed beside it by a relay that takes [sets of authors by name](AuthorSet).
 pub const AUTHOR_SETS_EXTENSION: &str = "feeds-author-sets";
+
+/// Listed beside it by a relay that takes [`Request::Defer`].
+pub const DEFERRED_OKS_EXTENSION: &str = "feeds-deferred-oks";

@@ -164,7 +164,7 @@ impl Relay {
 
     fn serve(&mut self, client: usize, request: Request, now: Duration) {
         let (priority, replies) = match request {
-            Request::Authors { .. } | Request::Define { .. } => return,
+            Request::Authors { .. } | Request::Define { .. } | Request::Defer { .. } => return,
             Request::Open { feed, priority, form, interval_ms, start, filter } => {
                 let replaced = self.clients.get(&client).and_then(|client| client.feeds.get(&feed));
                 let offset = match start {

@@ -148,6 +148,10 @@ pub enum Request {
     Define {
         authors: BTreeSet<Key>,
     },
+    /// From now on, an `OK` that accepts an event may wait this long for a feed's write.
+    Defer {
+        interval_ms: u32,
+    },
 }
 
 /// From a relay to a client. `number` is that of a feed or a request.

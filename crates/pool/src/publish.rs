@@ -2,6 +2,8 @@
 //!
 //! Relays limit events and do not say how. We do not estimate the rate. After a refusal we pause, and then offer whatever
 //! is most urgent by then.
+//!
+//! An `OK` in a write of its own costs both ends more than the message did. So all but the [`Quickest`] relays may defer those of chat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,13 +14,63 @@ use tracing::debug;
 
 use crate::connection::Channel;
 use crate::context::{Context, Timer};
-use crate::{Event, RelayId};
+use crate::{Event, RelayId, RelaySet};
 
 /// Envelopes that may await a relay's `OK`. After a refusal it is one, and it grows by one with each that is accepted.
 const MAX_WINDOW: usize = 256;
 
 /// The pause doubles after this many refusals in a row. A relay that takes an event a second never gets that far.
 const REFUSALS_PER_DOUBLING: u32 = 10;
+
+/// With more envelopes than this awaiting an `OK`, the sender is in a burst, and would soon be waiting for room.
+const MOST_DEFERRED: usize = 32;
+
+/// A relay stays among the quickest if it is no later than this. Each syncs its disk on a beat of its own.
+const AS_QUICK: Duration = Duration::from_millis(50);
+
+/// The relays that were the first to acknowledge a recent message, as many as save one.
+#[derive(Debug, Default)]
+pub struct Quickest {
+    known: Option<RelaySet>,
+    last: Option<Race>,
+}
+
+/// Who has acknowledged the last message.
+#[derive(Debug)]
+struct Race {
+    id: NostrId,
+    winners: RelaySet,
+    saved_at: Option<Duration>,
+    /// The winners, and those that came just after them.
+    timely: RelaySet,
+}
+
+impl Quickest {
+    pub fn sending(&mut self, id: NostrId) {
+        let none = RelaySet::default();
+        let last = self.last.replace(Race { id, winners: none, saved_at: None, timely: none });
+        if let Some(Race { winners, saved_at: Some(_), timely, .. }) = last
+            && self.known.is_none_or(|known| !(known - timely).is_empty())
+        {
+            self.known = Some(winners);
+        }
+    }
+
+    fn accepted(&mut self, id: NostrId, relay: RelayId, wanted: usize, now: Duration) {
+        let Some(race) = self.last.as_mut().filter(|race| race.id == id) else { return };
+        if race.saved_at.is_none() {
+            race.winners.insert(relay);
+            race.saved_at = (race.winners.len() == wanted).then_some(now);
+        }
+        if race.saved_at.is_none_or(|at| now <= at + AS_QUICK) {
+            race.timely.insert(relay);
+        }
+    }
+
+    fn are_without(&self, relay: RelayId) -> bool {
+        self.known.is_some_and(|known| !known.contains(relay))
+    }
+}
 
 /// Sorts in the order of sending.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,6 +171,22 @@ impl Publisher {
     }
 
     pub fn flush(&mut self, channel: &mut Channel, context: &mut Context) {
+        if !self.queue.is_empty() {
+            self.send_queued(channel, context);
+            channel.defer_oks(self.is_in_no_hurry(context), context);
+        }
+    }
+
+    fn is_in_no_hurry(&self, context: &Context) -> bool {
+        let bytes = || self.sent.values().map(|sent| sent.bytes).sum::<usize>();
+        context.quickest.are_without(self.relay)
+            && self.queue.is_empty()
+            && self.sent.len() <= MOST_DEFERRED
+            && self.sent.values().all(|sent| sent.priority == Priority::Chat)
+            && bytes() < context.config.publish_bytes / 2
+    }
+
+    fn send_queued(&mut self, channel: &mut Channel, context: &mut Context) {
         while let Some(&(Turn { priority, .. }, id)) = self.queue.first() {
             if self.paused_until > context.now {
                 return context.timers.set(Timer::Throttled, self.paused_until);
@@ -159,6 +227,7 @@ impl Publisher {
         if accepted || reason.starts_with("duplicate:") {
             self.withdraw(&id);
             (self.window, self.refusals) = (MAX_WINDOW.min(self.window + 1), 0);
+            context.quickest.accepted(id, relay, context.config.prompt_oks, context.now);
             context.events.push_back(Event::Accepted { id, relay });
         } else if reason.starts_with("rate-limited:") || reason.starts_with("error:") {
             self.queue.extend(self.publications.get(&id).map(|publication| (publication.turn, id)));

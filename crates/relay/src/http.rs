@@ -125,9 +125,13 @@ fn respond(status: &str, content_type: &str, body: &str) -> Answer {
 fn information(shared: &Shared) -> String {
     let (config, limits) = (&shared.config, &shared.config.limits);
     let takes_files = config.files.storage_bytes > 0;
-    let extensions = [folkmoot_feeds::EXTENSION, folkmoot_feeds::AUTHOR_SETS_EXTENSION]
-        .into_iter()
-        .chain(takes_files.then_some(files::EXTENSION));
+    let extensions = [
+        folkmoot_feeds::EXTENSION,
+        folkmoot_feeds::AUTHOR_SETS_EXTENSION,
+        folkmoot_feeds::DEFERRED_OKS_EXTENSION,
+    ]
+    .into_iter()
+    .chain(takes_files.then_some(files::EXTENSION));
     let mut document = json!({
         "name": config.name,
         "software": "folkmoot",

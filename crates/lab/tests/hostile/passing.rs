@@ -60,7 +60,9 @@ impl Asked {
                 | Request::List { request, .. }
                 | Request::Sync { request, .. },
             ) => Some(request),
-            Self::Record(Request::Authors { .. } | Request::Define { .. }) => None,
+            Self::Record(
+                Request::Authors { .. } | Request::Define { .. } | Request::Defer { .. },
+            ) => None,
         }
     }
 

@@ -103,3 +103,30 @@ fn a_rejected_or_withdrawn_envelope_is_not_offered_again() {
     ));
     assert!(world.pool().publishing().is_empty());
 }
+
+#[test]
+fn only_the_three_quickest_relays_are_asked_to_acknowledge_chat_at_once() {
+    let mut world = World::chatting(8);
+    let prompt_after = |world: &mut World, priority, count| {
+        (0..count).for_each(|_| _ = publish(world, priority));
+        world.run(ms(200));
+        let is_prompt = |&at: &usize| world.relays[at].deferrals.last().is_none_or(|&ms| ms == 0);
+        Vec::from_iter((0..8).filter(is_prompt))
+    };
+    assert_eq!(prompt_after(&mut world, Priority::Chat, 1).len(), 8);
+    let quickest = prompt_after(&mut world, Priority::Chat, 1);
+    assert_eq!(quickest.len(), 3);
+    (0..5).for_each(|_| assert_eq!(prompt_after(&mut world, Priority::Chat, 1), quickest));
+    assert_eq!(world.relays.iter().map(|relay| relay.deferrals.len()).sum::<usize>(), 5);
+
+    // Staff wait for a majority, and a burst for room.
+    for (priority, count) in [(Priority::Control, 1), (Priority::Chat, 40)] {
+        assert_eq!(prompt_after(&mut world, priority, count).len(), 8);
+        assert_eq!(prompt_after(&mut world, Priority::Chat, 1), quickest);
+    }
+
+    world.relays[quickest[0]].gate = Box::new(|_| Err(()));
+    prompt_after(&mut world, Priority::Chat, 1);
+    let others = prompt_after(&mut world, Priority::Chat, 1);
+    assert!(others.len() == 3 && !others.contains(&quickest[0]), "{others:?}");
+}

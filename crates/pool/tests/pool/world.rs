@@ -95,6 +95,8 @@ pub struct Relay {
     pub drops: Option<Drops>,
     pub bytes_per_second: Option<usize>,
     /// What it was offered, and when.
+    /// Each interval for which it has been told that an `OK` may wait.
+    pub deferrals: Vec<u32>,
     pub offered: Vec<(Duration, NostrId)>,
     pub requests: usize,
     credit: isize,
@@ -139,6 +141,7 @@ impl World {
             stalls: false,
             drops: None,
             bytes_per_second: None,
+            deferrals: Vec::new(),
             offered: Vec::new(),
             requests: 0,
             credit: 0,
@@ -327,6 +330,7 @@ impl World {
                 let features = Features {
                     feeds: relay.stock.is_none(),
                     author_sets: relay.stock.is_none(),
+                    deferred_oks: relay.stock.is_none(),
                     negentropy: relay.stock.as_ref().is_some_and(|stock| stock.negentropy),
                     max_limit: Some(stock_relay::PAGE).filter(|_| {
                         !relay.stock.as_ref().is_some_and(|it| it.habits.states_no_limit)
@@ -343,6 +347,9 @@ impl World {
             }
             Packet::Up(Frame::Binary(message)) => {
                 for request in decode::<Request>(&message).map(Result::unwrap) {
+                    if let Request::Defer { interval_ms } = request {
+                        relay.deferrals.push(interval_ms);
+                    }
                     if let Request::Fetch { request, priority, .. }
                     | Request::List { request, priority, .. } = request
                     {

@@ -20,6 +20,7 @@ mod proxied;
 mod shares;
 mod transfer;
 mod unlisted;
+mod writes;
 
 use std::net::Ipv4Addr;
 use std::num::NonZeroUsize;

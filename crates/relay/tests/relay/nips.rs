@@ -102,7 +102,10 @@ fn the_information_document_has_a_date_and_is_open_to_browsers() {
     assert!(headers.contains("Access-Control-Allow-Origin: *"));
     assert!(headers.contains("Access-Control-Expose-Headers: Date"));
     let document: Value = serde_json::from_str(body).unwrap();
-    assert_eq!(document["supported_extensions"], json!(["feeds", "feeds-author-sets", "blossom"]));
+    assert_eq!(
+        document["supported_extensions"],
+        json!(["feeds", "feeds-author-sets", "feeds-deferred-oks", "blossom"])
+    );
     assert_eq!(document["limitation"]["max_limit"], 100);
 
     assert!(http(&fixture.relay.url(), "\0\0\0\r\n\r\n").starts_with("HTTP/1.1 400"));

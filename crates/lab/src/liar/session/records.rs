@@ -105,7 +105,10 @@ impl Session {
                 self.subscriptions.remove(&u64::from(*feed));
                 return;
             }
-            Request::Sync { .. } | Request::Authors { .. } | Request::Define { .. } => return,
+            Request::Sync { .. }
+            | Request::Authors { .. }
+            | Request::Define { .. }
+            | Request::Defer { .. } => return,
         };
         self.subscriptions.insert((*number).into(), subscription);
     }

@@ -46,6 +46,8 @@ pub struct Agenda {
     /// The earliest alarm that is set for this connection.
     pub alarm: Millis,
     pub phase: Millis,
+    /// How long an `OK` may wait for the alarm.
+    pub ok_interval: Millis,
     /// By number.
     pub feeds: Vec<(u32, FeedKey)>,
     /// Of all its feeds' filters.
@@ -57,7 +59,7 @@ pub struct Agenda {
 impl Agenda {
     pub fn new(phase: Millis) -> Self {
         let (turns, feeds, values, away, resolver) = Default::default();
-        Self { turns, alarm: NEVER, phase, feeds, values, away, resolver }
+        Self { turns, alarm: NEVER, phase, ok_interval: 0, feeds, values, away, resolver }
     }
 
     pub fn memory(&self, index: &Index) -> usize {
